@@ -1,0 +1,3 @@
+from hushgrid.cli.main import main
+
+raise SystemExit(main())

@@ -1,0 +1,1 @@
+"""The masked consensus protocol. No I/O."""

@@ -1,0 +1,51 @@
+"""Who is enrolled, and the market's rules. The enrolment authority signs this; the operator cannot."""
+
+from dataclasses import dataclass
+from functools import cached_property
+
+import numpy as np
+
+from hushgrid.market.units import Flags, Index
+
+
+@dataclass(frozen=True, eq=False)
+class Fleet:
+    """Arrays are by agent number. Numbers are never reused: an agent that leaves stays, as not `active`."""
+
+    version: int
+    seed: bytes
+    """Fixes the neighbour graph. The same in every version."""
+    price_floor: float
+    price_cap: float
+    min_homes: int
+    hosts: int
+    host: Index
+    generator: Flags
+    active: Flags
+    cohort: Index
+    """Agents enrolled together share a cohort. It never falls as the agent number rises."""
+    links: Index | None = None
+    """Rows of (source host, destination host): if given, the only paths that neighbours may use."""
+
+    @property
+    def agents(self) -> int:
+        return len(self.host)
+
+    @cached_property
+    def homes(self) -> Flags:
+        return self.active & ~self.generator
+
+    @cached_property
+    def host_sizes(self) -> Index:
+        return np.bincount(self.host[self.active], minlength=self.hosts).astype(np.int32)
+
+    def agents_of(self, host: int) -> Index:
+        """A host's active agents, ascending."""
+        order, starts = self._by_host
+        return order[starts[host] : starts[host + 1]]
+
+    @cached_property
+    def _by_host(self) -> tuple[Index, list[int]]:
+        active = np.flatnonzero(self.active).astype(np.int32)
+        order = active[np.argsort(self.host[active], kind="stable")]
+        return order, [0, *np.cumsum(self.host_sizes).tolist()]

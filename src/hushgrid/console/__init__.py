@@ -1,0 +1,1 @@
+"""What the operator sees: HTTP API, OpenADR, metrics and the web page."""

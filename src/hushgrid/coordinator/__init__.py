@@ -1,0 +1,1 @@
+"""The process that announces, settles and commits. It never sees a bid."""

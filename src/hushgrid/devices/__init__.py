@@ -1,0 +1,1 @@
+"""Models of home equipment, and adapters to the real thing."""

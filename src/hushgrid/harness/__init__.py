@@ -1,0 +1,1 @@
+"""Scenarios, launcher, faults, simulator, checker and attacks. Only the CLI imports it."""

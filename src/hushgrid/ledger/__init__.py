@@ -1,0 +1,1 @@
+"""The record of each interval, its hash chain, and where it is kept."""

@@ -1,0 +1,31 @@
+"""What a coordinator needs from the place where records are kept. Every call blocks, for a bounded time."""
+
+from typing import Protocol
+
+from hushgrid.ledger.record import Record
+
+
+class Unavailable(Exception):
+    """The ledger did not answer, or can't write. An append may or may not have happened."""
+
+
+class Conflict(Exception):
+    """An append was refused: the caller no longer leads, or the record does not follow the head."""
+
+
+class LedgerReader(Protocol):
+    def head(self) -> Record | None:
+        """The newest record. It reflects every append that returned before this call."""
+
+    def read(self, first: int, limit: int) -> list[Record]:
+        """Up to `limit` records from interval `first` on."""
+
+    def close(self) -> None: ...
+
+
+class Ledger(LedgerReader, Protocol):
+    def lead(self) -> bool:
+        """Take or keep the lead, if nobody else has it. Called a few times a second."""
+
+    def append(self, record: Record) -> None:
+        """Durably add the next record, if the caller still leads: one atomic compare-and-swap."""

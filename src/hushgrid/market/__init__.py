@@ -1,0 +1,1 @@
+"""Bids, prices and setpoints. No I/O."""

@@ -1,0 +1,110 @@
+"""A bid: how much power each device wants at each price.
+
+A row draws `p_max_kw` at or below `price_lo`, `p_min_kw` above `price_hi`, and falls linearly between.
+A device's curve is the sum of its rows. Consumption is positive, generation negative. At a step's own
+price we take its upper end; probing a hair above that price sees the lower one.
+"""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+from functools import cached_property
+from typing import NamedTuple, Self
+
+import msgspec
+import numpy as np
+
+from hushgrid.market.units import MAX_AGENT_KW, Flags, Floats, Index, Ints, to_units
+
+_CELLS_AT_ONCE = 1 << 16  # keeps the rows-by-probes temporaries in cache
+
+
+class Row(NamedTuple):
+    agent: int
+    device: str
+    p_max_kw: float
+    p_min_kw: float
+    price_lo: float
+    price_hi: float
+
+
+@dataclass(frozen=True, eq=False)
+class Bids:
+    """One interval's rows for some agents, in any order. `device` indexes `names`."""
+
+    names: tuple[str, ...]
+    agent: Index
+    device: Index
+    p_max_kw: Floats
+    p_min_kw: Floats
+    price_lo: Floats
+    price_hi: Floats
+
+    @classmethod
+    def from_rows(cls, rows: Iterable[Row]) -> Self:
+        listed = list(rows)
+        names = tuple(sorted({row.device for row in listed}))
+        numbers = np.array([row[2:] for row in listed], np.float64).reshape(-1, 4).T.copy()
+        agent = np.array([row.agent for row in listed], np.int32)
+        return cls(names, agent, np.array([names.index(row.device) for row in listed], np.int32), *numbers)
+
+    @classmethod
+    def from_bytes(cls, data: bytes) -> Self:
+        names, agent, device, *numbers = msgspec.msgpack.decode(data)
+        return cls(
+            tuple(names),
+            np.frombuffer(agent, np.int32),
+            np.frombuffer(device, np.int32),
+            *(np.frombuffer(column, np.float64) for column in numbers),
+        )
+
+    def to_bytes(self) -> bytes:
+        return msgspec.msgpack.encode([self.names, *(column.tobytes() for column in self._columns)])
+
+    def select(self, rows: Flags) -> "Bids":
+        return Bids(self.names, *(column[rows] for column in self._columns))
+
+    def unsound_agents(self) -> Index:
+        """Agents with a row that is not finite, is reversed, or adds up beyond the fixed-point range."""
+        sound = np.isfinite(self.price_lo) & np.isfinite(self.price_hi) & (self.price_lo <= self.price_hi)
+        sound &= self.p_min_kw <= self.p_max_kw
+        size_kw = np.where(sound, np.maximum(np.abs(self.p_max_kw), np.abs(self.p_min_kw)), np.inf)
+        agents, seat = np.unique(self.agent, return_inverse=True)
+        return agents[np.bincount(seat, size_kw, len(agents)) > MAX_AGENT_KW]
+
+    def power_kw(self, price: float) -> Floats:
+        """Each row's power at one price."""
+        return self.p_max_kw - self._drop_kw(np.arange(len(self.agent)), np.array([price]))[0]
+
+    def responses(self, agents: Index, probes: Floats) -> Ints:
+        """Net power of each of `agents` (ascending) at each of `probes` (ascending), in fixed point."""
+        seat = np.searchsorted(agents, self.agent)
+        below, above = self.price_hi < probes[0], self.price_lo >= probes[-1]
+        level_kw = np.bincount(seat, np.where(below, self.p_min_kw, self.p_max_kw), len(agents))
+        net_kw = np.tile(level_kw.astype(np.float64), (len(probes), 1))
+        moving = np.flatnonzero(~below & ~above & (self.p_max_kw > self.p_min_kw))
+        step = max(1, _CELLS_AT_ONCE // max(1, len(moving)))
+        for first in range(0, len(probes), step):
+            drop_kw = self._drop_kw(moving, probes[first : first + step])
+            cell = np.arange(len(drop_kw))[:, None] * len(agents) + seat[moving]
+            summed_kw = np.bincount(cell.ravel(), drop_kw.ravel(), len(drop_kw) * len(agents))
+            net_kw[first : first + step] -= summed_kw.reshape(len(drop_kw), len(agents))
+        return to_units(net_kw).T
+
+    def _drop_kw(self, rows: Ints, prices: Floats) -> Floats:
+        """How far below `p_max_kw` each row is, as prices by rows."""
+        low, span, past = self.price_lo[rows], self._span[rows], prices[:, None]
+        with np.errstate(over="ignore"):
+            share: Floats = np.clip((past - low) / span, 0.0, 1.0)
+        return share * self._swing_kw[rows]
+
+    @cached_property
+    def _span(self) -> Floats:
+        return np.maximum(self.price_hi - self.price_lo, 1e-300)
+
+    @cached_property
+    def _swing_kw(self) -> Floats:
+        return self.p_max_kw - self.p_min_kw
+
+    @property
+    def _columns(self) -> tuple[np.ndarray, ...]:
+        return self.agent, self.device, self.p_max_kw, self.p_min_kw, self.price_lo, self.price_hi

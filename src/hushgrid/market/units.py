@@ -1,0 +1,28 @@
+"""Power as fixed-point integers, so that mass is conserved exactly, and the market's tolerances."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+Floats = NDArray[np.float64]
+Ints = NDArray[np.int64]
+Index = NDArray[np.int32]
+Flags = NDArray[np.bool_]
+
+UNITS_PER_KW = 10**7
+MAX_AGENT_KW = 1e7
+"""The most that one agent's rows may add up to, either way. Masks stay above it."""
+MAX_FLEET_KW = 4e11
+"""The most that all agents together may bid, so that a total fits 63 bits."""
+MAX_PRICE = 1e9
+
+
+def to_units(power_kw: Floats) -> Ints:
+    return np.rint(power_kw * UNITS_PER_KW).astype(np.int64)
+
+
+def price_tolerance(price: float) -> float:
+    return max(0.01, 0.005 * abs(price))
+
+
+def balance_tolerance_kw(demand_kw: float) -> float:
+    return max(0.001, 0.001 * demand_kw)

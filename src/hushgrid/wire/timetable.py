@@ -1,0 +1,22 @@
+"""When gates close, and how long an interval may take. Hosts and coordinators share it."""
+
+import math
+
+import msgspec
+
+
+class Timetable(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    period_s: float | None = 300.0
+    """None plays intervals back to back: a gate closes once the interval before it is delivered."""
+    first_gate_at: float = 0.0
+    """Unix seconds at which interval 0's gate closes, if there is a period."""
+    deadline_s: float = 240.0
+    intervals: int | None = None
+    """Stop after this many."""
+
+    def gate_at(self, interval: int) -> float | None:
+        return None if self.period_s is None else self.first_gate_at + interval * self.period_s
+
+    def interval_at(self, wall_s: float) -> int | None:
+        """The newest interval whose gate has closed. Negative before the first."""
+        return None if self.period_s is None else math.floor((wall_s - self.first_gate_at) / self.period_s)
