@@ -1,0 +1,43 @@
+"""`python -m hushgrid.console CONFIG`: serves the console of the coordinator with that config.
+
+It runs at low priority, so that clearing comes first, and ends when the process that started it ends.
+"""
+
+import os
+import sys
+import threading
+import time
+from pathlib import Path
+
+from hushgrid.market.errors import BadInput
+
+_NICENESS = 15
+_PARENT_CHECK_S = 0.2
+
+
+def _end_with(parent: int) -> None:
+    while os.getppid() == parent:
+        time.sleep(_PARENT_CHECK_S)
+    os._exit(0)  # the console writes nothing, so has nothing to finish
+
+
+def main() -> int:
+    if len(sys.argv) != 2:
+        print("usage: python -m hushgrid.console CONFIG", file=sys.stderr)
+        return 2
+    threading.Thread(target=_end_with, args=(os.getppid(),), daemon=True).start()
+    os.nice(_NICENESS)
+    from hushgrid.console.server import serve  # a second of imports, which should be at low priority too
+
+    try:
+        serve(Path(sys.argv[1]))
+    except BadInput as error:
+        print(f"hushgrid console: {error}", file=sys.stderr)
+        return 2
+    except KeyboardInterrupt:
+        return 130
+    return 0
+
+
+if __name__ == "__main__":
+    raise SystemExit(main())

@@ -1,0 +1,76 @@
+"""The `[http]` table of a coordinator's config, and the tokens in it.
+
+A token is 256 random bits, shown once. The config keeps only its SHA-256, so reading the config grants
+nothing. A slow password hash would add nothing, because there is no dictionary to try.
+"""
+
+import hashlib
+import hmac
+import secrets
+from collections.abc import Iterable
+from typing import Annotated, Literal
+
+import msgspec
+
+from hushgrid.market.errors import BadInput
+
+Role = Literal["operator", "viewer", "metrics", "openadr"]
+"""An operator may read everything. A viewer may not export or verify. The others reach one feed each."""
+
+
+class Token(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    name: Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}\Z")]
+    """Who holds it. For OpenADR this is the client id, and the token is the client secret."""
+    role: Role
+    sha256: Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}\Z")]
+
+
+class HttpConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    listen: str = "127.0.0.1:8480"
+    """HOST:PORT. Without a host, loopback."""
+    cert_file: str | None = None
+    """PEM, relative to the config's folder. With `key_file` it turns TLS on."""
+    key_file: str | None = None
+    tokens: Annotated[tuple[Token, ...], msgspec.Meta(max_length=1000)] = ()
+
+    def __post_init__(self) -> None:
+        split_listen(self.listen)
+        if (self.cert_file is None) != (self.key_file is None):
+            raise BadInput("[http] needs both cert_file and key_file for TLS, or neither")
+        if len({token.name for token in self.tokens}) < len(self.tokens):
+            raise BadInput("[http] has two tokens with one name; rename or remove one")
+
+    @property
+    def url(self) -> str:
+        """Where a browser on this machine finds the console."""
+        host, port = split_listen(self.listen)
+        host = {"0.0.0.0": "127.0.0.1", "::": "::1"}.get(host, host)
+        return f"{'https' if self.cert_file else 'http'}://{f'[{host}]' if ':' in host else host}:{port}"
+
+    def link(self, secret: str) -> str:
+        """A link that signs a browser in. The console swaps its token for a cookie."""
+        return f"{self.url}/?token={secret}"
+
+
+def split_listen(listen: str) -> tuple[str, int]:
+    host, _, port = listen.rpartition(":")
+    if not (port.isascii() and port.isdigit() and len(port) <= 5 and 0 < int(port) < 65536):
+        raise BadInput(f"cannot listen on {listen!r}; write HOST:PORT, such as 127.0.0.1:8480")
+    return host.strip("[]") or "127.0.0.1", int(port)
+
+
+def mint_token(name: str, role: Role) -> tuple[str, Token]:
+    """A new secret to hand to its holder, and the entry to put in `HttpConfig.tokens`."""
+    secret = "hg_" + secrets.token_urlsafe(32)
+    return secret, Token(name, role, _digest(secret))
+
+
+def find_token(tokens: Iterable[Token], secret: str) -> Token | None:
+    """Compares with every entry, in constant time."""
+    digest = _digest(secret)
+    matches = [token for token in tokens if hmac.compare_digest(token.sha256, digest)]
+    return matches[0] if matches else None
+
+
+def _digest(secret: str) -> str:
+    return hashlib.sha256(secret.encode(errors="replace")).hexdigest()
