@@ -1,0 +1,66 @@
+"""Where a ledger is kept, as the `[ledger]` table of a config says, and how to open it.
+
+Opening touches neither disk nor network: a ledger that is away shows as `Unavailable` from each call.
+A store's module is imported only when it is used.
+"""
+
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from hushgrid.ledger.store import Ledger, LedgerReader
+
+
+class LedgerConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    kind: Literal["sqlite", "etcd"] = "sqlite"
+    path: str = "ledger.db"
+    """SQLite: the file. Coordinators on one machine may share it."""
+    endpoints: tuple[str, ...] = ()
+    """etcd: each member's client URL."""
+    prefix: str = "/hushgrid/"
+    """etcd: every key starts with this, so that one cluster can hold several ledgers."""
+    ca_file: str | None = None
+    """etcd over TLS: the authority that signed the members' certificates."""
+    cert_file: str | None = None
+    key_file: str | None = None
+
+    def __post_init__(self) -> None:
+        if self.kind == "sqlite":
+            if self.endpoints:
+                raise ValueError('`endpoints` needs kind = "etcd"')
+            return
+        scheme = "https://" if self.ca_file else "http://"
+        if not self.endpoints or not all(url.startswith(scheme) for url in self.endpoints):
+            raise ValueError(
+                "etcd needs `endpoints`: https://HOST:PORT with a `ca_file`, or http://HOST:PORT without one"
+            )
+        if bool(self.cert_file) != bool(self.key_file) or (self.cert_file and not self.ca_file):
+            raise ValueError("a client certificate needs all of `ca_file`, `cert_file` and `key_file`")
+
+    def relative_to(self, folder: Path) -> "LedgerConfig":
+        """The same ledger, with relative file names taken from the folder that holds the config."""
+        names = ("path",) if self.kind == "sqlite" else ("ca_file", "cert_file", "key_file")
+        files = {name: str(folder / getattr(self, name)) for name in names if getattr(self, name)}
+        return msgspec.structs.replace(self, **files)
+
+
+def open_ledger(config: LedgerConfig, coordinator: int) -> Ledger:
+    if config.kind == "etcd":
+        from hushgrid.ledger.etcd import EtcdLedger
+
+        return EtcdLedger(config, coordinator)
+    from hushgrid.ledger.sqlite import SqliteLedger
+
+    return SqliteLedger(Path(config.path))
+
+
+def open_reader(config: LedgerConfig) -> LedgerReader:
+    """Safe to share between threads. It creates nothing: a file that is not there yet is `Unavailable`."""
+    if config.kind == "etcd":
+        from hushgrid.ledger.etcd import EtcdReader
+
+        return EtcdReader(config)
+    from hushgrid.ledger.sqlite import SqliteReader
+
+    return SqliteReader(Path(config.path))
