@@ -1,0 +1,47 @@
+"""A coordinator as a real process: its logic, its ledger, its health file and its console."""
+
+import contextlib
+import time
+from collections.abc import Callable
+
+import msgspec
+
+from hushgrid.coordinator.config import HEALTH_FILE, CoordinatorConfig
+from hushgrid.coordinator.console_process import ConsoleProcess
+from hushgrid.coordinator.coordinator import Coordinator
+from hushgrid.ledger.location import open_ledger
+from hushgrid.wire.files import replace_file
+from hushgrid.wire.runtime import Runtime
+from hushgrid.wire.world import Node, World
+
+Wrap = Callable[[World, Callable[[World], Node]], Node]
+
+_HEALTH_EVERY_S = 0.25
+_CONSOLE_CHECK_S = 1.0
+
+
+def serve(config: CoordinatorConfig, wrap: Wrap | None = None) -> None:
+    """Run until SIGTERM or SIGINT. `wrap(world, build)` may put another node around the coordinator."""
+    with contextlib.ExitStack() as stack:
+        runtime = stack.enter_context(Runtime(config))
+        ledger = open_ledger(config.ledger, config.number)
+        stack.callback(runtime.finish_with, ledger.close)
+
+        def build(world: World) -> Node:
+            node = Coordinator(
+                world, config.number, runtime.membership, config.timetable, ledger, config.tuning
+            )
+            runtime.every(_HEALTH_EVERY_S, lambda: _write_health(config, runtime, node))
+            return node
+
+        node = build(runtime) if wrap is None else wrap(runtime, build)
+        if config.http is not None and config.source is not None:
+            console = stack.enter_context(contextlib.closing(ConsoleProcess(config.source)))
+            runtime.every(_CONSOLE_CHECK_S, console.keep_running)
+        runtime.run(node)
+
+
+def _write_health(config: CoordinatorConfig, runtime: Runtime, coordinator: Coordinator) -> None:
+    report = {"at": time.time(), "health": coordinator.health(), "dropped": dict(runtime.dropped)}
+    with contextlib.suppress(OSError):  # on a full disk, readers see the file grow old
+        replace_file(config.data_dir / HEALTH_FILE, msgspec.json.encode(report), durable=False)

@@ -1,0 +1,18 @@
+"""A host's TOML file. Read it with `wire.config.load_config`."""
+
+from pathlib import Path
+
+from hushgrid.wire.config import NodeConfig, Positive
+
+
+class HostConfig(NodeConfig, frozen=True, kw_only=True):
+    role = "host"
+
+    bids: Path | None = None
+    """A drop folder that bids are read from and setpoints written to."""
+    equipment: str | None = None
+    """Or "module:factory", where `factory(config)` returns an `Equipment`."""
+    keep_intervals: Positive | None = 288
+    """How many intervals the journal keeps. None keeps them all."""
+    expire_after: Positive = 12
+    """A setpoint expires after this many stale intervals in a row."""

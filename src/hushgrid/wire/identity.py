@@ -1,0 +1,103 @@
+"""A node's own key and certificate, and the TLS settings that go with them.
+
+Both ends of every link show a certificate from the enrolment authority, and nothing else is trusted.
+Sessions are never resumed, so each link checks expiry and revocation afresh.
+"""
+
+import ssl
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from cryptography.hazmat.primitives.serialization import load_pem_private_key
+
+from hushgrid.market.errors import BadInput
+from hushgrid.wire.names import parse_peer, peer_name
+from hushgrid.wire.world import Peer
+
+KEY_FILE = "node.key"
+CERTIFICATE_FILE = "node.crt"
+AUTHORITY_FILE = "authority.crt"
+
+
+class Credential(NamedTuple):
+    """What a certificate that TLS has verified says about its holder."""
+
+    peer: Peer
+    serial: int
+    expires_at: float
+
+
+class Identity:
+    def __init__(self, folder: Path, peer: Peer) -> None:
+        certificate = read_certificate(folder / CERTIFICATE_FILE)
+        authority = read_certificate(folder / AUTHORITY_FILE)
+        self.key = read_key(folder / KEY_FILE)
+        self.authority = public_key(authority)
+        self.credential = Credential(
+            peer, certificate.serial_number, certificate.not_valid_after_utc.timestamp()
+        )
+        holder = certificate.subject.rfc4514_string().removeprefix("CN=")
+        if holder != peer_name(peer):
+            raise BadInput(
+                f"{folder / CERTIFICATE_FILE}: it is {holder}'s, but the config is {peer_name(peer)}'s"
+            )
+        if certificate.issuer != authority.subject:
+            raise BadInput(
+                f"{folder / CERTIFICATE_FILE}: it was not issued by the {AUTHORITY_FILE} beside it"
+            )
+        try:
+            self.answering = _context(ssl.PROTOCOL_TLS_SERVER, folder)
+            self.dialling = _context(ssl.PROTOCOL_TLS_CLIENT, folder)
+        except OSError as error:
+            raise BadInput(
+                f"{folder / KEY_FILE}: it is not the key of {CERTIFICATE_FILE}: {error}"
+            ) from error
+        self.answering.num_tickets = 0
+
+
+def read_credential(certificate: dict[str, Any]) -> Credential:
+    """From `ssl`'s form of a peer's certificate. Raises `ValueError` if it names no node."""
+    subject = dict(part for group in certificate["subject"] for part in group)
+    expires_at = ssl.cert_time_to_seconds(certificate["notAfter"])
+    return Credential(
+        parse_peer(subject.get("commonName", "")), int(certificate["serialNumber"], 16), expires_at
+    )
+
+
+def read_certificate(path: Path) -> x509.Certificate:
+    try:
+        certificate = x509.load_pem_x509_certificate(path.read_bytes())
+        public_key(certificate)
+    except (OSError, ValueError) as error:
+        raise BadInput(f"{path}: can't read a certificate from it: {error}") from error
+    return certificate
+
+
+def read_key(path: Path) -> Ed25519PrivateKey:
+    try:
+        key = load_pem_private_key(path.read_bytes(), None)
+    except (OSError, ValueError, TypeError) as error:
+        raise BadInput(f"{path}: can't read a private key from it: {error}") from error
+    if not isinstance(key, Ed25519PrivateKey):
+        raise BadInput(f"{path}: it must be an Ed25519 key")
+    return key
+
+
+def public_key(certificate: x509.Certificate) -> Ed25519PublicKey:
+    key = certificate.public_key()
+    if not isinstance(key, Ed25519PublicKey):
+        raise ValueError("it is not for an Ed25519 key")
+    return key
+
+
+def _context(protocol: int, folder: Path) -> ssl.SSLContext:
+    context = ssl.SSLContext(protocol)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.check_hostname = False  # links check the node's name instead, whatever address it is at
+    context.verify_mode = ssl.CERT_REQUIRED
+    context.verify_flags |= ssl.VERIFY_X509_STRICT
+    context.load_cert_chain(folder / CERTIFICATE_FILE, folder / KEY_FILE)
+    context.load_verify_locations(folder / AUTHORITY_FILE)
+    return context
