@@ -1,0 +1,154 @@
+"""One agent's real devices, as the equipment of a host.
+
+Rules:
+- A device with a problem is bid as fixed load, left to its own default, and reported. It spoils no other bid.
+- A bid is safe for one interval, so no command outlives its bid by more than a short grace. At each gate, or
+  when a gate fails to come, the held setpoint is cut to the device's present limits and renewed.
+- Renewal stops when the host stops speaking. If this whole process dies, the last command runs out by itself.
+"""
+
+import logging
+import math
+import random
+import threading
+import time
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
+
+import msgspec
+import numpy as np
+
+from hushgrid.devices.model import Outlook, Segment, fixed, limits_kw, to_bids
+from hushgrid.devices.port import Command, DeviceProblem, Port
+from hushgrid.devices.prices import PriceMemory
+from hushgrid.market.bids import Bids
+from hushgrid.market.setpoints import Setpoints
+from hushgrid.market.units import Index
+
+GRACE_S = 20.0
+_GATE_OVERDUE_S = 5.0
+_MAX_SEGMENTS = 64
+
+log = logging.getLogger(__name__)
+
+
+class DeviceStatus(msgspec.Struct, frozen=True):
+    bid: list[tuple[float, float, float, float]]
+    """Segments: p_max_kw, p_min_kw, price_lo, price_hi."""
+    setpoint_kw: float | None
+    """None while it runs on its own default."""
+    problem: str | None
+
+
+class HouseholdStatus(msgspec.Struct, frozen=True):
+    interval: int | None
+    record_hash: str | None
+    price: float | None
+    stale_for: int
+    devices: dict[str, DeviceStatus]
+
+
+@dataclass
+class _Device:
+    port: Port
+    bid: list[Segment] = field(default_factory=list)
+    problem: str | None = None
+    held_kw: float | None = None
+
+
+class Household:
+    def __init__(
+        self,
+        ports: Mapping[str, Port],
+        period_s: float,
+        prices: PriceMemory,
+        now: Callable[[], float] = time.monotonic,
+        wall: Callable[[], float] = time.time,
+    ) -> None:
+        self._devices = {name: _Device(port) for name, port in ports.items()}
+        self._period_s, self._prices, self._now, self._wall = period_s, prices, now, wall
+        self._stagger = random.uniform(-1, 1)
+        self._lock = threading.Lock()
+        self._bid_at = self._acted_at = -math.inf
+        self._latest: Setpoints | None = None
+
+    def bids(self, interval: int, agents: Index) -> Bids:
+        with self._lock:
+            self._rebid()
+            self._command()
+            return to_bids((name, agents[:1], device.bid) for name, device in self._devices.items())
+
+    def act(self, setpoints: Setpoints) -> None:
+        usable = ~setpoints.expired & ~np.isnan(setpoints.acted_at)
+        rows = zip(setpoints.device[usable], setpoints.setpoint_kw[usable].tolist(), strict=True)
+        given_kw = {setpoints.names[device]: power_kw for device, power_kw in rows}
+        with self._lock:
+            if self._now() - self._bid_at > self._period_s:
+                self._rebid()
+            for name, device in self._devices.items():
+                device.held_kw = None if device.problem else given_kw.get(name)
+            self._latest, self._acted_at = setpoints, self._now()
+            self._prices.note(setpoints)
+            self._command()
+
+    def tick(self) -> None:
+        """Call often, to stand in for a gate that does not come."""
+        with self._lock:
+            if self._now() - self._bid_at > self._period_s + _GATE_OVERDUE_S:
+                self._rebid()
+                self._command()
+
+    def release(self) -> None:
+        """Hand every device back to its own default, until the next setpoint."""
+        with self._lock:
+            self._acted_at = -math.inf
+            self._command()
+
+    def status(self) -> HouseholdStatus:
+        with self._lock:
+            devices = {name: _status_of(device) for name, device in self._devices.items()}
+            if (latest := self._latest) is None:
+                return HouseholdStatus(None, None, None, 0, devices)
+            stale_for = int(latest.stale_for.max(initial=0))
+            return HouseholdStatus(latest.interval, latest.hash, latest.price, stale_for, devices)
+
+    def _rebid(self) -> None:
+        self._bid_at = self._now()
+        outlook = self._prices.outlook(self._period_s / 3600, self._stagger)
+        for name, device in self._devices.items():
+            try:
+                device.bid, device.problem = _checked_bid(device.port, outlook), None
+            except DeviceProblem as problem:
+                if device.problem is None:
+                    log.warning("%s is bid as fixed load: %s", name, problem)
+                device.bid, device.problem = [fixed(device.port.fixed_kw())], str(problem)
+                device.held_kw = None
+
+    def _command(self) -> None:
+        host_is_silent = self._now() - self._acted_at > 2 * self._period_s + GRACE_S
+        stale = self._latest is None or bool(self._latest.stale_for.any())
+        ends_at = self._wall() + self._bid_at + self._period_s - self._now()
+        for device in self._devices.values():
+            if device.held_kw is None or host_is_silent:
+                device.port.command = None
+            else:
+                power_kw = float(np.clip(device.held_kw, *limits_kw(device.bid)))
+                device.port.command = Command(power_kw, stale, ends_at, ends_at + GRACE_S)
+
+
+def _checked_bid(port: Port, outlook: Outlook) -> list[Segment]:
+    reading = port.reading()
+    try:
+        bid = [Segment(*map(float, segment)) for segment in port.model.bid(reading, outlook)]
+    except Exception as error:  # models can be anyone's code, and one must not take the home down
+        raise DeviceProblem(f"its model failed: {error!r}") from error
+    rows = to_bids([("device", np.zeros(1, np.int32), bid)])
+    if not 0 < len(bid) <= _MAX_SEGMENTS or len(rows.unsound_agents()):
+        raise DeviceProblem("its model made a bid that is empty, reversed, too large or not a number")
+    return bid
+
+
+def _status_of(device: _Device) -> DeviceStatus:
+    bid = [(float(high), float(low), float(start), float(end)) for high, low, start, end in device.bid]
+    command = device.port.command
+    return DeviceStatus(bid, None if command is None else command.setpoint_kw, device.problem)

@@ -1,0 +1,95 @@
+"""The interface of a device: readings in, a bid out.
+
+The rule for every model: *any* power within its bid, held for the whole interval, keeps the device within
+its limits and its duties. The market can then do no harm, whatever price it finds.
+
+A model holds settings only, and does no I/O. Its numbers are floats for one home and arrays for a fleet, so
+it uses NumPy and never branches on them. Consumption is positive, generation negative.
+"""
+
+from collections.abc import Iterable, Mapping
+from typing import TYPE_CHECKING, Annotated, NamedTuple, Protocol
+
+import msgspec
+import numpy as np
+
+from hushgrid.market.bids import Bids
+from hushgrid.market.units import MAX_AGENT_KW, MAX_PRICE, Floats, Index
+
+if TYPE_CHECKING:
+    Numbers = float | Floats
+else:
+    Numbers = float  # what a settings file may hold; constructors take arrays unchecked
+
+Positive = Annotated[Numbers, msgspec.Meta(gt=0, le=MAX_AGENT_KW)]
+NotNegative = Annotated[Numbers, msgspec.Meta(ge=0, le=MAX_AGENT_KW)]
+Percent = Annotated[Numbers, msgspec.Meta(ge=0, le=100)]
+Price = Annotated[Numbers, msgspec.Meta(ge=-MAX_PRICE, le=MAX_PRICE)]
+Reading = Mapping[str, Numbers]
+Ranges = Mapping[str, tuple[Numbers, Numbers]]
+
+METER_SLACK = 1.2
+"""A meter may read this many times a device's rating before we call it nonsense."""
+_STAGGER_SHARE = 0.1
+_RAMP_SHARE = 0.25
+
+
+class Segment(NamedTuple):
+    """Draws `p_max_kw` up to `price_lo`, `p_min_kw` from `price_hi`, and falls linearly between."""
+
+    p_max_kw: Numbers
+    p_min_kw: Numbers
+    price_lo: Numbers
+    price_hi: Numbers
+
+
+class Outlook(NamedTuple):
+    """What a device knows at gate closure, besides its own readings."""
+
+    interval_h: float
+    cheap_price: float
+    dear_price: float
+    stagger: Numbers = 0.0
+    """From -1 to 1, and different in each home, so that like devices don't all switch at one price."""
+
+    def worth(self, urgency: Numbers) -> Numbers:
+        """The price of energy to a device that is sated (0), in need (1), or between."""
+        spread = self.dear_price - self.cheap_price
+        return self.cheap_price + (urgency + _STAGGER_SHARE * self.stagger) * spread
+
+    @property
+    def ramp(self) -> float:
+        """The span of prices over which to go from on to off. Steps make a fleet move as one."""
+        return _RAMP_SHARE * (self.dear_price - self.cheap_price)
+
+
+class Model(Protocol):
+    def readings(self) -> Ranges:
+        """Each reading that the bid needs, with its least and greatest believable value.
+
+        Must include `power_kw`, which is bid as fixed load when another reading fails.
+        """
+
+    def bid(self, reading: Reading, outlook: Outlook) -> list[Segment]:
+        """Segments that add up to the device's curve."""
+
+
+def fixed(power_kw: Numbers) -> Segment:
+    return Segment(power_kw, power_kw, 0.0, 0.0)
+
+
+def limits_kw(bid: list[Segment]) -> tuple[Numbers, Numbers]:
+    """The least and the most that a bid can be set to."""
+    return sum(segment.p_min_kw for segment in bid), sum(segment.p_max_kw for segment in bid)
+
+
+def to_bids(devices: Iterable[tuple[str, Index, list[Segment]]]) -> Bids:
+    """The market's rows, from each device's name, the agents that own one, and their bid."""
+    names: list[str] = []
+    labels, numbers = [np.empty((2, 0), np.int32)], [np.empty((4, 0))]
+    for name, agents, bid in devices:
+        for segment in bid:
+            labels.append(np.stack([agents, np.full_like(agents, len(names))]))
+            numbers.append(np.array([np.broadcast_to(n, agents.shape) for n in segment], np.float64))
+        names.append(name)
+    return Bids(tuple(names), *np.hstack(labels), *np.hstack(numbers))

@@ -1,0 +1,32 @@
+"""What counts as cheap and as dear, learnt from the last day's committed prices.
+
+The memory is long on purpose. Thresholds that follow the last few prices feed back into the next one.
+"""
+
+from collections import deque
+
+import numpy as np
+
+from hushgrid.devices.model import Numbers, Outlook
+from hushgrid.market.setpoints import Setpoints
+
+REMEMBERED = 288
+_FIRST_GUESS = (30.0, 170.0)
+_LEAST_SPREAD = 20.0
+
+
+class PriceMemory:
+    def __init__(self) -> None:
+        guesses = np.linspace(*_FIRST_GUESS, REMEMBERED)
+        # Interleaved, so that forgetting the guesses one by one does not tilt the range.
+        self._prices = deque(guesses.reshape(12, -1).T.ravel().tolist(), REMEMBERED)
+
+    def note(self, setpoints: Setpoints) -> None:
+        """A stale record only repeats an old price, so it teaches nothing."""
+        if setpoints.price is not None and not setpoints.stale_for.any():
+            self._prices.append(setpoints.price)
+
+    def outlook(self, interval_h: float, stagger: Numbers) -> Outlook:
+        cheap, dear = np.quantile(self._prices, (0.1, 0.9)).tolist()
+        widen = max(0.0, _LEAST_SPREAD - (dear - cheap)) / 2
+        return Outlook(interval_h, cheap - widen, dear + widen, stagger)
