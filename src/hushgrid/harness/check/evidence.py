@@ -1,0 +1,80 @@
+"""What the judge is given, besides the bids and the records. Plain data."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Annotated, Self
+
+import msgspec
+import numpy as np
+
+from hushgrid.market.setpoints import Setpoints
+from hushgrid.market.units import Flags, Floats, Index
+
+Number = Annotated[int, msgspec.Meta(ge=0, lt=2**31)]
+
+
+@dataclass(frozen=True, eq=False)
+class Terms:
+    """What the run was meant to do."""
+
+    generator: Flags
+    """By agent number. The others are homes."""
+    intervals: int
+    price_floor: float
+    price_cap: float
+    min_homes: int = 1
+    deadline_s: float | None = None
+    """If known, no fresh record may be committed later than this after its gate."""
+    expire_after: int = 12
+    """Stale intervals in a row for which a device holds its setpoint."""
+    clocks_jumped: bool = False
+    """Times from different nodes, or from one, can't be compared. A `clock_jump` fault says the same."""
+
+
+class Fault(msgspec.Struct, frozen=True):
+    """A line of `faults.jsonl`. Any kind excuses its `agents` from taking part, from `interval` to `until`.
+
+    `slow_host` lasts the whole run unless it has an `until`. `disk_wipe` and `disk_rollback` also excuse
+    rows that are missing up to then. `clock_jump` turns the comparison of times off.
+    """
+
+    interval: Number
+    kind: str
+    agents: list[Number] = []
+    until: Number | None = None
+    """The last interval that it touched, if that is a later one."""
+
+    @property
+    def last(self) -> int:
+        return max(self.interval, self.until or 0)
+
+
+@dataclass(frozen=True, eq=False)
+class Acts:
+    """One interval's rows from all the devices' journals. `device` indexes `names`, and `hash` `hashes`."""
+
+    names: Sequence[str]
+    hashes: Sequence[str | None]
+    agent: Index
+    device: Index
+    hash: Index
+    setpoint_kw: Floats
+    stale: Flags
+    acted_at: Floats
+    """NaN where the device came back too late to act."""
+
+    @classmethod
+    def from_journals(cls, entries: Sequence[Setpoints]) -> Self:
+        """From what each host's journal holds for one interval. No entries make no rows."""
+        starts = np.cumsum([0, *(len(entry.names) for entry in entries)], dtype=np.int32)
+        numbers, floats = np.empty(0, np.int32), np.empty(0, np.float64)
+        return cls(
+            [name for entry in entries for name in entry.names],
+            [entry.hash for entry in entries],
+            np.concatenate([numbers, *(entry.agent for entry in entries)]),
+            np.concatenate([numbers, *(entry.device + starts[i] for i, entry in enumerate(entries))]),
+            np.repeat(np.arange(len(entries), dtype=np.int32), [len(entry.agent) for entry in entries]),
+            np.concatenate([floats, *(entry.setpoint_kw for entry in entries)]),
+            np.concatenate([numbers, *(entry.stale_for for entry in entries)]) > 0,
+            np.concatenate([floats, *(entry.acted_at for entry in entries)]),
+        )
