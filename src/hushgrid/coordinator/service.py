@@ -25,7 +25,7 @@ def serve(config: CoordinatorConfig, wrap: Wrap | None = None) -> None:
     with contextlib.ExitStack() as stack:
         runtime = stack.enter_context(Runtime(config))
         ledger = open_ledger(config.ledger, config.number)
-        stack.callback(runtime.finish_with, ledger.close)
+        stack.callback(runtime.submit, ledger.close)  # on the thread that uses it, after its last call
 
         def build(world: World) -> Node:
             node = Coordinator(
