@@ -12,18 +12,18 @@ import msgspec
 from hushgrid.ledger.store import Ledger, LedgerReader
 
 
-class LedgerConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+class LedgerConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     kind: Literal["sqlite", "etcd"] = "sqlite"
-    path: str = "ledger.db"
+    path: Path = Path("ledger.db")
     """SQLite: the file. Coordinators on one machine may share it."""
     endpoints: tuple[str, ...] = ()
     """etcd: each member's client URL."""
     prefix: str = "/hushgrid/"
     """etcd: every key starts with this, so that one cluster can hold several ledgers."""
-    ca_file: str | None = None
+    ca_file: Path | None = None
     """etcd over TLS: the authority that signed the members' certificates."""
-    cert_file: str | None = None
-    key_file: str | None = None
+    cert_file: Path | None = None
+    key_file: Path | None = None
 
     def __post_init__(self) -> None:
         if self.kind == "sqlite":
@@ -38,11 +38,11 @@ class LedgerConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit
         if bool(self.cert_file) != bool(self.key_file) or (self.cert_file and not self.ca_file):
             raise ValueError("a client certificate needs all of `ca_file`, `cert_file` and `key_file`")
 
-    def relative_to(self, folder: Path) -> "LedgerConfig":
-        """The same ledger, with relative file names taken from the folder that holds the config."""
-        names = ("path",) if self.kind == "sqlite" else ("ca_file", "cert_file", "key_file")
-        files = {name: str(folder / getattr(self, name)) for name in names if getattr(self, name)}
-        return msgspec.structs.replace(self, **files)
+
+class LedgerFile(msgspec.Struct, frozen=True):
+    """Any TOML file with a `[ledger]` table, such as a coordinator's."""
+
+    ledger: LedgerConfig
 
 
 def open_ledger(config: LedgerConfig, coordinator: int) -> Ledger:

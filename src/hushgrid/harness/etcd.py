@@ -1,0 +1,70 @@
+"""A real three-member etcd for a run: each member one process that can be killed, paused and restarted.
+
+Start every command in `argv`, in any order, and restart any that dies with the same command. A member's
+process id stands for its etcd too. Its data folder is its whole disk, and may be wiped or rolled back.
+"""
+
+import random
+import socket
+import sys
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from hushgrid.ledger.gateway import client_context, http_client
+from hushgrid.ledger.location import LedgerConfig
+from hushgrid.ledger.member.config import Address, MemberConfig
+from hushgrid.ledger.member.process import find_etcd
+from hushgrid.ledger.member.provision import provision
+from hushgrid.ledger.member.status import ask
+from hushgrid.wire.config import load_table
+
+MEMBERS = 3
+_PORTS = range(10_000, 16_000)
+"""Below those that the kernel hands out, so that no outgoing connection takes a dead member's port."""
+
+
+@dataclass(frozen=True)
+class EtcdCluster:
+    ledger: LedgerConfig
+    """For the coordinators' configs, and for `open_reader`."""
+    member_files: list[Path]
+
+    @property
+    def argv(self) -> list[list[str]]:
+        return [[sys.executable, "-m", "hushgrid.cli", "ledger", "member", str(f)] for f in self.member_files]
+
+    def serving(self) -> list[int]:
+        """The members that have caught up and have a quorum. A cluster is ready when all are."""
+        config, serving = load_table(self.member_files[0], MemberConfig), []
+        with http_client(client_context(config.ca_file, config.cert_file, config.key_file)) as client:
+            for number in range(MEMBERS):
+                try:
+                    if ask(client, config, number).state == "serving":
+                        serving.append(number)
+                except ConnectionError:
+                    continue
+        return serving
+
+
+def provision_etcd(
+    config_dir: Path, data_dirs: Sequence[Path], members: Sequence[Address] | None = None, tls: bool = True
+) -> EtcdCluster:
+    """Writes configs and keys under `config_dir`, and starts nothing. By default, on free loopback ports."""
+    find_etcd()
+    made = provision(config_dir, members or loopback_members(), [data.absolute() for data in data_dirs], tls)
+    return EtcdCluster(made.ledger, made.member_files)
+
+
+def loopback_members() -> list[Address]:
+    ports = filter(_is_free, random.SystemRandom().sample(_PORTS, len(_PORTS)))
+    return [Address("127.0.0.1", next(ports), next(ports), next(ports)) for _ in range(MEMBERS)]
+
+
+def _is_free(port: int) -> bool:
+    with socket.socket() as probe:
+        try:
+            probe.bind(("127.0.0.1", port))
+        except OSError:
+            return False
+    return True

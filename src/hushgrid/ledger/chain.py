@@ -1,0 +1,50 @@
+"""Walking a chain of records, wherever they come from.
+
+A chain that verifies is unaltered *up to its head*. Only a hash known from elsewhere, such as a host's
+newest record, shows that its end has not been cut off or rewritten.
+"""
+
+from collections.abc import Iterable, Iterator
+
+from hushgrid.ledger.record import Record
+from hushgrid.ledger.store import LedgerReader
+
+_PAGE_RECORDS = 256
+
+
+class BrokenChain(Exception):
+    """The message says at which interval, and how."""
+
+
+def walk(reader: LedgerReader) -> Iterator[Record]:
+    """Every record up to the present head, checked, in bounded memory. Appends may go on meanwhile."""
+    return linked(_pages(reader))
+
+
+def linked(records: Iterable[Record]) -> Iterator[Record]:
+    previous = None
+    for interval, record in enumerate(records):
+        if record.interval != interval:
+            raise BrokenChain(f"record {interval} is missing: record {record.interval} is in its place")
+        if not record.follows(previous):
+            raise BrokenChain(f"record {interval} does not follow the one before it: one of them is altered")
+        yield record
+        previous = record
+
+
+def last(records: Iterable[Record]) -> Record | None:
+    newest = None
+    for record in records:
+        newest = record
+    return newest
+
+
+def _pages(reader: LedgerReader) -> Iterator[Record]:
+    head = reader.head()
+    end = 0 if head is None else head.interval + 1
+    for first in range(0, end, _PAGE_RECORDS):
+        wanted = min(_PAGE_RECORDS, end - first)
+        page = reader.read(first, wanted)
+        yield from page
+        if len(page) < wanted:
+            raise BrokenChain(f"record {first + len(page)} is missing")

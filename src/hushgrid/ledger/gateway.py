@@ -1,0 +1,100 @@
+"""Calls to etcd's JSON gateway, on whichever member answers.
+
+A paused or black-holed member looks just like a slow one, so the first attempt on each member is short, and
+each later lap over the members is twice as patient. A call may therefore take effect more than once, and
+late: send only what is safe to repeat.
+"""
+
+import base64
+import ssl
+import time
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+import httpx
+import msgspec
+
+from hushgrid.ledger.store import Unavailable
+from hushgrid.market.errors import BadInput
+
+_PAUSE_BETWEEN_LAPS_S = 0.05
+_FINAL_CODES = {3, 5, 7, 8, 9, 16}
+"""The gRPC codes for which every member would give the same answer."""
+
+
+class Refused(Unavailable):
+    """The cluster answered, and said no."""
+
+
+def encoded(data: bytes | str) -> str:
+    return base64.b64encode(data.encode() if isinstance(data, str) else data).decode()
+
+
+def client_context(ca_file: Path | None, cert_file: Path | None, key_file: Path | None) -> ssl.SSLContext:
+    """Trusts only the given authority."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    try:
+        if ca_file:
+            context.load_verify_locations(ca_file)
+        if cert_file:
+            context.load_cert_chain(cert_file, key_file)
+    except OSError as error:
+        raise BadInput(f"the ledger's TLS files ({ca_file}, {cert_file}, {key_file}): {error}") from error
+    return context
+
+
+def http_client(context: ssl.SSLContext) -> httpx.Client:
+    limits = httpx.Limits(max_connections=32, keepalive_expiry=60)
+    return httpx.Client(verify=context, trust_env=False, limits=limits)
+
+
+class Gateway:
+    """Safe to share between threads."""
+
+    def __init__(self, client: httpx.Client, endpoints: Sequence[str], first: int = 0) -> None:
+        self._client = client
+        self._endpoints = [url.rstrip("/") for url in endpoints]
+        self._preferred = first % len(endpoints)
+
+    def call(self, method: str, request: object, *, within_s: float = 4.0, attempt_s: float = 0.4) -> Any:
+        """`method` is a path under /v3/, such as "kv/range". Raises `Unavailable`."""
+        deadline = time.monotonic() + within_s
+        body = msgspec.json.encode(request)
+        problems: dict[str, str] = {}
+        while True:
+            start, anyone_there = self._preferred, False
+            for step in range(len(self._endpoints)):
+                at = (start + step) % len(self._endpoints)
+                url, left_s = self._endpoints[at], deadline - time.monotonic()
+                if left_s <= 0:
+                    raise _no_answer(problems)
+                try:
+                    answer = self._post(f"{url}/v3/{method}", body, min(attempt_s, left_s))
+                except (httpx.HTTPError, OSError, ValueError, msgspec.DecodeError) as error:
+                    problems[url] = str(error) or type(error).__name__
+                    anyone_there |= not isinstance(error, httpx.ConnectError)
+                    self._preferred = (at + 1) % len(self._endpoints)
+                else:
+                    self._preferred = at
+                    return answer
+            if not anyone_there:
+                raise _no_answer(problems)
+            attempt_s *= 2
+            time.sleep(_PAUSE_BETWEEN_LAPS_S)
+
+    def _post(self, url: str, body: bytes, timeout_s: float) -> Any:
+        response = self._client.post(url, content=body, timeout=timeout_s)
+        answer = msgspec.json.decode(response.content, type=dict) if response.content[:1] == b"{" else None
+        if answer is None:
+            raise ValueError(f"HTTP {response.status_code}, not from etcd's JSON gateway")
+        if response.status_code == 200 and "error" not in answer:
+            return answer
+        if answer.get("code") in _FINAL_CODES:
+            raise Refused(f"etcd refused: {answer.get('message')}")
+        raise ValueError(str(answer.get("message") or answer.get("error")))
+
+
+def _no_answer(problems: dict[str, str]) -> Unavailable:
+    details = "; ".join(f"{url}: {problem}" for url, problem in sorted(problems.items()))
+    return Unavailable(f"no etcd member answered with a quorum behind it ({details})")

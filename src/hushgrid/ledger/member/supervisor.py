@@ -1,0 +1,194 @@
+"""Runs one member's etcd by `rules`, for ever. It keeps nothing on disk of its own, and may die anywhere."""
+
+import logging
+import secrets
+import socket
+import subprocess
+import time
+from collections.abc import Sequence
+from pathlib import Path
+from typing import NoReturn
+
+from msgspec.structs import replace
+
+from hushgrid.ledger.gateway import Gateway, client_context, encoded, http_client
+from hushgrid.ledger.member import rules
+from hushgrid.ledger.member.config import MemberConfig
+from hushgrid.ledger.member.disk import Disk, Life
+from hushgrid.ledger.member.process import find_etcd, member_name, start_etcd, stop_etcd
+from hushgrid.ledger.member.raft_log import commit_all
+from hushgrid.ledger.member.rules import Others, Status
+from hushgrid.ledger.member.status import StatusServer, ask
+from hushgrid.ledger.store import Unavailable
+
+_LOOK_EVERY_S = 0.05
+_LOOK_WHILE_SERVING_S = 0.25
+_PATIENCE_S = 10.0
+"""How long all may be adrift before they start over. It doubles each time: a big ledger is slow to copy."""
+_MAX_PATIENCE_S = 1800.0
+_MAX_BACKOFF_S = 5.0
+_CHANGE_S = 3.0
+
+log = logging.getLogger(__name__)
+
+
+class Supervisor:
+    def __init__(self, config: MemberConfig) -> None:
+        find_etcd()
+        self._config = config
+        self._client = http_client(client_context(config.ca_file, config.cert_file, config.key_file))
+        self._disk = Disk(config.data_dir)
+        self._lock = self._disk.lock()
+        self._status = Status(number=config.number, peer_urls=config.peer_urls, state="starting")
+        self._etcd: subprocess.Popen[bytes] | None = None
+        self._patience_s = _PATIENCE_S
+        self._unheard: dict[int, str] = {}
+        self._said = ""
+
+    def run(self) -> NoReturn:
+        StatusServer(self._config, lambda: self._status)
+        while True:
+            try:
+                self._watch(self._wait())
+            except (Unavailable, OSError) as error:
+                self._say(f"starting over: {error}")
+            finally:
+                self._status = replace(self._status, state="starting", invites=None)
+                self._stop()
+            self._status = replace(self._status, failures=self._status.failures + 1)
+            time.sleep(min(_LOOK_EVERY_S * 2 ** min(self._status.failures, 10), _MAX_BACKOFF_S))
+
+    def _wait(self) -> Path:
+        """Until the rules let etcd start. Returns the folder that it was started on."""
+        life = self._disk.most_complete()
+        last, term = (life.log.last, life.log.term) if life else ((0, 0), 0)
+        me = replace(self._status, state="waiting", wait=secrets.token_hex(16), last=last, term=term)
+        self._status = me
+        while True:
+            others = self._others()
+            if sponsor := rules.sponsor(me, others):
+                self._status = replace(me, state="running")
+                return self._join(sponsor, life)
+            if rules.invitee(me, others, others) and (invitee := rules.invitee(me, others, self._others())):
+                self._status = replace(me, state="running")
+                return self._found(invitee, life, max(one.term for one in (me, *others) if one))
+            if self._unheard:
+                away = "; ".join(f"member {number} ({why})" for number, why in sorted(self._unheard.items()))
+                self._say(f"no quorum, and this disk may be out of date: waiting for {away}")
+            time.sleep(_LOOK_EVERY_S)
+
+    def _join(self, sponsor: Status, life: Life | None) -> Path:
+        """etcd refuses to add a peer URL that is in use, so a successful add proves the former self gone."""
+        self._say(f"joining through member {sponsor.number}, with an empty log")
+        folder = self._disk.begin_life(keep=life)
+        urls, gateway = self._config.peer_urls, Gateway(self._client, [sponsor.client_url])
+        mine = [urls[self._config.number]]
+        for member in gateway.call("cluster/member/list", {})["members"]:
+            if member["peerURLs"] == mine:
+                gateway.call("cluster/member/remove", {"ID": member["ID"]}, attempt_s=_CHANGE_S)
+        members = gateway.call("cluster/member/add", {"peerURLs": mine}, attempt_s=_CHANGE_S)["members"]
+        present = {url for member in members for url in member["peerURLs"]}
+        cluster = ",".join(f"{member_name(at)}={url}" for at, url in enumerate(urls) if url in present)
+        self._start(folder, [f"--initial-cluster={cluster}", "--initial-cluster-state=existing"])
+        return folder
+
+    def _found(self, invitee: Status, life: Life | None, term: int) -> Path:
+        if life is None:
+            self._say("every member's disk is empty: starting a new ledger")
+            folder, flags = self._disk.begin_life(keep=None), [f"--initial-cluster-token={self._status.wait}"]
+        else:
+            self._say(f"all members are back, and this log is the most complete (entry {life.log.last[1]})")
+            # The clock makes this founding outrank an abandoned one whose disk turns up again later.
+            commit_all(life.folder, max(term + 1, int(time.time())))
+            folder, flags = life.folder, ["--force-new-cluster"]
+        self._start(folder, flags, hidden_port=_free_port(self._config.bind))
+        while not self._has_quorum():
+            if self._exited():
+                raise Unavailable("etcd can't start from this disk; see its messages above")
+            time.sleep(_LOOK_EVERY_S)
+        self._status = replace(self._status, invites=invitee.wait)
+        return folder
+
+    def _watch(self, folder: Path) -> None:
+        """Until etcd exits, or ought to."""
+        hopeful_at = time.monotonic()
+        while not self._exited():
+            founder = self._status.invites is not None
+            if not founder and self._has_quorum():
+                self._serve(folder)
+                hopeful_at = time.monotonic()
+                time.sleep(_LOOK_WHILE_SERVING_S)
+                continue
+            if self._status.state == "serving":
+                self._say("no quorum")
+            me = self._status = replace(self._status, state="running")
+            others = self._others()
+            if founder and all(other and other.state == "serving" for other in others):
+                self._open_to_clients(folder)
+            elif rules.deserted(me, others):
+                raise Unavailable("the other members have both restarted")
+            elif not rules.adrift(me, others):
+                hopeful_at = time.monotonic()
+            elif time.monotonic() - hopeful_at > self._patience_s:
+                self._patience_s = min(2 * self._patience_s, _MAX_PATIENCE_S)
+                raise Unavailable("all members are up, but find no quorum; are their peer ports open?")
+            time.sleep(_LOOK_EVERY_S)
+        raise Unavailable("etcd exited")
+
+    def _serve(self, folder: Path) -> None:
+        if self._status.state != "serving":
+            self._status = replace(self._status, state="serving", failures=0)
+            self._patience_s = _PATIENCE_S
+            self._say("caught up, and serving")
+            self._disk.keep_only(folder)
+
+    def _open_to_clients(self, folder: Path) -> None:
+        """The one restart that is trusted: this process has held the disk throughout."""
+        self._status = replace(self._status, invites=None)
+        self._stop()
+        self._start(folder, ["--initial-cluster-state=existing"])
+
+    def _start(self, folder: Path, flags: Sequence[str], hidden_port: int | None = None) -> None:
+        config, port = self._config, hidden_port or self._config.address.client_port
+        self._etcd = start_etcd(config, folder, port, flags, self._lock)
+        self._status = replace(self._status, client_url=config.url(config.address.host, port))
+
+    def _stop(self) -> None:
+        if self._etcd is not None:
+            stop_etcd(self._etcd, hand_over=any(one and one.state == "serving" for one in self._others()))
+            self._etcd = None
+
+    def _exited(self) -> bool:
+        return self._etcd is None or self._etcd.poll() is not None
+
+    def _has_quorum(self) -> bool:
+        """A linearizable read is answered only with a quorum, and only by a member that has caught up."""
+        gateway = Gateway(self._client, [self._status.client_url])
+        try:
+            gateway.call("kv/range", {"key": encoded("quorum")}, within_s=1.0, attempt_s=1.0)
+        except Unavailable:
+            return False
+        return True
+
+    def _others(self) -> Others:
+        others: list[Status | None] = []
+        self._unheard = {}
+        for number in range(len(self._config.members)):
+            if number != self._config.number:
+                try:
+                    others.append(ask(self._client, self._config, number))
+                except ConnectionError as error:
+                    others.append(None)
+                    self._unheard[number] = str(error)
+        return others
+
+    def _say(self, news: str) -> None:
+        if news != self._said:
+            self._said = news
+            log.info("ledger member %d: %s", self._config.number, news)
+
+
+def _free_port(address: str) -> int:
+    with socket.socket(socket.AF_INET6 if ":" in address else socket.AF_INET) as probe:
+        probe.bind((address, 0))
+        return int(probe.getsockname()[1])
