@@ -70,7 +70,8 @@ class Offers:
         self.made: Flags = np.bincount(seat, minlength=len(self.agent)) > 0
 
     def by_device(self, row_kw: Floats) -> Floats:
-        return np.asarray(np.bincount(self.row_seat, row_kw, len(self.agent)), np.float64)
+        device_kw: Floats = np.asarray(np.bincount(self.row_seat, row_kw, len(self.agent)), np.float64)
+        return device_kw
 
     def curves_of(self, agents: Flags) -> Curves:
         return self.curves.select(agents[self.row_agent])
