@@ -79,7 +79,7 @@ def _judge_price(terms: Terms, price: float, taking_part: Flags, offers: Offers,
     if isinstance(truth, Imbalance):
         blame.say(4, f"fresh, but its participants have a {truth.reason} of {abs(truth.net_kw):.6g} kW")
     elif abs(price - truth.nearest(price)) > price_tolerance(truth.nearest(price)):
-        blame.say(2, f"the price is {price:.8g}, and the optimum {truth.lowest:.8g} to {truth.highest:.8g}")
+        blame.say(2, f"the price is {price:.6g}, and the nearest optimum {truth.nearest(price):.6g}")
 
 
 def _judge_choices(price: float, scheduled: Flags, power_kw: Floats, offers: Offers, blame: Blame) -> None:

@@ -70,8 +70,7 @@ class Offers:
         self.made: Flags = np.bincount(seat, minlength=len(self.agent)) > 0
 
     def by_device(self, row_kw: Floats) -> Floats:
-        device_kw: Floats = np.asarray(np.bincount(self.row_seat, row_kw, len(self.agent)), np.float64)
-        return device_kw
+        return np.asarray(np.bincount(self.row_seat, row_kw, len(self.agent)), np.float64)
 
     def curves_of(self, agents: Flags) -> Curves:
         return self.curves.select(agents[self.row_agent])
@@ -83,7 +82,8 @@ class Offers:
     @cached_property
     def rounding_kw(self) -> Floats:
         """What arithmetic may cost one setpoint: a milliwatt, and a billionth of the device's size."""
-        return 1e-6 + 1e-9 * (np.abs(self.limits_kw[0]) + np.abs(self.limits_kw[1]))
+        size_kw: Floats = np.abs(self.limits_kw[0]) + np.abs(self.limits_kw[1])
+        return 1e-6 + 1e-9 * size_kw
 
 
 @dataclass(frozen=True, eq=False)
