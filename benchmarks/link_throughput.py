@@ -17,7 +17,7 @@ import numpy as np
 from hushgrid.consensus.fleet import Fleet
 from hushgrid.host.config import HostConfig
 from hushgrid.host.service import serve
-from hushgrid.wire.config import load_config
+from hushgrid.wire.config import Limits, load_config
 from hushgrid.wire.messages import Shares, pack
 from hushgrid.wire.provision import provision
 from hushgrid.wire.world import Peer
@@ -63,7 +63,12 @@ def measure(folder, size, frames):
     nodes, two = [], np.arange(2, dtype=np.int32)
     for number in range(2):
         with socket.create_server(("127.0.0.1", 0)) as free:
-            nodes.append((f"127.0.0.1:{free.getsockname()[1]}", HostConfig(number=number, log_level="error")))
+            nodes.append(
+                (
+                    f"127.0.0.1:{free.getsockname()[1]}",
+                    HostConfig(number=number, log_level="error", limits=Limits(frame_bytes=1 << 30)),
+                )
+            )
     made = provision(folder, Fleet(1, b"seed", 0.0, 1.0, 1, 2, two, two < 0, two >= 0, two), nodes)
     results, pipe = os.pipe()
 

@@ -1,6 +1,7 @@
 """Keeps a coordinator's console running. It is a process of its own, so that it can't slow a clearing."""
 
 import logging
+import os
 import subprocess
 import sys
 import time
@@ -16,7 +17,7 @@ class ConsoleProcess:
     """The console watches its parent, and ends by itself if the coordinator is killed."""
 
     def __init__(self, config_path: Path) -> None:
-        self._argv = [sys.executable, "-m", "hushgrid.console", str(config_path)]
+        self._argv = [sys.executable, "-m", "hushgrid.console", str(config_path), str(os.getpid())]
         self._process: subprocess.Popen[bytes] | None = None
         self._start_after = 0.0
 

@@ -8,6 +8,6 @@ from hushgrid.wire.world import Membership, Node, World
 
 
 def serve(config: HostConfig, build: Callable[[World, Membership], Node]) -> None:
-    """Run the node that `build` makes until SIGTERM or SIGINT. `build` runs with `data_dir` made and locked."""
+    """Run the node until SIGTERM or SIGINT. `build` runs with `data_dir` made and locked."""
     with Runtime(config) as runtime:
         runtime.run(build(runtime, runtime.membership))

@@ -60,7 +60,8 @@ class Door:
                 self._loop.remove_reader(self._listener.fileno())
                 return
             if len(self._source) >= self._limits.handshakes:
-                next(iter(max(self._by_source.values(), key=len))).close("too_many_handshakes")
+                busiest = max(self._by_source.values(), key=len)
+                next(iter(busiest)).close("too_many_handshakes")
             tcp.tune(caller, self._limits.silence_s)
             link = self._new_link()
             self._source[link] = source

@@ -171,7 +171,7 @@ class Link:
         deframer, tls, delivered = self.deframer, self._tls, 0
         while delivered < most and not self.closed and (self._sealed_in.pending or tls.pending()):
             try:
-                size: int = tls.read(len(deframer.room), deframer.room)  # type: ignore[arg-type, assignment]
+                size: int = tls.read(len(deframer.room), deframer.room)  # type: ignore[assignment]
             except ssl.SSLWantReadError:
                 break
             if not size:

@@ -1,0 +1,135 @@
+"""The folder that `hushgrid init` makes and `hushgrid enroll` adds to.
+
+    DIR/authority/          the authority's private key, its register and the shared settings; never on a node
+    DIR/directory.signed    the newest directory
+    DIR/nodes/host-0/       all that one node needs, ready to be copied to it
+
+A node's config is written once, so that edits to it survive.
+"""
+
+import contextlib
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+
+from hushgrid.coordinator.config import CoordinatorConfig
+from hushgrid.host.config import HostConfig
+from hushgrid.ledger.location import LedgerConfig
+from hushgrid.market.errors import BadInput
+from hushgrid.wire.config import DIRECTORY_FILE, NodeConfig, load_table, write_config, write_table
+from hushgrid.wire.files import replace_file
+from hushgrid.wire.names import peer_name
+from hushgrid.wire.process import locked
+from hushgrid.wire.provision import CONFIG_FILE, write_keys
+from hushgrid.wire.register import REGISTER_FILE, Register
+from hushgrid.wire.timetable import Timetable
+from hushgrid.wire.world import Peer
+
+_AUTHORITY_FOLDER = "authority"
+_SETTINGS_FILE = "settings.toml"
+_AGENTS_FILE = "agents.csv"
+_SQLITE = LedgerConfig(path="data/ledger.db")
+
+
+class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """What every node's config must agree on."""
+
+    timetable: Timetable = Timetable()
+    etcd: LedgerConfig | None = None
+
+
+class Deployment:
+    """Nothing reaches the disk until `save`."""
+
+    def __init__(self, folder: Path, register: Register, settings: Settings) -> None:
+        self.folder = folder
+        self.register = register
+        self._settings = settings
+        self._new_keys: dict[Peer, tuple[x509.Certificate, Ed25519PrivateKey | None]] = {}
+        self._touched: set[Peer] = set()
+
+    def node_folder(self, peer: Peer) -> Path:
+        return self.folder / "nodes" / peer_name(peer)
+
+    def add_coordinator(self, address: str) -> Peer:
+        if self._settings.etcd is None and self.register.directory.coordinators:
+            raise BadInput(
+                "a SQLite ledger serves one coordinator; for more, give `hushgrid init` --ledger etcd"
+            )
+        return self.register.add_node("coordinator", address)
+
+    def certify(self, peer: Peer, key: Ed25519PublicKey | None, days: float) -> None:
+        """Without a `key`, a new one is made for the node."""
+        private = None
+        if key is None:
+            private = Ed25519PrivateKey.generate()
+            key = private.public_key()
+        self._new_keys[peer] = self.register.issue(peer, key, days), private
+        self.touch(peer)
+
+    def touch(self, peer: Peer) -> None:
+        """Have `save` bring this node's folder up to date. Coordinators' folders always are."""
+        self._touched.add(peer)
+
+    def save(self) -> None:
+        signed = self.register.save(self.folder / _AUTHORITY_FOLDER)
+        for peer, (certificate, key) in self._new_keys.items():
+            write_keys(self.node_folder(peer), self.register.authority, certificate, key)
+            if not (path := self.node_folder(peer) / CONFIG_FILE).exists():
+                write_config(path, self._config(peer))
+        replace_file(self.folder / DIRECTORY_FILE, signed)
+        coordinators = {
+            Peer("coordinator", number) for number in range(len(self.register.directory.coordinators))
+        }
+        for peer in self._touched | coordinators:
+            if self.node_folder(peer).is_dir():
+                replace_file(self.node_folder(peer) / DIRECTORY_FILE, signed)
+                if peer.role == "host":
+                    self._write_agents(peer)
+
+    def _config(self, peer: Peer) -> NodeConfig:
+        timetable, etcd = self._settings.timetable, self._settings.etcd
+        if peer.role == "host":
+            return HostConfig(number=peer.number, timetable=timetable, bids=Path("bids"))
+        return CoordinatorConfig(number=peer.number, timetable=timetable, ledger=etcd or _SQLITE)
+
+    def _write_agents(self, host: Peer) -> None:
+        agents = self.register.agents_of(host)
+        roles = zip(agents.tolist(), self.register.directory.fleet.generator[agents].tolist(), strict=True)
+        lines = "".join(f"{agent},{'generator' if generator else 'home'}\n" for agent, generator in roles)
+        replace_file(self.node_folder(host) / _AGENTS_FILE, f"agent,role\n{lines}".encode())
+
+
+@contextlib.contextmanager
+def creating(folder: Path, register: Register, settings: Settings) -> Iterator[Deployment]:
+    deployment, authority = Deployment(folder, register, settings), folder / _AUTHORITY_FOLDER
+    yield deployment
+    with _writing(folder), locked(authority):
+        if (authority / REGISTER_FILE).exists():
+            raise BadInput(f"{folder}: it holds a deployment already; add to it with `hushgrid enroll`")
+        write_table(authority / _SETTINGS_FILE, settings)
+        deployment.save()
+
+
+@contextlib.contextmanager
+def opened(folder: Path) -> Iterator[Deployment]:
+    """For one process at a time."""
+    authority = folder / _AUTHORITY_FOLDER
+    if not (authority / REGISTER_FILE).exists():
+        raise BadInput(f"{folder}: it holds no enrolment authority; create one with `hushgrid init`")
+    with _writing(folder), locked(authority):
+        yield Deployment(folder, Register.load(authority), load_table(authority / _SETTINGS_FILE, Settings))
+
+
+@contextlib.contextmanager
+def _writing(folder: Path) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise BadInput(
+            f"{error.filename or folder}: {error.strerror}. Fix that, see with `hushgrid enroll DIR list` whether "
+            "the change was made, and if a node's folder lacks its keys, renew it with --new-key"
+        ) from error

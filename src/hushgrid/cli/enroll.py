@@ -1,0 +1,187 @@
+"""`hushgrid enroll`: everything that the enrolment authority does after `hushgrid init`."""
+
+import argparse
+import re
+import time
+from collections.abc import Callable
+from datetime import UTC, datetime
+from pathlib import Path
+
+import numpy as np
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+
+from hushgrid.cli.deployment import Deployment, opened
+from hushgrid.market.errors import BadInput
+from hushgrid.market.units import Index
+from hushgrid.wire.authority import CERTIFICATE_DAYS, key_pem, request_pem, requested_key
+from hushgrid.wire.config import DIRECTORY_FILE
+from hushgrid.wire.files import replace_file
+from hushgrid.wire.identity import CERTIFICATE_FILE, KEY_FILE, read_key
+from hushgrid.wire.names import parse_peer, peer_name
+from hushgrid.wire.provision import CONFIG_FILE
+from hushgrid.wire.register import Register
+from hushgrid.wire.world import Peer
+
+_REQUEST_FILE = "node.csr"
+
+Change = Callable[[Deployment, argparse.Namespace], str]
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("folder", type=Path, metavar="DIR", help="made by `hushgrid init`")
+    actions = parser.add_subparsers(dest="action", required=True, metavar="ACTION")
+
+    def action(name: str, change: Change | None, summary: str) -> argparse.ArgumentParser:
+        added = actions.add_parser(name, help=summary, description=summary)
+        added.set_defaults(change=change)
+        return added
+
+    host = action("host", _add_host, "add a host with its agents")
+    coordinator = action("coordinator", _add_coordinator, "add a coordinator")
+    agents = action("agents", _add_agents, "add homes or generators to a host")
+    retire = action("retire", _retire, "take agents out of the market")
+    renew = action("renew", _renew, "issue a node a new certificate")
+    revoke = action("revoke", _revoke, "cut off everyone who holds a node's certificates")
+    move = action("move", _move, "change a node's address")
+    action("list", None, "show every node")
+    action("request", None, "on a node: make a key in DIR, and a request to send to the authority")
+    for command in (agents, renew, revoke, move):
+        command.add_argument("node", metavar="NODE", help="such as host-3")
+    for command in (host, coordinator, move):
+        command.add_argument("--address", required=True, metavar="HOST:PORT", help="where others reach it")
+    for command in (host, agents):
+        command.add_argument("--homes", type=int, default=0)
+        command.add_argument("--generators", type=int, default=0)
+    for command in (host, coordinator, renew):
+        command.add_argument("--days", type=float, default=CERTIFICATE_DAYS, help="default %(default)s")
+        keys = command.add_mutually_exclusive_group()
+        keys.add_argument("--csr", type=Path, metavar="FILE", help="the node's request; it keeps its own key")
+        if command is renew:
+            keys.add_argument("--new-key", action="store_true", help="otherwise its key stays the same")
+    retire.add_argument("agents", nargs="+", metavar="AGENTS", help="such as 17, 100-199 or host-3")
+    revoke.add_argument("--superseded", action="store_true", help="spare the newest certificate")
+
+
+def main(arguments: argparse.Namespace) -> int:
+    if arguments.action == "request":
+        print(_request(arguments.folder))
+        return 0
+    with opened(arguments.folder) as deployment:
+        before = deployment.register.directory
+        if arguments.action == "list":
+            report = _listing(deployment.register)
+        else:
+            report = arguments.change(deployment, arguments)
+            deployment.save()
+    print(report)
+    if deployment.register.directory is not before:
+        print(
+            f"The directory is now at version {deployment.register.directory.fleet.version}. Copy "
+            f"{arguments.folder / DIRECTORY_FILE} over the coordinators' copies, and they will pass it on."
+        )
+    return 0
+
+
+def _add_host(deployment: Deployment, arguments: argparse.Namespace) -> str:
+    peer = deployment.register.add_node("host", arguments.address)
+    agents = _enrol_agents(deployment, peer, arguments)
+    return f"{agents}\n{_certify_new(deployment, peer, arguments)}"
+
+
+def _add_coordinator(deployment: Deployment, arguments: argparse.Namespace) -> str:
+    return _certify_new(deployment, deployment.add_coordinator(arguments.address), arguments)
+
+
+def _add_agents(deployment: Deployment, arguments: argparse.Namespace) -> str:
+    return _enrol_agents(deployment, _peer(arguments.node), arguments)
+
+
+def _retire(deployment: Deployment, arguments: argparse.Namespace) -> str:
+    register, fleet = deployment.register, deployment.register.directory.fleet
+    agents = np.unique(np.concatenate([_agents(register, text) for text in arguments.agents]))
+    register.retire(agents)
+    for host in np.unique(fleet.host[agents]).tolist():
+        deployment.touch(Peer("host", host))
+    return f"Retired {np.count_nonzero(fleet.active[agents])} agents."
+
+
+def _renew(deployment: Deployment, arguments: argparse.Namespace) -> str:
+    peer, key = _peer(arguments.node), _requested_key(arguments.csr)
+    if key is None and not arguments.new_key:
+        key = Ed25519PublicKey.from_public_bytes(deployment.register.certificates(peer)[-1].key)
+    deployment.certify(peer, key, arguments.days)
+    files = f"{KEY_FILE} and {CERTIFICATE_FILE}" if arguments.new_key else CERTIFICATE_FILE
+    return f"Renewed. Copy {files} from {deployment.node_folder(peer)} to the node; it needs no restart."
+
+
+def _revoke(deployment: Deployment, arguments: argparse.Namespace) -> str:
+    certificates = deployment.register.certificates(_peer(arguments.node))
+    chosen = certificates[:-1] if arguments.superseded else certificates
+    deployment.register.revoke(chosen)
+    return f"Revoked {len(chosen)} of the {len(certificates)} certificates of {arguments.node}."
+
+
+def _move(deployment: Deployment, arguments: argparse.Namespace) -> str:
+    peer = _peer(arguments.node)
+    deployment.register.move(peer, arguments.address)
+    deployment.touch(peer)
+    return f"{arguments.node} is now at {arguments.address}. Start it there with the new directory."
+
+
+def _listing(register: Register) -> str:
+    directory, lines = register.directory, [f"{'node':16} {'address':28} {'agents':>8}  certificate"]
+    for name, issued in sorted(register.newest_certificates().items(), key=lambda item: parse_peer(item[0])):
+        peer, date = parse_peer(name), f"{datetime.fromtimestamp(issued.expires_at, UTC):%Y-%m-%d}"
+        agents = directory.fleet.host_sizes[peer.number] if peer.role == "host" else "-"
+        state = f"valid until {date}" if issued.expires_at > time.time() else f"expired on {date}"
+        state = "revoked" if issued.serial in directory.revoked else state
+        lines.append(f"{name:16} {directory.address(peer):28} {agents:>8}  {state}")
+    return "\n".join(lines)
+
+
+def _request(folder: Path) -> str:
+    try:
+        folder.mkdir(parents=True, exist_ok=True)
+        if not (folder / KEY_FILE).exists():
+            replace_file(folder / KEY_FILE, key_pem(Ed25519PrivateKey.generate()), private=True)
+        replace_file(folder / _REQUEST_FILE, request_pem(read_key(folder / KEY_FILE)))
+    except OSError as error:
+        raise BadInput(f"{folder}: can't write to it: {error.strerror}") from error
+    return f"Send {folder / _REQUEST_FILE} to the authority. {folder / KEY_FILE} never leaves this machine."
+
+
+def _enrol_agents(deployment: Deployment, peer: Peer, arguments: argparse.Namespace) -> str:
+    agents = deployment.register.add_agents(peer, arguments.homes, arguments.generators)
+    deployment.touch(peer)
+    roles = {"homes": agents[: arguments.homes], "generators": agents[arguments.homes :]}
+    spans = [f"{role} {numbers[0]} to {numbers[-1]}" for role, numbers in roles.items() if numbers]
+    return f"Enrolled {' and '.join(spans)} on {peer_name(peer)}."
+
+
+def _certify_new(deployment: Deployment, peer: Peer, arguments: argparse.Namespace) -> str:
+    deployment.certify(peer, _requested_key(arguments.csr), arguments.days)
+    folder, beside = deployment.node_folder(peer), f", beside its {KEY_FILE}" if arguments.csr else ""
+    return f"Copy {folder} to the node{beside}. Start it with: hushgrid {peer.role} {folder / CONFIG_FILE}"
+
+
+def _requested_key(path: Path | None) -> Ed25519PublicKey | None:
+    try:
+        return None if path is None else requested_key(path.read_bytes())
+    except (OSError, ValueError) as error:
+        raise BadInput(f"{path}: not a request made by `hushgrid enroll DIR request`: {error}") from error
+
+
+def _peer(name: str) -> Peer:
+    try:
+        return parse_peer(name)
+    except ValueError as error:
+        raise BadInput(str(error)) from error
+
+
+def _agents(register: Register, text: str) -> Index:
+    if text.startswith("host-"):
+        return register.agents_of(_peer(text))
+    span, agents = re.fullmatch(r"([0-9]{1,9})(?:-([0-9]{1,9}))?", text), register.directory.fleet.agents
+    if span is None or not int(span[1]) <= int(span[2] or span[1]) < agents:
+        raise BadInput(f"{text!r} is not a host's name, or a number or range among agents 0-{agents - 1}")
+    return np.arange(int(span[1]), int(span[2] or span[1]) + 1, dtype=np.int32)

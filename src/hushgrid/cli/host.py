@@ -1,0 +1,50 @@
+"""`hushgrid host`: run one host, on the equipment that its config names."""
+
+import argparse
+import pkgutil
+from pathlib import Path
+
+from hushgrid.host.config import HostConfig
+from hushgrid.host.drop_folder import DropFolder
+from hushgrid.host.equipment import Equipment
+from hushgrid.host.host import Host
+from hushgrid.host.journal import FileJournal
+from hushgrid.host.service import serve
+from hushgrid.market.errors import BadInput
+from hushgrid.wire.config import load_config
+from hushgrid.wire.world import Membership, Node, World
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("config", type=Path, metavar="CONFIG", help="a TOML file; see docs/deployment.md")
+
+
+def main(arguments: argparse.Namespace) -> int:
+    config = load_config(arguments.config, HostConfig)
+
+    def build(world: World, membership: Membership) -> Node:
+        journal, equipment = (
+            FileJournal(config.data_dir / "journal", config.keep_intervals),
+            _equipment(config),
+        )
+        return Host(
+            world, config.number, membership, config.timetable, journal, equipment, config.expire_after
+        )
+
+    serve(config, build)
+    return 0
+
+
+def _equipment(config: HostConfig) -> Equipment:
+    if config.bids is not None and config.equipment is None:
+        return DropFolder(config.bids)
+    if config.bids is not None or config.equipment is None:
+        raise BadInput(f'{config.source}: set one of `bids` = "folder" and `equipment` = "module:factory"')
+    try:
+        factory = pkgutil.resolve_name(config.equipment)
+    except (ImportError, AttributeError, ValueError) as error:
+        raise BadInput(f"{config.source}: `equipment` can't be loaded: {error}") from error
+    if not callable(factory):
+        raise BadInput(f'{config.source}: `equipment` must name a function, as "module:factory"')
+    equipment: Equipment = factory(config)
+    return equipment
