@@ -1,23 +1,131 @@
-"""`hushgrid ledger`: run a member of the ledger's etcd."""
+"""`hushgrid ledger`: set up and run the ledger's etcd; export, back up, restore or verify a ledger.
+
+Exits 1 if a chain is broken or a ledger refuses or does not answer, and 2 on a bad argument.
+"""
 
 import argparse
-import logging
 import signal
 import sys
+from contextlib import closing
 from pathlib import Path
 
-from hushgrid.ledger.member.config import MemberConfig
+from hushgrid.ledger.backup import back_up, restore
+from hushgrid.ledger.chain import BrokenChain
+from hushgrid.ledger.durable import new_file
+from hushgrid.ledger.export import csv_lines, jsonl_lines, write_parquet
+from hushgrid.ledger.location import open_ledger
+from hushgrid.ledger.member.config import Address, MemberConfig
 from hushgrid.ledger.member.supervisor import Supervisor
+from hushgrid.ledger.record import Record
+from hushgrid.ledger.source import locate, records_at
+from hushgrid.ledger.store import Conflict, Unavailable
+from hushgrid.market.errors import BadInput
 from hushgrid.wire.config import load_table
+from hushgrid.wire.logs import log_to_stderr
+from hushgrid.wire.names import parse_address
+
+_SOURCE = "a config with a [ledger] table (.toml), an export (.jsonl), a backup, or a SQLite ledger"
+_NOT_A_COORDINATOR = -1
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    actions = parser.add_subparsers(dest="action", required=True, metavar="ACTION")
-    actions.add_parser("member").add_argument("config", type=Path)
+    actions = parser.add_subparsers(required=True, metavar="ACTION")
+
+    def action(name: str, act: object, summary: str) -> argparse.ArgumentParser:
+        command = actions.add_parser(name, help=summary, description=summary)
+        command.set_defaults(act=act)
+        return command
+
+    command = action("init", _init, "write the configs and certificates for three etcd members")
+    command.add_argument("folder", type=Path, help="a new folder")
+    command.add_argument(
+        "members", nargs=3, metavar="HOST:PORT", help="a member's client port; it uses the next two as well"
+    )
+    command = action("member", _member, "run one etcd member, safely across restarts and lost disks")
+    command.add_argument("config", type=Path, help="its member.toml")
+    command = action("export", _export, "write all records as JSON lines, CSV or Parquet")
+    command.add_argument("source", type=Path, help=_SOURCE)
+    command.add_argument("--out", type=Path, required=True, help="a new .jsonl, .csv or .parquet file")
+    command = action("backup", _backup, "copy a ledger, which may be in use, into one verified file")
+    command.add_argument("source", type=Path, help=_SOURCE)
+    command.add_argument("--out", type=Path, required=True, help="a new file")
+    command = action("restore", _restore, "add the records that a ledger lacks; never overwrites any")
+    command.add_argument("source", type=Path, help=_SOURCE)
+    command.add_argument("--into", type=Path, required=True, help="a config (.toml), or a SQLite ledger")
+    command = action("verify", _verify, "walk the hash chain from the first record to the newest")
+    command.add_argument("source", type=Path, help=_SOURCE)
+    command.add_argument("--expect", metavar="HASH", help="fail unless a record has this hash")
 
 
 def main(arguments: argparse.Namespace) -> int:
-    logging.basicConfig(format="%(asctime)s %(message)s")
-    logging.getLogger("hushgrid").setLevel(logging.INFO)
+    try:
+        arguments.act(arguments)
+    except (BrokenChain, Conflict, Unavailable) as error:
+        print(f"hushgrid ledger: {error}", file=sys.stderr)
+        return 1
+    return 0
+
+
+def _init(arguments: argparse.Namespace) -> None:
+    from hushgrid.ledger.member.provision import provision  # a restarting member has no time for x509
+
+    folder: Path = arguments.folder
+    try:
+        if folder.exists() and any(folder.iterdir()):
+            raise BadInput(f"{folder} is not empty: choose a new folder")
+        addresses = map(parse_address, arguments.members)
+        members = [Address(host, port, port + 1, port + 2) for host, port in addresses]
+        made = provision(folder, members, [Path("data")] * len(members), tls=True)
+    except (ValueError, OSError) as error:
+        raise BadInput(str(error)) from error
+    for member, file in zip(members, made.member_files, strict=True):
+        print(f"Copy {file.parent} to {member.host}, and run there: hushgrid ledger member {file.name}")
+    print(f"Put the table in {made.client_file} in each coordinator's config, and its three files beside it.")
+
+
+def _member(arguments: argparse.Namespace) -> None:
+    config = load_table(arguments.config, MemberConfig)
+    log_to_stderr(f"ledger-{config.number}", "info")
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
-    Supervisor(load_table(arguments.config, MemberConfig)).run()
+    Supervisor(config).run()
+
+
+def _export(arguments: argparse.Namespace) -> None:
+    out: Path = arguments.out
+    if out.suffix not in (".jsonl", ".csv", ".parquet"):
+        raise BadInput(f"--out {out}: the name must end in .jsonl, .csv or .parquet")
+    records = records_at(arguments.source)
+    with new_file(out) as draft, draft.open("wb") as file:
+        if out.suffix == ".parquet":
+            write_parquet(records, file)
+        else:
+            file.writelines(jsonl_lines(records) if out.suffix == ".jsonl" else csv_lines(records))
+    print(f"Exported to {out}")
+
+
+def _backup(arguments: argparse.Namespace) -> None:
+    if arguments.out.suffix in (".toml", ".jsonl"):
+        raise BadInput(f"--out {arguments.out}: a backup is a SQLite file; name it .db")
+    print(f"Backed up to {arguments.out}: {_summary(back_up(records_at(arguments.source), arguments.out))}")
+
+
+def _restore(arguments: argparse.Namespace) -> None:
+    with closing(open_ledger(locate(arguments.into), _NOT_A_COORDINATOR)) as ledger:
+        try:
+            added = restore(lambda: records_at(arguments.source), ledger)
+        except Unavailable as error:
+            raise Unavailable(f"{error}. What was restored stays: run this again to carry on") from error
+        print(f"Added {added} records. The ledger now holds {_summary(ledger.head())}")
+
+
+def _verify(arguments: argparse.Namespace) -> None:
+    head, found = None, arguments.expect is None
+    for head in records_at(arguments.source):
+        found = found or head.hash == arguments.expect
+    if not found:
+        raise BrokenChain(f"no record has the hash {arguments.expect}: the chain is cut short or rewritten")
+    print(f"The chain is whole: {_summary(head)}")
+
+
+def _summary(head: Record | None) -> str:
+    return "no records" if head is None else f"{head.interval + 1} records, the newest with hash {head.hash}"

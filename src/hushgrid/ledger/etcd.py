@@ -85,6 +85,7 @@ class EtcdLedger(EtcdReader):
         return False
 
     def append(self, record: Record) -> None:
+        parse_record(record.body)  # a record that could not be read back would end the ledger
         if self._lease is None:
             raise Conflict("this coordinator does not lead")
         self._lease.still_wanted()

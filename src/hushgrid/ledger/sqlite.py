@@ -12,13 +12,15 @@ import fcntl
 import os
 import sqlite3
 import threading
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Iterable, Iterator
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
+from hushgrid.ledger.durable import sync
 from hushgrid.ledger.record import BadRecord, Record, parse_record
 from hushgrid.ledger.store import Conflict, Unavailable
 
+_SCHEMA = "CREATE TABLE IF NOT EXISTS records (interval INTEGER PRIMARY KEY, body BLOB NOT NULL)"
 _BUSY_TIMEOUT_S = 2.0
 _LAST_INTERVAL = (1 << 63) - 1
 
@@ -64,7 +66,7 @@ class SqliteReader:
                     # A writer killed between its write and its sync leaves a record that opening the file
                     # brings back from the page cache. It must be on disk before anyone is told of it.
                     with suppress(FileNotFoundError):
-                        _sync(Path(f"{self._path.resolve()}-wal"))
+                        sync(Path(f"{self._path.resolve()}-wal"))
                 yield self._connection
             except (sqlite3.Error, OSError) as error:
                 self._disconnect()
@@ -106,6 +108,7 @@ class SqliteLedger(SqliteReader):
         return True
 
     def append(self, record: Record) -> None:
+        parse_record(record.body)  # a record that could not be read back would end the ledger
         if not self._leads():
             raise Conflict("this coordinator does not lead")
         with self._database() as database, database:
@@ -137,12 +140,21 @@ class SqliteLedger(SqliteReader):
     def _prepare(self, connection: sqlite3.Connection) -> None:
         connection.execute("PRAGMA journal_mode = WAL").fetchall()
         connection.execute("PRAGMA synchronous = FULL")
-        connection.execute(
-            "CREATE TABLE IF NOT EXISTS records (interval INTEGER PRIMARY KEY, body BLOB NOT NULL)"
-        )
+        connection.execute(_SCHEMA)
         for folder in self._path.parents[:2]:  # the file's name, and its folder's, may both be new
             with suppress(PermissionError):
-                _sync(folder)
+                sync(folder)
+
+
+def write_database(path: Path, records: Iterable[Record]) -> None:
+    """A new ledger file in one go, with no log beside it. The caller syncs it, or discards it on failure."""
+    try:
+        with closing(_open(path, "rwc")) as database:
+            database.executescript(f"PRAGMA journal_mode = OFF; {_SCHEMA}; BEGIN")
+            database.executemany("INSERT INTO records VALUES (?, ?)", ((r.interval, r.body) for r in records))
+            database.execute("COMMIT")
+    except sqlite3.Error as error:
+        raise Unavailable(f"{path}: {error}") from error
 
 
 def _open(path: Path, mode: str) -> sqlite3.Connection:
@@ -160,11 +172,3 @@ def _inode(path: Path) -> int | None:
         return path.stat().st_ino
     except OSError:
         return None
-
-
-def _sync(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)

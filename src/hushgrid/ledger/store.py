@@ -28,4 +28,7 @@ class Ledger(LedgerReader, Protocol):
         """Take or keep the lead, if nobody else has it. Called a few times a second."""
 
     def append(self, record: Record) -> None:
-        """Durably add the next record, if the caller still leads: one atomic compare-and-swap."""
+        """Durably add the next record, if the caller still leads: one atomic compare-and-swap.
+
+        Appending the head again changes nothing and succeeds, so it is safe to retry after `Unavailable`.
+        """

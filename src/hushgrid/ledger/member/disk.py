@@ -11,6 +11,7 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
+from hushgrid.ledger.durable import sync
 from hushgrid.ledger.member.raft_log import RaftLog, read_log
 from hushgrid.market.errors import BadInput
 
@@ -55,7 +56,7 @@ class Disk:
         folder = self._folder / f"life-{number}"
         folder.mkdir(mode=0o700, parents=True)
         for parent in (folder, self._folder, self._folder.parent):
-            _sync(parent)
+            sync(parent)
         return folder
 
     def keep_only(self, keep: Path | None) -> None:
@@ -63,7 +64,7 @@ class Disk:
         for folder in self._lives():
             if folder != keep:
                 if keep is not None:  # etcd does not sync the names of its own folders
-                    _sync(keep)
+                    sync(keep)
                 shutil.rmtree(discarded, ignore_errors=True)
                 folder.rename(discarded)  # first, so that half a life is never taken for a whole one
         shutil.rmtree(discarded, ignore_errors=True)
@@ -76,11 +77,3 @@ class Disk:
 def _number(folder: Path) -> int:
     kind, _, number = folder.name.partition("-")
     return int(number) if kind == "life" and number.isdigit() else 0
-
-
-def _sync(folder: Path) -> None:
-    descriptor = os.open(folder, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)

@@ -129,4 +129,4 @@ def _number(field: int, value: int) -> bytes:
 
 
 def _extended(checksum: int, data: bytes) -> int:
-    return int(google_crc32c.extend(checksum, data))  # type: ignore[no-untyped-call]
+    return int(google_crc32c.extend(checksum, data))

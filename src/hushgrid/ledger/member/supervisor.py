@@ -102,8 +102,9 @@ class Supervisor:
             commit_all(life.folder, max(term + 1, int(time.time())))
             folder, flags = life.folder, ["--force-new-cluster"]
         self._start(folder, flags, hidden_port=_free_port(self._config.bind))
+        began_at = time.monotonic()
         while not self._has_quorum():
-            if self._exited():
+            if self._exited() or self._out_of_patience(began_at):
                 raise Unavailable("etcd can't start from this disk; see its messages above")
             time.sleep(_LOOK_EVERY_S)
         self._status = replace(self._status, invites=invitee.wait)
@@ -129,8 +130,7 @@ class Supervisor:
                 raise Unavailable("the other members have both restarted")
             elif not rules.adrift(me, others):
                 hopeful_at = time.monotonic()
-            elif time.monotonic() - hopeful_at > self._patience_s:
-                self._patience_s = min(2 * self._patience_s, _MAX_PATIENCE_S)
+            elif self._out_of_patience(hopeful_at):
                 raise Unavailable("all members are up, but find no quorum; are their peer ports open?")
             time.sleep(_LOOK_EVERY_S)
         raise Unavailable("etcd exited")
@@ -157,6 +157,12 @@ class Supervisor:
         if self._etcd is not None:
             stop_etcd(self._etcd, hand_over=any(one and one.state == "serving" for one in self._others()))
             self._etcd = None
+
+    def _out_of_patience(self, since: float) -> bool:
+        if time.monotonic() - since < self._patience_s:
+            return False
+        self._patience_s = min(2 * self._patience_s, _MAX_PATIENCE_S)
+        return True
 
     def _exited(self) -> bool:
         return self._etcd is None or self._etcd.poll() is not None
@@ -185,7 +191,7 @@ class Supervisor:
     def _say(self, news: str) -> None:
         if news != self._said:
             self._said = news
-            log.info("ledger member %d: %s", self._config.number, news)
+            log.info("%s", news)
 
 
 def _free_port(address: str) -> int:

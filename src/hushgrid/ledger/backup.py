@@ -1,0 +1,60 @@
+"""Copying a ledger out while it is in use, and back into a store of either kind.
+
+A backup is a SQLite ledger in a single file, so whatever reads a ledger reads a backup. A restore is a series
+of ordinary appends under the lead. It therefore can't overwrite or fork anything, and one that was
+interrupted carries on where it stopped.
+"""
+
+import itertools
+import time
+from collections.abc import Callable, Iterable
+from contextlib import closing
+from pathlib import Path
+
+from hushgrid.ledger.chain import last, linked, walk
+from hushgrid.ledger.durable import new_file
+from hushgrid.ledger.record import Record
+from hushgrid.ledger.sqlite import SqliteReader, write_database
+from hushgrid.ledger.store import Conflict, Ledger
+
+_LEAD_WAIT_S = 5.0
+"""Longer than a dead leader's lease."""
+
+
+def back_up(records: Iterable[Record], path: Path) -> Record | None:
+    """Returns the backup's head, after reading the whole file back."""
+    with new_file(path) as draft:
+        write_database(draft, linked(records))
+        with closing(SqliteReader(draft)) as reader:
+            return last(walk(reader))
+
+
+def restore(source: Callable[[], Iterable[Record]], ledger: Ledger) -> int:
+    """Returns how many records were added. All of the source is verified before any is written."""
+    newest = last(linked(source()))
+    _take_lead(ledger)
+    head = ledger.head()
+    if newest is None:
+        return 0
+    present = 0 if head is None else min(head.interval, newest.interval) + 1
+    records, added = itertools.islice(linked(source()), newest.interval + 1), 0
+    shared = last(itertools.islice(records, present))
+    if shared is not None and ledger.read(shared.interval, 1) != [shared]:
+        raise Conflict(
+            f"the ledger holds another record {shared.interval} than the backup, so their histories differ;"
+            " nothing was written. Restore into an empty ledger"
+        )
+    for record in records:
+        if not added:
+            _take_lead(ledger)  # reading past what is there already may have outlasted the lease
+        ledger.append(record)
+        added += 1
+    return added
+
+
+def _take_lead(ledger: Ledger) -> None:
+    deadline = time.monotonic() + _LEAD_WAIT_S
+    while not ledger.lead():
+        if time.monotonic() > deadline:
+            raise Conflict("a coordinator leads this ledger: stop all coordinators before a restore")
+        time.sleep(0.1)

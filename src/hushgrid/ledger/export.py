@@ -1,0 +1,99 @@
+"""Records as JSON lines, CSV or Parquet, a few at a time, and back again from JSON lines.
+
+All three have the fields of `Record.to_json`. In CSV, `generators` and `left_out` are JSON in their cells.
+"""
+
+import csv
+import io
+import itertools
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import Annotated, Any, BinaryIO
+
+import msgspec
+import numpy as np
+
+from hushgrid.ledger.chain import BrokenChain
+from hushgrid.ledger.record import Record, pack_agents
+
+_COLUMNS = {
+    "interval": "int64",
+    "status": "string",
+    "reason": "string",
+    "price": "double",
+    "homes_kw": "double",
+    "generators": "map",
+    "left_out": "list",
+    "imbalance_kw": "double",
+    "passes": "int64",
+    "rounds": "int64",
+    "gate_closed_at": "double",
+    "committed_at": "double",
+    "price_lo": "double",
+    "price_hi": "double",
+    "fill": "double",
+    "pass_id": "uint64",
+    "homes": "int64",
+    "homes_enrolled": "int64",
+    "prev_hash": "string",
+    "hash": "string",
+}
+_ROW_GROUP_RECORDS = 96
+
+
+class _Derived(msgspec.Struct):
+    """What a line has beyond the record's own fields."""
+
+    hash: str
+    left_out: list[Annotated[int, msgspec.Meta(ge=0, lt=1 << 25)]]
+
+
+def jsonl_lines(records: Iterable[Record]) -> Iterator[bytes]:
+    for record in records:
+        yield msgspec.json.encode(record.to_json()) + b"\n"
+
+
+def csv_lines(records: Iterable[Record]) -> Iterator[bytes]:
+    yield _csv_line(_COLUMNS)
+    for record in records:
+        row = record.to_json()
+        nested = {name: msgspec.json.encode(row[name]).decode() for name in ("generators", "left_out")}
+        yield _csv_line(nested.get(name, row[name]) for name in _COLUMNS)
+
+
+def write_parquet(records: Iterable[Record], out: Path | BinaryIO) -> None:
+    import pyarrow as pa  # slow to import, and most callers never get here
+    import pyarrow.parquet as pq
+
+    nested = {"map": pa.map_(pa.int32(), pa.float64()), "list": pa.list_(pa.int32())}
+    schema = pa.schema([(name, nested.get(kind, kind)) for name, kind in _COLUMNS.items()])
+    rows = (record.to_json() for record in records)
+    with pq.ParquetWriter(out, schema, compression="zstd") as writer:
+        while group := list(itertools.islice(rows, _ROW_GROUP_RECORDS)):
+            writer.write_table(pa.Table.from_pylist(group, schema))
+
+
+def from_jsonl(lines: Iterable[bytes]) -> Iterator[Record]:
+    """Rebuilds each record's hashed bytes from its fields, and holds them against the line's `hash`."""
+    for number, line in enumerate(lines, 1):
+        try:
+            fields = msgspec.json.decode(line, type=dict[str, Any])
+            derived = msgspec.convert(fields, _Derived)
+            fields["packed_left_out"] = pack_agents(np.array(derived.left_out, np.int32))
+            record = msgspec.convert(fields, _ByName, str_keys=True)
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+            raise BrokenChain(f"line {number} is not a record: {error}") from error
+        rebuilt = Record(**msgspec.structs.asdict(record))
+        if rebuilt.hash != derived.hash or rebuilt.left_out.tolist() != derived.left_out:
+            raise BrokenChain(f"line {number}: record {record.interval} does not match its hash")
+        yield rebuilt
+
+
+class _ByName(Record, frozen=True, array_like=False):
+    """A record decoded from an object instead of an array."""
+
+
+def _csv_line(cells: Iterable[object]) -> bytes:
+    text = io.StringIO()
+    csv.writer(text).writerow(cells)
+    return text.getvalue().encode()

@@ -1,0 +1,34 @@
+"""The records behind a path that a user names: a config with a `[ledger]` table, an export, or a backup."""
+
+from collections.abc import Iterator
+from contextlib import closing
+from pathlib import Path
+
+from hushgrid.ledger.chain import linked, walk
+from hushgrid.ledger.export import from_jsonl
+from hushgrid.ledger.location import LedgerConfig, LedgerFile, open_reader
+from hushgrid.ledger.record import Record
+from hushgrid.market.errors import BadInput
+from hushgrid.wire.config import load_table
+
+_SQLITE_MAGIC = b"SQLite format 3\0"
+
+
+def locate(path: Path) -> LedgerConfig:
+    """The store that a TOML file names. Any other path is taken for a SQLite ledger itself."""
+    return load_table(path, LedgerFile).ledger if path.suffix == ".toml" else LedgerConfig(path=path)
+
+
+def records_at(path: Path) -> Iterator[Record]:
+    """All of them, in order. Raises `BrokenChain` at the first that does not belong."""
+    try:
+        with path.open("rb") as file:
+            if path.suffix == ".jsonl":
+                yield from linked(from_jsonl(file))
+                return
+            if path.suffix != ".toml" and file.read(len(_SQLITE_MAGIC)) != _SQLITE_MAGIC:
+                raise BadInput(f"{path} is not a config (.toml), an export (.jsonl), a backup or a ledger")
+    except OSError as error:
+        raise BadInput(f"{path}: can't be read: {error.strerror}") from error
+    with closing(open_reader(locate(path))) as reader:
+        yield from walk(reader)
