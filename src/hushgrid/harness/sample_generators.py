@@ -1,15 +1,17 @@
 """Made-up generators, sized to the homes that they serve.
 
 A quarter each: peakers with bands up to the cap, base load on a ramp above a minimum output, mid-merit
-plant with step bands, and wind farms that offer below zero. The peakers alone can carry twice the demand
-that no price removes, and minimum outputs stay far below what homes can absorb. So the market still clears
-with a third of the hosts gone.
+plant with step bands, and wind farms that offer below zero. The peakers alone can carry three times the
+demand that no price removes, and minimum outputs stay far below what homes can absorb. So the market still
+clears with a third of the hosts gone.
 """
 
 import numpy as np
 
 from hushgrid.harness.sample_homes import Block, Conditions
 from hushgrid.market.units import Floats, Index
+
+_TINY_KW = 100.0  # below this peak, a few hosts may carry nearly all of the demand
 
 
 class Generators:
@@ -22,8 +24,8 @@ class Generators:
 
     def blocks(self, now: Conditions, least_demand_kw: float, most_demand_kw: float) -> list[Block]:
         """The two demands are the homes' at the cap and at the floor."""
-        peakers_kw = max(self._peak_kw, 2 * least_demand_kw)
-        minimum_kw = min(0.12 * self._peak_kw, 0.2 * most_demand_kw)
+        peakers_kw = max(self._peak_kw, 3 * least_demand_kw)
+        minimum_kw = min(0.12 * self._peak_kw, 0.2 * most_demand_kw) if self._peak_kw > _TINY_KW else 0.0
         return [
             *self._bands(0, peakers_kw, now.markup, [180, 300, 1000, 5000, self._price_cap]),
             self._base_load(0.4 * self._peak_kw, minimum_kw, now.markup),

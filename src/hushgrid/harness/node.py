@@ -1,0 +1,72 @@
+"""`python -m hushgrid.harness.node RUN NAME`: one host or coordinator of a prepared run.
+
+It is the deployed service, with the scenario's faults around its logic and a feed for its equipment. Each
+role imports only its own code, and does so before it says that it is loaded.
+"""
+
+import sys
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from hushgrid.harness.faults import Delayed, FaultyHost
+from hushgrid.harness.run_folder import RunFolder
+from hushgrid.market.errors import BadInput
+from hushgrid.wire.config import load_config
+from hushgrid.wire.names import parse_peer
+from hushgrid.wire.world import Membership, Node, World
+
+
+def node_argv(run: RunFolder, name: str) -> list[str]:
+    return [sys.executable, "-P", "-m", "hushgrid.harness.node", str(run.root.absolute()), name]
+
+
+def _serve_host(run: RunFolder, name: str) -> None:
+    from hushgrid.harness.feed import Feed
+    from hushgrid.harness.stage import ProcessStage
+    from hushgrid.host.config import HostConfig
+    from hushgrid.host.journal import FileJournal
+    from hushgrid.host.service import serve
+
+    _await_release(run, name)
+    plan, config = run.read_plan(), load_config(run.config(name), HostConfig)
+    number = config.number
+
+    def build(world: World, membership: Membership) -> Node:
+        stage = ProcessStage(run.notes(number), run.counts(number))
+        journal = FileJournal(run.journal(number), config.keep_intervals)
+        feed = Feed(run.feed(number), plan.intervals)
+        return FaultyHost(world, stage, plan.faults, number, membership, config.timetable, journal, feed)
+
+    serve(config, build)
+
+
+def _serve_coordinator(run: RunFolder, name: str) -> None:
+    from hushgrid.coordinator.config import CoordinatorConfig
+    from hushgrid.coordinator.service import serve
+
+    _await_release(run, name)
+    faults = run.read_plan().faults
+
+    def wrap(world: World, build: Callable[[World], Node]) -> Node:
+        return Delayed(world, faults, build) if faults.delay_ms or faults.jitter_ms else build(world)
+
+    serve(load_config(run.config(name), CoordinatorConfig), wrap)
+
+
+def _await_release(run: RunFolder, name: str) -> None:
+    run.loaded(name).touch()
+    while not run.released.exists():
+        time.sleep(0.05)
+
+
+def main(root: str, name: str) -> None:
+    serve = _serve_host if parse_peer(name).role == "host" else _serve_coordinator
+    try:
+        serve(RunFolder(Path(root)), name)
+    except BadInput as error:
+        sys.exit(f"{name}: {error}")
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])

@@ -1,0 +1,57 @@
+"""Drives `hushgrid run` from outside, through its command line and `processes.json` alone."""
+
+import json
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+HUSHGRID = [sys.executable, "-m", "hushgrid.cli"]
+PATIENCE_S = 300
+
+
+def hushgrid(*arguments: object) -> subprocess.CompletedProcess[str]:
+    return subprocess.run([*HUSHGRID, *map(str, arguments)], capture_output=True, text=True, check=False)
+
+
+@contextmanager
+def running(scenario: Path, out: Path, *flags: object) -> Iterator[subprocess.Popen[str]]:
+    """Yields once the first interval's line has been printed."""
+    command = [*HUSHGRID, "run", *map(str, (scenario, "--out", out, *flags))]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as launcher:
+        try:
+            assert launcher.stdout and any(line.split()[:1] == ["0"] for line in launcher.stdout)
+            yield launcher
+        finally:
+            launcher.kill()
+
+
+def processes(out: Path) -> dict[str, dict[str, Any]]:
+    return {f"{p['role']}-{p['index']}": p for p in json.loads((out / "processes.json").read_text())}
+
+
+def lines(path: Path) -> list[dict[str, Any]]:
+    return [json.loads(line) for line in path.read_text().splitlines()]
+
+
+def state(pid: int) -> str:
+    """As in proc(5), with "X" for any process that has ended."""
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0].replace("Z", "X")
+    except OSError:
+        return "X"
+
+
+def until(done: Callable[[], object]) -> None:
+    give_up_s = time.monotonic() + PATIENCE_S
+    while not done():
+        assert time.monotonic() < give_up_s, "waited in vain"
+        time.sleep(0.02)
+
+
+def assert_checks_clean(scenario: Path, out: Path) -> None:
+    verdict = hushgrid("check", scenario, out)
+    assert verdict.returncode == 0, verdict.stdout + verdict.stderr
