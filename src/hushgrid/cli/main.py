@@ -25,6 +25,7 @@ COMMANDS = {
     "home": "run one home's agent",
     "ledger": "run a ledger member, or export, back up, restore or verify a ledger",
     "status": "show a running cluster's health",
+    "token": "make or revoke a token for a coordinator's console",
 }
 
 

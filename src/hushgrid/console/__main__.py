@@ -1,6 +1,7 @@
-"""`python -m hushgrid.console CONFIG`: serves the console of the coordinator with that config.
+"""`python -m hushgrid.console CONFIG [PARENT]`: serves the console of the coordinator with that config.
 
 It runs at low priority, so that clearing comes first, and ends when the process that started it ends.
+That process may give its own id as PARENT, in case it dies before this one has had time to look.
 """
 
 import os
@@ -22,10 +23,11 @@ def _end_with(parent: int) -> None:
 
 
 def main() -> int:
-    if len(sys.argv) != 2:
-        print("usage: python -m hushgrid.console CONFIG", file=sys.stderr)
+    if len(sys.argv) not in (2, 3):
+        print("usage: python -m hushgrid.console CONFIG [PARENT]", file=sys.stderr)
         return 2
-    threading.Thread(target=_end_with, args=(os.getppid(),), daemon=True).start()
+    parent = int(sys.argv[2]) if sys.argv[2:] else os.getppid()
+    threading.Thread(target=_end_with, args=(parent,), daemon=True).start()
     os.nice(_NICENESS)
     from hushgrid.console.server import serve  # a second of imports, which should be at low priority too
 

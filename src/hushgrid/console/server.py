@@ -1,18 +1,95 @@
-"""Starts the HTTP server from a coordinator's config."""
+"""Starts the HTTP server from a coordinator's config, and follows changes to that config's tokens."""
 
-import tomllib
+import logging
+import os
+import socket
+import ssl
+import threading
+import time
+from ipaddress import ip_address
 from pathlib import Path
 
-import msgspec
 import uvicorn
-from fastapi import FastAPI
 
-from hushgrid.console.settings import HttpConfig, split_listen
+from hushgrid.console.access import Keyring
+from hushgrid.console.app import build_app
+from hushgrid.console.board import POLL_S, Board
+from hushgrid.console.settings import HttpConfig, parse_http, split_listen
+from hushgrid.coordinator.config import CoordinatorConfig
+from hushgrid.market.errors import BadInput
+from hushgrid.wire.config import load_config
+from hushgrid.wire.files import Watch
+from hushgrid.wire.logs import log_to_stderr
+
+_MAX_CONNECTIONS = 512
+
+_log = logging.getLogger(__name__)
 
 
 def serve(path: Path) -> None:
-    http = msgspec.convert(tomllib.loads(path.read_text())["http"], HttpConfig)
-    app = FastAPI(openapi_url=None)
-    app.get("/healthz")(lambda: {"alive": True})
+    watch = Watch(path)
+    config = load_config(path, CoordinatorConfig)
+    http = parse_http(config.http, path)
+    log_to_stderr(f"console-{config.number}", config.log_level)
+    cert_file, key_file = _tls_files(http, path)
+    listener = _listen(http, path)
+    threading.excepthook = _crash
+    board, keyring = Board(config), Keyring(http.tokens)
+    board.start()
+    threading.Thread(target=_follow_tokens, args=(path, watch, keyring), daemon=True).start()
+    _log.info("the console is at %s", http.url)
+    settings = uvicorn.Config(
+        build_app(board, keyring, http),
+        ssl_certfile=cert_file,
+        ssl_keyfile=key_file,
+        limit_concurrency=_MAX_CONNECTIONS,
+        timeout_graceful_shutdown=1,
+        lifespan="off",
+        ws="none",
+        server_header=False,
+        access_log=False,  # a sign-in link has a token in it
+        log_config=None,
+        log_level="error",
+    )
+    uvicorn.Server(settings).run([listener])
+
+
+def _listen(http: HttpConfig, path: Path) -> socket.socket:
     host, port = split_listen(http.listen)
-    uvicorn.run(app, host=host, port=port, log_level="warning")
+    try:
+        listener = socket.create_server(
+            (host, port), family=socket.AF_INET6 if ":" in host else socket.AF_INET
+        )
+    except OSError as error:
+        raise BadInput(f"{path}: [http] can't listen on {http.listen}: {error.strerror}") from error
+    if not http.cert_file and not ip_address(listener.getsockname()[0]).is_loopback:
+        _log.warning("tokens will cross the network in the clear; set cert_file and key_file under [http]")
+    return listener
+
+
+def _tls_files(http: HttpConfig, path: Path) -> tuple[Path, Path] | tuple[None, None]:
+    if http.cert_file is None or http.key_file is None:
+        return None, None
+    files = path.parent / http.cert_file, path.parent / http.key_file
+    try:
+        ssl.create_default_context(ssl.Purpose.CLIENT_AUTH).load_cert_chain(*files, password="")
+    except OSError as error:
+        message = f"{path}: [http] cert_file and key_file must be a PEM certificate and its key: {error}"
+        raise BadInput(message) from error
+    return files
+
+
+def _follow_tokens(path: Path, watch: Watch, keyring: Keyring) -> None:
+    while True:
+        time.sleep(POLL_S)
+        if watch.changed():
+            try:
+                keyring.tokens = parse_http(load_config(path, CoordinatorConfig).http or {}, path).tokens
+            except BadInput as error:
+                _log.error("the tokens stay as they were: %s", error)
+
+
+def _crash(failure: threading.ExceptHookArgs) -> None:
+    """A console whose poller has died would show old news as current. Its coordinator starts another."""
+    _log.critical("a thread of the console failed", exc_info=failure.exc_value)
+    os._exit(1)

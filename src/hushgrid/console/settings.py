@@ -8,7 +8,8 @@ import hashlib
 import hmac
 import secrets
 from collections.abc import Iterable
-from typing import Annotated, Literal
+from pathlib import Path
+from typing import Annotated, Any, Literal
 
 import msgspec
 
@@ -31,6 +32,8 @@ class HttpConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     cert_file: str | None = None
     """PEM, relative to the config's folder. With `key_file` it turns TLS on."""
     key_file: str | None = None
+    currency: str | None = None
+    """ISO 4217, for the OpenADR feed."""
     tokens: Annotated[tuple[Token, ...], msgspec.Meta(max_length=1000)] = ()
 
     def __post_init__(self) -> None:
@@ -50,6 +53,18 @@ class HttpConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     def link(self, secret: str) -> str:
         """A link that signs a browser in. The console swaps its token for a cookie."""
         return f"{self.url}/?token={secret}"
+
+
+def parse_http(table: dict[str, Any] | None, path: Path) -> HttpConfig:
+    """The `[http]` table of the config at `path`."""
+    if table is None:
+        raise BadInput(f"{path}: has no [http] table; `hushgrid token {path} NAME` adds one")
+    try:
+        return msgspec.convert(table, HttpConfig)
+    except msgspec.ValidationError as error:
+        raise BadInput(f"{path}: [http]: {str(error).replace('`$.', '`')}") from error
+    except BadInput as error:
+        raise BadInput(f"{path}: {error}") from error
 
 
 def split_listen(listen: str) -> tuple[str, int]:

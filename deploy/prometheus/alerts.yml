@@ -1,0 +1,69 @@
+# Every coordinator reports the same ledger, so alerts about the cluster are taken over the whole job and fire
+# once. Alerts about one coordinator keep its instance. docs/console.md explains the metrics.
+groups:
+  - name: hushgrid-schedule
+    rules:
+      - alert: HushgridIntervalStale
+        expr: max by (job) (hushgrid_problem{code="stale"}) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The newest interval is stale, and devices hold their previous setpoints. The console says why.
+      - alert: HushgridRecordOverdue
+        # One coordinator that is cut off from the ledger sees no new records, though the others do.
+        expr: min by (job) (hushgrid_problem{code="overdue"}) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: An interval's deadline has passed without any record.
+      - alert: HushgridClearingNearDeadline
+        expr: >-
+          max by (job) (hushgrid_clearing_seconds or hushgrid_commit_seconds)
+          > 0.5 * min by (job) (hushgrid_deadline_seconds)
+        labels: {severity: warning}
+        annotations:
+          summary: The newest interval took more than half the time allowed.
+      - alert: HushgridParticipationLow
+        expr: min by (job) (hushgrid_homes_left_out / hushgrid_homes_enrolled) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: More than 5% of homes are being left out, and their load is unscheduled.
+
+  - name: hushgrid-cluster
+    rules:
+      - alert: HushgridLedgerDiverged
+        expr: hushgrid_problem{code="ledger_diverged"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The ledger has lost or changed a record that was committed.
+      - alert: HushgridNoLeader
+        expr: count by (job) (up{job=~"hushgrid.*"}) unless on (job) (hushgrid_leading == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No coordinator is known to lead, so nothing is being cleared.
+      - alert: HushgridLedgerUnreachable
+        expr: hushgrid_problem{code="ledger_unreachable"} == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: This coordinator's console can't read the ledger.
+      - alert: HushgridCoordinatorDown
+        expr: >-
+          up{job=~"hushgrid.*"} == 0
+          or on (job, instance) hushgrid_problem{code=~"coordinator_silent|coordinator_blocked"} == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: This coordinator is down, stuck or unable to work.
+      - alert: HushgridHostsMissing
+        expr: sum by (job) (hushgrid_hosts{state!="up"} and on (job, instance) hushgrid_leading == 1) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The leader has seen hosts that are slow or gone for a quarter of an hour.
+      - alert: HushgridMessagesDropped
+        expr: rate(hushgrid_dropped_messages_total[5m]) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: This coordinator keeps dropping messages. A node may be misconfigured or hostile.

@@ -1,0 +1,166 @@
+# promtool test rules alerts_test.yml. Each case has a time at which its alert is quiet, and one at which it fires.
+rule_files:
+  - alerts.yml
+
+tests:
+  - name: a stale interval fires once for all coordinators
+    interval: 1m
+    input_series:
+      - series: 'hushgrid_problem{job="hushgrid", instance="a", code="stale"}'
+        values: 0 0 1
+      - series: 'hushgrid_problem{job="hushgrid", instance="b", code="stale"}'
+        values: 0 0 1
+    alert_rule_test:
+      - {eval_time: 1m, alertname: HushgridIntervalStale}
+      - eval_time: 2m
+        alertname: HushgridIntervalStale
+        exp_alerts:
+          - exp_labels: {severity: critical, job: hushgrid}
+            exp_annotations:
+              summary: The newest interval is stale, and devices hold their previous setpoints. The console says why.
+
+  - name: a record is overdue only when no coordinator has it
+    interval: 1m
+    input_series:
+      - series: 'hushgrid_problem{job="hushgrid", instance="a", code="overdue"}'
+        values: 1 1 1
+      - series: 'hushgrid_problem{job="hushgrid", instance="b", code="overdue"}'
+        values: 0 0 1
+    alert_rule_test:
+      - {eval_time: 1m, alertname: HushgridRecordOverdue}
+      - eval_time: 2m
+        alertname: HushgridRecordOverdue
+        exp_alerts:
+          - exp_labels: {severity: critical, job: hushgrid}
+            exp_annotations:
+              summary: An interval's deadline has passed without any record.
+
+  - name: slow delivery counts though the commit was quick
+    interval: 1m
+    input_series:
+      - series: 'hushgrid_deadline_seconds{job="hushgrid", instance="a"}'
+        values: 240x2
+      - series: 'hushgrid_commit_seconds{job="hushgrid", instance="a"}'
+        values: 5x2
+      - series: 'hushgrid_clearing_seconds{job="hushgrid", instance="a"}'
+        values: 6 119 130
+    alert_rule_test:
+      - {eval_time: 1m, alertname: HushgridClearingNearDeadline}
+      - eval_time: 2m
+        alertname: HushgridClearingNearDeadline
+        exp_alerts:
+          - exp_labels: {severity: warning, job: hushgrid}
+            exp_annotations:
+              summary: The newest interval took more than half the time allowed.
+
+  - name: ordinary churn is not low participation
+    interval: 1m
+    input_series:
+      - series: 'hushgrid_homes_enrolled{job="hushgrid", instance="a"}'
+        values: 1000x40
+      - series: 'hushgrid_homes_left_out{job="hushgrid", instance="a"}'
+        values: 20x20 300x20
+    alert_rule_test:
+      - {eval_time: 20m, alertname: HushgridParticipationLow}
+      - eval_time: 35m
+        alertname: HushgridParticipationLow
+        exp_alerts:
+          - exp_labels: {severity: warning, job: hushgrid}
+            exp_annotations:
+              summary: More than 5% of homes are being left out, and their load is unscheduled.
+
+  - name: a lost record fires at once
+    interval: 1m
+    input_series:
+      - series: 'hushgrid_problem{job="hushgrid", instance="a", code="ledger_diverged"}'
+        values: 0 1
+    alert_rule_test:
+      - {eval_time: 0m, alertname: HushgridLedgerDiverged}
+      - eval_time: 1m
+        alertname: HushgridLedgerDiverged
+        exp_alerts:
+          - exp_labels: {severity: critical, job: hushgrid, instance: a, code: ledger_diverged}
+            exp_annotations:
+              summary: The ledger has lost or changed a record that was committed.
+
+  - name: no leader, even when every console is down
+    interval: 1m
+    input_series:
+      - series: 'up{job="hushgrid", instance="a"}'
+        values: 1x3 0x5
+      - series: 'hushgrid_leading{job="hushgrid", instance="a"}'
+        values: 1x3 stale
+    alert_rule_test:
+      - {eval_time: 3m, alertname: HushgridNoLeader}
+      - eval_time: 6m
+        alertname: HushgridNoLeader
+        exp_alerts:
+          - exp_labels: {severity: critical, job: hushgrid}
+            exp_annotations:
+              summary: No coordinator is known to lead, so nothing is being cleared.
+
+  - name: a blip of the ledger is forgiven
+    interval: 1m
+    input_series:
+      - series: 'hushgrid_problem{job="hushgrid", instance="a", code="ledger_unreachable"}'
+        values: 0 1 0 1 1 1
+    alert_rule_test:
+      - {eval_time: 1m, alertname: HushgridLedgerUnreachable}
+      - eval_time: 5m
+        alertname: HushgridLedgerUnreachable
+        exp_alerts:
+          - exp_labels: {severity: critical, job: hushgrid, instance: a, code: ledger_unreachable}
+            exp_annotations:
+              summary: This coordinator's console can't read the ledger.
+
+  - name: a stuck coordinator whose console answers
+    interval: 1m
+    input_series:
+      - series: 'up{job="hushgrid", instance="a"}'
+        values: 1x5
+      - series: 'hushgrid_problem{job="hushgrid", instance="a", code="coordinator_silent"}'
+        values: 0 0 0 1 1 1
+    alert_rule_test:
+      - {eval_time: 2m, alertname: HushgridCoordinatorDown}
+      - eval_time: 5m
+        alertname: HushgridCoordinatorDown
+        exp_alerts:
+          - exp_labels: {severity: warning, job: hushgrid, instance: a, code: coordinator_silent}
+            exp_annotations:
+              summary: This coordinator is down, stuck or unable to work.
+
+  - name: only the leader's view of the hosts counts
+    interval: 1m
+    input_series:
+      - series: 'hushgrid_leading{job="hushgrid", instance="a"}'
+        values: 1x40
+      - series: 'hushgrid_leading{job="hushgrid", instance="b"}'
+        values: 0x40
+      - series: 'hushgrid_hosts{job="hushgrid", instance="a", state="up"}'
+        values: 30x40
+      - series: 'hushgrid_hosts{job="hushgrid", instance="a", state="slow"}'
+        values: 0x20 2x20
+      - series: 'hushgrid_hosts{job="hushgrid", instance="b", state="gone"}'
+        values: 5x40
+    alert_rule_test:
+      - {eval_time: 20m, alertname: HushgridHostsMissing}
+      - eval_time: 40m
+        alertname: HushgridHostsMissing
+        exp_alerts:
+          - exp_labels: {severity: warning, job: hushgrid}
+            exp_annotations:
+              summary: The leader has seen hosts that are slow or gone for a quarter of an hour.
+
+  - name: a steady flow of dropped messages
+    interval: 1m
+    input_series:
+      - series: 'hushgrid_dropped_messages_total{job="hushgrid", instance="a", reason="malformed"}'
+        values: 0+1x20 20+600x20
+    alert_rule_test:
+      - {eval_time: 20m, alertname: HushgridMessagesDropped}
+      - eval_time: 40m
+        alertname: HushgridMessagesDropped
+        exp_alerts:
+          - exp_labels: {severity: warning, job: hushgrid, instance: a, reason: malformed}
+            exp_annotations:
+              summary: This coordinator keeps dropping messages. A node may be misconfigured or hostile.

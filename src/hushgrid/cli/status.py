@@ -1,0 +1,104 @@
+"""`hushgrid status`: the cluster's health, from a console or straight from a coordinator's files.
+
+It exits 1 if something is critically wrong, so it can serve as a check in a script.
+"""
+
+import argparse
+import os
+import ssl
+from collections.abc import Iterator
+from datetime import datetime
+from pathlib import Path
+
+import httpx
+
+from hushgrid.console.board import Board
+from hushgrid.console.views import ClusterHealth, CoordinatorState, Refusal, Summary, power_text
+from hushgrid.coordinator.config import CoordinatorConfig
+from hushgrid.market.errors import BadInput
+from hushgrid.wire.config import load_config
+
+_TOKEN_VARIABLE = "HUSHGRID_TOKEN"
+_TIMEOUT_S = 10.0
+_MOST_NAMED = 12
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("source", metavar="CONFIG|URL", help="a coordinator's TOML file, or its console")
+    parser.add_argument("--token", help=f"for a URL; default ${_TOKEN_VARIABLE}, which others can't see")
+    parser.add_argument("--ca-file", help="the PEM certificate to trust for an https URL")
+    parser.add_argument("--json", action="store_true", help="print it as /api/health does")
+
+
+def main(arguments: argparse.Namespace) -> int:
+    if arguments.source.startswith(("http://", "https://")):
+        health = _ask(arguments.source, arguments.token or os.environ.get(_TOKEN_VARIABLE), arguments.ca_file)
+    else:
+        health = _read(Path(arguments.source))
+    print(health.model_dump_json() if arguments.json else "\n".join(_lines(health)))
+    return int(any(problem.severity == "critical" for problem in health.problems))
+
+
+def _read(path: Path) -> ClusterHealth:
+    board = Board(load_config(path, CoordinatorConfig))
+    board.records.poll()
+    board.poll_health()
+    board.reader.close()
+    return board.health
+
+
+def _ask(url: str, token: str | None, ca_file: str | None) -> ClusterHealth:
+    if not token or not token.isascii():
+        raise BadInput(f"a URL needs a token: set ${_TOKEN_VARIABLE}, or make one with `hushgrid token`")
+    try:
+        trust = ssl.create_default_context(cafile=ca_file)
+    except OSError as error:
+        raise BadInput(f"{ca_file}: is not a PEM certificate: {error}") from error
+    headers = {"Authorization": f"Bearer {token.strip()}"}
+    try:
+        address = httpx.URL(url).join("api/health")
+        response = httpx.get(address, headers=headers, verify=trust, timeout=_TIMEOUT_S)
+        if response.is_success:
+            return ClusterHealth.model_validate_json(response.content)
+        raise BadInput(f"{address} refused: {Refusal.model_validate_json(response.content).detail}")
+    except (httpx.HTTPError, httpx.InvalidURL) as error:
+        raise BadInput(f"the console does not answer ({error}); is its coordinator running?") from error
+    except ValueError as error:
+        raise BadInput("what answers at that URL is not a hushgrid console") from error
+
+
+def _lines(health: ClusterHealth) -> Iterator[str]:
+    rows = list(_interval_rows(health.newest, health.deadline_s)) if health.newest else []
+    rows += _coordinator_rows(health.coordinator) if health.coordinator else []
+    rows += [(problem.severity.upper(), problem.message) for problem in health.problems]
+    if not health.problems:
+        rows.append(("problems", "none" if health.newest else "none; no interval has been committed yet"))
+    return (f"{label:<12} {text}" for label, text in rows)
+
+
+def _interval_rows(newest: Summary, deadline_s: float) -> Iterator[tuple[str, str]]:
+    fresh = newest.status == "fresh"
+    committed = datetime.fromtimestamp(newest.committed_at).isoformat(" ", "seconds")
+    yield "interval", f"{newest.interval}, {'fresh' if fresh else 'STALE'}, committed {committed}"
+    if newest.price is not None:
+        yield "price", f"{newest.price:,.2f} per MWh{'' if fresh else ' (held)'}"
+        yield "totals", f"homes {power_text(newest.homes_kw)}, generators {power_text(newest.generators_kw)}"
+    if newest.unscheduled_kw is not None:
+        left_out = f"{newest.homes_left_out:,} left out, about {power_text(newest.unscheduled_kw)}"
+        yield "homes", f"{newest.homes:,} of {newest.homes_enrolled:,} took part; {left_out}"
+    acted = "" if newest.clearing_s is None else f", {newest.clearing_s:.2f} s until all acted"
+    yield "clearing", f"{newest.commit_s:.2f} s to commit{acted}; deadline {deadline_s:g} s"
+
+
+def _coordinator_rows(state: CoordinatorState) -> Iterator[tuple[str, str]]:
+    yield "coordinator", f"{state.number}, {'leading, ' if state.leading else ''}{state.phase}"
+    hosts = state.hosts
+    slow = "only the leader knows which are slow" if hosts.slow is None else _named(hosts.slow, "slow")
+    yield "hosts", f"{len(hosts.up):,} up, {_named(hosts.gone, 'gone')}, {slow}"
+    if state.dropped:
+        yield "dropped", ", ".join(f"{count:,} {reason}" for reason, count in sorted(state.dropped.items()))
+
+
+def _named(numbers: list[int], state: str) -> str:
+    some = " ".join(map(str, numbers[:_MOST_NAMED])) + (" ..." if len(numbers) > _MOST_NAMED else "")
+    return f"{len(numbers):,} {state}" + (f" ({some})" if numbers else "")

@@ -1,0 +1,130 @@
+"""Who may see what. One gate stands before every route, so a new route is closed until it is opened here.
+
+- Only /healthz needs nothing. OpenADR's token endpoint checks client credentials itself.
+- A token comes as `Authorization: Bearer`, or in the cookie that `/?token=...` sets.
+- Access tokens issued to OpenADR clients live in memory, expire, and die with the secret that bought them.
+"""
+
+import time
+from collections import Counter, deque
+from typing import NamedTuple
+
+from starlette.requests import Request
+from starlette.responses import HTMLResponse, RedirectResponse, Response
+from starlette.types import ASGIApp, Receive, Scope, Send
+
+from hushgrid.console.replies import refusal
+from hushgrid.console.settings import Role, Token, find_token, mint_token
+
+OPEN_PATHS = ("/healthz", "/openadr3/auth/token")
+GRANT_S = 3600
+_GRANTS_A_CLIENT = 8
+_COOKIE_S = 30 * 86400
+_PEOPLE: tuple[Role, ...] = ("operator", "viewer")
+_ROLES_BY_PREFIX: dict[str, tuple[Role, ...]] = {
+    "/api/schedule": _PEOPLE,
+    "/api/history": _PEOPLE,
+    "/api/stream": _PEOPLE,
+    "/api/health": _PEOPLE,
+    "/assets/": _PEOPLE,
+    "/openapi.json": _PEOPLE,
+    "/metrics": ("operator", "metrics"),
+    "/openadr3/": ("operator", "openadr"),
+}
+_SIGN_IN_PAGE = """<!doctype html><html lang="en"><meta charset="utf-8"><title>hushgrid: sign in</title>
+<body style="font: 16px/1.5 system-ui, sans-serif; max-width: 36em; margin: 15vh auto; padding: 0 1em">
+<h1>This console needs a token</h1>
+<p>Open the link that you were given, or paste an operator's or a viewer's token here.</p>
+<form action="/">
+<input name="token" type="password" autocomplete="current-password" aria-label="Token" size="40" autofocus>
+<button>Sign in</button></form>
+<p>To make one, run <code>hushgrid token CONFIG NAME --role viewer</code> on the coordinator's machine.</p>
+"""
+
+
+class _Grant(NamedTuple):
+    access: Token
+    expires_at: float
+
+
+class Keyring:
+    def __init__(self, tokens: tuple[Token, ...]) -> None:
+        self.tokens = tokens
+        """Replaced whole when the config changes."""
+        self.refused: Counter[int] = Counter()
+        """Requests, by HTTP status."""
+        self._grants: dict[Token, deque[_Grant]] = {}
+
+    def holder(self, secret: str) -> Token | None:
+        return find_token(self.tokens, secret) or find_token(self._access_tokens(), secret)
+
+    def client(self, client_id: str, client_secret: str) -> Token | None:
+        """The OpenADR client with these credentials."""
+        client = find_token(self.tokens, client_secret)
+        if client is None or client.name != client_id or client.role != "openadr":
+            self.refused[401] += 1
+            return None
+        return client
+
+    def grant(self, client: Token) -> str:
+        """A new access token."""
+        secret, access = mint_token(client.name, "openadr")
+        self._grants = {token: self._grants[token] for token in self.tokens if token in self._grants}
+        grants = self._grants.setdefault(client, deque(maxlen=_GRANTS_A_CLIENT))
+        grants.append(_Grant(access, time.monotonic() + GRANT_S))
+        return secret
+
+    def _access_tokens(self) -> list[Token]:
+        now = time.monotonic()
+        grants = (grant for client in self.tokens for grant in self._grants.get(client, ()))
+        return [grant.access for grant in grants if now < grant.expires_at]
+
+
+def roles_for(path: str) -> tuple[Role, ...]:
+    if path == "/":
+        return _PEOPLE
+    return next((roles for start, roles in _ROLES_BY_PREFIX.items() if path.startswith(start)), ("operator",))
+
+
+class Gate:
+    """ASGI middleware. It leaves the caller's token in `request.state.token`."""
+
+    def __init__(self, app: ASGIApp, keyring: Keyring, cookie: str) -> None:
+        self._app = app
+        self._keyring = keyring
+        self._cookie = cookie
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        answer = None if scope["path"] in OPEN_PATHS else self._intercept(Request(scope))
+        await (answer or self._app)(scope, receive, send)
+
+    def _intercept(self, request: Request) -> Response | None:
+        path = request.scope["path"]
+        linked = request.query_params.get("token") if path == "/" else None
+        token = self._keyring.holder(self._presented(request) if linked is None else linked.strip())
+        if token is None:
+            return self._refuse(request, 401, "Send a valid token as `Authorization: Bearer TOKEN`.")
+        if token.role not in (roles := roles_for(path)):
+            return self._refuse(request, 403, f"This needs a token with the role {' or '.join(roles)}.")
+        if linked is not None:
+            return self._sign_in(request, linked.strip())
+        request.state.token = token
+        return None
+
+    def _presented(self, request: Request) -> str:
+        scheme, _, secret = request.headers.get("authorization", "").partition(" ")
+        return secret.strip() if scheme.lower() == "bearer" else request.cookies.get(self._cookie, "")
+
+    def _sign_in(self, request: Request, secret: str) -> Response:
+        """The redirect takes the token out of the address bar."""
+        response = RedirectResponse("/", 303)
+        secure = request.scope["scheme"] == "https"
+        response.set_cookie(self._cookie, secret, _COOKIE_S, secure=secure, httponly=True, samesite="lax")
+        return response
+
+    def _refuse(self, request: Request, status: int, detail: str) -> Response:
+        self._keyring.refused[status] += 1
+        headers = {"WWW-Authenticate": "Bearer"} if status == 401 else {}
+        if request.scope["path"] == "/":
+            return HTMLResponse(_SIGN_IN_PAGE, status, headers)
+        return refusal(status, detail, headers)

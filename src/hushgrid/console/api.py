@@ -1,0 +1,88 @@
+"""The routes that clients poll: the schedule, its history and the cluster's health."""
+
+import asyncio
+from typing import Annotated
+
+from fastapi import APIRouter, HTTPException, Path, Query, Response
+
+from hushgrid.console.board import Board
+from hushgrid.console.records import RECENT_RECORDS, Recent
+from hushgrid.console.replies import Answers, Slots, refusals
+from hushgrid.console.views import ClusterHealth, HistoryPage, ProblemCode, Schedule, Summary
+from hushgrid.ledger.record import Record
+from hushgrid.ledger.store import Unavailable
+
+_DOUBTS: tuple[ProblemCode, ...] = ("ledger_unreachable", "ledger_diverged", "overdue")
+
+
+class Archive:
+    """Reads records for a request, without holding up the other requests."""
+
+    def __init__(self, board: Board) -> None:
+        self._records = board.records
+        self._slots = Slots(8, "requests for old records")
+
+    def recent(self) -> Recent:
+        recent = self._records.recent
+        if recent.error and not recent.records:
+            raise Unavailable(recent.error)
+        return recent
+
+    async def span(self, recent: Recent, first: int, end: int) -> list[Record]:
+        if first >= recent.first:
+            return self._records.span(recent, first, end)
+        with self._slots.take():
+            return await asyncio.to_thread(self._records.span, recent, first, end)
+
+    async def one(self, interval: int) -> Record:
+        records = await self.span(self.recent(), interval, interval + 1)
+        if not records:
+            raise HTTPException(404, f"Interval {interval} has no committed record.")
+        return records[0]
+
+
+def routes(board: Board, archive: Archive) -> APIRouter:
+    router = APIRouter(prefix="/api")
+    of_records, of_health = Answers(), Answers()
+
+    @router.get("/schedule", response_model=Schedule, responses=refusals(404, 424))
+    async def current_schedule() -> Response:
+        """The newest committed record. Read its `status` and `warnings` before relying on it."""
+        recent, clearing_s = archive.recent(), board.clearing_s
+        if (head := recent.head) is None:
+            raise HTTPException(404, "No interval has been committed yet.")
+        doubts = [problem.code for problem in board.health.problems if problem.code in _DOUBTS]
+        return of_records.get(
+            (recent, clearing_s),
+            ("schedule", *doubts),
+            lambda: Schedule.in_full(head, clearing_s.get(head.interval), doubts),
+        )
+
+    @router.get("/schedule/{interval}", responses=refusals(404, 424, 429))
+    async def past_schedule(interval: Annotated[int, Path(ge=0)]) -> Schedule:
+        return Schedule.in_full(await archive.one(interval), board.clearing_s.get(interval), [])
+
+    @router.get("/history", response_model=HistoryPage, responses=refusals(424, 429))
+    async def history(
+        first: Annotated[int | None, Query(ge=0, description="Without it, the newest intervals.")] = None,
+        limit: Annotated[int, Query(ge=1, le=RECENT_RECORDS)] = RECENT_RECORDS,
+    ) -> Response:
+        recent, clearing_s = archive.recent(), board.clearing_s
+        start = max(0, recent.end - limit) if first is None else first
+        records = await archive.span(recent, start, start + limit)
+        return of_records.get(
+            (recent, clearing_s),
+            (start, limit),
+            lambda: HistoryPage(
+                intervals=[Summary.of(record, clearing_s.get(record.interval)) for record in records],
+                next=start + limit if start + limit < recent.end else None,
+            ),
+        )
+
+    @router.get("/health", response_model=ClusterHealth)
+    async def cluster_health() -> Response:
+        """What is wrong, if anything, and how the hosts look from this coordinator."""
+        health = board.health
+        return of_health.get((health,), None, lambda: health)
+
+    return router

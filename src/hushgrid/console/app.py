@@ -1,0 +1,106 @@
+"""Puts the routes together behind the gate, and describes them in OpenAPI.
+
+A ledger that can't be read is a 424: this server is well, and the same request may work on another.
+"""
+
+from importlib.metadata import version
+from typing import Any
+
+from fastapi import FastAPI, Request, Response
+from fastapi.exceptions import RequestValidationError
+from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, generate_latest
+from starlette.datastructures import MutableHeaders
+from starlette.exceptions import HTTPException
+from starlette.types import ASGIApp, Message, Receive, Scope, Send
+
+from hushgrid.console import api, audit, openadr, page, stream
+from hushgrid.console.access import OPEN_PATHS, Gate, Keyring, roles_for
+from hushgrid.console.board import Board
+from hushgrid.console.metrics import ClusterMetrics
+from hushgrid.console.replies import bodies, refusal
+from hushgrid.console.settings import HttpConfig, split_listen
+from hushgrid.ledger.store import Unavailable
+
+_MAX_BODY_BYTES = 16_384
+_HEADERS = {
+    # Plotly styles its charts inline. Scripts, and everything else, come from this server or nowhere.
+    "Content-Security-Policy": "default-src 'self'; style-src 'self' 'unsafe-inline'; img-src 'self' data:; "
+    "base-uri 'none'; form-action 'self'; frame-ancestors 'none'",
+    "Cache-Control": "no-store",
+    "Referrer-Policy": "no-referrer",
+    "X-Content-Type-Options": "nosniff",
+}
+
+
+def build_app(board: Board, keyring: Keyring, http: HttpConfig) -> ASGIApp:
+    app = FastAPI(
+        title="hushgrid",
+        version=version("hushgrid"),
+        description="Committed records and cluster health. Power is in kW with consumption positive, "
+        "prices are per MWh, and times are Unix seconds.",
+        docs_url=None,  # these two pages load their scripts from the internet
+        redoc_url=None,
+        max_body_size=_MAX_BODY_BYTES,
+        generate_unique_id_function=lambda route: route.name,
+    )
+    archive, metrics = api.Archive(board), ClusterMetrics(board, keyring)
+    app.include_router(api.routes(board, archive))
+    app.include_router(stream.routes(board, keyring))
+    app.include_router(audit.routes(board))
+    app.include_router(openadr.feed_routes(openadr.Feed(board.timetable, http.currency), archive))
+    app.include_router(openadr.auth_routes(keyring))
+    app.include_router(page.routes())
+
+    @app.get("/healthz")
+    async def healthz() -> dict[str, bool]:
+        """The console answers. It says nothing about the cluster, because it needs no token."""
+        return {"alive": True}
+
+    @app.get("/metrics", response_class=Response, responses=bodies("text/plain"))
+    async def prometheus_metrics() -> Response:
+        return Response(generate_latest(metrics), media_type=CONTENT_TYPE_PLAIN_0_0_4)
+
+    for kind in (HTTPException, RequestValidationError, Unavailable):
+        app.add_exception_handler(kind, _refuse)
+    _describe_access(app.openapi())
+    # Browsers share cookies between ports, and several coordinators may share a machine.
+    return _with_headers(Gate(app, keyring, f"hushgrid_{split_listen(http.listen)[1]}"))
+
+
+async def _refuse(request: Request, error: Exception) -> Response:
+    if isinstance(error, HTTPException):
+        return refusal(error.status_code, error.detail, error.headers)
+    if isinstance(error, RequestValidationError):
+        detail = "; ".join(f"{wrong['loc'][-1]}: {wrong['msg']}" for wrong in error.errors())
+        return refusal(400, detail)
+    return refusal(424, f"The ledger can't be read: {error}")
+
+
+def _describe_access(description: dict[str, Any]) -> None:
+    """FastAPI can't see the gate, so this adds what it does. Bad parameters are a 400, as OpenADR has it."""
+    description["components"]["securitySchemes"] = {"token": {"type": "http", "scheme": "bearer"}}
+    for unused in ("HTTPValidationError", "ValidationError"):
+        description["components"]["schemas"].pop(unused, None)
+    content = {"application/json": {"schema": {"$ref": "#/components/schemas/Refusal"}}}
+    for path, operations in description["paths"].items():
+        for operation in operations.values():
+            reasons = {"400": "A parameter is wrong"} if operation["responses"].pop("422", None) else {}
+            if path not in OPEN_PATHS:
+                operation["security"] = [{"token": []}]
+                reasons |= {"401": "No valid token", "403": f"Needs the role {' or '.join(roles_for(path))}"}
+            for status, reason in reasons.items():
+                operation["responses"][status] = {"description": reason, "content": content}
+
+
+def _with_headers(app: ASGIApp) -> ASGIApp:
+    async def wrapped(scope: Scope, receive: Receive, send: Send) -> None:
+        async def add_headers(message: Message) -> None:
+            if message["type"] == "http.response.start":
+                headers = MutableHeaders(scope=message)
+                for name, value in _HEADERS.items():
+                    headers.setdefault(name, value)
+            await send(message)
+
+        await app(scope, receive, add_headers)
+
+    return wrapped

@@ -1,0 +1,105 @@
+"""The cluster as Prometheus metrics. deploy/prometheus/alerts.yml is written against these names.
+
+A value that this console does not know is absent, never zero. Counts of intervals are over the newest 288
+records, so that they are the same on every coordinator and survive a restart.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Iterator, Mapping
+from typing import get_args
+
+from prometheus_client import Metric
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
+from prometheus_client.registry import Collector
+
+from hushgrid.console.access import Keyring
+from hushgrid.console.board import Board
+from hushgrid.console.views import CoordinatorState, ProblemCode, Summary
+
+_QUANTILES = (0.5, 0.99, 1.0)
+
+
+class ClusterMetrics(Collector):
+    def __init__(self, board: Board, keyring: Keyring) -> None:
+        self._board = board
+        self._keyring = keyring
+
+    def collect(self) -> Iterator[Metric]:
+        health = self._board.health
+        found = {problem.code for problem in health.problems}
+        problems = {code: code in found for code in get_args(ProblemCode)}
+        yield _gauges("problem", "1 while this console sees the problem.", "code", problems)
+        yield from _gauge("deadline_seconds", "How long an interval may take.", health.deadline_s)
+        if health.newest:
+            yield from _newest(health.newest)
+            yield from self._recent()
+        if health.coordinator:
+            yield from _coordinator(health.coordinator)
+        refused = {str(status): self._keyring.refused[status] for status in (401, 403)}
+        yield _counters("http_refused", "Requests without the right token.", "status", refused)
+
+    def _recent(self) -> Iterator[Metric]:
+        records = self._board.records.recent.records
+        outcomes = Counter(record.reason or record.status for record in records)
+        about = "The newest 288 records: fresh, or the reason for being stale."
+        yield _gauges("recent_intervals", about, "outcome", {"fresh": 0, **outcomes})
+        fresh = [record for record in records if record.status == "fresh"]
+        commit_s = _quantiles([record.committed_at - record.gate_closed_at for record in fresh])
+        yield _gauges("recent_commit_seconds", "Gate closure to commit, when fresh.", "rank", commit_s)
+        led = self._board.clearing_s
+        clearing_s = _quantiles([led[record.interval] for record in fresh if record.interval in led])
+        about = "Clearing time of the fresh intervals that this coordinator led."
+        yield _gauges("recent_clearing_seconds", about, "rank", clearing_s)
+
+
+def _newest(newest: Summary) -> Iterator[Metric]:
+    values: dict[str, tuple[str, float | None]] = {
+        "interval": ("The newest committed interval.", newest.interval),
+        "committed_timestamp_seconds": ("When it was committed.", newest.committed_at),
+        "price_per_mwh": ("Its price. A stale interval repeats the previous one.", newest.price),
+        "homes_net_kw": ("The homes' net consumption.", newest.homes_kw),
+        "generators_net_kw": ("The generators' total; generation is negative.", newest.generators_kw),
+        "imbalance_kw": ("The size of a shortage (positive) or surplus.", newest.imbalance_kw),
+        "homes_enrolled": ("Homes enrolled.", newest.homes_enrolled),
+        "homes_left_out": ("Homes that did not take part.", newest.homes_left_out),
+        "unscheduled_kw": ("Estimated net load of the homes left out.", newest.unscheduled_kw),
+        "passes": ("Passes that the interval took.", newest.passes),
+        "rounds": ("Rounds of all its passes.", newest.rounds),
+        "commit_seconds": ("From gate closure to commit.", newest.commit_s),
+        "clearing_seconds": ("From gate closure until the last host acted. Leader only.", newest.clearing_s),
+    }
+    for name, (about, value) in values.items():
+        yield from _gauge(name, about, value)
+
+
+def _coordinator(state: CoordinatorState) -> Iterator[Metric]:
+    yield from _gauge("leading", "1 if this coordinator leads.", state.leading)
+    hosts = {"up": state.hosts.up, "slow": state.hosts.slow, "gone": state.hosts.gone}
+    counts = {name: len(numbers) for name, numbers in hosts.items() if numbers is not None}
+    yield _gauges("hosts", "Hosts by state. Only the leader knows which are slow.", "state", counts)
+    yield _counters("dropped_messages", "Messages that this coordinator dropped.", "reason", state.dropped)
+
+
+def _quantiles(values: list[float]) -> dict[str, float]:
+    ranked = sorted(values)
+    return {f"{share:g}": ranked[math.ceil(share * len(ranked)) - 1] for share in _QUANTILES if ranked}
+
+
+def _gauge(name: str, about: str, value: float | None) -> Iterator[Metric]:
+    if value is not None:
+        yield GaugeMetricFamily(f"hushgrid_{name}", about, value)
+
+
+def _gauges(name: str, about: str, label: str, values: Mapping[str, float]) -> Metric:
+    return _fill(GaugeMetricFamily(f"hushgrid_{name}", about, labels=[label]), values)
+
+
+def _counters(name: str, about: str, label: str, values: Mapping[str, float]) -> Metric:
+    return _fill(CounterMetricFamily(f"hushgrid_{name}", about, labels=[label]), values)
+
+
+def _fill(family: GaugeMetricFamily | CounterMetricFamily, values: Mapping[str, float]) -> Metric:
+    for key, value in values.items():
+        family.add_metric([key], value)
+    return family

@@ -1,0 +1,78 @@
+"""How answers leave: encoded once for all who ask, in one shape for errors, and within limits when long."""
+
+import asyncio
+from collections.abc import AsyncIterator, Callable, Hashable, Iterator, Mapping
+from contextlib import contextmanager, suppress
+from http import HTTPStatus
+from typing import Any
+
+from pydantic import BaseModel
+from starlette.exceptions import HTTPException
+from starlette.responses import Response, StreamingResponse
+from starlette.types import Receive, Scope, Send
+
+from hushgrid.console.views import Refusal
+
+_ANSWERS_KEPT = 32
+_LONGEST_S = 3600
+
+
+def refusal(status: int, detail: str, headers: Mapping[str, str] | None = None) -> Response:
+    body = Refusal(title=HTTPStatus(status).phrase, status=status, detail=detail)
+    return Response(body.model_dump_json(), status, headers, "application/json")
+
+
+def refusals(*statuses: int) -> dict[int | str, dict[str, Any]]:
+    """For a route's description."""
+    return {status: {"model": Refusal} for status in statuses}
+
+
+def bodies(*media_types: str) -> dict[int | str, dict[str, Any]]:
+    """For the description of a route that does not answer in JSON."""
+    return {200: {"content": {media_type: {} for media_type in media_types}}}
+
+
+class Answers:
+    """Encoded answers, kept until one of the objects that they were made from is replaced."""
+
+    def __init__(self) -> None:
+        self._sources: tuple[object, ...] = ()
+        self._bodies: dict[Hashable, bytes] = {}
+
+    def get(self, sources: tuple[object, ...], key: Hashable, build: Callable[[], BaseModel]) -> Response:
+        if list(map(id, sources)) != list(map(id, self._sources)) or len(self._bodies) > _ANSWERS_KEPT:
+            self._sources, self._bodies = sources, {}
+        if key not in self._bodies:
+            self._bodies[key] = build().model_dump_json().encode()
+        return Response(self._bodies[key], media_type="application/json")
+
+
+class Slots:
+    """A limit on how many of one kind of request are under way. Those beyond it are refused, not queued."""
+
+    def __init__(self, limit: int, what: str) -> None:
+        self._free = limit
+        self._refusal = f"Too many {what} at once; the limit is {limit}. Try again shortly."
+
+    @contextmanager
+    def take(self) -> Iterator[None]:
+        if not self._free:
+            raise HTTPException(429, self._refusal, {"Retry-After": "5"})
+        self._free -= 1
+        try:
+            yield
+        finally:
+            self._free += 1
+
+
+class LongResponse(StreamingResponse):
+    """Holds a slot while it is sent. It is cut off after an hour, so a client that stops reading frees it."""
+
+    def __init__(self, chunks: AsyncIterator[bytes], media_type: str, slots: Slots) -> None:
+        super().__init__(chunks, media_type=media_type)
+        self._slots = slots
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        with self._slots.take(), suppress(TimeoutError):
+            async with asyncio.timeout(_LONGEST_S):
+                await super().__call__(scope, receive, send)

@@ -1,0 +1,168 @@
+"""A coordinator's folder without the coordinator: the test writes its ledger and its health file."""
+
+import asyncio
+import math
+import socket
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any, get_args
+from unittest import mock
+
+import httpx
+import msgspec
+import numpy as np
+
+from hushgrid.cli.main import main
+from hushgrid.console.access import Keyring
+from hushgrid.console.app import build_app
+from hushgrid.console.board import Board
+from hushgrid.console.settings import HttpConfig, Role, mint_token
+from hushgrid.coordinator.config import HEALTH_FILE, CoordinatorConfig
+from hushgrid.coordinator.health import Health, HostHealth
+from hushgrid.ledger.location import LedgerConfig, open_ledger
+from hushgrid.ledger.record import Record, pack_agents
+from hushgrid.wire.config import load_config, write_config
+from hushgrid.wire.files import replace_file
+from hushgrid.wire.timetable import Timetable
+
+HOMES, LEFT_OUT, GENERATORS = 5000, 100, 60
+BACK_TO_BACK = Timetable(period_s=None)
+
+
+def free_port() -> int:
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        return listener.getsockname()[1]
+
+
+def eventually(condition: Callable[[], Any], timeout_s: float = 120) -> Any:
+    give_up_at = time.monotonic() + timeout_s
+    while not (found := condition()):
+        assert time.monotonic() < give_up_at, "it never happened"
+        time.sleep(0.05)
+    return found
+
+
+def answers(url: str, **options: Any) -> bool:
+    try:
+        return httpx.get(f"{url}/healthz", **options).is_success
+    except httpx.TransportError:
+        return False
+
+
+def command(*argv: object) -> int:
+    with mock.patch("sys.argv", ["hushgrid", *map(str, argv)]):
+        return main()
+
+
+def bearer(secret: str) -> dict[str, str]:
+    return {"Authorization": f"Bearer {secret}"}
+
+
+class _Direct(httpx.BaseTransport):
+    def __init__(self, app: Any) -> None:
+        self._transport = httpx.ASGITransport(app)
+
+    def handle_request(self, request: httpx.Request) -> httpx.Response:
+        async def exchange() -> httpx.Response:
+            response = await self._transport.handle_async_request(request)
+            return httpx.Response(
+                response.status_code, headers=response.headers, content=await response.aread()
+            )
+
+        return asyncio.run(exchange())
+
+
+class Site:
+    def __init__(self, folder: Path, timetable: Timetable = BACK_TO_BACK, **http: Any) -> None:
+        minted = {role: mint_token(f"the-{role}", role) for role in get_args(Role)}
+        self.secrets = {role: secret for role, (secret, _) in minted.items()}
+        tokens = tuple(token for _, token in minted.values())
+        self.http = HttpConfig(listen=f":{free_port()}", tokens=tokens, **http)
+        self.config_file, self.ledger_file = folder / "coordinator.toml", folder / "ledger.db"
+        self.timetable = timetable
+        table = msgspec.to_builtins(self.http)
+        config = CoordinatorConfig(number=0, ledger=LedgerConfig(), timetable=timetable, http=table)
+        write_config(self.config_file, config, durable=False)
+        (folder / "data").mkdir()
+        self.ledger = open_ledger(LedgerConfig(path=self.ledger_file), 0)
+        assert self.ledger.lead()
+        self._writing = threading.Lock()
+        self.report()
+
+    def commit(self, count: int = 1, **fields: Any) -> Record:
+        """Fresh intervals; or stale ones, given a reason."""
+        for _ in range(count):
+            record = self._next(self.ledger.head(), fields)
+            self.ledger.append(record)
+        return record
+
+    def report(self, age_s: float = 0, hosts: int = 8, states: dict | None = None, **fields: Any) -> None:
+        listed = [HostHealth(host, 625, (states or {}).get(host, "up")) for host in range(hosts)]
+        usual = {"leading": True, "phase": "waiting", "problem": None, "next_interval": 0, "clearing_s": {}}
+        health = Health(coordinator=0, hosts=listed, **usual | fields)
+        self._report = {"health": health, "dropped": {"malformed": 3}}
+        self._age_s = age_s
+        self._write_report()
+
+    def _write_report(self) -> None:
+        with self._writing:
+            data = msgspec.json.encode(self._report | {"at": time.time() - self._age_s})
+            replace_file(self.config_file.parent / "data" / HEALTH_FILE, data, durable=False)
+
+    def board(self) -> Board:
+        return Board(load_config(self.config_file, CoordinatorConfig))
+
+    def client(self, board: Board, role: str | None = "operator") -> httpx.Client:
+        """In this process. Nothing polls but `refresh`."""
+        self.refresh(board)
+        headers = bearer(self.secrets[role]) if role else {}
+        app = build_app(board, Keyring(self.http.tokens), self.http)
+        return httpx.Client(transport=_Direct(app), base_url="http://console", headers=headers)
+
+    def refresh(self, board: Board) -> None:
+        self._write_report()
+        board.records.poll()
+        board.poll_health()
+
+    @contextmanager
+    def served(self, **options: Any) -> Iterator[subprocess.Popen]:
+        """By the real process, while the health file is rewritten as a coordinator would."""
+        console = subprocess.Popen([sys.executable, "-m", "hushgrid.console", str(self.config_file)])
+        beat = threading.Thread(target=self._report_while, args=(console,))
+        beat.start()
+        try:
+            eventually(lambda: console.poll() is not None or answers(self.http.url, **options))
+            assert console.poll() is None
+            yield console
+        finally:
+            console.kill()
+            console.wait()
+            beat.join()
+
+    def _report_while(self, console: subprocess.Popen) -> None:
+        while console.poll() is None:
+            self._write_report()
+            time.sleep(0.25)
+
+    def _next(self, head: Record | None, fields: dict[str, Any]) -> Record:
+        interval = head.interval + 1 if head else 0
+        gate_at = self.timetable.gate_at(interval) or time.time() - 2
+        made: dict[str, Any] = {"gate_closed_at": gate_at, "committed_at": gate_at + 2}
+        made |= {"interval": interval, "prev_hash": head and head.hash, "homes_enrolled": HOMES}
+        if "reason" in fields:
+            held = {name: getattr(head, name) for name in ("price", "homes_kw", "generators") if head}
+            return Record(status="stale", **made | held | fields)
+        homes_kw = 4900 + 2000 * math.sin(interval / 40)
+        shares = np.linspace(0, 2 / GENERATORS, GENERATORS).tolist()
+        made |= {
+            "price": 80 + 30 * math.sin(interval / 40),
+            "homes_kw": homes_kw,
+            "generators": {HOMES + number: -homes_kw * share for number, share in enumerate(shares)},
+            "packed_left_out": pack_agents(np.arange(LEFT_OUT, dtype=np.int32)),
+        }
+        return Record(status="fresh", homes=HOMES - LEFT_OUT, passes=2, rounds=90, **made | fields)

@@ -1,0 +1,87 @@
+"""Nothing is served without the right token."""
+
+import pytest
+
+from hushgrid.console import access
+from tests.console.support import Site, bearer
+
+PEOPLE = {"operator", "viewer"}
+ALLOWED = {
+    "/": PEOPLE,
+    "/assets/console.js": PEOPLE,
+    "/assets/plotly.min.js": PEOPLE,
+    "/openapi.json": PEOPLE,
+    "/api/schedule": PEOPLE,
+    "/api/schedule/{interval}": PEOPLE,
+    "/api/history": PEOPLE,
+    "/api/health": PEOPLE,
+    "/api/stream": PEOPLE,
+    "/api/verify": {"operator"},
+    "/api/export": {"operator"},
+    "/metrics": {"operator", "metrics"},
+    "/openadr3/auth/server": {"operator", "openadr"},
+    "/openadr3/programs": {"operator", "openadr"},
+    "/openadr3/programs/{program_id}": {"operator", "openadr"},
+    "/openadr3/events": {"operator", "openadr"},
+    "/openadr3/events/{event_id}": {"operator", "openadr"},
+}
+
+
+def test_every_route_serves_its_roles_and_no_others(site: Site) -> None:
+    site.commit()
+    client = site.client(site.board(), role=None)
+    described = client.get("/openapi.json", headers=bearer(site.secrets["viewer"])).json()["paths"]
+    assert set(described) - set(ALLOWED) == {"/healthz", "/openadr3/auth/token"}
+    assert client.get("/healthz").json() == {"alive": True}
+    for template, roles in ALLOWED.items():
+        path = template.format(interval=0, program_id="clearing-price", event_id="interval-0")
+        for wrong in (
+            {},
+            bearer("hg_wrong"),
+            bearer(site.http.tokens[0].sha256),
+            {"Authorization": "Bearer"},
+        ):
+            for method in ("GET", "HEAD", "POST", "OPTIONS"):
+                assert client.request(method, path, headers=wrong).status_code == 401, (method, path)
+        for role, secret in site.secrets.items():
+            if role not in roles or path != "/api/stream":  # a stream has no end; test_server reads one
+                status = client.get(path, headers=bearer(secret)).status_code
+                assert status == (200 if role in roles else 403), (path, role)
+
+
+@pytest.mark.parametrize(
+    "path", ["/docs", "/healthz/", "/healthz/%2e%2e/api/health", "/api/health?token=SECRET", "/%00"]
+)
+def test_there_is_no_way_around_the_gate(site: Site, path: str) -> None:
+    client = site.client(site.board(), role=None)
+    assert client.get(path.replace("SECRET", site.secrets["operator"])).status_code == 401
+
+
+@pytest.mark.parametrize("path", ["/assets/%2e%2e/settings.py", "/assets/%2e%2e/api/export"])
+def test_a_viewer_cannot_climb_out_of_the_assets(site: Site, path: str) -> None:
+    assert site.client(site.board(), "viewer").get(path).status_code == 404
+
+
+def test_a_link_is_swapped_for_a_cookie_that_keeps_its_role(site: Site) -> None:
+    client = site.client(site.board(), role=None)
+    assert "hushgrid token" in client.get("/").text
+    for secret in ("hg_wrong", site.secrets["metrics"]):
+        assert "set-cookie" not in client.get("/", params={"token": secret}).headers
+    signed_in = client.get("/", params={"token": site.secrets["viewer"]})
+    assert (signed_in.status_code, signed_in.headers["location"]) == (303, "/")
+    assert "HttpOnly" in signed_in.headers["set-cookie"]
+    assert client.get("/api/health").status_code == 200
+    assert client.get("/api/export").status_code == 403
+
+
+def test_an_access_token_ends_with_its_time_or_its_client(site: Site, monkeypatch) -> None:
+    keyring = access.Keyring(site.http.tokens)
+    client = keyring.client("the-openadr", site.secrets["openadr"])
+    secrets = [keyring.grant(client) for _ in range(20)]
+    assert keyring.holder(secrets[-1]).role == "openadr"
+    assert keyring.holder(secrets[0]) is None, "a client's access tokens are limited in number"
+    assert keyring.client("the-openadr", secrets[-1]) is None, "one must not buy the next"
+    monkeypatch.setattr(access, "GRANT_S", 0)
+    assert keyring.holder(keyring.grant(client)) is None
+    keyring.tokens = tuple(token for token in keyring.tokens if token != client)
+    assert keyring.holder(secrets[-1]) is None

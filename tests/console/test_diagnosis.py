@@ -1,0 +1,86 @@
+"""The console says what is wrong, and does not pretend to know what it can't."""
+
+import sqlite3
+import time
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+
+from hushgrid.console.board import Board
+from hushgrid.wire.timetable import Timetable
+from tests.console.support import Site
+
+
+def problems(site: Site, board: Board) -> list[str]:
+    site.refresh(board)
+    return [problem.code for problem in board.health.problems]
+
+
+def test_only_the_leader_reports_slow_hosts(site: Site) -> None:
+    site.commit()
+    board = site.board()
+    assert problems(site, board) == []
+    site.report(states={2: "slow", 5: "gone"})
+    assert problems(site, board) == ["hosts_gone", "hosts_slow"]
+    hosts = board.health.coordinator.hosts
+    assert (len(hosts.up), hosts.slow, hosts.gone, hosts.agents_missing) == (6, [2], [5], 1250)
+    site.report(states={2: "slow", 5: "gone"}, leading=False, phase="following")
+    assert problems(site, board) == ["hosts_gone"]
+    assert board.health.coordinator.hosts.slow is board.health.newest.clearing_s is None
+    assert board.health.newest.commit_s == pytest.approx(2)
+
+
+def test_a_silent_or_blocked_coordinator(site: Site) -> None:
+    board = site.board()
+    site.report(problem="the disk is full")
+    assert problems(site, board) == ["coordinator_blocked"]
+    assert "the disk is full" in board.health.problems[0].message
+    site.report(age_s=60)
+    assert problems(site, board) == ["coordinator_silent"]
+    assert board.health.coordinator is None, "its old view of the hosts must not pass for the present"
+
+
+@pytest.mark.parametrize(
+    ("first_gate_ago_s", "intervals", "expected"),
+    [(300 + 100, None, []), (300 + 280, None, ["overdue"]), (9000, 1, [])],
+)
+def test_a_record_is_overdue_after_its_deadline(
+    tmp_path: Path, first_gate_ago_s, intervals, expected
+) -> None:
+    site = Site(tmp_path, Timetable(first_gate_at=time.time() - first_gate_ago_s, intervals=intervals))
+    site.commit()
+    assert problems(site, site.board()) == expected
+    assert site.client(site.board()).get("/api/schedule").json()["warnings"] == expected
+
+
+def test_without_a_period_the_deadline_counts_from_the_last_commit(site: Site) -> None:
+    site.commit(committed_at=time.time() - 300)
+    assert problems(site, site.board()) == ["overdue"]
+
+
+def test_a_ledger_that_goes_away_leaves_the_last_schedule_with_a_warning(site: Site) -> None:
+    head, board = site.commit(), site.board()
+    client = site.client(board)
+    site.ledger.close()
+    away = site.ledger_file.rename(site.ledger_file.with_name("away"))
+    assert problems(site, board) == ["ledger_unreachable"]
+    schedule = client.get("/api/schedule").json()
+    assert (schedule["hash"], schedule["warnings"]) == (head.hash, ["ledger_unreachable"])
+    assert client.get("/api/verify").status_code == client.get("/api/export").status_code == 424
+    away.rename(site.ledger_file)
+    assert problems(site, board) == []
+
+
+@pytest.mark.parametrize("healed", [True, False])
+def test_a_rollback_is_reported_until_the_same_record_is_back(site: Site, healed: bool) -> None:
+    lost, board = site.commit(3), site.board()
+    client = site.client(board)
+    with closing(sqlite3.connect(site.ledger_file)) as database, database:
+        database.execute("DELETE FROM records WHERE interval = 2")
+    assert problems(site, board) == ["ledger_diverged"]
+    assert not client.get("/api/verify").json()["intact"]
+    if healed:
+        site.ledger.append(lost)
+    site.commit(2, price=1.0)
+    assert problems(site, board) == ([] if healed else ["ledger_diverged"])
