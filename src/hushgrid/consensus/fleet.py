@@ -39,6 +39,10 @@ class Fleet:
     def host_sizes(self) -> Index:
         return np.bincount(self.host[self.active], minlength=self.hosts).astype(np.int32)
 
+    @cached_property
+    def host_homes(self) -> Index:
+        return np.bincount(self.host[self.homes], minlength=self.hosts).astype(np.int32)
+
     def agents_of(self, host: int) -> Index:
         """A host's active agents, ascending."""
         order, starts = self._by_host

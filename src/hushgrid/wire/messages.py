@@ -51,6 +51,7 @@ class Hello(_Message, frozen=True):
     pass_number: Count
     """The newest pass that the host has seen, or zero."""
     gate_closed_at: Seconds
+    clock: Seconds
 
 
 class NewDirectory(_Message, frozen=True):
@@ -67,7 +68,7 @@ class Announce(_Message, frozen=True):
     version: Count
     gate_closed_at: Seconds
     off_roster: list[Count]
-    """Hosts that are not in this pass."""
+    """Hosts that are not in this pass, ascending."""
     standbys: bool
     probes: Annotated[list[Price], msgspec.Meta(min_length=1, max_length=MAX_PROBES)]
     exact: bool
@@ -121,6 +122,9 @@ class Present(_InPass, frozen=True):
 class RollCall(_InPass, frozen=True):
     """One host's part of the roll call."""
 
+    homes: Count
+    agents: Count
+    """How many are present in the whole fleet."""
     present: memoryview
     """bool by agent."""
     counted_in: memoryview
@@ -195,6 +199,7 @@ class Commit(_Message, frozen=True):
 
 class Acted(_Message, frozen=True):
     next_interval: Count
+    clock: Seconds
 
 
 Message = (

@@ -1,0 +1,77 @@
+"""The columns of a device's mass, and the canaries that certify their totals.
+
+A row is: net power at each probe, a *size*, the canaries, and, in the open rounds only, a weight. Canaries
+are public numbers as large as the largest bid. They cross the same edges under the same masks as the real
+columns, and their true total is known, so their error measures the real columns' error whatever its cause.
+They also prove who is in the total, since each depends on its agent's number.
+
+The ratio of a real column's error to the canaries' root mean square is about Student's t. The factors
+below put a false pass under 1e-9, with room for a bracket's two probes and the size. Gathering is exact, so
+there the error is zero or the size of a mask, and two canaries are plenty.
+"""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+
+from hushgrid.market.units import UNITS_PER_KW, Floats, Index, Ints
+
+_CANARY_BITS = 47
+_FACTORS = {2: 1e5, 16: 16.0}
+
+
+@dataclass(frozen=True)
+class Columns:
+    probes: int
+    canaries: int
+    weight_unit: int
+
+    @classmethod
+    def of(cls, probes: int, fanout: int, agents: int) -> "Columns":
+        return cls(probes, 16 if fanout else 2, 1 << (61 - agents.bit_length()))
+
+    @property
+    def secret(self) -> int:
+        return self.probes + 1 + self.canaries
+
+    @property
+    def open(self) -> int:
+        return self.secret + 1
+
+
+@dataclass(frozen=True, eq=False)
+class Totals:
+    at_probes_kw: Floats
+    size_kw: float
+    """In an exact pass a lower bound on demand. In a scouting pass the homes' power, whichever way."""
+    bound_kw: float
+
+
+def canaries(pass_id: int, agents: Index, count: int) -> Ints:
+    """SplitMix64 of the pass, the agent and the column."""
+    state = agents.astype(np.uint64) * np.uint64(count) + np.arange(count, dtype=np.uint64)[:, None]
+    state *= np.uint64(0x9E3779B97F4A7C15)
+    state += np.uint64(pass_id % 2**64)
+    for shift, multiplier in ((30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB)):
+        state ^= state >> np.uint64(shift)
+        state *= np.uint64(multiplier)
+    return (state.view(np.int64) >> (63 - _CANARY_BITS)).T
+
+
+def certify(columns: Columns, pass_id: int, participants: Index, read: Ints, correction: Ints) -> Totals:
+    """total = ratio x (participants - C.weight) + C, where the ratio is that of the mass `read`."""
+    *mass, weight = read.tolist()
+    *corrected, corrected_weight = correction.tolist()
+    in_play = len(participants) * columns.weight_unit - corrected_weight
+    scaled = [(2 * value * in_play + weight) // (2 * weight) if weight > 0 else 0 for value in mass]
+    total = [_signed(value + extra) for value, extra in zip(scaled, corrected, strict=True)]
+    truth = canaries(pass_id, participants, columns.canaries).sum(axis=0).tolist()
+    errors = [_signed(got - due) for got, due in zip(total[columns.probes + 1 :], truth, strict=True)]
+    bound = _FACTORS[columns.canaries] * math.sqrt(sum(error**2 for error in errors) / len(errors))
+    total_kw = np.array(total[: columns.probes + 1], np.float64) / UNITS_PER_KW
+    return Totals(total_kw[:-1], float(total_kw[-1]), bound / UNITS_PER_KW)
+
+
+def _signed(value: int) -> int:
+    return (value + 2**63) % 2**64 - 2**63

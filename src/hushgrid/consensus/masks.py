@@ -1,0 +1,49 @@
+"""The noise that hides a home.
+
+*Masks* go on each edge in each secret round. They shrink by a factor of four a round and the smallest is
+still above the largest bid allowed. *Scouting noise* goes on a home's input in a scouting pass and is never
+taken back. Both come from AES in counter mode, under a key that is drawn for one pass and never stored.
+"""
+
+import math
+
+import numpy as np
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
+
+from hushgrid.market.units import UNITS_PER_KW, Ints
+
+SECRET_ROUNDS = 3
+FIRST_MASK_BITS = 52  # 450 GW either way
+DECAY_BITS = 2
+KEY_BYTES = 16
+
+# One part is common to all of a home's probes, so that averaging over the probes can't remove it.
+_COMMON_KW, _OWN_KW = 7.0, 2.5
+_ZEROS = bytes(1 << 16)
+
+
+def scouting_spread_kw(homes: int) -> float:
+    """The standard deviation that scouting noise gives a total."""
+    return math.sqrt(homes * (_COMMON_KW**2 + _OWN_KW**2) / 3)
+
+
+class Masks:
+    def __init__(self, key: bytes) -> None:
+        self._stream = Cipher(algorithms.AES(key), modes.CTR(bytes(16))).encryptor()
+
+    def for_round(self, round_number: int, edges: int, columns: int) -> Ints:
+        noise = self._uniform(edges, columns)
+        noise >>= 63 - FIRST_MASK_BITS + DECAY_BITS * round_number
+        return noise
+
+    def for_scouting(self, agents: int, columns: int) -> Ints:
+        common = self._uniform(agents, 1) * (_COMMON_KW * UNITS_PER_KW / 2**63)
+        return (common + self._uniform(agents, columns) * (_OWN_KW * UNITS_PER_KW / 2**63)).astype(np.int64)
+
+    def _uniform(self, rows: int, columns: int) -> Ints:
+        size = rows * columns * 8
+        spare = np.empty(rows * columns + 2, np.int64)  # the cipher wants room for one more block
+        into, zeros = spare.view(np.uint8).data, memoryview(_ZEROS)
+        for first in range(0, size, len(zeros)):
+            self._stream.update_into(zeros[: size - first], into[first:])
+        return spare[:-2].reshape(rows, columns)

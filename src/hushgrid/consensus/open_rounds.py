@@ -1,0 +1,73 @@
+"""The open rounds: ratio consensus on the masked values, on fresh books.
+
+Any weights that conserve mass are valid, and there are two kinds.
+- `Gossip` splits a device's mass evenly with some neighbours. Every device's mass over weight tends to the
+  fleet's mean, by about a bit a round.
+- `Gather` passes all of it one step along a shortest path to a reader, whose ratio is then exact after as
+  many rounds as the graph is deep.
+
+Nobody repairs anything here. A dead neighbour is a sink, and the settlement accounts for it once, at the end.
+"""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+
+from hushgrid.consensus.books import InBooks
+from hushgrid.consensus.graph import LAYERS
+from hushgrid.consensus.wiring import Side, Wiring
+from hushgrid.market.units import Flags, Index, Ints
+
+
+@dataclass(frozen=True, eq=False)
+class Gossip:
+    fanout: int
+    counted: Flags
+    repeats = 0
+
+    def spend(self, round_number: int, mass: Ints, alive: Flags, out: Side) -> tuple[Ints, Ints]:
+        turn = (out.layer - round_number * self.fanout) % LAYERS < self.fanout
+        edges = np.flatnonzero(turn & self.counted & alive[out.seat])
+        degree = np.bincount(out.seat[edges], minlength=len(mass))[:, None]
+        share = mass // (degree + 1)
+        mass -= share * degree
+        return edges, share[out.seat[edges]]
+
+
+@dataclass(frozen=True, eq=False)
+class Gather:
+    route: Index
+    start: np.ndarray
+    repeats = 1  # an edge may change only once, so a lost message would not be made good by the next
+
+    def spend(self, round_number: int, mass: Ints, alive: Flags, out: Side) -> tuple[Ints, Ints]:
+        seats = np.flatnonzero(alive & (self.route >= 0) & (self.start <= round_number))
+        seats = seats[mass[seats, -1] > 0]
+        amounts = mass[seats]
+        mass[seats] = 0
+        return self.route[seats].astype(np.int64), amounts
+
+
+def gossip_rounds(fanout: int, exact: bool) -> int:
+    """Enough to shrink the masks below the balance tolerance, or below the scouting noise, on an expander."""
+    return math.ceil((47 if exact else 38) / (0.44 * math.log2(min(fanout, LAYERS) + 1)))
+
+
+class OpenRounds:
+    def __init__(self, wiring: Wiring, mass: Ints, weights: Gossip | Gather) -> None:
+        self._out, self._weights = wiring.out, weights
+        self.mass = mass
+        self.sent = np.zeros((len(wiring.out), mass.shape[1]), np.int64)
+        self.changed = np.full(len(wiring.out), -1, np.int16)
+        self.heard = InBooks(wiring.into, mass.shape[1])
+
+    def push(self, round_number: int, alive: Flags) -> Flags:
+        """Play one round, and return the out-edges whose totals should be sent."""
+        edges, amounts = self._weights.spend(round_number, self.mass, alive, self._out)
+        self.sent[edges] += amounts
+        self.changed[edges] = round_number
+        return self.changed >= max(0, round_number - self._weights.repeats)
+
+    def hear(self, round_number: int, edges: Index, totals: Ints) -> None:
+        self.heard.hear(round_number, edges, totals, self.mass)

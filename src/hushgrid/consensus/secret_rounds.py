@@ -1,0 +1,61 @@
+"""The secret rounds, which turn each device's input into a masked value that is safe to show.
+
+In each round a device pushes a share of its mass along every out-edge, adds a fresh mask to each, and takes
+back its earlier masks *evenly over all its edges*. The masks so sum to zero across time for the device, but
+not for any one edge: each edge keeps a lasting secret that only its two ends know. What a device has not
+yet taken back is its debt, and its will releases that.
+
+A device never waits here. Any round's total is as good a secret as the last one's, so the two ends count
+the newest that got through, and an edge is void only if every round was lost.
+"""
+
+import numpy as np
+
+from hushgrid.consensus.books import InBooks
+from hushgrid.consensus.masks import SECRET_ROUNDS, Masks
+from hushgrid.consensus.rows import add_rows
+from hushgrid.consensus.wiring import Wiring
+from hushgrid.market.units import Index, Ints
+
+
+class SecretRounds:
+    def __init__(self, wiring: Wiring, inputs: Ints, masks: Masks) -> None:
+        self._wiring, self._masks = wiring, masks
+        self._mass, self._debt = inputs, np.zeros_like(inputs)
+        self._degree = np.bincount(wiring.out.seat, minlength=len(inputs))[:, None]
+        self._sent: list[Ints] = []
+        self.heard = InBooks(wiring.into, inputs.shape[1])
+
+    def push(self) -> Ints:
+        """Play the next round, and return every out-edge's running total."""
+        assert len(self._sent) < SECRET_ROUNDS
+        seat = self._wiring.out.seat
+        share, back = self._mass // (self._degree + 1), self._debt // np.maximum(self._degree, 1)
+        totals = self._masks.for_round(len(self._sent), len(seat), share.shape[1])
+        self._mass -= share * self._degree
+        self._debt -= back * self._degree
+        add_rows(self._debt, seat, totals)
+        totals += (share - back)[seat]
+        if self._sent:
+            totals += self._sent[-1]
+        self._sent.append(totals)
+        return totals
+
+    def hear(self, round_number: int, edges: Index, totals: Ints) -> None:
+        self.heard.hear(round_number, edges, totals, self._mass)
+
+    def close(self, counted_in: np.ndarray, counted_out: np.ndarray) -> tuple[Ints, Ints]:
+        """Each device's will (its input plus the net flow on counted edges), and the out-edges' books."""
+        wills, sent = self._mass - self._debt, self._sent[-1]
+        short = np.flatnonzero(counted_out < len(self._sent) - 1)
+        uncounted = sent[short]
+        sent[short] = 0
+        for round_number, totals in enumerate(self._sent[:-1]):
+            earlier = short[counted_out[short] == round_number]
+            sent[earlier] = totals[earlier]
+        add_rows(wills, self._wiring.out.seat[short], uncounted - sent[short])
+        void = np.flatnonzero(counted_in < 0)
+        add_rows(wills, self._wiring.into.seat[void], -self.heard.total[void])
+        self.heard.total[void] = 0
+        self._sent.clear()
+        return wills, sent

@@ -1,0 +1,214 @@
+"""Clearing one interval: passes, until one proves an answer or the interval has to be refused.
+
+A pass that can't be certified costs another pass, never a wrong answer. A host that falls silent is left
+out of the rest of the interval, and gets a fresh chance in the next.
+"""
+
+import logging
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from hushgrid.consensus.certificate import Totals
+from hushgrid.consensus.fleet import Fleet
+from hushgrid.consensus.masks import scouting_spread_kw
+from hushgrid.consensus.open_rounds import gossip_rounds
+from hushgrid.consensus.wiring import Graph
+from hushgrid.coordinator.coordinator_pass import CoordinatorPass, Steps
+from hushgrid.coordinator.tuning import Tuning
+from hushgrid.market.ladder import Bracket, Imbalance, Ladder, Search
+from hushgrid.market.units import UNITS_PER_KW, Flags, balance_tolerance_kw
+from hushgrid.wire import messages as m
+from hushgrid.wire.world import World
+
+log = logging.getLogger(__name__)
+
+_STANDBYS_BEYOND = 0.1  # of the agents off the roster
+_MAY_SIT_OUT = 0.002
+_SCOUTING_SIGMAS = 4.0
+_LEAST_DRIFT = 0.004
+_RETRY_S = 0.25
+
+
+@dataclass(frozen=True, eq=False)
+class Verdict:
+    """A bracket, or the reason that there is none."""
+
+    reason: str | None = None
+    bracket: Bracket | None = None
+    imbalance_kw: float | None = None
+    participants: Flags | None = None
+    generators: dict[int, float] = field(default_factory=dict)
+    pass_id: int | None = None
+
+
+@dataclass(frozen=True)
+class Gate:
+    interval: int
+    closed_at: float
+    passes_before: int
+    """Run by an earlier leader."""
+    last_price: float | None
+
+
+class Clearing:
+    def __init__(
+        self,
+        world: World,
+        fleet: Fleet,
+        graphs: Callable[[Fleet, tuple[int, ...]], Graph],
+        ready: Callable[[], set[int]],
+        tuning: Tuning,
+        gate: Gate,
+    ) -> None:
+        self._world, self._fleet, self._graphs, self._ready = world, fleet, graphs, ready
+        self._tuning, self._gate = tuning, gate
+        self._search = Search(fleet.price_floor, fleet.price_cap, int(fleet.active.sum()), gate.last_price)
+        self._hosts = set(np.flatnonzero(fleet.host_sizes).tolist())
+        self.current: CoordinatorPass | None = None
+        self.dropped: set[int] = set()
+        self.passes, self._rounds = gate.passes_before, 0
+        self.refusal = "deadline"
+        """What to record if time runs out."""
+        self._thin_rolls = self._uncertified = self._short_rolls = 0
+
+    @property
+    def rounds(self) -> int:
+        return self._rounds + (self.current.rounds if self.current else 0)
+
+    def run(self) -> Steps[Verdict]:
+        if self._fleet.homes.sum() < self._fleet.min_homes:
+            return Verdict("too_few_homes")
+        for _ in range(self._tuning.max_passes):
+            roster = yield from self._roster()
+            self.current = current = self._announce(roster)
+            verdict = yield from self._play(current)
+            if verdict:
+                return verdict
+            self._rounds, self.current = self.rounds, None
+            self.dropped |= current.gone & self._ready()  # one that restarts is welcome back
+            for host, refusal in current.refusals.items():
+                if refusal.reason == "replayed_announcement" and refusal.pass_number >= self.passes:
+                    self.passes = min(refusal.pass_number, self.passes + self._tuning.max_passes)
+                    self.dropped.discard(host)
+        return Verdict("too_few_homes" if self.refusal == "too_few_homes" else "no_certificate")
+
+    def _roster(self) -> Steps[set[int]]:
+        while True:
+            roster = (self._ready() & self._hosts) - self.dropped
+            if roster and self._fleet.host_homes[sorted(roster)].sum() >= self._fleet.min_homes:
+                return roster
+            self.refusal, retry_at = "too_few_homes", self._world.now() + _RETRY_S
+            self.dropped.clear()
+            while self._world.now() < retry_at:
+                yield
+
+    def _announce(self, roster: set[int]) -> CoordinatorPass:
+        self.passes += 1
+        fleet, off_roster = self._fleet, sorted(self._hosts - roster)
+        missing = fleet.host_sizes[off_roster].sum() / fleet.host_sizes.sum()
+        standbys = bool(off_roster) and bool(missing > _STANDBYS_BEYOND or self._thin_rolls)
+        self._ladder = self._search.ladder(self.passes)
+        announce = m.Announce(
+            interval=self._gate.interval,
+            number=self.passes,
+            pass_id=int.from_bytes(self._world.entropy(8)) >> 1,
+            version=fleet.version,
+            gate_closed_at=self._gate.closed_at,
+            off_roster=off_roster,
+            standbys=standbys,
+            probes=self._ladder.probes.tolist(),
+            exact=self._ladder.exact,
+            fanout=self._tuning.fanout,
+            patience_s=2 * self._tuning.silence_s * min(1 + self._thin_rolls, 4),
+        )
+        graph = self._graphs(fleet, tuple(off_roster) if standbys else ())
+        return CoordinatorPass(self._world, graph, announce, roster, self._tuning.silence_s)
+
+    def _play(self, current: CoordinatorPass) -> Steps[Verdict | None]:
+        fleet, ladder = self._fleet, self._ladder
+        answered, roll = yield from current.call_roll()
+        if any(refusal.reason == "replayed_announcement" for refusal in current.refusals.values()):
+            return None
+        if (answered & fleet.homes).sum() < fleet.min_homes:
+            return self._too_few(current)
+        if self._too_thin(answered, roll.present) or (roll.present & fleet.homes).sum() < fleet.min_homes:
+            return None
+        self.refusal = "deadline"
+        rounds = min(
+            gossip_rounds(self._tuning.fanout or 1, ladder.exact) << self._uncertified, m.MAX_ROUNDS - 10
+        )
+        reports = yield from current.open_rounds(roll, rounds)
+        if ladder.exact and (roll.present & fleet.generator & ~reports.alive).any():
+            return None  # it could not report its setpoint, so do not take a total that can't be used
+        settled = yield from current.settle(roll, reports)
+        if settled is None:
+            return None
+        participants, totals = settled
+        if not ladder.exact:
+            self._scouted(ladder, totals, participants, reports.alive, current.roster - current.gone)
+            return None
+        return (yield from self._conclude(current, ladder, totals, participants))
+
+    def _scouted(
+        self, ladder: Ladder, totals: Totals, participants: Flags, alive: Flags, hosts: set[int]
+    ) -> None:
+        """Allow for the noise, and for as many homes again to crash as have so far."""
+        noise_kw = scouting_spread_kw(int((participants & self._fleet.homes).sum()))
+        if self._certified(totals, noise_kw):
+            crashed = 1 - alive.sum() / max(1, self._fleet.host_sizes[sorted(hosts)].sum())
+            drift_kw = max(0.0, totals.size_kw) * (_LEAST_DRIFT + max(0.0, crashed))
+            doubt_kw = _SCOUTING_SIGMAS * noise_kw + drift_kw + totals.bound_kw
+            self._search.scouted(ladder, totals.at_probes_kw, doubt_kw)
+
+    def _conclude(
+        self, current: CoordinatorPass, ladder: Ladder, totals: Totals, participants: Flags
+    ) -> Steps[Verdict | None]:
+        allowed_kw = balance_tolerance_kw(totals.size_kw - totals.bound_kw) / 2
+        if not self._certified(totals, allowed_kw):
+            return None
+        # Each agent rounds its bid by up to half a unit, and gossip's ratio is good to a few units each.
+        resolution_kw = min(
+            participants.sum() * (100 if self._tuning.fanout else 0.5) / UNITS_PER_KW, allowed_kw / 2
+        )
+        found = self._search.totalled(ladder, totals.at_probes_kw, totals.bound_kw, resolution_kw)
+        if isinstance(found, Imbalance):
+            return Verdict(found.reason, imbalance_kw=found.imbalance_kw, participants=participants)
+        if found is None:
+            self._uncertified += bool((np.abs(totals.at_probes_kw) <= totals.bound_kw + resolution_kw).any())
+            return None
+        generators = yield from current.schedule_generators(participants, found)
+        if generators is None:
+            return None
+        return Verdict(None, found, None, participants, generators, current.announce.pass_id)
+
+    def _certified(self, totals: Totals, allowed_kw: float) -> bool:
+        if totals.bound_kw > allowed_kw:
+            log.warning("pass %d of interval %d failed its certificate", self.passes, self._gate.interval)
+            self._uncertified += 1
+        return totals.bound_kw <= allowed_kw
+
+    def _too_few(self, current: CoordinatorPass) -> Verdict | None:
+        """Hosts that are down may be back before the deadline. Homes that crashed will not."""
+        self.refusal = "too_few_homes"
+        if self._hosts <= self._ready():
+            self._short_rolls += 1
+            if self._short_rolls >= 3 or not (current.gone or self.dropped):
+                return Verdict("too_few_homes")
+        self.dropped.clear()
+        return None
+
+    def _too_thin(self, answered: Flags, present: Flags) -> bool:
+        """Whether so many lack cover that the pass should be run again, on standbys and with more patience.
+
+        A host whose agents lack it twice is cut off from its neighbours, and the rest go on without it.
+        """
+        bare = answered & ~present
+        if bare.sum() <= _MAY_SIT_OUT * answered.sum():
+            return False
+        if self._thin_rolls:
+            by_host = np.bincount(self._fleet.host[bare], minlength=self._fleet.hosts)
+            self.dropped |= set(np.flatnonzero(2 * by_host > self._fleet.host_sizes).tolist())
+        self._thin_rolls += 1
+        return True

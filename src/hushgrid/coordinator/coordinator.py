@@ -1,0 +1,140 @@
+"""A coordinator: it leads while the ledger says so, and otherwise only keeps its links warm.
+
+Leading is for efficiency. Safety rests on the ledger's compare-and-swap: a leader that has been deposed and
+does not know it can disturb a pass, but can't commit, and so has nothing to sign.
+"""
+
+import logging
+from concurrent.futures import Future
+from functools import lru_cache
+
+import numpy as np
+
+from hushgrid.consensus.fleet import Fleet
+from hushgrid.consensus.graph import draw_edges
+from hushgrid.consensus.wiring import Graph
+from hushgrid.coordinator.coordinator_pass import Reply
+from hushgrid.coordinator.health import Health, HostHealth
+from hushgrid.coordinator.leader import Leader, StartOver
+from hushgrid.coordinator.tuning import Tuning
+from hushgrid.ledger.store import Ledger, Unavailable
+from hushgrid.wire import messages as m
+from hushgrid.wire.timetable import Timetable
+from hushgrid.wire.world import Membership, Peer, Rejected, World
+
+log = logging.getLogger(__name__)
+
+_TICK_S = 0.05
+_CAMPAIGN_EVERY_S = 0.3
+_LEAD_UNCONFIRMED_S = 5.0
+
+
+class Coordinator:
+    def __init__(
+        self,
+        world: World,
+        number: int,
+        membership: Membership,
+        timetable: Timetable,
+        ledger: Ledger,
+        tuning: Tuning,
+    ) -> None:
+        self._world, self._number, self._membership = world, number, membership
+        self._timetable, self._ledger, self._tuning = timetable, ledger, tuning
+        self._graphs = lru_cache(maxsize=3)(_graph)
+        self._graphs(membership.fleet, ())
+        self._connected: set[int] = set()
+        self.leader: Leader | None = None
+        self._campaign: Future[bool] | None = None
+        self._campaigned_at = self._confirmed_at = -np.inf
+        self._problem: str | None = None
+
+    def connected(self, peer: Peer) -> None:
+        if peer.role == "host":
+            self._connected.add(peer.number)
+            if self.leader:
+                self.leader.summon([peer.number])
+
+    def disconnected(self, peer: Peer) -> None:
+        if peer.role == "host":
+            self._connected.discard(peer.number)
+            if self.leader:
+                self.leader.left(peer.number)
+
+    def receive(self, peer: Peer, message: m.Message) -> None:
+        if peer.role != "host" or not isinstance(message, Reply | m.Hello | m.Acted | m.NewDirectory):
+            raise Rejected("unexpected_message")
+        if isinstance(message, m.NewDirectory):
+            self._membership.adopt(message.signed)
+        elif self.leader is None:
+            return
+        elif isinstance(message, m.Hello):
+            self.leader.hello(peer.number, message)
+        elif isinstance(message, m.Acted):
+            self.leader.delivery.acted(peer.number, message)
+        elif self.leader.clearing and (current := self.leader.clearing.current):
+            if message.pass_id == current.announce.pass_id:
+                current.receive(peer.number, message)
+
+    def poll(self) -> float:
+        self._contest_the_lead()
+        if self.leader is None or self.leader.phase == "waiting":
+            self._graphs(self._membership.fleet, ())  # so that a new directory is ready before its first gate
+        if self.leader is None:
+            return _CAMPAIGN_EVERY_S / 2
+        try:
+            self.leader.tend()
+            next(self.leader.steps)
+        except StartOver:
+            self._step_down("the ledger is not as this leader left it")
+            return _TICK_S
+        due_s = self.leader.wake_at - self._world.now()
+        return min(_TICK_S, due_s) if due_s > 0 else _TICK_S
+
+    def health(self) -> Health:
+        leader, slow = self.leader, self.leader.slow if self.leader else set()
+        hosts = [
+            HostHealth(
+                host, agents, "gone" if host not in self._connected else "slow" if host in slow else "up"
+            )
+            for host, agents in enumerate(self._membership.fleet.host_sizes.tolist())
+            if agents
+        ]
+        if leader is None:
+            return Health(self._number, False, "following", self._problem, 0, hosts, {})
+        problem = leader.problem or self._problem
+        return Health(
+            self._number, True, leader.phase, problem, leader.next_interval, hosts, leader.clearing_s
+        )
+
+    def _contest_the_lead(self) -> None:
+        now = self._world.now()
+        if self._campaign and self._campaign.done():
+            campaign, self._campaign = self._campaign, None
+            try:
+                self._settle_lead(campaign.result())
+                self._confirmed_at, self._problem = now, None
+            except Unavailable as error:
+                self._problem = f"the ledger is unavailable: {error}"
+                if now - self._confirmed_at > _LEAD_UNCONFIRMED_S:
+                    self._step_down(self._problem)
+        if self._campaign is None and now - self._campaigned_at >= _CAMPAIGN_EVERY_S:
+            self._campaign, self._campaigned_at = self._world.submit(self._ledger.lead), now
+
+    def _settle_lead(self, leading: bool) -> None:
+        if not leading:
+            self._step_down("another coordinator leads")
+        elif self.leader is None:
+            log.info("leading")
+            setting = self._membership, self._timetable, self._ledger, self._tuning
+            self.leader = Leader(self._world, self._number, *setting, self._graphs, self._connected)
+
+    def _step_down(self, why: str) -> None:
+        if self.leader:
+            log.warning("no longer leading: %s", why)
+            self.leader.steps.close()
+            self.leader = None
+
+
+def _graph(fleet: Fleet, standing_in_for: tuple[int, ...]) -> Graph:
+    return Graph(fleet, draw_edges(fleet, standing_in_for))

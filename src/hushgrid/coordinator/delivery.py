@@ -1,0 +1,101 @@
+"""Getting committed records to hosts, and knowing where each host stands.
+
+A host is sent records only in order, starting where its own `Hello` said. It is told that a record is the
+newest only on the strength of a ledger operation that began after that `Hello`: a host that lost its disk
+can then never be led back to an older setpoint, even by a leader that has been deposed without knowing.
+"""
+
+import statistics
+from concurrent.futures import Future
+from dataclasses import dataclass
+
+from hushgrid.ledger.record import Record
+from hushgrid.ledger.signing import sign_record
+from hushgrid.ledger.store import LedgerReader
+from hushgrid.wire import messages as m
+from hushgrid.wire.world import Membership, Peer, World
+
+_BATCH = 64
+_HISTORY_FOR_AN_EMPTY_HOST = 288
+_CLOCK_SLACK_S = 10.0
+
+
+@dataclass(eq=False)
+class Standing:
+    hello: m.Hello
+    version: int
+    told: int
+    """The first interval whose record it has not been sent."""
+    acted: int
+    clock_offset_s: float
+
+
+class Delivery:
+    """Lasts for one spell as leader."""
+
+    def __init__(self, world: World, number: int, membership: Membership, ledger: LedgerReader) -> None:
+        self._world, self._number, self._membership, self._ledger = world, number, membership, ledger
+        self.hosts: dict[int, Standing] = {}
+        self.greeted_at = world.now()
+        self._reading: tuple[Future[tuple[Record | None, list[Record]]], dict[int, Standing]] | None = None
+
+    def greet(self, host: int, hello: m.Hello, next_interval: int) -> None:
+        first = hello.next_interval if hello.head_hash else max(0, next_interval - _HISTORY_FOR_AN_EMPTY_HOST)
+        self.greeted_at = self._world.now()
+        self.hosts[host] = Standing(hello, hello.version, first, first, hello.clock - self.greeted_at)
+
+    def acted(self, host: int, acted: m.Acted) -> None:
+        if standing := self.hosts.get(host):
+            standing.acted, standing.clock_offset_s = acted.next_interval, acted.clock - self._world.now()
+
+    def ready(self, interval: int, version: int) -> set[int]:
+        return {host for host, at in self.hosts.items() if at.told == interval and at.version >= version}
+
+    def spread_directory(self) -> None:
+        version = self._membership.fleet.version
+        if behind := [host for host, standing in self.hosts.items() if standing.version < version]:
+            self._world.send([Peer("host", host) for host in behind], m.NewDirectory(self._membership.signed))
+            for host in behind:
+                self.hosts[host].version = version
+
+    def broadcast(self, record: Record, audience: dict[int, Standing], newest: bool) -> None:
+        """`audience` is `hosts` as it was before the append."""
+        due = [h for h, at in audience.items() if self.hosts.get(h) is at and at.told == record.interval]
+        commit = m.Commit([sign_record(record, self._number, self._membership)], newest)
+        self._world.send([Peer("host", host) for host in due], commit)
+        for host in due:
+            self.hosts[host].told += 1
+
+    def catch_up(self, next_interval: int) -> None:
+        """Send one batch to hosts that are behind, nearest first, each once it has dealt with its last."""
+        if self._reading and self._reading[0].done():
+            (future, audience), self._reading = self._reading, None
+            if future.exception() is None:
+                self._send_batch(*future.result(), audience)
+        if self._reading is None:
+            behind = {
+                h: at for h, at in self.hosts.items() if at.told < next_interval and at.acted >= at.told
+            }
+            if behind:
+                told = [standing.told for standing in behind.values()]
+                first = min(start for start in told if start > max(told) - _BATCH)
+                read = self._world.submit(lambda: (self._ledger.head(), self._ledger.read(first, _BATCH)))
+                self._reading = read, behind
+
+    def clock(self) -> tuple[float, bool]:
+        """Unix time, and whether it is our own. A clock that has jumped is outvoted by the hosts'."""
+        own, now = self._world.wall(), self._world.now()
+        votes = [own, *(now + standing.clock_offset_s for standing in self.hosts.values())]
+        low, high = statistics.median_low(votes), statistics.median_high(votes)
+        return (own, True) if low - _CLOCK_SLACK_S <= own <= high + _CLOCK_SLACK_S else (low, False)
+
+    def _send_batch(self, head: Record | None, records: list[Record], audience: dict[int, Standing]) -> None:
+        if not (head and records):
+            return
+        signed = [sign_record(record, self._number, self._membership) for record in records]
+        first, last = records[0].interval, records[-1].interval
+        for host, standing in audience.items():
+            if self.hosts.get(host) is standing and first <= standing.told <= last:
+                commit = m.Commit(signed[standing.told - first :], newest=last >= head.interval)
+                self._world.send([Peer("host", host)], commit)
+                standing.told = last + 1

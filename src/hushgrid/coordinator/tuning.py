@@ -1,0 +1,23 @@
+"""What a coordinator may be told about time and speed. Nothing here can weaken a mask or a certificate."""
+
+from typing import Annotated
+
+import msgspec
+
+Positive = Annotated[float, msgspec.Meta(gt=0, le=3600)]
+
+
+class Tuning(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    fanout: Annotated[int, msgspec.Meta(ge=0, le=6)] = 4
+    """Neighbours a round in gossip. Zero gathers along shortest paths instead."""
+    silence_s: Positive = 1.0
+    """A host that is silent for about this long, while the others are not, is left out of the interval."""
+    takeover_s: Positive = 2.0
+    """A new leader starts once most hosts have answered it and no more have for this long."""
+    rejoin_s: Positive = 15.0
+    """With intervals back to back, how long a gate waits for a host that has just gone."""
+    start_s: Positive = 120.0
+    """With intervals back to back, how long the first gate waits for all hosts."""
+    delivery_s: Positive = 10.0
+    """How long to wait for hosts to say that they have acted."""
+    max_passes: Annotated[int, msgspec.Meta(ge=1, le=500)] = 40

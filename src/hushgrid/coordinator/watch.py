@@ -1,0 +1,54 @@
+"""Telling a host that has stalled from one that is only busy.
+
+A host that owes an answer sends pulses. Any gap longer than is normal for a host of its size adds to its
+*lateness* in this pass, so many short stalls count like one long one. It is given up on when its lateness
+stands out from that of the promptest third. When everything is slow, as on an overloaded machine or a long
+path, all lateness grows together and nobody stands out. Time that the coordinator itself lost is nobody's fault.
+"""
+
+from collections.abc import Collection
+
+import numpy as np
+
+from hushgrid.market.units import Index
+
+_NORMAL_SHARE = 0.3  # of the silence allowed: three pulses
+_NORMAL_S_A_CELL = 2.5e-7  # the longest step of a host, for each agent and column
+_CROWD_FACTOR = 4
+_LONGEST_SILENCE = 12  # times the usual, when most hosts fall silent at once
+
+
+class Watch:
+    def __init__(
+        self, sizes: Index, columns: int, roster: Collection[int], silence_s: float, now: float
+    ) -> None:
+        self._roster = np.array(sorted(roster), np.int64)
+        self._normal_s = _NORMAL_SHARE * silence_s + _NORMAL_S_A_CELL * columns * sizes
+        self._allowed_s = (1 - _NORMAL_SHARE) * silence_s
+        self._heard_at = np.full(len(sizes), now)
+        self._lateness_s = np.zeros(len(sizes))
+        self._owing = np.zeros(len(sizes), np.bool_)
+        self._awake_at, self._tick_s = now, silence_s / 10
+
+    def expect(self, hosts: Collection[int], now: float) -> None:
+        self._owing[list(hosts)], self._heard_at[list(hosts)], self._awake_at = True, now, now
+
+    def heard(self, host: int, now: float, done: bool) -> None:
+        self._wake(now)
+        if self._owing[host]:
+            self._lateness_s[host] += max(0.0, now - self._heard_at[host] - self._normal_s[host])
+            self._heard_at[host], self._owing[host] = now, not done
+
+    def give_up(self, now: float) -> list[int]:
+        self._wake(now)
+        silent_s = np.maximum(0, now - self._heard_at - self._normal_s) * self._owing
+        lateness_s, third = self._lateness_s + silent_s, (len(self._roster) - 1) // 3
+        crowd_s = np.partition(lateness_s[self._roster], third)[third]
+        stands_out = lateness_s > self._allowed_s + _CROWD_FACTOR * crowd_s
+        lost = self._owing & (stands_out | (silent_s > _LONGEST_SILENCE * self._allowed_s))
+        return [int(host) for host in np.flatnonzero(lost)]
+
+    def _wake(self, now: float) -> None:
+        if (lost_s := now - self._awake_at - self._tick_s) > 0:
+            self._heard_at += lost_s
+        self._awake_at = now

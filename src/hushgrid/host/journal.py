@@ -1,0 +1,63 @@
+"""A host's disk: for each interval its frozen bids, the passes it joined, the record, and its setpoints."""
+
+import os
+from pathlib import Path
+from typing import Literal, Protocol, get_args
+
+Kind = Literal["bids", "passes", "record", "setpoints"]
+
+
+class Journal(Protocol):
+    def save(self, kind: Kind, interval: int, data: bytes) -> None:
+        """Durably and atomically replace an entry. Raises `OSError` if the disk can't."""
+
+    def load(self, kind: Kind, interval: int) -> bytes | None: ...
+
+    def intervals(self, kind: Kind) -> list[int]:
+        """Ascending."""
+
+
+class FileJournal:
+    """A file an entry, readable only by its owner. Keeps the newest `keep` of each kind, or all."""
+
+    def __init__(self, folder: Path, keep: int | None) -> None:
+        self._folder, self._keep = folder, keep
+
+    def save(self, kind: Kind, interval: int, data: bytes) -> None:
+        folder = self._folder / kind
+        if not folder.is_dir():
+            for each in get_args(Kind):
+                (self._folder / each).mkdir(mode=0o700, parents=True, exist_ok=True)
+            _sync(self._folder)
+            _sync(self._folder.parent)
+        if self._keep is not None:
+            others = [old for old in self.intervals(kind) if old != interval]
+            for old in others[: max(0, len(others) - max(1, self._keep - 1))]:
+                (folder / str(old)).unlink()
+        draft = folder / "draft"
+        with os.fdopen(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
+            file.write(data)
+            file.flush()
+            os.fsync(file.fileno())
+        draft.replace(folder / str(interval))
+        _sync(folder)
+
+    def load(self, kind: Kind, interval: int) -> bytes | None:
+        try:
+            return (self._folder / kind / str(interval)).read_bytes()
+        except FileNotFoundError:
+            return None
+
+    def intervals(self, kind: Kind) -> list[int]:
+        try:
+            return sorted(int(path.name) for path in (self._folder / kind).iterdir() if path.name.isdigit())
+        except FileNotFoundError:
+            return []
+
+
+def _sync(folder: Path) -> None:
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

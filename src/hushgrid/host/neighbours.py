@@ -1,0 +1,90 @@
+"""A host's links to its neighbours in one pass: sending a round, and knowing when one has been heard.
+
+Every link carries something in every round, so that its receiver need not guess. While a host waits, it
+sends pulses instead: a host that is held up then looks different from one that is gone, and one silence
+does not spread through the graph.
+"""
+
+from collections.abc import Collection, Iterable
+from typing import Literal
+
+import numpy as np
+
+from hushgrid.consensus.wiring import Wiring
+from hushgrid.market.units import Flags, Index, Ints
+from hushgrid.wire.messages import Announce, Pulse, Shares, pack, view
+from hushgrid.wire.world import Peer, Rejected, World
+
+
+class Neighbours:
+    def __init__(self, world: World, wiring: Wiring, announce: Announce) -> None:
+        self._world, self._wiring, self._announce = world, wiring, announce
+        off_roster = set(announce.off_roster)
+        self._out = {host: edges for host, edges in wiring.out.links.items() if host not in off_roster}
+        self._rounds_heard = {host: 0 for host in wiring.into.links if host not in off_roster}
+        self._heard_at = dict.fromkeys(self._rounds_heard, world.now())
+        self.rounds_sent = 0
+        self.sent_at = world.now()
+
+    def send(
+        self, phase: Literal["secret", "will", "open"], sending: Flags, table: Ints, row: Index | None = None
+    ) -> None:
+        """One round. Each edge that is `sending` carries its own row of `table`, or the one in `row`."""
+        round_number, idle = self.rounds_sent, []
+        self.rounds_sent += 1
+        for host, link in self._out.items():
+            edges = np.flatnonzero(sending[link]).astype(np.int32)
+            if not len(edges):
+                idle.append(host)
+                continue
+            totals = table[link].take(edges, axis=0) if row is None else table.take(row[link][edges], axis=0)
+            shares = Shares(self._announce.pass_id, phase, round_number, pack(edges), pack(totals))
+            self._world.send([Peer("host", host)], shares)
+        self.pulse(idle)
+
+    def pulse(self, hosts: Iterable[int] | None = None) -> None:
+        peers = [Peer("host", host) for host in (self._out if hosts is None else hosts)]
+        if peers:
+            self._world.send(peers, Pulse(self._announce.pass_id, self.rounds_sent))
+        self.sent_at = self._world.now()
+
+    def heard(self, host: int, rounds: int) -> None:
+        if host not in self._wiring.into.links:
+            raise Rejected("not_a_neighbour")
+        if host in self._rounds_heard:
+            self._rounds_heard[host] = max(self._rounds_heard[host], rounds)
+            self._heard_at[host] = self._world.now()
+
+    def open(self, host: int, shares: Shares, columns: int) -> tuple[Index, Ints]:
+        """The in-edges that a frame speaks of, and their rows."""
+        link, edges = self._wiring.into.links[host], view(shares.edges, np.int32)
+        in_range = len(edges) and edges[0] >= 0 and edges[-1] < link.stop - link.start
+        if not in_range or (edges[1:] <= edges[:-1]).any():
+            raise Rejected("unknown_edge")
+        return edges + link.start, view(shares.totals, np.int64, len(edges), columns)
+
+    def caught_up(self) -> bool:
+        """Whether every link has delivered as many rounds as this host has sent, or has been given up on."""
+        overdue = self._world.now() - self._announce.patience_s
+        behind = [host for host, rounds in self._rounds_heard.items() if rounds < self.rounds_sent]
+        for host in behind:
+            if self._heard_at[host] >= overdue:
+                return False
+            del self._rounds_heard[host]
+        return True
+
+    def excuse(self, seconds: float) -> None:
+        """This host was not listening for so long, which is no neighbour's fault."""
+        self._heard_at = {host: at + seconds for host, at in self._heard_at.items()}
+
+    def forget(self, hosts: Collection[int]) -> None:
+        for host in hosts:
+            self._rounds_heard.pop(host, None)
+            self._out.pop(host, None)
+
+    def keep_counted(self, counted_in: Flags, counted_out: Flags) -> None:
+        """After the roll call, a link with no counted edge is not used."""
+        into = self._wiring.into.links
+        self._out = {host: link for host, link in self._out.items() if counted_out[link].any()}
+        self._rounds_heard = {h: n for h, n in self._rounds_heard.items() if counted_in[into[h]].any()}
+        self._heard_at = dict.fromkeys(self._heard_at, self._world.now())

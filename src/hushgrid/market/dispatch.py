@@ -1,0 +1,66 @@
+"""From a committed price and a saved bid to each device's setpoint."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from hushgrid.market.bids import Bids
+from hushgrid.market.setpoints import Setpoints
+from hushgrid.market.units import Flags, Floats, Index, Ints
+
+
+@dataclass(frozen=True)
+class Schedule:
+    """The part of a record that devices act on. Without `prices` it is stale, and they all hold."""
+
+    interval: int
+    hash: str | None
+    price: float | None
+    prices: tuple[float, float] | None = None
+    fill: float = 0.0
+
+
+def row_setpoints_kw(bids: Bids, price_lo: float, price_hi: float, fill: float) -> Floats:
+    """Every row moves by the same fraction, so totals balance by linearity and ties share pro rata."""
+    at_low_kw = bids.power_kw(price_lo)
+    return at_low_kw + fill * (bids.power_kw(price_hi) - at_low_kw)
+
+
+def dispatch(
+    bids: Bids, schedule: Schedule, left_out: Index, last: Setpoints | None, expire_after: int
+) -> Setpoints:
+    """Participants follow the schedule. The rest hold `last` within their present limits, until it expires."""
+    width = max(1, len(bids.names))
+    devices, owner = np.unique(bids.agent.astype(np.int64) * width + bids.device, return_inverse=True)
+    agent, device = (part.astype(np.int32) for part in np.divmod(devices, width))
+
+    def by_device(rows_kw: Floats) -> Floats:
+        return np.bincount(owner, rows_kw, len(devices)).astype(np.float64)
+
+    fresh: Flags = np.zeros(len(devices), np.bool_)
+    setpoint_kw, stale_for = np.zeros(len(devices)), np.zeros(len(devices), np.int32)
+    if schedule.prices:
+        fresh = ~np.isin(agent, left_out)
+        setpoint_kw = by_device(row_setpoints_kw(bids, *schedule.prices, schedule.fill))
+    held, expired = np.flatnonzero(~fresh), ~fresh
+    setpoint_kw[held], stale_for[held] = 0.0, 1
+    if last is not None and len(held):
+        found, was = _find(devices[held], bids.names, last)
+        kept = held[found]
+        stale_for[kept] = np.maximum(1, last.stale_for[was] + schedule.interval - last.interval)
+        expired[kept] = last.expired[was] | (stale_for[kept] > expire_after)
+        setpoint_kw[kept] = np.where(expired[kept], 0.0, last.setpoint_kw[was])
+    setpoint_kw = np.clip(setpoint_kw, by_device(bids.p_min_kw), by_device(bids.p_max_kw))
+    never = np.full(len(devices), np.nan)
+    head = schedule.interval, schedule.hash, schedule.price
+    return Setpoints(*head, bids.names, agent, device, setpoint_kw, stale_for, expired, never)
+
+
+def _find(devices: Ints, names: tuple[str, ...], last: Setpoints) -> tuple[Ints, Ints]:
+    """Which of `devices` are in `last`, and where. A name's code may differ between intervals."""
+    codes = {name: code for code, name in enumerate(names)}
+    code = np.array([codes.get(name, -1) for name in last.names], np.int64)[last.device]
+    known = np.flatnonzero(code >= 0)
+    before = last.agent[known].astype(np.int64) * len(names) + code[known]
+    _, found, was = np.intersect1d(devices, before, assume_unique=True, return_indices=True)
+    return found, known[was]

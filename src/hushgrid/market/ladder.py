@@ -1,0 +1,154 @@
+"""The search for the clearing price: which prices each pass probes, and what its totals prove.
+
+Two exact totals over almost the same homes would give away the difference. So the search *scouts*, under
+noise that never cancels, until one *exact* ladder can cover every price that is still plausible, with
+probes close enough that any two neighbours are a right answer. It then needs that one exact pass, unless
+the fleet changes under it by more than it allowed for.
+
+Distances are in *cells*. A cell is the widest bracket whose middle is within tolerance of both ends, so
+cells are equal near zero and grow in proportion to the price beyond it.
+"""
+
+import math
+from dataclasses import dataclass
+from typing import Literal
+
+import numpy as np
+
+from hushgrid.market.units import Floats, price_tolerance
+
+_CELL = 1.8  # tolerances
+_LINEAR_BELOW = 2.0
+_SCOUT_OFFSETS = np.array([3.0, 10, 18, 28, 42, 62, 95, 160, 300, 600])
+_SCOUT_PROBES = 28
+_FEWEST_EXACT_PROBES = 12
+_GOLDEN = (math.sqrt(5) - 1) / 2
+
+
+@dataclass(frozen=True, eq=False)
+class Ladder:
+    probes: Floats
+    exact: bool
+
+
+@dataclass(frozen=True)
+class Bracket:
+    """Supply meets demand when each device goes `fill` of the way from one price's power to the other's."""
+
+    price: float
+    price_lo: float
+    price_hi: float
+    fill: float
+
+
+@dataclass(frozen=True)
+class Imbalance:
+    reason: Literal["shortage", "surplus"]
+    imbalance_kw: float
+
+
+def to_cells(price: float) -> float:
+    size = abs(price)
+    linear = min(size, _LINEAR_BELOW) / price_tolerance(0)
+    return math.copysign(linear + math.log(max(size, _LINEAR_BELOW) / _LINEAR_BELOW) / 0.005, price) / _CELL
+
+
+def to_prices(cells: Floats) -> Floats:
+    size, knee = np.abs(cells) * _CELL, _LINEAR_BELOW / price_tolerance(0)
+    grown = _LINEAR_BELOW * np.exp(np.maximum(size - knee, 0) * 0.005)
+    prices: Floats = np.copysign(np.where(size < knee, size * price_tolerance(0), grown), cells)
+    return prices
+
+
+class Search:
+    """One interval's search. It keeps the range of prices that are still plausible."""
+
+    def __init__(self, floor: float, cap: float, agents: int, last_price: float | None) -> None:
+        self._floor, self._cap = floor, cap
+        self._ends = self._low, self._high = to_cells(floor), to_cells(cap)
+        self._last_price = min(max(last_price or 0.0, floor), cap)
+        self._focus = None if last_price is None else to_cells(self._last_price)
+        self._worth_scouting = True
+        # Small fleets can afford long ladders, and need them: scouting noise is large beside their demand.
+        self._cheap = min(max(56, 400_000 // max(agents, 1)), 2400)
+        self._longest = min(max(64, 38_000_000 // max(agents, 1)), 2400)
+
+    def ladder(self, pass_number: int) -> Ladder:
+        cells = self._high - self._low
+        if cells > self._cheap and self._worth_scouting:
+            return Ladder(self._probes(self._scouting_cells(), pass_number), exact=False)
+        # Each pass shifts the rungs, so that no price inside the range is totalled exactly twice.
+        step = min(max(cells, 1.0) / _FEWEST_EXACT_PROBES, max(1.0, cells / (self._longest - 1)))
+        first = self._low - step * (pass_number * _GOLDEN % 1)
+        rungs = first + step * np.arange(math.ceil((self._high - first) / step) + 1)
+        return Ladder(self._probes(rungs, pass_number), exact=True)
+
+    def scouted(self, ladder: Ladder, totals_kw: Floats, doubt_kw: float) -> None:
+        """Narrow the range, given that the next pass's totals may differ from these by `doubt_kw`."""
+        before = self._high - self._low
+        short, long = ladder.probes[totals_kw > doubt_kw], ladder.probes[totals_kw < -doubt_kw]
+        low = to_cells(short[-1]) if len(short) else self._low
+        high = to_cells(long[0]) if len(long) else self._high
+        if low < high:
+            self._narrow(low, high, focus=None)
+            self._worth_scouting = self._high - self._low < before / 2
+        else:
+            self._missed(ladder, above=bool(len(short)))
+
+    def totalled(
+        self, ladder: Ladder, totals_kw: Floats, bound_kw: float, resolution_kw: float
+    ) -> Bracket | Imbalance | None:
+        """Read exact totals, each right to `bound_kw`. Less than `resolution_kw` may be only rounding."""
+        probes = ladder.probes
+        short, long = np.flatnonzero(totals_kw > bound_kw), np.flatnonzero(totals_kw < -bound_kw)
+        if len(short) and len(long):
+            bracket = self._bracket(probes[[short[-1], long[0]]], totals_kw[[short[-1], long[0]]])
+            if bracket:
+                return bracket
+        if probes[-1] > self._cap and totals_kw[-1] > bound_kw + resolution_kw:
+            return Imbalance("shortage", float(totals_kw[-1]))
+        if probes[0] < self._floor and totals_kw[0] < -bound_kw - resolution_kw:
+            return Imbalance("surplus", float(totals_kw[0]))
+        balanced = probes[np.abs(totals_kw) <= bound_kw + resolution_kw]
+        if len(balanced) and bound_kw <= resolution_kw:
+            price = float(balanced[np.argmin(np.abs(balanced - self._last_price))])
+            return Bracket(min(max(price, self._floor), self._cap), price, price, 0.0)
+        if len(short) == len(probes) or len(long) == len(probes):
+            self._missed(ladder, above=bool(len(short)))
+        elif len(short) and len(long):
+            low, high = to_cells(probes[short[-1]]), to_cells(probes[long[0]])
+            slack = max(0.0, self._cheap - (high - low)) / 2
+            self._narrow(low - slack, high + slack, focus=None)
+        return None
+
+    def _missed(self, ladder: Ladder, above: bool) -> None:
+        edge = to_cells(ladder.probes[-1 if above else 0])
+        self._narrow(*((edge - 4, self._ends[1]) if above else (self._ends[0], edge + 4)), focus=edge)
+        self._worth_scouting = True
+
+    def _narrow(self, low: float, high: float, focus: float | None) -> None:
+        self._low, self._high = np.clip([low, high], *self._ends).tolist()
+        self._focus = focus
+
+    def _scouting_cells(self) -> Floats:
+        if self._focus is None:
+            return np.linspace(self._low, self._high, _SCOUT_PROBES)
+        near = self._focus + np.concatenate([-_SCOUT_OFFSETS[::-1], _SCOUT_OFFSETS])
+        return np.concatenate([[self._low], near[(near > self._low) & (near < self._high)], [self._high]])
+
+    def _probes(self, cells: Floats, pass_number: int) -> Floats:
+        """A ladder that reaches the floor or the cap probes it from both sides, to see a step there."""
+        inside = to_prices(cells[(cells > self._ends[0] + 1e-6) & (cells < self._ends[1] - 1e-6)])
+        ends = [self._floor] if cells[0] <= self._ends[0] + 1e-6 else []
+        ends += [self._cap] if cells[-1] >= self._ends[1] - 1e-6 else []
+        hairs = [end + side * pass_number * math.ulp(max(abs(end), 1e-3)) for end in ends for side in (-1, 1)]
+        return np.unique(np.concatenate([inside, hairs]))
+
+    def _bracket(self, prices: Floats, totals_kw: Floats) -> Bracket | None:
+        (low, high), (short_kw, long_kw) = prices.tolist(), totals_kw.tolist()
+        reach = 0.98 * price_tolerance(0.0 if low < 0 < high else min(abs(low), abs(high)))
+        if not 0 < high - low <= 2 * reach:
+            return None
+        fill = short_kw / (short_kw - long_kw)
+        price = min(max(low + fill * (high - low), high - reach, self._floor), low + reach, self._cap)
+        return Bracket(price, low, high, fill)
