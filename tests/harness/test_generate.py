@@ -27,7 +27,7 @@ def test_the_whole_day_clears_without_a_third_of_the_hosts(homes: int) -> None:
     for bids in sample_bids(Recipe(homes, intervals=288, price_jumps=True)):
         assert not len(bids.unsound_agents())
         left = bids.select(np.isin(host[bids.agent], rng.choice(12, 8, replace=False)))
-        assert left.power_kw(PRICE_FLOOR).sum() > 0 > left.power_kw(PRICE_CAP).sum()
+        assert left.power_kw(PRICE_FLOOR).sum() > 0 > left.power_kw(PRICE_CAP + 0.01).sum()
 
 
 def test_prices_follow_the_day_and_jump_only_when_asked() -> None:

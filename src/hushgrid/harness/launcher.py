@@ -121,7 +121,7 @@ class Launcher:
         """Wait for the last record, then for every host to journal it. Returns the hosts that never did."""
         last = self.scenario.settings.intervals - 1
         self.wait_for(last, watch)
-        behind = list(range(self.hosts))
+        behind = [p.index for p in self.programs.values() if p.agents]  # an empty host is sent nothing
 
         def delivered() -> bool:
             behind[:] = [host for host in behind if not self._journalled(host, last)]

@@ -14,7 +14,7 @@ import msgspec
 class ProcessStage:
     def __init__(self, notes: Path, counts: Path):
         self._notes, self._counts = notes, counts
-        self._noted = {line["interval"] for line in read_lines(notes)}
+        self._killed_in = {line["interval"] for line in read_lines(notes) if line["kind"] == "host_kill"}
 
     def stall(self, seconds: float) -> None:
         time.sleep(seconds)
@@ -24,10 +24,9 @@ class ProcessStage:
 
     def note(self, line: Mapping[str, Any]) -> None:
         _append(self._notes, line)
-        self._noted.add(line["interval"])
 
     def noted(self, interval: int) -> bool:
-        return interval in self._noted
+        return interval in self._killed_in
 
     def count(self, line: Mapping[str, Any]) -> None:
         _append(self._counts, line)
