@@ -1,5 +1,6 @@
 """Records to append, and a real three-member cluster to do things to."""
 
+import os
 import shutil
 import signal
 import subprocess
@@ -12,7 +13,9 @@ import numpy as np
 
 from hushgrid.harness.etcd import MEMBERS, provision_etcd
 from hushgrid.ledger.chain import walk
+from hushgrid.ledger.gateway import Gateway, client_context, http_client
 from hushgrid.ledger.location import LedgerConfig, open_ledger, open_reader
+from hushgrid.ledger.member.disk import Disk
 from hushgrid.ledger.record import Record, pack_agents
 from hushgrid.ledger.store import Conflict, Ledger, Unavailable
 
@@ -88,9 +91,26 @@ class Cluster:
         self.send(signal.SIGKILL, *numbers)
         for number in numbers:
             self.processes.pop(number).wait()
+        for disk in (self.disks[number] for number in numbers):
+            if disk.exists():
+                os.close(Disk(disk).lock())  # etcd outlives its supervisor by a moment
 
     def await_serving(self, *numbers: int) -> None:
         eventually(lambda: set(numbers) <= set(self.etcd.serving()))
+
+    def heal(self) -> None:
+        self.send(signal.SIGCONT, *self.processes)
+        self.start(*(number for number in ALL if number not in self.processes))
+        self.await_serving(*ALL)
+
+    def etcd_leader(self) -> int:
+        tls = client_context(self.ledger.ca_file, self.ledger.cert_file, self.ledger.key_file)
+        with http_client(tls) as client:
+            for number, url in enumerate(self.ledger.endpoints):
+                status = Gateway(client, [url]).call("maintenance/status", {})
+                if status.get("leader") == status["header"]["member_id"]:
+                    return number
+        return 0  # in mid-election, any member will do
 
     def copy_disk(self, number: int) -> Path:
         copy = self.folder / f"copy-{number}-{time.monotonic_ns()}"

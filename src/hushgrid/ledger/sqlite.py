@@ -37,7 +37,7 @@ class SqliteReader:
         return records[0] if records else None
 
     def read(self, first: int, limit: int) -> list[Record]:
-        bounds = min(max(first, 0), _LAST_INTERVAL), max(limit, 0)
+        bounds = (min(max(bound, 0), _LAST_INTERVAL) for bound in (first, limit))
         return self._select("WHERE interval >= ? ORDER BY interval LIMIT ?", *bounds)
 
     def close(self) -> None:
@@ -159,7 +159,7 @@ def write_database(path: Path, records: Iterable[Record]) -> None:
 
 def _open(path: Path, mode: str) -> sqlite3.Connection:
     return sqlite3.connect(
-        f"{path.as_uri()}?mode={mode}",
+        f"{path.absolute().as_uri()}?mode={mode}",
         uri=True,
         timeout=_BUSY_TIMEOUT_S,
         isolation_level=None,

@@ -1,0 +1,110 @@
+import signal
+import socket
+import time
+from contextlib import closing
+
+import httpx
+import pytest
+from msgspec.structs import replace
+
+from hushgrid.ledger import lease
+from hushgrid.ledger.gateway import Gateway, client_context, http_client
+from hushgrid.ledger.location import LedgerConfig, open_ledger, open_reader
+from hushgrid.ledger.member.config import MemberConfig
+from hushgrid.ledger.store import Conflict, Unavailable
+from hushgrid.wire.config import load_table
+from tests.ledger.support import Cluster, chain, commit, contents, eventually
+
+
+def test_a_leader_that_wakes_up_deposed_commits_nothing(cluster, monkeypatch):
+    first, late = chain(2)
+    with closing(open_ledger(cluster.ledger, 0)) as paused, closing(open_ledger(cluster.ledger, 0)) as twin:
+        commit(paused, first)
+        monkeypatch.setattr(lease, "_OWNER_SILENCE_S", 1.0)  # silent to etcd, as under SIGSTOP
+        eventually(twin.lead)
+        with pytest.raises(Conflict):
+            paused.append(late)  # it follows the head, and the numbers are equal: only the lease differs
+        assert not paused.lead()
+    assert contents(cluster.ledger) == [first]
+
+
+def test_a_busy_leader_keeps_the_lead(cluster):
+    with closing(open_ledger(cluster.ledger, 0)) as busy, closing(open_ledger(cluster.ledger, 1)) as rival:
+        eventually(busy.lead)
+        time.sleep(lease.TTL_S + 1)
+        assert not rival.lead()
+
+
+def test_an_append_whose_answer_is_lost_counts_once(cluster, monkeypatch):
+    post, lost = Gateway._post, []
+
+    def forgetful(self, url, body, timeout_s):
+        answer = post(self, url, body, timeout_s)
+        if url.endswith("txn") and not lost:
+            lost.append(answer)
+            raise httpx.ReadTimeout("lost")
+        return answer
+
+    with closing(open_ledger(cluster.ledger, 0)) as ledger:
+        eventually(ledger.lead)
+        monkeypatch.setattr(Gateway, "_post", forgetful)
+        ledger.append(chain(1)[0])
+    assert lost[0]["succeeded"] and contents(cluster.ledger) == chain(1)
+
+
+def test_a_black_hole_among_the_endpoints_is_passed_over(cluster):
+    with socket.create_server(("127.0.0.1", 0)) as hole:
+        endpoints = (f"https://127.0.0.1:{hole.getsockname()[1]}", *cluster.ledger.endpoints)
+        with closing(open_reader(replace(cluster.ledger, endpoints=endpoints))) as reader:
+            assert reader.head() is None
+
+
+def test_appends_go_on_while_the_etcd_leader_is_paused(cluster):
+    records, paused = chain(3), cluster.etcd_leader()
+    alone = replace(cluster.ledger, endpoints=cluster.ledger.endpoints[paused : paused + 1])
+    with closing(open_ledger(cluster.ledger, paused)) as ledger, closing(open_reader(alone)) as reader:
+        commit(ledger, records[0])
+        cluster.send(signal.SIGSTOP, paused)
+        with pytest.raises(Unavailable):  # so stopping the supervisor has stopped its etcd
+            for _ in range(5000):
+                reader.head()
+        commit(ledger, records[1])
+        cluster.send(signal.SIGCONT, paused)
+        assert contents(alone) == records[:2]
+        commit(ledger, records[2])
+
+
+def test_every_port_turns_away_strangers(cluster, tmp_path):
+    ours, theirs = cluster.ledger, Cluster(tmp_path).ledger
+    member = load_table(cluster.etcd.member_files[0], MemberConfig)
+    client, peer = f"{ours.endpoints[0]}/version", f"{member.peer_urls[0]}/members"
+    status = f"{member.url(member.address.host, member.address.status_port)}/status"
+
+    def admitted(ca, identity):
+        files = (identity.cert_file, identity.key_file) if identity else (None, None)
+        with http_client(client_context(ca.ca_file, *files)) as http:
+            for url in (client, peer, status):
+                try:
+                    yield http.get(url, timeout=30).is_success
+                except httpx.TransportError:
+                    yield False
+
+    assert list(admitted(ours, member)) == [True, True, True]
+    assert list(admitted(ours, ours)) == [True, False, True]
+    for ca, identity in ((ours, None), (ours, theirs), (theirs, ours)):
+        assert not any(admitted(ca, identity))
+
+
+@pytest.mark.parametrize(
+    "table",
+    [
+        {"kind": "etcd"},
+        {"endpoints": ("http://a:1",)},
+        {"kind": "etcd", "endpoints": ("https://a:1",)},
+        {"kind": "etcd", "endpoints": ("http://a:1",), "ca_file": "ca"},
+        {"kind": "etcd", "endpoints": ("https://a:1",), "ca_file": "ca", "cert_file": "cert"},
+    ],
+)
+def test_a_config_that_would_quietly_do_something_else_is_refused(table):
+    with pytest.raises(ValueError):
+        LedgerConfig(**table)

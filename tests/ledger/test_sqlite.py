@@ -1,0 +1,79 @@
+import resource
+import shutil
+import sqlite3
+import subprocess
+import sys
+from contextlib import closing
+
+import pytest
+
+from hushgrid.ledger.sqlite import SqliteLedger, SqliteReader
+from hushgrid.ledger.store import Conflict, Unavailable
+from tests.ledger.support import chain, commit
+
+
+def test_a_reader_creates_nothing_and_waits_for_the_file(tmp_path):
+    path = tmp_path / "ledger.db"
+    with closing(SqliteReader(path)) as reader, closing(SqliteLedger(path)) as ledger:
+        with pytest.raises(Unavailable):
+            reader.head()
+        assert list(tmp_path.iterdir()) == []
+        commit(ledger, chain(1)[0])
+        assert reader.head() == chain(1)[0]
+
+
+def test_a_reader_in_mid_read_does_not_hold_up_the_writer(tmp_path):
+    path, records = tmp_path / "ledger.db", chain(3)
+    with closing(SqliteLedger(path)) as ledger:
+        commit(ledger, records[0])
+        with closing(sqlite3.connect(path)) as slow:
+            slow.execute("BEGIN").execute("SELECT * FROM records").fetchone()
+            ledger.append(records[1])
+
+
+def test_every_commit_is_synced(tmp_path):
+    with closing(SqliteLedger(tmp_path / "ledger.db")) as ledger, ledger._database() as database:
+        assert database.execute("PRAGMA synchronous").fetchone() == (2,)
+
+
+def test_a_full_disk_is_unavailable_until_there_is_space(tmp_path):
+    path, records = tmp_path / "ledger.db", chain(3)
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    with closing(SqliteLedger(path)) as ledger:
+        commit(ledger, records[0])
+        resource.setrlimit(resource.RLIMIT_FSIZE, (1, limits[1]))
+        try:
+            for _ in range(2):  # on the open connection, and then on a new one
+                with pytest.raises(Unavailable):
+                    ledger.append(records[1])
+        finally:
+            resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+        assert ledger.head() == records[0]
+        ledger.append(records[1])
+        assert ledger.read(0, 9) == records[:2]
+
+
+def test_nothing_is_confirmed_into_a_file_that_was_deleted(tmp_path):
+    path, records = tmp_path / "disk" / "ledger.db", chain(2)
+    with closing(SqliteLedger(path)) as ledger:
+        commit(ledger, records[0])
+        shutil.rmtree(path.parent)
+        with pytest.raises(Conflict):
+            ledger.append(records[1])
+        assert ledger.lead() and ledger.head() is None
+
+
+def test_a_file_that_is_not_a_ledger_is_left_alone(tmp_path):
+    path = tmp_path / "notes.txt"
+    path.write_text("not a database " * 100)
+    with closing(SqliteLedger(path)) as ledger, pytest.raises(Unavailable, match=r"notes\.txt"):
+        ledger.lead()
+    assert path.read_text() == "not a database " * 100
+
+
+def test_sqlite_needs_neither_httpx_nor_pyarrow():
+    program = (
+        "import sys, hushgrid.ledger.export; from hushgrid.ledger.location import *;"
+        "open_ledger(LedgerConfig(), 0); sys.exit(bool({'httpx', 'pyarrow'} & set(sys.modules)))"
+    )
+    subprocess.run([sys.executable, "-c", program], check=True)
