@@ -31,7 +31,7 @@ from hushgrid.wire.world import Peer
 _AUTHORITY_FOLDER = "authority"
 _SETTINGS_FILE = "settings.toml"
 _AGENTS_FILE = "agents.csv"
-_SQLITE = LedgerConfig(path="data/ledger.db")
+_SQLITE = LedgerConfig(path=Path("data", "ledger.db"))
 
 
 class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -130,6 +130,6 @@ def _writing(folder: Path) -> Iterator[None]:
         yield
     except OSError as error:
         raise BadInput(
-            f"{error.filename or folder}: {error.strerror}. Fix that, see with `hushgrid enroll DIR list` whether "
-            "the change was made, and if a node's folder lacks its keys, renew it with --new-key"
+            f"{error.filename or folder}: {error.strerror}. Fix that, see with `hushgrid enroll DIR list` "
+            "whether the change was made, and if a node's folder lacks its keys, renew it with --new-key"
         ) from error

@@ -77,7 +77,7 @@ def _etcd(arguments: argparse.Namespace) -> LedgerConfig | None:
         if arguments.etcd or any(files):
             raise BadInput("the --etcd options need --ledger etcd")
         return None
-    ca_file, cert_file, key_file = (None if path is None else str(path.absolute()) for path in files)
+    ca_file, cert_file, key_file = (None if path is None else path.absolute() for path in files)
     try:
         return LedgerConfig(
             kind="etcd",

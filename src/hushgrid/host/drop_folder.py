@@ -1,9 +1,9 @@
 """`Equipment` for an aggregator's gateway: it leaves its bids in a folder, and finds setpoints there.
 
 The gateway replaces `bids.csv` or `bids.parquet` whole, by renaming. The file is read at gate closure. A
-file that can't be used keeps the host out of the interval. A bad row is passed on as it is, so that the
-host leaves out just that agent. Either way `problems.txt` says what to fix. It can quote a bid, so what
-it says is kept out of the log.
+bad row is passed on as it is, so that the host leaves out just that agent. If the file can't be used at all,
+every agent gets such a row. Either way `problems.txt` says what to fix. It can quote the file, so what it
+says is kept out of the log.
 """
 
 import contextlib
@@ -48,7 +48,7 @@ class DropFolder:
             bids, rows = _bids_of(path, _read_columns(path), interval)
         except BadInput as error:
             self._report(interval, [str(error)])
-            raise BadInput(f"no usable bids; see {self._folder / PROBLEMS_FILE}") from None
+            return Bids(("unknown",), agents, np.zeros_like(agents), *np.full((4, len(agents)), np.nan))
         ours = np.isin(bids.agent, agents)
         self._report(interval, [f"{path} row {rows[at]}: {what}" for at, what in _problems(bids, ours)])
         return bids.select(ours)

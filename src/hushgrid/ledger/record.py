@@ -87,7 +87,8 @@ def pack_agents(agents: Index) -> bytes:
 def parse_record(body: bytes) -> Record:
     try:
         record = msgspec.msgpack.decode(body, type=Record)
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        zlib.decompressobj().decompress(record.packed_left_out, _MAX_AGENTS // 8)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, zlib.error) as error:
         raise BadRecord(str(error)) from error
     if record.body != body:
         raise BadRecord("the record is not in its canonical form")

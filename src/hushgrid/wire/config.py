@@ -125,8 +125,6 @@ def _anchored(table: Table, folder: Path) -> Table:
     for key, value in msgspec.structs.asdict(table).items():
         if isinstance(value, Path):
             changes[key] = folder / value
-        elif hasattr(value, "relative_to"):  # a table that names its files with strings
-            changes[key] = value.relative_to(folder)
         elif isinstance(value, msgspec.Struct):
             changes[key] = _anchored(value, folder)
     return msgspec.structs.replace(table, **changes)

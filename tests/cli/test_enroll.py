@@ -1,0 +1,186 @@
+import csv
+import json
+import shutil
+import subprocess
+import sys
+import time
+
+import psutil
+import pytest
+
+from hushgrid.cli.main import main
+from hushgrid.coordinator.config import CoordinatorConfig
+from hushgrid.host.config import HostConfig
+from hushgrid.wire.config import load_config
+from hushgrid.wire.membership import FileMembership
+from tests.wire.support import free_addresses, wait_for
+
+
+@pytest.fixture
+def hushgrid(tmp_path, monkeypatch, capsys):
+    """Runs a command in this process, and returns what it printed."""
+    monkeypatch.chdir(tmp_path)
+
+    def run(line, code=0):
+        monkeypatch.setattr(sys, "argv", ["hushgrid", *line.split()])
+        returned, printed = main(), "".join(capsys.readouterr())
+        assert returned == code, printed
+        return printed
+
+    return run
+
+
+@pytest.fixture
+def node(tmp_path):
+    def membership(name):
+        kind = HostConfig if name.startswith("host") else CoordinatorConfig
+        return FileMembership(load_config(tmp_path / "grid/nodes" / name / "node.toml", kind))
+
+    return membership
+
+
+@pytest.fixture
+def grid(hushgrid):
+    hushgrid("init grid")
+    hushgrid("enroll grid host --address a.example:7401 --homes 3 --generators 1")
+    hushgrid("enroll grid host --address b.example:7401 --homes 2")
+
+
+def test_each_enrolment_is_a_cohort_and_numbers_are_never_reused(grid, hushgrid, node, tmp_path):
+    seed = node("host-0").fleet.seed
+    hushgrid("enroll grid retire 1-2 host-1")
+    hushgrid("enroll grid agents host-0 --homes 1")
+    fleet = node("coordinator-0").fleet
+    assert (fleet.version, fleet.seed, fleet.min_homes) == (5, seed, 100)
+    assert fleet.cohort.tolist() == [0, 0, 0, 0, 1, 1, 2] and fleet.host.tolist() == [0, 0, 0, 0, 1, 1, 0]
+    assert (
+        tmp_path / "grid/nodes/host-0/agents.csv"
+    ).read_text() == "agent,role\n0,home\n3,generator\n6,home\n"
+    timetable = load_config(tmp_path / "grid/nodes/host-1/node.toml", HostConfig).timetable
+    assert timetable.first_gate_at % 300 == 0 and abs(timetable.first_gate_at - time.time()) < 400
+
+
+def test_the_authoritys_key_is_on_no_node(grid, tmp_path):
+    secret = (tmp_path / "grid/authority/authority.key").read_bytes()
+    assert not any(secret in path.read_bytes() for path in (tmp_path / "grid/nodes").glob("*/*"))
+    assert all(path.stat().st_mode & 0o077 == 0 for path in tmp_path.glob("grid/**/*.key"))
+
+
+def test_a_node_can_keep_its_own_key(grid, hushgrid, node, tmp_path):
+    hushgrid("enroll mine request")
+    hushgrid("enroll grid host --address c.example:1 --homes 1 --csr mine/node.csr")
+    assert not (tmp_path / "grid/nodes/host-2/node.key").exists()
+    shutil.copy(tmp_path / "mine/node.key", tmp_path / "grid/nodes/host-2")
+    assert node("host-2").fleet.agents_of(2).tolist() == [6]
+    assert "is host-2's" in hushgrid("enroll grid renew coordinator-0 --csr mine/node.csr", code=2)
+
+
+def test_renewal_keeps_the_key_and_revocation_takes_every_certificate(grid, hushgrid, node):
+    first = node("coordinator-0")
+    hushgrid("enroll grid renew coordinator-0 --days 700")
+    second = node("coordinator-0")
+    assert second.identity.key.private_bytes_raw() == first.identity.key.private_bytes_raw()
+    assert second.identity.credential.expires_at > first.identity.credential.expires_at
+    assert second.fleet.version == first.fleet.version
+    hushgrid("enroll grid revoke coordinator-0 --superseded")
+    assert node("coordinator-0").directory.revoked == {first.identity.credential.serial}
+    hushgrid("enroll grid revoke coordinator-0")
+    assert "revoked" in hushgrid("enroll grid list")
+    assert "--new-key" in hushgrid("enroll grid renew coordinator-0", code=2)
+    hushgrid("enroll grid renew coordinator-0 --new-key")
+    third = node("coordinator-0")
+    assert third.directory.revoked == {old.identity.credential.serial for old in (first, second)}
+    assert third.verify(0, b"old", first.sign(b"old")) and third.verify(0, b"new", third.sign(b"new"))
+
+
+@pytest.mark.parametrize(
+    ("line", "said"),
+    [
+        ("init grid", "holds a deployment already"),
+        ("init other --price-floor 5 --price-cap 5", "floor must be below the cap"),
+        ("init other --ledger etcd", "--etcd"),
+        ("init other --coordinator a:1 --coordinator b:1", "--ledger etcd"),
+        ("init other --period-s 60 --deadline-s 61", "--deadline-s"),
+        ("enroll other list", "hushgrid init"),
+        ("enroll grid host --address a.example:7401 --homes 1", "another node is at"),
+        ("enroll grid host --address nowhere --homes 1", "not an address"),
+        ("enroll grid host --address c:1", "--homes"),
+        ("enroll grid host --address c:1 --homes 1 --csr grid/directory.signed", "not a request"),
+        ("enroll grid agents coordinator-0 --homes 1", "only hosts"),
+        ("enroll grid retire 0 6", "agents 0-5"),
+        ("enroll grid revoke host-2", "not enrolled"),
+    ],
+)
+def test_a_refused_command_changes_nothing(grid, hushgrid, tmp_path, line, said):
+    def files():
+        return {path: path.is_file() and path.read_bytes() for path in tmp_path.rglob("*")}
+
+    before = files()
+    assert said in hushgrid(line, code=2)
+    assert files() == before
+
+
+@pytest.fixture
+def start(tmp_path):
+    processes = []
+
+    def started(name):
+        argv = [sys.executable, "-m", "hushgrid.cli", name.split("-")[0], f"grid/nodes/{name}/node.toml"]
+        with (tmp_path / f"{name}.log").open("a") as log:
+            processes.append(subprocess.Popen(argv, cwd=tmp_path, stderr=log))
+        return processes[-1]
+
+    yield started
+    for process in processes:
+        process.kill()
+        process.wait()
+
+
+def test_a_deployment_clears_takes_in_a_host_and_cuts_one_off(hushgrid, start, tmp_path):
+    addresses, nodes = free_addresses(7), tmp_path / "grid/nodes"
+    hushgrid(f"init grid --coordinator {addresses.pop()} --min-homes 5 --period-s 4")
+
+    def enrol(number, generators):
+        hushgrid(f"enroll grid host --address {addresses.pop()} --homes 5 --generators {generators}")
+        folder, rows = nodes / f"host-{number}", {"home": "base,2,2,0,0", "generator": "unit,0,-100,0,100"}
+        agents = csv.DictReader((folder / "agents.csv").read_text().splitlines())
+        (folder / "bids").mkdir()
+        bids = "".join(f"{agent['agent']},{rows[agent['role']]}\n" for agent in agents)
+        (folder / "bids/bids.csv").write_text(f"agent,device,p_max_kw,p_min_kw,price_lo,price_hi\n{bids}")
+
+    def generates(kw):
+        path = nodes / "host-0/bids/setpoints.csv"
+        rows = csv.DictReader(path.read_text().splitlines() if path.exists() else [])
+        return any(row["stale_for"] == "0" and abs(float(row["setpoint_kw"]) + kw) < 0.1 for row in rows)
+
+    for number in range(5):
+        enrol(number, generators=int(number == 0))
+    running = [start(name) for name in ("coordinator-0", *(f"host-{number}" for number in range(5)))]
+    wait_for(lambda: generates(50))
+    enrol(5, generators=0)
+    running.append(start("host-5"))
+    wait_for(lambda: generates(60))
+    hushgrid("enroll grid revoke host-2")
+    wait_for(lambda: generates(50))
+    health = json.loads((nodes / "coordinator-0/data/health.json").read_text())
+    assert health["dropped"]["revoked"] and health["health"]["hosts"][2]["state"] == "gone"
+    for process in running:
+        process.terminate()
+    assert [process.wait(60) for process in running] == [0] * 7
+
+
+def test_a_coordinator_keeps_its_console_running_and_takes_it_along(hushgrid, start, tmp_path):
+    address, console = free_addresses(2)
+    hushgrid(f"init grid --coordinator {address}")
+    config = tmp_path / "grid/nodes/coordinator-0/node.toml"
+    plain = config.read_text()
+    config.write_text(f"{plain}\n[http]\nlisen = '{console}'\n")
+    assert "`lisen`" in hushgrid(f"coordinator {config}", code=2)
+    config.write_text(f"{plain}\n[http]\nlisten = '{console}'\n")
+    coordinator = start("coordinator-0")
+    children = psutil.Process(coordinator.pid).children
+    (first,) = wait_for(children)
+    first.kill()
+    (second,) = wait_for(lambda: [child for child in children() if child != first])
+    coordinator.terminate()
+    assert coordinator.wait(60) == 0 and not second.is_running()
