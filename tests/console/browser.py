@@ -18,5 +18,5 @@ def open_browser() -> webdriver.Chrome:
     options.binary_location = chromium
     for flag in _FLAGS.split() + ["--no-sandbox"] * (os.geteuid() == 0):
         options.add_argument(flag)
-    options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
+    options.set_capability("goog:loggingPrefs", {"browser": "WARNING"})
     return webdriver.Chrome(options, webdriver.ChromeService(driver))

@@ -114,7 +114,6 @@ def _state(report: Report) -> CoordinatorState:
         number=health.coordinator,
         leading=health.leading,
         phase=health.phase,
-        next_interval=health.next_interval,
         hosts=hosts,
         dropped=report.dropped,
     )

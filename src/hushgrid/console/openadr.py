@@ -29,9 +29,7 @@ _KWH_PER_MWH = 1000
 Json = dict[str, Any]
 Skip = Annotated[int, Query(ge=0)]
 Limit = Annotated[int, Query(ge=0, le=50)]
-Targets = Annotated[
-    list[str] | None, Query(description="Nothing here is targeted, so any filter finds none.")
-]
+Targets = Annotated[tuple[str, ...], Query(description="Nothing here is targeted, so any filter finds none.")]
 
 _CREDENTIALS_FORM = {
     "type": "object",
@@ -86,7 +84,7 @@ def feed_routes(feed: Feed, archive: Archive) -> APIRouter:
     router = APIRouter(prefix="/openadr3", tags=["OpenADR 3"])
 
     @router.get("/programs")
-    async def programs(targets: Targets = None, skip: Skip = 0, limit: Limit = 50) -> list[Json]:
+    async def programs(targets: Targets = (), skip: Skip = 0, limit: Limit = 50) -> list[Json]:
         return [] if targets else [feed.program()][skip : skip + limit]
 
     @router.get("/programs/{program_id}", responses=refusals(404))
@@ -98,7 +96,7 @@ def feed_routes(feed: Feed, archive: Archive) -> APIRouter:
     @router.get("/events", responses=refusals(424, 429))
     async def events(
         program_id: Annotated[str, Query(alias="programID")] = PROGRAM_ID,
-        targets: Targets = None,
+        targets: Targets = (),
         skip: Skip = 0,
         limit: Limit = 50,
         active: bool = False,

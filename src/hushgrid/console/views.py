@@ -23,6 +23,7 @@ ProblemCode = Literal[
 
 _WHY_STALE = {
     "deadline": "No answer could be shown right before the deadline.",
+    "no_certificate": "No pass produced an answer that could be shown right.",
     "too_few_homes": "Too few homes took part to keep each one's usage hidden.",
     "shortage": "Demand exceeds supply even at the price cap",
     "surplus": "Supply exceeds demand even at the price floor",
@@ -137,7 +138,6 @@ class CoordinatorState(View):
     number: int
     leading: bool
     phase: str
-    next_interval: int
     hosts: Hosts
     dropped: dict[str, int]
     """Messages dropped since the coordinator started, by reason."""

@@ -1,0 +1,89 @@
+"""The console beside real coordinators."""
+
+import io
+import random
+import re
+from pathlib import Path
+
+import httpx
+import numpy as np
+import pyarrow.parquet as pq
+
+from hushgrid.harness.launcher import Launcher
+from hushgrid.harness.markets import Market
+from hushgrid.harness.prepare import Options
+from hushgrid.harness.scenario import load_scenario
+from hushgrid.market.bids import Row
+from tests.console.support import answers, eventually, free_port
+from tests.harness.correct_run import write_market
+
+HOMES, INTERVALS = 40, 3
+GENERATOR = HOMES
+
+
+def telltale_market() -> Market:
+    """Every number in a home's bid is its own, and far above any count of seconds. The last is a shortage."""
+    draw = random.Random(1).uniform
+    intervals = []
+    for supply_kw in (1e5, 1e5, 1e3):
+        rows = [Row(GENERATOR, "unit", 0.0, -supply_kw, 1000.0, 2000.0)]
+        for home in range(HOMES):
+            base_kw = draw(300, 900)
+            rows.append(Row(home, "base", base_kw, base_kw, 0.0, 0.0))
+            rows.append(Row(home, "ev", draw(700, 900), draw(300, 500), draw(900, 1100), draw(1900, 2100)))
+        intervals.append(rows)
+    return Market(("home",) * HOMES + ("generator",), intervals)
+
+
+def everything_served(client: httpx.Client) -> str:
+    paths = {"/", "/openapi.json", "/api/export?format=csv"}
+    for template, operations in client.get("/openapi.json").json()["paths"].items():
+        if "get" in operations and template != "/api/stream":
+            for n in range(INTERVALS):
+                paths.add(template.format(interval=n, event_id=f"interval-{n}", program_id="clearing-price"))
+    texts = [client.get(path).raise_for_status().text for path in paths]
+    parquet = client.get("/api/export?format=parquet").content
+    texts.append(str(pq.read_table(io.BytesIO(parquet)).to_pylist()))
+    with client.stream("GET", "/api/stream", headers={"Last-Event-ID": "0"}) as stream:
+        for line in stream.iter_lines():
+            texts.append(line)
+            if '"problems"' in line:
+                break
+    return "\n".join(texts)
+
+
+def test_no_response_holds_a_homes_bid_or_setpoint(tmp_path: Path) -> None:
+    market = telltale_market()
+    scenario = load_scenario(write_market(tmp_path / "scenario", market))
+    options = Options(hosts=3, http=f"127.0.0.1:{free_port()}")
+    with Launcher(scenario, tmp_path / "run", options) as launcher:
+        launcher.start()
+        launcher.deliver()
+        url = f"http://{options.http}"
+        eventually(lambda: answers(url))
+        with httpx.Client(base_url=url, timeout=120) as client:
+            client.get(launcher.prepared.console_links[0])
+            eventually(lambda: client.get("/api/health").json()["finished"])
+            eventually(lambda: client.get("/api/schedule/1").json()["clearing_s"])
+            health, history = client.get("/api/health").json(), client.get("/api/history").json()["intervals"]
+            served = everything_served(client)
+        launcher.collect()
+    eventually(lambda: not answers(url))
+
+    assert [row["hash"] for row in history] == [record.hash for record in launcher.records]
+    assert [(row["reason"], row["homes"]) for row in history] == [(None, HOMES)] * 2 + [("shortage", None)]
+    assert health["coordinator"]["leading"] and health["coordinator"]["hosts"]["up"] == [0, 1, 2]
+
+    numbers = np.abs(np.array(re.findall(r"\d+\.\d+(?:e[-+]?\d+)?", served), np.float64))
+
+    def shown(values) -> list[float]:
+        return [value for value in values if value and np.abs(numbers - abs(value)).min() < 1e-6]
+
+    setpoints = pq.read_table(tmp_path / "run" / "setpoints")
+    of_homes = setpoints.filter(np.array(setpoints["agent"]) != GENERATOR)
+    net = of_homes.group_by(["interval", "agent"]).aggregate([("setpoint_kw", "sum")])
+    bids = [number for rows in market.rows for row in rows if row.agent != GENERATOR for number in row[2:]]
+    assert len(net) >= 2 * HOMES
+    assert shown(bids + of_homes["setpoint_kw"].to_pylist() + net["setpoint_kw_sum"].to_pylist()) == []
+    control = setpoints.filter(np.array(setpoints["agent"]) == GENERATOR)["setpoint_kw"].to_pylist()
+    assert shown(control), "the same search must find the generator's setpoints, which are public"
