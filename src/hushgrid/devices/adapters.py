@@ -27,7 +27,7 @@ class Adapters:
     ) -> None:
         self.failed = False
         self._tick, self._status = tick, b""
-        self._bridge = mqtt and Bridge(mqtt, devices, lambda: self._status, _client_tls(mqtt))
+        self._bridge = Bridge(mqtt, devices, lambda: self._status, _client_tls(mqtt)) if mqtt else None
         self._central_system = None
         if any(device.wiring.ocpp for device in devices):
             tls = _server_tls(ocpp)

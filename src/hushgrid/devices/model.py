@@ -47,20 +47,20 @@ class Outlook(NamedTuple):
     """What a device knows at gate closure, besides its own readings."""
 
     interval_h: float
-    cheap_price: float
-    dear_price: float
+    usual_price: float
+    spread: float
+    """Between what counts as cheap and what counts as dear."""
     stagger: Numbers = 0.0
     """From -1 to 1, and different in each home, so that like devices don't all switch at one price."""
 
     def worth(self, urgency: Numbers) -> Numbers:
         """The price of energy to a device that is sated (0), in need (1), or between."""
-        spread = self.dear_price - self.cheap_price
-        return self.cheap_price + (urgency + _STAGGER_SHARE * self.stagger) * spread
+        return self.usual_price + (urgency - 0.5 + _STAGGER_SHARE * self.stagger) * self.spread
 
     @property
     def ramp(self) -> float:
         """The span of prices over which to go from on to off. Steps make a fleet move as one."""
-        return _RAMP_SHARE * (self.dear_price - self.cheap_price)
+        return _RAMP_SHARE * self.spread
 
 
 class Model(Protocol):

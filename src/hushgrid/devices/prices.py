@@ -1,6 +1,7 @@
-"""What counts as cheap and as dear, learnt from the last day's committed prices.
+"""The usual price and its spread, learnt from the last day's committed prices.
 
-The memory is long on purpose. Thresholds that follow the last few prices feed back into the next one.
+The usual price is the median, and not the middle of the range. A few cheap hours at noon would pull that
+below any night's price, and every car would put off charging until its last moment, all together.
 """
 
 from collections import deque
@@ -27,6 +28,5 @@ class PriceMemory:
             self._prices.append(setpoints.price)
 
     def outlook(self, interval_h: float, stagger: Numbers) -> Outlook:
-        cheap, dear = np.quantile(self._prices, (0.1, 0.9)).tolist()
-        widen = max(0.0, _LEAST_SPREAD - (dear - cheap)) / 2
-        return Outlook(interval_h, cheap - widen, dear + widen, stagger)
+        cheap, usual, dear = np.quantile(self._prices, (0.1, 0.5, 0.9)).tolist()
+        return Outlook(interval_h, usual, max(dear - cheap, _LEAST_SPREAD), stagger)

@@ -1,0 +1,129 @@
+"""Plays the day on real `hushgrid host` and `hushgrid coordinator` processes, with gates back to back.
+
+Each host simulates only its own street, and moves it only by the setpoints that it derives from committed
+records. Prices are read back from the ledger.
+"""
+
+import contextlib
+import os
+import secrets
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from benchmarks.closed_loop.day import PRICE_CAP, PRICE_FLOOR, Day
+from benchmarks.closed_loop.outcome import Outcome
+from benchmarks.closed_loop.street import Street, Trace, add_up
+from hushgrid.consensus.fleet import Fleet
+from hushgrid.coordinator.config import CoordinatorConfig
+from hushgrid.harness import tether
+from hushgrid.harness.ports import Ports
+from hushgrid.host.config import HostConfig
+from hushgrid.ledger.location import LedgerConfig, open_reader
+from hushgrid.market.setpoints import Setpoints
+from hushgrid.wire.config import NodeConfig
+from hushgrid.wire.files import replace_file
+from hushgrid.wire.names import peer_name
+from hushgrid.wire.provision import CONFIG_FILE, provision
+from hushgrid.wire.timetable import Timetable
+
+_ROOT = Path(__file__).parents[2]
+_SETUP_FILE, _READY_FILE, _TRACE_FILE = "setup.json", "ready", "trace.json"
+_START_S, _INTERVAL_S = 300.0, 10.0
+
+
+class _Setup(msgspec.Struct):
+    day: Day
+    hosts: int
+    earlier_days: list[list[float]]
+
+
+class HostedStreet(Street):
+    """The `equipment` that each host's config names."""
+
+    def __init__(self, config: HostConfig) -> None:
+        setup = msgspec.json.decode((config.keys.parent / _SETUP_FILE).read_bytes(), type=_Setup)
+        super().__init__(setup.day, np.arange(config.number, setup.day.agents, setup.hosts, dtype=np.int32))
+        self._trace_path: Path | None = None
+        self.live_through(setup.earlier_days)
+        self._trace_path = config.keys / _TRACE_FILE
+        (config.keys / _READY_FILE).touch()
+
+    def act(self, setpoints: Setpoints) -> None:
+        super().act(setpoints)
+        if self._trace_path and self.next_interval == self.day.intervals:
+            replace_file(self._trace_path, msgspec.json.encode(self.trace), durable=False)
+
+
+def play_on_cluster(day: Day, hosts: int, earlier_days: list[list[float]], folder: Path) -> Outcome:
+    """Raises `RuntimeError` if a node dies or the day does not end. Each node's log is in `folder`."""
+    timetable, ledger = (
+        Timetable(period_s=None, intervals=day.intervals),
+        LedgerConfig(path=folder / "ledger.db"),
+    )
+    coordinator = CoordinatorConfig(number=0, timetable=timetable, ledger=ledger)
+    equipment = f"{__name__}:{HostedStreet.__name__}"
+    host_configs = [HostConfig(number=at, timetable=timetable, equipment=equipment) for at in range(hosts)]
+    host_folders = [folder / peer_name(config.peer) for config in host_configs]
+    with contextlib.ExitStack() as stack:
+        ports = stack.enter_context(contextlib.closing(Ports()))
+        nodes = [(f"127.0.0.1:{ports.reserve()}", config) for config in [*host_configs, coordinator]]
+        provision(folder, _fleet(day, hosts), nodes)
+        (folder / _SETUP_FILE).write_bytes(msgspec.json.encode(_Setup(day, hosts, earlier_days)))
+        running = [stack.enter_context(_running(folder, config)) for config in host_configs]
+        _wait(lambda: all((at / _READY_FILE).exists() for at in host_folders), running, _START_S)
+        running.append(stack.enter_context(_running(folder, coordinator)))
+        timeout_s = _START_S + _INTERVAL_S * day.intervals
+        _wait(lambda: all((at / _TRACE_FILE).exists() for at in host_folders), running, timeout_s)
+    with contextlib.closing(open_reader(ledger)) as reader:
+        records = reader.read(0, day.intervals)
+    traces = [msgspec.json.decode((at / _TRACE_FILE).read_bytes(), type=Trace) for at in host_folders]
+    stale = sum(record.status == "stale" for record in records)
+    return Outcome(day, [record.price or 0.0 for record in records], add_up(traces), stale)
+
+
+def _fleet(day: Day, hosts: int) -> Fleet:
+    agent = np.arange(day.agents, dtype=np.int32)
+    return Fleet(
+        version=1,
+        seed=secrets.token_bytes(32),
+        price_floor=PRICE_FLOOR,
+        price_cap=PRICE_CAP,
+        min_homes=min(100, day.homes),
+        hosts=hosts,
+        host=agent % hosts,
+        generator=agent >= day.homes,
+        active=np.ones(day.agents, np.bool_),
+        cohort=np.zeros(day.agents, np.int32),
+    )
+
+
+@contextlib.contextmanager
+def _running(folder: Path, config: NodeConfig) -> Iterator[subprocess.Popen[bytes]]:
+    own = folder / peer_name(config.peer)
+    command = [sys.executable, "-m", "hushgrid.cli", config.role, str(own / CONFIG_FILE)]
+    tethered = [sys.executable, "-I", "-S", tether.__file__, str(os.getpid()), *command]
+    with (
+        (own / "log").open("wb") as log,
+        subprocess.Popen(tethered, cwd=_ROOT, stdout=log, stderr=log) as node,
+    ):
+        try:
+            yield node
+        finally:
+            node.kill()
+
+
+def _wait(done: Callable[[], bool], nodes: list[subprocess.Popen[bytes]], timeout_s: float) -> None:
+    give_up_at = time.monotonic() + timeout_s
+    while not done():
+        for node in nodes:
+            if node.poll() is not None:
+                raise RuntimeError(f"a node died; see the log beside {node.args[-1]}")
+        if time.monotonic() > give_up_at:
+            raise RuntimeError(f"the cluster did not get there in {timeout_s:g} s")
+        time.sleep(0.2)

@@ -1,0 +1,94 @@
+"""One home's agent, or one generator's: a host of one agent whose equipment is real."""
+
+import contextlib
+from collections.abc import Callable
+
+import msgspec
+
+from hushgrid.devices.adapters import Adapters
+from hushgrid.devices.household import Household
+from hushgrid.devices.prices import REMEMBERED, PriceMemory
+from hushgrid.host.home_config import HomeConfig
+from hushgrid.host.home_status import STATUS_FILE, HomeStatus, describe
+from hushgrid.host.host import Host
+from hushgrid.host.journal import FileJournal
+from hushgrid.host.service import serve
+from hushgrid.host.traffic import CountingWorld
+from hushgrid.market.bids import Bids
+from hushgrid.market.errors import BadInput
+from hushgrid.market.setpoints import Setpoints
+from hushgrid.market.units import Index
+from hushgrid.wire.files import replace_file
+from hushgrid.wire.world import Membership, Node, World
+
+_USUAL_PERIOD_S = 300.0
+
+
+def run_home(config: HomeConfig, show: Callable[[str], None]) -> bool:
+    """Until SIGTERM or SIGINT, which hand the devices back. Returns whether it stopped in good order."""
+    homes: list[_Home] = []
+
+    def build(world: World, membership: Membership) -> Node:
+        host = config.host
+        if (agents := len(membership.fleet.agents_of(host.number))) > 1:
+            raise BadInput(f"{config.source}: `host` carries {agents} agents; enrol a host with just one")
+        journal = FileJournal(host.data_dir / "journal", host.keep_intervals)
+        home = _Home(config, CountingWorld(world, host.peer), _remembered_prices(journal), show)
+        node = Host(home.world, host.number, membership, host.timetable, journal, home, host.expire_after)
+        home.adapters.start()
+        homes.append(home)
+        return node
+
+    try:
+        serve(config.host, build)
+    finally:
+        for home in homes:
+            home.close()
+    return not any(home.adapters.failed for home in homes)
+
+
+class _Home:
+    """The household as `Equipment`, with an account of it kept for its owner."""
+
+    def __init__(
+        self, config: HomeConfig, world: CountingWorld, prices: PriceMemory, show: Callable[[str], None]
+    ) -> None:
+        ports = {device.name: device.port for device in config.devices}
+        self.world = world
+        self.adapters = Adapters(config.mqtt, config.ocpp, config.devices, self._tick)
+        self._household = Household(ports, config.host.timetable.period_s or _USUAL_PERIOD_S, prices)
+        self._status_path, self._show = config.host.data_dir / STATUS_FILE, show
+        self._saved = b""
+        self._shown_interval: int | None = None
+
+    def bids(self, interval: int, agents: Index) -> Bids:
+        return self._household.bids(interval, agents)
+
+    def act(self, setpoints: Setpoints) -> None:
+        self.world.close_interval()
+        self._household.act(setpoints)
+
+    def close(self) -> None:
+        self._household.release()
+        self.adapters.close()
+
+    def _tick(self) -> bytes:
+        self._household.tick()
+        status = HomeStatus(self._household.status(), self.world.traffic, self.adapters.broker_problem)
+        encoded = msgspec.json.encode(status)
+        with contextlib.suppress(OSError):  # a full disk or a closed terminal must not stop the devices
+            if encoded != self._saved:
+                replace_file(self._status_path, encoded, durable=False, private=True)
+                self._saved = encoded
+            if status.household.interval != self._shown_interval:
+                self._shown_interval = status.household.interval
+                self._show(describe(status))
+        return encoded
+
+
+def _remembered_prices(journal: FileJournal) -> PriceMemory:
+    prices = PriceMemory()
+    for interval in journal.intervals("setpoints")[-REMEMBERED:]:
+        if saved := journal.load("setpoints", interval):
+            prices.note(Setpoints.from_bytes(saved))
+    return prices

@@ -1,0 +1,206 @@
+"""The adapters, against a real broker and a real OCPP peer."""
+
+import contextlib
+import datetime
+import json
+import math
+import signal
+import socket
+import time
+
+import pytest
+from websockets import InvalidStatus
+from websockets.headers import build_authorization_basic
+from websockets.sync.client import connect
+
+from hushgrid.devices import charger
+from hushgrid.devices.adapters import Adapters
+from hushgrid.devices.charging_session import ChargingSession
+from hushgrid.devices.port import Command, DeviceProblem
+from hushgrid.devices.settings import MqttConfig, OcppConfig, parse_device
+from hushgrid.harness.ports import Ports
+from hushgrid.market.errors import BadInput
+from tests.devices.support import MqttPeer, Wallbox, eventually, mosquitto
+
+PASSWORD = "correct horse battery"
+SOC, POWER = "inverter/soc", "hushgrid/home/battery/power_kw"
+SETPOINT, AVAILABILITY = "hushgrid/home/battery/setpoint", "hushgrid/home/availability"
+
+
+@pytest.fixture
+def port():
+    with contextlib.closing(Ports()) as ports:
+        yield ports.reserve()
+
+
+@pytest.fixture
+def battery():
+    return parse_device("battery", {"capacity_kwh": 10, "max_kw": 5, "topics": {"soc_percent": SOC}}, "test")
+
+
+@pytest.fixture
+def car():
+    ocpp = {"id": "garage", "password": PASSWORD, "energy_kwh": 20, "departure": "07:00:00"}
+    return parse_device("car", {"ocpp": ocpp}, "test")
+
+
+@contextlib.contextmanager
+def running(device, port):
+    mqtt = None if device.wiring.ocpp else MqttConfig(port=port)
+    adapters = Adapters(mqtt, OcppConfig(port=port), [device], lambda: b"{}")
+    adapters.start()
+    try:
+        yield adapters
+    finally:
+        adapters.close()
+    assert not adapters.failed
+
+
+def reading(device):
+    with contextlib.suppress(DeviceProblem):
+        return device.port.reading()
+
+
+def problem(device):
+    try:
+        device.port.reading()
+    except DeviceProblem as found:
+        return str(found)
+    return ""
+
+
+def command(power_kw, lasts_s=300):
+    return Command(power_kw, False, time.time() + lasts_s, time.time() + lasts_s + 20)
+
+
+def test_mqtt_carries_readings_in_and_setpoints_out(tmp_path, port, battery):
+    with mosquitto(tmp_path, port), MqttPeer(port, {SOC: 55, POWER: -1.5}) as peer:
+        with running(battery, port):
+            assert eventually(lambda: reading(battery)) == {"power_kw": -1.5, "soc_percent": 55}
+            battery.port.command = sent = command(2.5)
+            eventually(lambda: peer.last_json(SETPOINT).get("setpoint_kw") == 2.5)
+            assert peer.last_json(SETPOINT)["valid_until"] == sent.valid_until
+            peer.readings[SOC] = "unavailable"
+            eventually(lambda: "nonsense: soc_percent" in problem(battery))
+            with MqttPeer(port) as latecomer:
+                eventually(lambda: latecomer.last(AVAILABILITY) == b"online")
+                found = "homeassistant/sensor/hushgrid_home/battery_setpoint/config"
+                assert eventually(lambda: latecomer.last_json(found))["availability_topic"] == AVAILABILITY
+            battery.port.command = None
+        eventually(lambda: peer.last(AVAILABILITY) == b"offline")
+        assert json.loads(peer.last(SETPOINT)) == {"setpoint_kw": None}
+
+
+def test_a_retained_reading_is_not_believed(tmp_path, port, battery):
+    with mosquitto(tmp_path, port), MqttPeer(port, {POWER: 1.0}) as peer:
+        peer.client.publish(SOC, "55", qos=1, retain=True).wait_for_publish(30)
+        with running(battery, port):
+            eventually(lambda: peer.last(AVAILABILITY))
+            peer.readings[POWER] = 2.0
+            eventually(lambda: battery.port.fixed_kw() == 2.0)
+            assert problem(battery) == "silent: no soc_percent reading yet"
+
+
+def test_the_bridge_outlives_a_missing_a_frozen_and_a_killed_broker(tmp_path, port, battery):
+    with running(battery, port) as adapters:
+        eventually(lambda: "refused" in adapters.broker_problem)
+        with mosquitto(tmp_path, port) as broker, MqttPeer(port, {SOC: 55, POWER: 0}):
+            eventually(lambda: reading(battery))
+            broker.send_signal(signal.SIGSTOP)
+            battery.port.command = command(1.0)
+            assert reading(battery)["soc_percent"] == 55  # what the gate does, while a publish hangs
+        eventually(lambda: adapters.broker_problem)
+        with mosquitto(tmp_path, port), MqttPeer(port, {SOC: 60, POWER: 0}) as peer:
+            eventually(lambda: reading(battery)["soc_percent"] == 60)
+            eventually(lambda: peer.last_json(SETPOINT).get("setpoint_kw") == 1.0)
+
+
+def test_a_charger_follows_profiles_that_end_by_themselves(port, car):
+    with Wallbox(port, "garage", PASSWORD) as box:
+        with running(car, port):
+            assert 19 < eventually(lambda: reading(car))["needed_kwh"] <= 20
+            car.port.command = sent = command(3.333)
+            eventually(lambda: box.amps() == 14.5)
+            assert (
+                box.amps(sent.valid_until - 1) == 14.5 and box.amps(sent.valid_until + 1) == box.DEFAULT_AMPS
+            )
+            eventually(lambda: reading(car)["power_kw"] == pytest.approx(3.335))
+
+            car.port.command = sent = command(0.69)  # half of the least current
+            eventually(lambda: box.amps() == 6)
+            assert box.amps(sent.ends_at - 160) == 6 and box.amps(sent.ends_at - 100) == 0
+
+            box.register_wh += 25_000
+            eventually(lambda: reading(car)["needed_kwh"] == 0)
+            car.port.command = None
+        assert box.profile is None
+
+
+def test_a_charger_in_trouble_is_reported(port, car, monkeypatch):
+    monkeypatch.setattr(charger, "_RETRY_S", 0.3)
+    with running(car, port):
+        with Wallbox(port, "garage", PASSWORD) as box:
+            box.accepts_profiles, car.port.command = False, command(3.0)
+            eventually(lambda: "refuses" in problem(car))
+            box.accepts_profiles, car.port.command = True, None
+            eventually(lambda: reading(car))
+            for status, said in (("Faulted", "faulted"), ("SuspendedEV", "takes no charge")):
+                box.status = status
+                eventually(lambda said=said: said in problem(car))
+        eventually(lambda: "not connected" in problem(car))
+        with Wallbox(port, "garage", PASSWORD):
+            eventually(lambda: reading(car))
+
+
+@pytest.mark.parametrize(
+    ("path", "credentials"),
+    [("garage", None), ("garage", ("garage", "wrong")), ("other", ("garage", PASSWORD))],
+)
+def test_a_stranger_cannot_pose_as_the_charger(port, car, path, credentials):
+    headers = {"Authorization": build_authorization_basic(*credentials)} if credentials else {}
+    with running(car, port), pytest.raises(InvalidStatus, match="401"):
+        connect(
+            f"ws://127.0.0.1:{port}/{path}", subprotocols=["ocpp1.6"], additional_headers=headers, proxy=None
+        )
+
+
+def test_garbage_from_a_charger_does_not_lock_it_out(port, car):
+    headers = {"Authorization": build_authorization_basic("garage", PASSWORD)}
+    with running(car, port):
+        url = f"ws://127.0.0.1:{port}/garage"
+        with connect(url, subprotocols=["ocpp1.6"], additional_headers=headers, proxy=None) as link:
+            for frame in ("{", "[]", '[2,"1","Nope",{}]', '[2,"2","MeterValues",{"connectorId":"x"}]'):
+                link.send(frame)
+            with Wallbox(port, "garage", PASSWORD):
+                eventually(lambda: reading(car))
+
+
+def test_chargers_are_served_on_loopback_and_a_taken_port_is_refused(car):
+    assert OcppConfig().host == "127.0.0.1"
+    with socket.create_server(("127.0.0.1", 0)) as taken, pytest.raises(BadInput, match="can't listen"):
+        Adapters(None, OcppConfig(port=taken.getsockname()[1]), [car], bytes)
+
+
+def test_a_session_counts_from_plugging_in_until_the_next_departure(car):
+    session, evening = (
+        ChargingSession(car.wiring.ocpp, car.port),
+        datetime.datetime(2027, 1, 4, 22).timestamp(),
+    )
+    phases = [{"value": "1200", "measurand": "Power.Active.Import", "phase": f"L{n}"} for n in (1, 2, 3)]
+    session.set_status("Charging", evening)
+    session.read_register(100.0)
+    session.read_meter([{"value": "105.0", "unit": "kWh"}, *phases])
+    session.report(evening)
+    assert reading(car) == pytest.approx({"power_kw": 3.6, "needed_kwh": 15, "leaves_in_h": 9})
+    session.report(evening + 10 * 3600)
+    assert reading(car)["leaves_in_h"] == 0
+    for register_kwh in (3.0, math.nan):
+        session.read_register(register_kwh)
+        session.report(evening)
+        assert "nonsense: needed_kwh" in problem(car)
+    session.set_status("Available", evening)
+    session.report(evening)
+    assert reading(car)["needed_kwh"] == 0
+    session.set_status("Preparing", evening)
+    session.report(evening)
+    assert reading(car)["needed_kwh"] == 20

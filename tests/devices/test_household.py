@@ -1,0 +1,121 @@
+import math
+
+import numpy as np
+import pytest
+
+from hushgrid.devices.base_load import BaseLoad
+from hushgrid.devices.battery import Battery
+from hushgrid.devices.household import GRACE_S, Household
+from hushgrid.devices.model import Segment
+from hushgrid.devices.port import Port
+from hushgrid.devices.prices import PriceMemory
+from hushgrid.market.setpoints import Setpoints
+
+AGENT = np.array([7], np.int32)
+
+
+class Home:
+    def __init__(self, model=None):
+        self.now = 1000.0
+        self.battery = Port(model or Battery(10, 5), 600, fallback_kw=0.25, now=lambda: self.now)
+        self.base = Port(BaseLoad(), 1e9, now=lambda: self.now)
+        self.base.report("power_kw", 0.8)
+        ports = {"battery": self.battery, "base": self.base}
+        self.household = Household(ports, 300, PriceMemory(), lambda: self.now, lambda: self.now)
+
+    def report(self, soc_percent, power_kw=1.0):
+        self.battery.report("soc_percent", soc_percent)
+        self.battery.report("power_kw", power_kw)
+
+    def limits_kw(self, name="battery"):
+        bids = self.household.bids(0, AGENT)
+        assert set(bids.agent) == {7} and not len(bids.unsound_agents())
+        own = bids.select(bids.device == bids.names.index(name))
+        return own.p_min_kw.sum(), own.p_max_kw.sum()
+
+    def act(self, power_kw, stale_for=0, expired=False):
+        columns = [0], [power_kw], [stale_for], [expired], [self.now]
+        self.household.act(Setpoints(3, "hash", 80.0, ("battery",), AGENT, *map(np.array, columns)))
+
+    @property
+    def problem(self):
+        return self.household.status().devices["battery"].problem
+
+
+@pytest.fixture
+def home():
+    home = Home()
+    home.report(50)
+    assert home.limits_kw() == (-5, 5)
+    return home
+
+
+def test_a_setpoint_lasts_until_just_after_its_bid_runs_out(home):
+    home.now += 4
+    home.act(-3.0)
+    assert home.battery.command == (-3.0, False, 1300.0, 1300.0 + GRACE_S)
+
+
+def test_a_held_setpoint_is_cut_to_present_limits_at_the_next_gate(home):
+    home.act(5.0)
+    home.now += 300
+    home.report(100)
+    home.limits_kw()
+    assert home.battery.command.setpoint_kw == 0
+
+
+def test_a_setpoint_is_renewed_without_a_gate_but_not_for_ever(home):
+    home.act(2.0)
+    home.now += 310
+    home.report(55)
+    home.household.tick()
+    assert home.battery.command.setpoint_kw == 2.0 and home.battery.command.valid_until > home.now + 300
+    home.now += 320
+    home.report(60)
+    home.household.tick()
+    assert home.battery.command is None
+
+
+def test_staleness_reaches_the_device_and_expiry_hands_it_back(home):
+    home.act(2.0, stale_for=3)
+    assert home.battery.command.stale and home.household.status().stale_for == 3
+    home.act(0.0, stale_for=13, expired=True)
+    assert home.battery.command is None
+
+
+@pytest.mark.parametrize("soc_percent", [math.nan, math.inf, -1, 140])
+def test_a_nonsensical_device_is_fixed_load_and_reported(home, soc_percent):
+    home.act(2.0)
+    home.report(soc_percent, power_kw=1.5)
+    assert home.limits_kw() == (1.5, 1.5) and home.limits_kw("base") == (0.8, 0.8)
+    assert "nonsense: soc_percent" in home.problem
+    home.act(1.5)
+    assert home.battery.command is None
+    home.report(50)
+    assert home.limits_kw() == (-5, 5) and home.problem is None
+
+
+def test_a_nonsensical_power_is_never_bid(home):
+    home.report(50, power_kw=4000)
+    assert home.limits_kw() == (1.0, 1.0)
+
+
+def test_a_silent_device_is_bid_at_its_last_power_and_then_at_its_fallback(home):
+    home.now += 601
+    assert home.limits_kw() == (1.0, 1.0) and "silent" in home.problem
+    home.now += 3600
+    assert home.limits_kw() == (0.25, 0.25)
+
+
+@pytest.mark.parametrize(
+    "bid", [lambda: 1 / 0, lambda: [], lambda: [Segment(0, 1, 0, 0)], lambda: [Segment(math.nan, 0, 0, 0)]]
+)
+def test_a_broken_model_spoils_only_its_own_device(bid):
+    class Broken(Battery):
+        def bid(self, reading, outlook):
+            return bid()
+
+    home = Home(Broken(10, 5))
+    home.report(50)
+    assert home.limits_kw() == (1.0, 1.0) and home.limits_kw("base") == (0.8, 0.8)
+    assert "its model" in home.problem
