@@ -19,7 +19,7 @@ _READERS_TRIED = 4
 
 
 def covered(edges: Ints, present_agents: int) -> Flags:
-    """Whether so many counted edges hide a device. A fleet of one has nothing to hide: its total is public."""
+    """Whether so many counted edges hide a device. A fleet of one can't be hidden: its total is public."""
     return (edges >= 2) | (present_agents == 1)
 
 

@@ -58,8 +58,8 @@ class Reports:
     @classmethod
     def blank(cls, graph: Graph) -> "Reports":
         agents, edges = graph.fleet.agents, len(graph)
-        rounds = np.full((2, edges), -1, np.int16)
-        return cls(np.zeros(agents, bool), np.zeros(agents, np.float32), *rounds, np.zeros(edges, bool))
+        sent, heard = np.full((2, edges), -1, np.int16)
+        return cls(np.zeros(agents, bool), np.zeros(agents, np.float32), sent, heard, np.zeros(edges, bool))
 
 
 class Settlement:

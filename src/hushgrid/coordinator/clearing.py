@@ -71,6 +71,7 @@ class Clearing:
         self.passes, self._rounds = gate.passes_before, 0
         self.refusal = "deadline"
         """What to record if time runs out."""
+        self._fanout = tuning.fanout
         self._thin_rolls = self._uncertified = self._short_rolls = 0
 
     @property
@@ -120,7 +121,7 @@ class Clearing:
             standbys=standbys,
             probes=self._ladder.probes.tolist(),
             exact=self._ladder.exact,
-            fanout=self._tuning.fanout,
+            fanout=self._fanout,
             patience_s=2 * self._tuning.silence_s * min(1 + self._thin_rolls, 4),
         )
         graph = self._graphs(fleet, tuple(off_roster) if standbys else ())
@@ -136,9 +137,7 @@ class Clearing:
         if self._too_thin(answered, roll.present) or (roll.present & fleet.homes).sum() < fleet.min_homes:
             return None
         self.refusal = "deadline"
-        rounds = min(
-            gossip_rounds(self._tuning.fanout or 1, ladder.exact) << self._uncertified, m.MAX_ROUNDS - 10
-        )
+        rounds = min(gossip_rounds(self._fanout or 1, ladder.exact) << self._uncertified, m.MAX_ROUNDS - 10)
         reports = yield from current.open_rounds(roll, rounds)
         if ladder.exact and (roll.present & fleet.generator & ~reports.alive).any():
             return None  # it could not report its setpoint, so do not take a total that can't be used
@@ -168,15 +167,13 @@ class Clearing:
         allowed_kw = balance_tolerance_kw(totals.size_kw - totals.bound_kw) / 2
         if not self._certified(totals, allowed_kw):
             return None
-        # Each agent rounds its bid by up to half a unit, and gossip's ratio is good to a few units each.
-        resolution_kw = min(
-            participants.sum() * (100 if self._tuning.fanout else 0.5) / UNITS_PER_KW, allowed_kw / 2
-        )
+        resolution_kw = min(0.5 * participants.sum() / UNITS_PER_KW, allowed_kw / 2)  # each agent rounds
         found = self._search.totalled(ladder, totals.at_probes_kw, totals.bound_kw, resolution_kw)
         if isinstance(found, Imbalance):
             return Verdict(found.reason, imbalance_kw=found.imbalance_kw, participants=participants)
         if found is None:
-            self._uncertified += bool((np.abs(totals.at_probes_kw) <= totals.bound_kw + resolution_kw).any())
+            if (np.abs(totals.at_probes_kw) <= totals.bound_kw).any():
+                self._fanout = 0  # gossip's own rounding is too coarse to tell; gathering is exact
             return None
         generators = yield from current.schedule_generators(participants, found)
         if generators is None:

@@ -72,9 +72,8 @@ class Coordinator:
             self.leader.hello(peer.number, message)
         elif isinstance(message, m.Acted):
             self.leader.delivery.acted(peer.number, message)
-        elif self.leader.clearing and (current := self.leader.clearing.current):
-            if message.pass_id == current.announce.pass_id:
-                current.receive(peer.number, message)
+        elif (current := self.leader.current_pass) and message.pass_id == current.announce.pass_id:
+            current.receive(peer.number, message)
 
     def poll(self) -> float:
         self._contest_the_lead()

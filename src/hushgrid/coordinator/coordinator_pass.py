@@ -95,13 +95,20 @@ class CoordinatorPass:
         start = (deepest - roll.depth).astype(np.int16)
         route = np.full(fleet.agents, -1, np.int32)
         route[roll.route >= 0] = graph.out_position[roll.route[roll.route >= 0]]
-        counts = int((roll.present & fleet.homes).sum()), int(roll.present.sum())
+        homes_present, agents_present = int((roll.present & fleet.homes).sum()), int(roll.present.sum())
         hosts = self._hosts_of(roll.present)
         for host in hosts:
             agents, into, out = fleet.agents_of(host), graph.into_host.of(host), graph.out_of_host.of(host)
-            marks = map(pack, (roll.present[agents], roll.counted[into], roll.counted[out]))
             call = m.RollCall(
-                self.announce.pass_id, *counts, *marks, rounds, pack(route[agents]), pack(start[agents])
+                pass_id=self.announce.pass_id,
+                homes=homes_present,
+                agents=agents_present,
+                present=pack(roll.present[agents]),
+                counted_in=pack(roll.counted[into]),
+                counted_out=pack(roll.counted[out]),
+                rounds=rounds,
+                route=pack(route[agents]),
+                start=pack(start[agents]),
             )
             self._world.send([Peer("host", host)], call)
 

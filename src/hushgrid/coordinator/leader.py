@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from hushgrid.consensus.fleet import Fleet
 from hushgrid.consensus.wiring import Graph
 from hushgrid.coordinator.clearing import Clearing, Gate, Verdict
-from hushgrid.coordinator.coordinator_pass import Steps
+from hushgrid.coordinator.coordinator_pass import CoordinatorPass, Steps
 from hushgrid.coordinator.delivery import Delivery
 from hushgrid.coordinator.tuning import Tuning
 from hushgrid.ledger.record import Record, pack_agents
@@ -73,6 +73,10 @@ class Leader:
     def next_interval(self) -> int:
         return self.head.interval + 1 if self.head else 0
 
+    @property
+    def current_pass(self) -> CoordinatorPass | None:
+        return self.clearing.current if self.clearing else None
+
     def summon(self, hosts: list[int]) -> None:
         if self._summoned_at is not None:
             self._world.send([Peer("host", host) for host in hosts], m.Summon(self.next_interval))
@@ -88,8 +92,8 @@ class Leader:
     def left(self, host: int) -> None:
         self.delivery.hosts.pop(host, None)
         self._left_at[host] = self._world.now()
-        if self.clearing and self.clearing.current:
-            self.clearing.current.lose(host)
+        if self.current_pass:
+            self.current_pass.lose(host)
 
     def tend(self) -> None:
         """Keep hosts up to date, whatever else is going on."""

@@ -3,7 +3,7 @@
 A host that owes an answer sends pulses. Any gap longer than is normal for a host of its size adds to its
 *lateness* in this pass, so many short stalls count like one long one. It is given up on when its lateness
 stands out from that of the promptest third. When everything is slow, as on an overloaded machine or a long
-path, all lateness grows together and nobody stands out. Time that the coordinator itself lost is nobody's fault.
+path, all lateness grows together and nobody stands out. Time that the coordinator itself lost is not counted.
 """
 
 from collections.abc import Collection

@@ -248,9 +248,9 @@ class FaultyHost:
 
     def poll(self) -> float:
         current = self.host.current
-        if self._slow and current and (round_number := current.next_round) is not None:
-            if self._stalled_for != (current.announce.pass_id, round_number):
-                self._stalled_for = current.announce.pass_id, round_number
+        if self._slow and current and current.next_round is not None:
+            before, self._stalled_for = self._stalled_for, (current.announce.pass_id, current.next_round)
+            if before != self._stalled_for:
                 self._stage.stall(self._faults.slow_delay_ms / 1000)
                 return 0.0
         pending = len(self._victims) or self._kill_moment < np.inf

@@ -49,10 +49,10 @@ class Keeper:
     def recover(self) -> tuple[Record | None, list[Announce]]:
         """The newest record that has been dealt with, and the passes of the newest interval."""
         newest = [self._record(interval) for interval in self._journal.intervals("record")[-2:]]
-        if newest and (bids := self._saved_bids(newest[-1].interval)) is not None:
-            if self._last is None or self._last.interval < newest[-1].interval:
-                # It may or may not have been acted on. Hold its setpoints, and ask to be sent it again.
-                self._last = self._dispatch(bids, newest.pop())
+        unfinished = newest and (self._last is None or self._last.interval < newest[-1].interval)
+        if unfinished and (bids := self._saved_bids(newest[-1].interval)) is not None:
+            # It may or may not have been acted on. Hold its setpoints, and ask to be sent it again.
+            self._last = self._dispatch(bids, newest.pop())
         passes = [self._passes(interval) for interval in self._journal.intervals("passes")[-1:]]
         return newest[-1] if newest else None, passes[0] if passes else []
 

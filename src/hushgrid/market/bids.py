@@ -73,7 +73,7 @@ class Bids:
 
     def power_kw(self, price: float) -> Floats:
         """Each row's power at one price."""
-        return self.p_max_kw - self._drop_kw(np.arange(len(self.agent)), np.array([price]))[0]
+        return self.p_max_kw - self._drop_kw(np.arange(len(self.agent)), np.array([price])).ravel()
 
     def responses(self, agents: Index, probes: Floats) -> Ints:
         """Net power of each of `agents` (ascending) at each of `probes` (ascending), in fixed point."""

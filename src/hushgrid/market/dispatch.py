@@ -29,7 +29,7 @@ def row_setpoints_kw(bids: Bids, price_lo: float, price_hi: float, fill: float) 
 def dispatch(
     bids: Bids, schedule: Schedule, left_out: Index, last: Setpoints | None, expire_after: int
 ) -> Setpoints:
-    """Participants follow the schedule. The rest hold `last` within their present limits, until it expires."""
+    """Participants follow the schedule. The rest hold `last` within present limits, until it expires."""
     width = max(1, len(bids.names))
     devices, owner = np.unique(bids.agent.astype(np.int64) * width + bids.device, return_inverse=True)
     agent, device = (part.astype(np.int32) for part in np.divmod(devices, width))

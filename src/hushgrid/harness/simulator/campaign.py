@@ -1,0 +1,206 @@
+"""One seed, one whole story: a nasty market, an odd fleet, and every kind of fault at once.
+
+Faults strike at the nodes' own steps (a message sent, an entry saved, a record appended), since those are the
+moments that matter. The last interval is left in peace, and must then get a real answer.
+"""
+
+import random
+from collections.abc import Callable
+
+import numpy as np
+
+from hushgrid.coordinator.tuning import Tuning
+from hushgrid.harness.faults import Faults
+from hushgrid.harness.markets import nasty_market
+from hushgrid.harness.simulator.audit import audit
+from hushgrid.harness.simulator.cluster import LEDGER, Cluster, Setup, make_fleet
+from hushgrid.harness.simulator.machines import EPOCH
+from hushgrid.wire.timetable import Timetable
+from hushgrid.wire.world import Peer
+
+_INTERVALS = 5
+_LONGEST_S = 14.0
+_AFTERMATH_S = 10.0  # for dead links to be noticed
+_RARE_MOMENTS = ("appending", "acting", "saving", "Commit", "Propose", "Ask", "Answer", "RollCall")
+
+
+def draw_setup(seed: int) -> Setup:
+    draw = random.Random(seed)
+    market = nasty_market(seed, draw.choice([2, 5, 12, 30, 60]), _INTERVALS)
+    agents = len(market.roles)
+    hosts = draw.randint(1, min(agents, 7))
+    weights = [draw.choice([1, 1, 1, 30]) for _ in range(hosts)]
+    host = np.array([*range(hosts), *draw.choices(range(hosts), weights, k=agents - hosts)], np.int32)
+    draw.shuffle(host)  # type: ignore[arg-type]
+    cohort = np.cumsum([draw.random() < 0.05 for _ in range(agents)]).astype(np.int32)
+    ring = np.array([(h, (h + step) % hosts) for h in range(hosts) for step in (1, 2)], np.int32)
+    generator, links = np.array(market.roles) == "generator", ring if draw.random() < 0.15 else None
+    faults = Faults(
+        seed=seed,
+        agent_churn=draw.choice([0, 0.02, 0.1, 0.3]),
+        host_churn=draw.choice([0, 0, 0.15]),
+        loss=draw.choice([0, 0.01, 0.2]),
+        duplicate=draw.choice([0, 0.1]),
+        reorder=draw.choice([0, 0.1]),
+        delay_ms=draw.choice([0, 0, 30]),
+        jitter_ms=draw.choice([0, 10]),
+        slow_hosts=int(hosts > 3 and draw.random() < 0.3),
+        slow_delay_ms=draw.choice([400, 2000]),
+    )
+    paced = Timetable(20.0, EPOCH + 3, 15.0, _INTERVALS)
+    return Setup(
+        make_fleet(generator, host, market.price_floor, market.price_cap, seed, cohort=cohort, links=links),
+        market.bids,
+        paced if draw.random() < 0.3 else Timetable(None, 0.0, 25.0, _INTERVALS),
+        faults,
+        Tuning(fanout=draw.choice([0, 0, 0, 0, 0, 4]), rejoin_s=5.0),
+        coordinators=draw.choice([1, 3]),
+    )
+
+
+class Nemesis:
+    def __init__(self, cluster: Cluster, seed: int) -> None:
+        self._cluster, self._draw = cluster, random.Random(f"nemesis {seed}")
+        self._left = self._draw.randint(2, 8)
+        self._open: list[tuple[dict[str, object], float]] = []
+        self._snapshots = {peer: dict(disk.entries) for peer, disk in cluster.disks.items()}
+        self.quiet_from = 0.0
+        self.struck: list[str] = []
+        cluster.on_moment = self._moment
+
+    def _moment(self, peer: Peer, name: str) -> None:
+        cluster, now = self._cluster, self._cluster.network.now
+        self._open = [(note, ends_at) for note, ends_at in self._open if now < ends_at]
+        for note, _ in self._open:
+            note["until"] = cluster.interval
+        if peer.role == "host" and self._draw.random() < 0.01:
+            self._snapshots[peer] = dict(cluster.disks[peer].entries)
+        chance = (
+            0.12 if "appending" in name else 0.02 if any(rare in name for rare in _RARE_MOMENTS) else 0.001
+        )
+        if self._left and cluster.interval < _INTERVALS - 1 and self._draw.random() < chance:
+            self._left -= 1
+            seconds = self._draw.choice([0.3, 1.5, 4.0, _LONGEST_S])
+            strike = self._draw.choice(self._strikes(peer))
+            self.struck.append(
+                f"{now:.3f} s: {strike.__name__[1:]} {peer.role} {peer.number} for {seconds} s, {name}"
+            )
+            self.quiet_from = max(self.quiet_from, now + seconds + _AFTERMATH_S)
+            strike(peer, seconds)
+
+    def _strikes(self, peer: Peer) -> list[Callable[[Peer, float], None]]:
+        either = [
+            self._kill,
+            self._pause,
+            self._power_loss,
+            self._blackout,
+            self._partition,
+            self._jump_clock,
+        ]
+        if peer.role == "host":
+            return [*either, self._wipe, self._roll_back, self._fill_disk, self._cut_one_way]
+        return [
+            *either,
+            self._pause,
+            self._lose_quorum,
+            self._lose_answers,
+            self._isolate,
+            self._roll_back_ledger,
+        ]
+
+    def _excuse(self, peers: list[Peer], kind: str, seconds: float) -> None:
+        cluster = self._cluster
+        agents = [
+            a for p in peers if p.role == "host" for a in cluster.setup.fleet.agents_of(p.number).tolist()
+        ]
+        note: dict[str, object] = {"interval": cluster.interval, "kind": kind, "agents": agents}
+        cluster.notes.append(note)
+        self._open.append((note, cluster.network.now + seconds + _AFTERMATH_S))
+
+    def _kill(self, peer: Peer, seconds: float) -> None:
+        self._excuse([peer], "killed", seconds)
+        self._cluster.kill(peer, seconds)
+
+    def _pause(self, peer: Peer, seconds: float) -> None:
+        self._excuse([peer], "paused", seconds)
+        self._cluster.network.processes[peer].pause(seconds)
+
+    def _power_loss(self, peer: Peer, seconds: float) -> None:
+        self._excuse([peer], "power_loss", seconds)
+        self._cluster.kill(peer, seconds, power_loss=True)
+
+    def _blackout(self, _: Peer, seconds: float) -> None:
+        for peer in self._cluster.hosts + self._cluster.coordinators:
+            self._power_loss(peer, seconds * self._draw.uniform(0.8, 1))
+
+    def _partition(self, peer: Peer, seconds: float) -> None:
+        everyone = self._cluster.hosts + self._cluster.coordinators
+        side = [other for other in everyone if other == peer or self._draw.random() < 0.25]
+        paths = [(near, far) for near in side for far in [*everyone, LEDGER] if far not in side]
+        self._excuse(self._cluster.hosts, "partitioned", seconds)
+        self._cluster.network.cut(paths + [path[::-1] for path in paths] * self._draw.randint(0, 1), seconds)
+
+    def _cut_one_way(self, peer: Peer, seconds: float) -> None:
+        other = self._draw.choice(self._cluster.hosts)
+        if other != peer:
+            self._excuse([peer, other], "cut", seconds)
+            self._cluster.network.cut([(peer, other)], seconds)
+
+    def _jump_clock(self, peer: Peer, seconds: float) -> None:
+        offsets, jump_s = self._cluster.clock_offsets_s, self._draw.choice([-3600, -30, 30, 3600])
+        if len(self._cluster.hosts) >= 3 and not any(offsets.values()):  # or no majority knows the time
+            self._excuse([], "clock_jump", seconds)
+            offsets[peer] = jump_s
+            self._cluster.network.after(seconds, offsets.clear)
+
+    def _wipe(self, peer: Peer, seconds: float) -> None:
+        self._excuse([peer], "disk_wipe", seconds)
+        self._cluster.kill(peer, seconds)
+        self._cluster.disks[peer].become({})
+
+    def _roll_back(self, peer: Peer, seconds: float) -> None:
+        self._excuse([peer], "disk_rollback", seconds)
+        self._cluster.kill(peer, seconds)
+        self._cluster.disks[peer].become(self._snapshots[peer])
+
+    def _fill_disk(self, peer: Peer, seconds: float) -> None:
+        self._excuse([peer], "disk_full", seconds)
+        self._cluster.disks[peer].full_until = self._cluster.network.now + seconds
+
+    def _lose_quorum(self, _: Peer, seconds: float) -> None:
+        self._cluster.ledger.down_until = self._cluster.network.now + seconds
+
+    def _lose_answers(self, _: Peer, seconds: float) -> None:
+        self._cluster.ledger.unsure_until = self._cluster.network.now + seconds
+
+    def _isolate(self, peer: Peer, seconds: float) -> None:
+        self._cluster.network.cut([(peer, LEDGER)], seconds)
+
+    def _roll_back_ledger(self, _: Peer, seconds: float) -> None:
+        """As when a lone coordinator's disk is put back. It can be healed only if the hosts are whole."""
+        cluster = self._cluster
+        held = all(("record", cluster.interval - 1) in disk.synced for disk in cluster.disks.values())
+        if held and len(self.struck) == 1:
+            self._left = 0
+            for coordinator in cluster.coordinators:
+                cluster.kill(coordinator, seconds)
+            del cluster.ledger.records[self._draw.randint(0, cluster.interval) :]
+
+
+def play(seed: int) -> tuple[Cluster, list[str], list[str]]:
+    """The finished cluster, the faults that struck it, and every promise that it broke."""
+    cluster = Cluster(draw_setup(seed), seed)
+    nemesis = Nemesis(cluster, seed)
+    cluster.run(limit_s=600.0)
+    findings = audit(cluster)
+    for record in cluster.ledger.records:
+        in_peace = not nemesis.struck or record.gate_closed_at - EPOCH > nemesis.quiet_from
+        if (
+            in_peace
+            and record.reason in ("deadline", "no_certificate")
+            and not cluster.setup.faults.slow_hosts
+        ):
+            findings.append(
+                f"interval {record.interval}: stale ({record.reason}) after the faults had stopped"
+            )
+    return cluster, nemesis.struck, findings
