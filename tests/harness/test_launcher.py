@@ -78,9 +78,25 @@ def test_a_host_that_an_outsider_wipes_and_kills_is_restarted(tmp_path: Path) ->
         os.kill(victim["pid"], signal.SIGKILL)
         assert launcher.wait(PATIENCE_S) == 0
     assert processes(out)["host-2"]["pid"] != victim["pid"]
+    assert_checks_clean(scenario, out)
+    faults = lines(out / "faults.jsonl")
+    assert {"host_kill", "disk_wipe"} <= {fault["kind"] for fault in faults}
+    assert all(fault["agents"] == victim["agents"] for fault in faults)
     assert 7 in pq.read_table(out / "setpoints" / "host-2.parquet")["interval"].to_pylist()
     gates_at = [record["gate_closed_at"] for record in lines(out / "ledger.jsonl")]
     assert gates_at[0] % 1.5 == 0 and gates_at == [gates_at[0] + 1.5 * interval for interval in range(8)]
+
+
+def test_a_paused_host_is_noted_and_gets_the_last_record(tmp_path: Path) -> None:
+    scenario, out = made(tmp_path, 4)
+    with Launcher(load_scenario(scenario), out, Options()) as launcher:
+        launcher.start()
+        launcher.wait_for(0)
+        launcher.nodes.pause("host-3")
+        assert set(launcher.programs["host-3"].agents) <= set(launcher.wait_for(3).left_out)
+        launcher.finish()
+    assert_checks_clean(scenario, out)
+    assert 3 in pq.read_table(out / "setpoints" / "host-3.parquet")["interval"].to_pylist()
 
 
 def test_a_run_on_etcd_outlives_a_coordinator_and_a_member(tmp_path: Path) -> None:

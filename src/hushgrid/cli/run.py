@@ -7,6 +7,7 @@ import time
 import tomllib
 from dataclasses import fields
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
@@ -40,7 +41,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def main(arguments: argparse.Namespace) -> int:
-    given = vars(arguments) | {"tuning": _tuning(arguments.set)}
+    given: dict[str, Any] = vars(arguments) | {"tuning": _tuning(arguments.set)}
     options = Options(**{field.name: given[field.name] for field in fields(Options)})
     if not arguments.linger_s >= 0:
         raise BadInput("--linger-s can't be negative")

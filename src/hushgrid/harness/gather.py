@@ -6,9 +6,10 @@ back. Hosts are read in parallel, each a few intervals at a time.
 
 import os
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -38,27 +39,27 @@ _SCHEMA = pa.schema(
 )
 
 
-def gather(run: RunFolder, records: Sequence[Record], outages: Mapping[int, Sequence[float]]) -> Floats:
+def gather(run: RunFolder, records: Sequence[Record], more_faults: Iterable[dict[str, Any]]) -> Floats:
     """Write `ledger.jsonl`, `faults.jsonl` and `setpoints/`, and return each interval's clearing time.
 
-    `outages` holds, by host, the Unix times at which it died. A clearing time runs from gate closure until
-    the last participant that stayed up acted, and at least until the commit.
+    `more_faults` are those that the hosts did not note themselves. A clearing time runs from gate closure
+    until the last participant that stayed up acted, and at least until the commit.
     """
     hosts = range(run.read_plan().hosts)
-    faults = sorted((line for host in hosts for line in read_lines(run.notes(host))), key=lambda f: f["at"])
+    noted = (line for host in hosts for line in read_lines(run.notes(host)))
+    faults = sorted([*noted, *more_faults], key=lambda fault: fault["at"])
     _write_lines(run.root / "ledger.jsonl", (record.to_json() for record in records))
     _write_lines(run.root / "faults.jsonl", faults)
     crashed: defaultdict[int, list[int]] = defaultdict(list)
     for fault in faults:
-        crashed[fault["interval"]] += fault["agents"] if fault["kind"] != "slow_host" else []
+        for interval in range(fault["interval"], fault.get("until", fault["interval"]) + 1):
+            crashed[interval] += fault["agents"] if fault["kind"] != "slow_host" else []
     absent = [np.union1d(r.left_out, crashed[r.interval]).astype(np.int32) for r in records]
     gates_at = np.array([record.gate_closed_at for record in records])
     done_at = np.array([record.committed_at for record in records])
     (run.root / "setpoints").mkdir(exist_ok=True)
     with ThreadPoolExecutor(min(_MOST_THREADS, len(os.sched_getaffinity(0)))) as pool:
-        for host, acted_at in enumerate(pool.map(lambda host: _gather_host(run, host, absent), hosts)):
-            for died_at in outages.get(host, ()):
-                acted_at[(gates_at <= died_at) & (died_at <= acted_at)] = np.nan
+        for acted_at in pool.map(lambda host: _gather_host(run, host, absent), hosts):
             done_at = np.fmax(done_at, acted_at)
     clearing_s: Floats = done_at - gates_at
     return clearing_s

@@ -12,16 +12,16 @@ bounded. The launcher only watches the ledger and the journals: it is no part of
 
 import math
 import time
-from collections import defaultdict
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
-from typing import Self
+from typing import Any, Self
 
 from hushgrid.harness.etcd import MEMBERS, EtcdCluster, provision_etcd
 from hushgrid.harness.folders import new_folder
 from hushgrid.harness.gather import gather
 from hushgrid.harness.node import node_argv
+from hushgrid.harness.outages import Outages
 from hushgrid.harness.placement import place_agents
 from hushgrid.harness.ports import Ports, allow_open_files, check_free
 from hushgrid.harness.prepare import Options, peers, prepare, release, sqlite_ledger
@@ -59,6 +59,8 @@ class Launcher:
         """What the ledger has shown so far."""
         self.programs: dict[str, Program] = {}
         """By node name. They, and the nodes' configs, may be changed before `start`."""
+        self.faults: list[dict[str, Any]] = []
+        """Lines for `faults.jsonl` beyond the kills, pauses and wipes of hosts, which are seen anyway."""
         self.first_gate_at: float | None = None
         self.etcd: EtcdCluster | None = None
         self.ports = Ports()
@@ -135,11 +137,9 @@ class Launcher:
         """Read the ledger back, stop the nodes and write the run's files."""
         self._read_back()
         self.close()
-        outages = defaultdict(list)
-        for death in self.nodes.deaths:
-            if (program := self.programs[death.name]).role == "host":
-                outages[program.index].append(death.at)
-        clearing_s = gather(self.run, self.records, outages)
+        outages = Outages(self.run, self.records, self.nodes.deaths, self.nodes.pauses)
+        seen = [fault for host in self.programs.values() if host.agents for fault in outages.faults(host)]
+        clearing_s = gather(self.run, self.records, self.faults + seen)
         homes = self.run.read_plan().homes
         usage = measure_usage(self.nodes.meter, self.nodes.deaths, self.records, clearing_s, homes)
         return write_summary(self.run, self.records, clearing_s, usage)

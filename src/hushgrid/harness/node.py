@@ -23,7 +23,7 @@ def node_argv(run: RunFolder, name: str) -> list[str]:
 
 def _serve_host(run: RunFolder, name: str) -> None:
     from hushgrid.harness.feed import Feed
-    from hushgrid.harness.stage import ProcessStage
+    from hushgrid.harness.stage import ProcessStage, note_start
     from hushgrid.host.config import HostConfig
     from hushgrid.host.journal import FileJournal
     from hushgrid.host.service import serve
@@ -36,7 +36,9 @@ def _serve_host(run: RunFolder, name: str) -> None:
         stage = ProcessStage(run.notes(number), run.counts(number))
         journal = FileJournal(run.journal(number), config.keep_intervals)
         feed = Feed(run.feed(number), plan.intervals)
-        return FaultyHost(world, stage, plan.faults, number, membership, config.timetable, journal, feed)
+        node = FaultyHost(world, stage, plan.faults, number, membership, config.timetable, journal, feed)
+        note_start(run.starts(number), config.data_dir)
+        return node
 
     serve(config, build)
 

@@ -72,5 +72,8 @@ class RunFolder:
     def notes(self, host: int) -> Path:
         return self.setup / f"host-{host}" / "faults.jsonl"
 
+    def starts(self, host: int) -> Path:
+        return self.setup / f"host-{host}" / "starts.jsonl"
+
     def counts(self, host: int) -> Path:
         return self.setup / f"host-{host}" / "counts.jsonl"

@@ -32,6 +32,14 @@ class ProcessStage:
         _append(self._counts, line)
 
 
+def note_start(starts: Path, disk: Path) -> None:
+    """No node touches the mark, so only someone who wipes the disk removes it."""
+    mark = disk / "used"
+    _append(starts, {"at": time.time(), "empty_disk": not mark.exists()})
+    with suppress(OSError):
+        mark.touch()
+
+
 def read_lines(path: Path) -> list[dict[str, Any]]:
     """Leaves out a line that a kill cut short."""
     lines = []

@@ -54,7 +54,7 @@ def write_summary(
         stale=sum(record.status == "stale" for record in records),
         bytes_per_home_mean=bytes_mean,
         bytes_per_home_max=bytes_max,
-        clearing_s_median=float(np.median(clearing_s)),
+        clearing_s_median=float(np.quantile(clearing_s, 0.5, method="inverted_cdf")),
         clearing_s_p99=float(np.quantile(clearing_s, 0.99, method="inverted_cdf")),
         clearing_s_worst=float(clearing_s.max()),
         clearing_s=clearing_s.tolist(),

@@ -5,6 +5,7 @@ A process that dies is started again, unless it is held down. A paused one is al
 Each has its own process group, so that Ctrl-C reaches only the launcher and a kill takes its children too.
 """
 
+import math
 import os
 import signal
 import sys
@@ -57,6 +58,13 @@ class Death(NamedTuple):
 
 
 @dataclass
+class Pause:
+    name: str
+    at: float
+    until: float = math.inf
+
+
+@dataclass
 class _Slot:
     program: Program
     agents_json: msgspec.Raw
@@ -64,6 +72,7 @@ class _Slot:
     """Of its newest process, dead or alive."""
     alive: bool = False
     held: bool = False
+    pause: Pause | None = None
     started_s: float = 0.0
     due_s: float = 0.0
     crashes_in_a_row: int = 0
@@ -80,6 +89,7 @@ class Supervisor:
         self._thread = threading.Thread(target=self._supervise, name="supervisor", daemon=True)
         self.meter = Meter()
         self.deaths: list[Death] = []
+        self.pauses: list[Pause] = []
         self.failure: Exception | None = None
         """What stopped the supervisor, and with it every process."""
 
@@ -144,20 +154,28 @@ class Supervisor:
             self._stop_all()
 
     def _reap(self) -> None:
-        for name, slot in self._slots.items():
+        for slot in self._slots.values():
             if not slot.alive:
                 continue
-            pid, status, usage = os.wait4(slot.pid, os.WNOHANG)
+            pid, status, usage = os.wait4(slot.pid, os.WNOHANG | os.WUNTRACED | os.WCONTINUED)
             if not pid:
                 continue
-            death, now_s = Death(name, time.time(), os.waitstatus_to_exitcode(status)), time.monotonic()
-            early = death.crash and now_s - slot.started_s < _STEADY_S
-            slot.alive, slot.crashes_in_a_row = False, slot.crashes_in_a_row + 1 if early else 0
-            slot.due_s = now_s + min(_SLOWEST_RESTART_S, _RESTART_S * (1 + slot.crashes_in_a_row))
-            self.meter.retire(slot.program.role, usage.ru_utime + usage.ru_stime)
-            if not self._closing.is_set():
-                self.deaths.append(death)
-            self._changed.notify_all()
+            if slot.pause is not None:
+                slot.pause.until, slot.pause = time.time(), None
+            if os.WIFSTOPPED(status):
+                slot.pause = Pause(slot.program.name, time.time())
+                self.pauses.append(slot.pause)
+            elif not os.WIFCONTINUED(status):
+                self.meter.retire(slot.program.role, usage.ru_utime + usage.ru_stime)
+                self._bury(slot, Death(slot.program.name, time.time(), os.waitstatus_to_exitcode(status)))
+
+    def _bury(self, slot: _Slot, death: Death) -> None:
+        early = death.crash and time.monotonic() - slot.started_s < _STEADY_S
+        slot.alive, slot.crashes_in_a_row = False, slot.crashes_in_a_row + 1 if early else 0
+        slot.due_s = time.monotonic() + min(_SLOWEST_RESTART_S, _RESTART_S * (1 + slot.crashes_in_a_row))
+        if not self._closing.is_set():
+            self.deaths.append(death)
+        self._changed.notify_all()
 
     def _start_due(self) -> None:
         now_s = time.monotonic()
