@@ -21,6 +21,7 @@ from hushgrid.ledger.backup import back_up
 from hushgrid.ledger.chain import last, walk
 from hushgrid.ledger.location import LedgerConfig, open_ledger, open_reader
 from hushgrid.ledger.record import Record, pack_agents
+from hushgrid.ledger.store import Conflict, Unavailable
 from tests.ledger.support import ALL, Cluster, chain, commit
 
 HOMES, HOSTS, YEAR = 400_000, 32, 105_120
@@ -52,10 +53,13 @@ def load(config: LedgerConfig, count: int) -> Record:
         for interval in range(count):
             record = replace(samples[interval % 50], interval=interval, prev_hash=previous)
             began, previous = time.monotonic(), record.hash
-            commit(ledger, record)
+            try:
+                ledger.append(record)
+            except (Conflict, Unavailable):
+                commit(ledger, record)
             times_ms.append(1e3 * (time.monotonic() - began))
     median, high, worst = np.percentile(times_ms, [50, 99, 100])
-    print(f"{config.kind}: lead and append {median:.1f} ms, 99th percentile {high:.1f}, worst {worst:.0f}")
+    print(f"{config.kind}: append {median:.1f} ms, 99th percentile {high:.1f}, worst {worst:.0f}")
     return record
 
 

@@ -39,7 +39,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     command = action("init", _init, "write the configs and certificates for three etcd members")
     command.add_argument("folder", type=Path, help="a new folder")
     command.add_argument(
-        "members", nargs=3, metavar="HOST:PORT", help="a member's client port; it uses the next two as well"
+        "members", nargs=3, metavar="HOST:PORT", help="a member's client port; it uses the next three too"
     )
     command = action("member", _member, "run one etcd member, safely across restarts and lost disks")
     command.add_argument("config", type=Path, help="its member.toml")
@@ -74,7 +74,9 @@ def _init(arguments: argparse.Namespace) -> None:
         if folder.exists() and any(folder.iterdir()):
             raise BadInput(f"{folder} is not empty: choose a new folder")
         addresses = map(parse_address, arguments.members)
-        members = [Address(host, port, port + 1, port + 2) for host, port in addresses]
+        members = [Address(host, *range(port, port + 4)) for host, port in addresses]
+        if any(member.founding_port > 65535 for member in members):
+            raise BadInput("a member needs four ports in a row: choose one below 65533")
         made = provision(folder, members, [Path("data")] * len(members), tls=True)
     except (ValueError, OSError) as error:
         raise BadInput(str(error)) from error

@@ -4,6 +4,7 @@ Start every command in `argv`, in any order, and restart any that dies with the 
 process id stands for its etcd too. Its data folder is its whole disk, and may be wiped or rolled back.
 """
 
+import itertools
 import random
 import socket
 import sys
@@ -58,7 +59,7 @@ def provision_etcd(
 
 def loopback_members() -> list[Address]:
     ports = filter(_is_free, random.SystemRandom().sample(_PORTS, len(_PORTS)))
-    return [Address("127.0.0.1", next(ports), next(ports), next(ports)) for _ in range(MEMBERS)]
+    return [Address("127.0.0.1", *itertools.islice(ports, 4)) for _ in range(MEMBERS)]
 
 
 def _is_free(port: int) -> bool:

@@ -17,6 +17,12 @@ class Address(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     client_port: Port = 2379
     peer_port: Port = 2380
     status_port: Port = 2381
+    founding_port: Port = 2382
+    """Takes the client port's place while this member founds the cluster. Never give it to a client."""
+
+    @property
+    def ports(self) -> tuple[int, ...]:
+        return self.client_port, self.peer_port, self.status_port, self.founding_port
 
 
 class MemberConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -24,7 +30,7 @@ class MemberConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     members: tuple[Address, ...]
     data_dir: Path = Path("data")
     ca_file: Path | None = None
-    """With the next two, turns on mutual TLS on all three ports."""
+    """With the next two, turns on mutual TLS on every port."""
     cert_file: Path | None = None
     key_file: Path | None = None
     listen: str | None = None
@@ -38,8 +44,8 @@ class MemberConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             raise ValueError(f"`members` must list three members, not {len(self.members)}")
         if not 0 <= self.number < len(self.members):
             raise ValueError("`number` must be this member's place in `members`, from 0")
-        ports = {(m.host, port) for m in self.members for port in (m.client_port, m.peer_port, m.status_port)}
-        if len(ports) != 3 * len(self.members):
+        ports = [(member.host, port) for member in self.members for port in member.ports]
+        if len(set(ports)) != len(ports):
             raise ValueError("`members` uses a port twice")
         if len({self.ca_file is None, self.cert_file is None, self.key_file is None}) > 1:
             raise ValueError("TLS needs all of `ca_file`, `cert_file` and `key_file`")

@@ -2,7 +2,6 @@
 
 import logging
 import secrets
-import socket
 import subprocess
 import time
 from collections.abc import Sequence
@@ -101,12 +100,17 @@ class Supervisor:
             # The clock makes this founding outrank an abandoned one whose disk turns up again later.
             commit_all(life.folder, max(term + 1, int(time.time())))
             folder, flags = life.folder, ["--force-new-cluster"]
-        self._start(folder, flags, hidden_port=_free_port(self._config.bind))
+        self._start(folder, flags, self._config.address.founding_port)
         began_at = time.monotonic()
         while not self._has_quorum():
             if self._exited() or self._out_of_patience(began_at):
                 raise Unavailable("etcd can't start from this disk; see its messages above")
             time.sleep(_LOOK_EVERY_S)
+        # A log that ends before this member's own admission leaves it with etcd's default peer URL.
+        gateway = Gateway(self._client, [self._status.client_url])
+        own_id = gateway.call("cluster/member/list", {})["header"]["member_id"]
+        update = {"ID": own_id, "peerURLs": [self._config.peer_urls[self._config.number]]}
+        gateway.call("cluster/member/update", update, attempt_s=_CHANGE_S)
         self._status = replace(self._status, invites=invitee.wait)
         return folder
 
@@ -148,8 +152,8 @@ class Supervisor:
         self._stop()
         self._start(folder, ["--initial-cluster-state=existing"])
 
-    def _start(self, folder: Path, flags: Sequence[str], hidden_port: int | None = None) -> None:
-        config, port = self._config, hidden_port or self._config.address.client_port
+    def _start(self, folder: Path, flags: Sequence[str], port: int | None = None) -> None:
+        config, port = self._config, port or self._config.address.client_port
         self._etcd = start_etcd(config, folder, port, flags, self._lock)
         self._status = replace(self._status, client_url=config.url(config.address.host, port))
 
@@ -192,9 +196,3 @@ class Supervisor:
         if news != self._said:
             self._said = news
             log.info("%s", news)
-
-
-def _free_port(address: str) -> int:
-    with socket.socket(socket.AF_INET6 if ":" in address else socket.AF_INET) as probe:
-        probe.bind((address, 0))
-        return int(probe.getsockname()[1])
