@@ -176,7 +176,7 @@ class Launcher:
 
     def _add_etcd(self) -> LedgerConfig:
         reserve = self.ports.reserve
-        members = [Address("127.0.0.1", reserve(), reserve(), reserve()) for _ in range(MEMBERS)]
+        members = [Address("127.0.0.1", *(reserve() for _ in range(4))) for _ in range(MEMBERS)]
         disks = [self.run.disk(f"ledger-{number}") for number in range(MEMBERS)]
         self.etcd = provision_etcd(self.run.setup / "ledger", disks, members)
         for number, argv in enumerate(self.etcd.argv):
