@@ -1,7 +1,16 @@
+import pytest
+
 from benchmarks.fuzz_frames import fuzz
+from hushgrid.wire.messages import Answer, Malformed, decode, encode
 
 
 def test_hostile_frames_are_accepted_or_refused_and_never_crash_a_decoder():
     decoders = ("framing", "message", "record", "directory")
     expected = {(decoder, outcome) for decoder in decoders for outcome in ("accepted", "refused")}
     assert set(fuzz(10_000, seed=1)) == expected
+
+
+def test_a_small_frame_cannot_ask_for_millions_of_objects():
+    empty = memoryview(b"")
+    with pytest.raises(Malformed):
+        decode(encode(Answer(1, 1, [empty] * 100_000, [])))

@@ -75,20 +75,19 @@ class Deployment:
         self._touched.add(peer)
 
     def save(self) -> None:
+        """The directory goes out before new keys, so that no coordinator signs with a key that it lacks."""
         signed = self.register.save(self.folder / _AUTHORITY_FOLDER)
+        replace_file(self.folder / DIRECTORY_FILE, signed)
+        coordinators = range(len(self.register.directory.coordinators))
+        for peer in self._touched | {Peer("coordinator", number) for number in coordinators}:
+            self.node_folder(peer).mkdir(parents=True, exist_ok=True)
+            replace_file(self.node_folder(peer) / DIRECTORY_FILE, signed)
+            if peer.role == "host":
+                self._write_agents(peer)
         for peer, (certificate, key) in self._new_keys.items():
             write_keys(self.node_folder(peer), self.register.authority, certificate, key)
             if not (path := self.node_folder(peer) / CONFIG_FILE).exists():
                 write_config(path, self._config(peer))
-        replace_file(self.folder / DIRECTORY_FILE, signed)
-        coordinators = {
-            Peer("coordinator", number) for number in range(len(self.register.directory.coordinators))
-        }
-        for peer in self._touched | coordinators:
-            if self.node_folder(peer).is_dir():
-                replace_file(self.node_folder(peer) / DIRECTORY_FILE, signed)
-                if peer.role == "host":
-                    self._write_agents(peer)
 
     def _config(self, peer: Peer) -> NodeConfig:
         timetable, etcd = self._settings.timetable, self._settings.etcd

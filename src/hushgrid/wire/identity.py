@@ -98,6 +98,10 @@ def _context(protocol: int, folder: Path) -> ssl.SSLContext:
     context.check_hostname = False  # links check the node's name instead, whatever address it is at
     context.verify_mode = ssl.CERT_REQUIRED
     context.verify_flags |= ssl.VERIFY_X509_STRICT
+    # Where a system prefers P-384, a handshake costs three times as much. OpenSSL 3.5 is left to choose for
+    # itself, because naming a curve would rule out its post-quantum exchange.
+    if ssl.OPENSSL_VERSION_INFO < (3, 5):
+        context.set_ecdh_curve("X25519")
     context.load_cert_chain(folder / CERTIFICATE_FILE, folder / KEY_FILE)
     context.load_verify_locations(folder / AUTHORITY_FILE)
     return context

@@ -5,7 +5,7 @@
 In TLS 1.3 the caller finishes its handshake before it has been judged, so the answering end sends one
 empty frame, the welcome, and only then is the link up for both. The node's logic holds this thread for
 long steps, so `send` writes to the socket at once, and a read takes all that is there. TLS runs on memory
-buffers, which costs one system call for sixteen records. `send` never calls back into the owner.
+buffers, so that one system call carries many records. `send` never calls back into the owner.
 """
 
 import asyncio
@@ -19,7 +19,8 @@ from hushgrid.wire import framing
 from hushgrid.wire.identity import Credential, read_credential
 from hushgrid.wire.world import Peer, Rejected
 
-_CHUNK_BYTES = 1 << 18
+BULK_CHUNK_BYTES = 1 << 18
+_CHUNK_BYTES = 1 << 15  # a link's buffers never shrink, and a coordinator has thousands of links
 _CHUNKS_A_TURN = 128
 _FRAMES_A_TURN = 4096
 _PIECE_OVERHEAD_BYTES = 256  # so that a queue of tiny frames is bounded too
@@ -41,7 +42,7 @@ class Owner(Protocol):
 
 
 class Link:
-    _scratch = memoryview(bytearray(_CHUNK_BYTES))  # shared: emptied before anything else can run
+    _scratch = memoryview(bytearray(BULK_CHUNK_BYTES))  # shared: emptied before anything else can run
 
     def __init__(self, owner: Owner, context: ssl.SSLContext, dialled: Peer | None) -> None:
         """Frames may be queued at once. Nothing moves until `start`."""
@@ -51,6 +52,7 @@ class Link:
         self.up = False
         self.closed = False
         self.deframer = framing.Deframer(0)
+        self.chunk_bytes = _CHUNK_BYTES
         self._owner = owner
         self._tcp: socket.socket | None = None
         self._sealed_in, self._sealed_out = ssl.MemoryBIO(), ssl.MemoryBIO()
@@ -137,7 +139,7 @@ class Link:
             if self.closed or not frames_left:
                 return self.closed
             try:
-                size = self._tcp.recv_into(self._scratch)
+                size = self._tcp.recv_into(self._scratch, self.chunk_bytes)
             except BlockingIOError:
                 return True
             if not size:
@@ -207,7 +209,7 @@ class Link:
 
     def _seal(self) -> bool:
         """Encrypt the next chunk, while it will still be in cache when it is sent."""
-        queue, room = self._queue, _CHUNK_BYTES
+        queue, room = self._queue, self.chunk_bytes
         while queue and room > 0 and self.credential is not None:
             size = self._tls.write(queue[0][:room])
             room -= size

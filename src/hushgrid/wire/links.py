@@ -16,7 +16,7 @@ from hushgrid.wire import tcp
 from hushgrid.wire.config import NodeConfig
 from hushgrid.wire.door import Door
 from hushgrid.wire.identity import Credential
-from hushgrid.wire.link import Link
+from hushgrid.wire.link import BULK_CHUNK_BYTES, Link
 from hushgrid.wire.membership import FileMembership
 from hushgrid.wire.names import peer_name
 from hushgrid.wire.world import Peer, Rejected
@@ -120,6 +120,8 @@ class Links:
         if (reason := self._objection(credential)) is not None:
             raise Rejected(reason)
         link.deframer.limit_bytes = self.frame_limit_bytes(peer)
+        if peer.role == self._config.role:
+            link.chunk_bytes = BULK_CHUNK_BYTES
 
     def link_up(self, link: Link) -> None:
         peer = link.peer

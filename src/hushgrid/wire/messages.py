@@ -17,6 +17,9 @@ Count = Annotated[int, msgspec.Meta(ge=0, lt=2**31)]
 Round = Annotated[int, msgspec.Meta(ge=0, le=MAX_ROUNDS)]
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e12)]
 Price = Annotated[float, msgspec.Meta(ge=-2e9, le=2e9)]
+# A list's length is checked before it is built: two bytes on the wire can become hundreds in memory.
+Hosts = Annotated[list[Count], msgspec.Meta(max_length=1 << 20)]
+Arrays = Annotated[list[memoryview], msgspec.Meta(max_length=64)]
 Scalar = TypeVar("Scalar", bound=np.generic)
 
 
@@ -34,6 +37,9 @@ class SignedRecord(msgspec.Struct, frozen=True, array_like=True):
     signature: bytes
 
 
+Records = Annotated[list[SignedRecord], msgspec.Meta(max_length=4096)]
+
+
 class Summon(_Message, frozen=True):
     """A leader asks a host where it stands, and for any records that it holds from `records_from` on."""
 
@@ -45,7 +51,7 @@ class Hello(_Message, frozen=True):
     next_interval: Count
     """The first interval for which the host has no record."""
     head_hash: str | None
-    records: list[SignedRecord]
+    records: Records
     """Records that the ledger should have had."""
     pass_interval: Count
     pass_number: Count
@@ -67,7 +73,7 @@ class Announce(_Message, frozen=True):
     """Random. Later messages of the pass quote it, and it seeds the canaries."""
     version: Count
     gate_closed_at: Seconds
-    off_roster: list[Count]
+    off_roster: Hosts
     """Hosts that are not in this pass, ascending."""
     standbys: bool
     probes: Annotated[list[Price], msgspec.Meta(min_length=1, max_length=MAX_PROBES)]
@@ -109,7 +115,7 @@ class Pulse(_InPass, frozen=True):
 class Gone(_InPass, frozen=True):
     """Wait no longer for these hosts."""
 
-    hosts: list[Count]
+    hosts: Hosts
 
 
 class Present(_InPass, frozen=True):
@@ -165,15 +171,15 @@ class Ask(_InPass, frozen=True):
     step: Count
     evicted: memoryview
     """int32: this host's neighbours that are evicted."""
-    wanted: list[memoryview]
+    wanted: Arrays
     """One for each `consensus.settlement.Fact`."""
 
 
 class Answer(_InPass, frozen=True):
     step: Count
-    given: list[memoryview]
+    given: Arrays
     """bool for each thing wanted."""
-    rows: list[memoryview]
+    rows: Arrays
     """int64, a row for each thing given."""
 
 
@@ -192,7 +198,7 @@ class Dispatch(_InPass, frozen=True):
 class Commit(_Message, frozen=True):
     """Committed records, in order."""
 
-    records: list[SignedRecord]
+    records: Records
     newest: bool
     """The last of them is the ledger's head, so devices may act on it."""
 
