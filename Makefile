@@ -1,4 +1,8 @@
 BIN := .venv/bin
+# Many tests start a cluster of their own, so each worker gets several cores.
+WORKERS ?= $(shell n=$$(nproc); echo $$((n < 8 ? 2 : n / 4)))
+PORT ?= 8470
+LINGER_S ?= 10
 
 .PHONY: install lint test demo bench pin
 
@@ -17,7 +21,17 @@ lint: install
 	$(BIN)/lint-imports
 
 test: lint
-	$(BIN)/pytest
+	tools/system-packages.sh
+	$(BIN)/pytest -n $(WORKERS)
+
+demo: install
+	rm -rf out/demo
+	$(BIN)/hushgrid scenario out/demo/scenario --homes 3000 --intervals 20 --hosts 12 --faults standard --price-jumps
+	$(BIN)/hushgrid run out/demo/scenario --out out/demo/run --period-s 2.5 --http 127.0.0.1:$(PORT) --linger-s $(LINGER_S)
+	$(BIN)/hushgrid check out/demo/scenario out/demo/run
+
+bench: install
+	$(BIN)/python benchmarks/clearing.py 50k
 
 pin:
 	$(BIN)/uv pip compile --quiet --no-header --no-annotate --extra dev pyproject.toml -o requirements.txt
