@@ -144,6 +144,12 @@ def test_a_bad_bid_in_the_last_interval_is_refused_before_anything_starts(tmp_pa
     assert not out.exists()
 
 
+def test_a_stale_interval_is_unmistakable_and_still_a_success(tmp_path: Path) -> None:
+    scenario, out = made(tmp_path, 1, hosts=1)
+    result = hushgrid("run", scenario, "--out", out, "--deadline-s", 1e-6)
+    assert result.returncode == 0 and "*** STALE: deadline ***" in result.stdout
+
+
 def test_a_folder_that_is_not_empty_is_left_alone(tmp_path: Path) -> None:
     scenario, _ = made(tmp_path, 1)
     result = hushgrid("run", scenario, "--out", scenario)
