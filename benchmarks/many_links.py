@@ -1,4 +1,4 @@
-"""What links cost the end that has many: one process that thousands of hosts dial at once, as after a restart.
+"""What links cost the end that has many: thousands of hosts dial it at once, as after a restart.
 
     python benchmarks/many_links.py [HOSTS]
 
@@ -68,9 +68,8 @@ class Hub:
     def report(self, what, repeats):
         now = time.monotonic(), time.process_time(), resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
         wall_s, cpu_s, grown_kb = np.subtract(now, self.since) / repeats
-        print(
-            f"{what}: {wall_s:.3f} s; a host {1e6 * cpu_s / self.hosts:.0f} µs, {grown_kb / self.hosts:.0f} kB"
-        )
+        cpu_us = 1e6 * cpu_s / self.hosts
+        print(f"{what}: {wall_s:.3f} s; a host {cpu_us:.0f} µs, {grown_kb / self.hosts:.0f} kB")
         self.since = now
 
 

@@ -3,7 +3,7 @@
 Hosts trade gigabytes in a pass, on the same thread that does their arithmetic, and a coordinator has
 thousands of links that carry almost nothing. All figures are from one 32-core virtual machine (AMD EPYC,
 Python 3.11.7, OpenSSL 3.0.19), over loopback, from single runs. Other work shared the machine; where the load
-was high it is noted. Repeats differed by 10 to 20%.
+was high it is noted. Repeats differed by up to 30%.
 
 ## Which transport
 

@@ -184,3 +184,18 @@ def test_a_coordinator_keeps_its_console_running_and_takes_it_along(hushgrid, st
     (second,) = wait_for(lambda: [child for child in children() if child != first])
     coordinator.terminate()
     assert coordinator.wait(60) == 0 and not second.is_running()
+
+
+def test_a_host_builds_its_equipment_from_the_named_factory(hushgrid, start, tmp_path):
+    coordinator, host = free_addresses(2)
+    hushgrid(f"init grid --coordinator {coordinator}")
+    hushgrid(f"enroll grid host --address {host} --homes 1")
+    (tmp_path / "gateway.py").write_text(
+        "def make(config):\n    raise SystemExit(40 + config.expire_after)\n"
+    )
+    config = tmp_path / "grid/nodes/host-0/node.toml"
+    plain = config.read_text()
+    for line, code in (('equipment = "gateway:make"', 52), ('equipment = "gateway:missing"', 2), ("", 2)):
+        config.write_text(plain.replace('bids = "bids"', line))
+        assert start("host-0").wait(60) == code
+    assert (tmp_path / "host-0.log").read_text().count("`equipment`") == 2
