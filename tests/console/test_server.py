@@ -114,7 +114,7 @@ def test_it_listens_on_loopback_at_low_priority_and_dies_with_its_parent(site: S
     try:
         eventually(lambda: answers(site.http.url))
         (child,) = parent.children()
-        assert child.nice() == min(19, os.nice(0) + 15)
+        assert child.nice() == min(19, os.nice(0) + 10)
         assert {link.laddr.ip for link in child.net_connections()} == {"127.0.0.1"}
     finally:
         parent.kill()

@@ -10,9 +10,10 @@ import threading
 import time
 from pathlib import Path
 
+from hushgrid.console.server import serve
 from hushgrid.market.errors import BadInput
 
-_NICENESS = 15
+_NICENESS = 10
 _PARENT_CHECK_S = 0.2
 
 
@@ -28,9 +29,7 @@ def main() -> int:
         return 2
     parent = int(sys.argv[2]) if sys.argv[2:] else os.getppid()
     threading.Thread(target=_end_with, args=(parent,), daemon=True).start()
-    os.nice(_NICENESS)
-    from hushgrid.console.server import serve  # a second of imports, which should be at low priority too
-
+    os.nice(_NICENESS)  # only now: at low priority on a busy machine, the imports took over 40 s
     try:
         serve(Path(sys.argv[1]))
     except BadInput as error:

@@ -102,7 +102,9 @@ function drawParticipation(rows) {
 }
 
 function drawClearing(rows, deadlineS) {
-  const dots = (name, y, tint) => ({ name, y, mode: "markers", marker: { color: colour(tint), size: 5 } });
+  const dots = (name, y, tint, size) => ({
+    name, y, mode: "markers", marker: { color: colour(tint), size }, hovertemplate: "%{y:.2f} s",
+  });
   const deadline = {
     name: `deadline, ${number(deadlineS)} s`,
     x: [rows[0].interval - 0.5, rows.at(-1).interval + 0.5],
@@ -111,12 +113,12 @@ function drawClearing(rows, deadlineS) {
     hoverinfo: "skip",
     line: { color: colour("bad"), dash: "dash", width: 1.5 },
   };
-  const traces = [dots("committed", rows.map((row) => row.commit_s), "violet"), deadline];
+  const traces = [dots("committed", rows.map((row) => row.commit_s), "violet", 7), deadline];
   if (rows.some((row) => row.clearing_s !== null)) {
-    traces.splice(1, 0, dots("all acted", rows.map((row) => row.clearing_s), "good"));
+    traces.splice(1, 0, dots("all acted", rows.map((row) => row.clearing_s), "good", 4));
   }
   const tickvals = [0.01, 0.03, 0.1, 0.3, 1, 3, 10, 30, 100, 300, 1000, 3000];
-  const yaxis = axis({ type: "log", tickvals, tickformat: "~g", ticksuffix: " s", hoverformat: ".2f" });
+  const yaxis = axis({ type: "log", tickvals, ticktext: tickvals.map((value) => `${value} s`) });
   overTime("clearing-chart", rows, traces, { yaxis });
 }
 

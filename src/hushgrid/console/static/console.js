@@ -38,7 +38,7 @@ function showState({ newest, problems, finished }) {
   document.body.dataset.state = doubtful ? "doubtful" : (newest?.status ?? "empty");
   byId("state").querySelector("h2").textContent = newest ? `Interval ${number(newest.interval)}` : "Interval";
   if (!newest) return tile("state", doubtful ? "Unknown" : "Waiting", "no record has been seen yet");
-  const when = `committed at ${clock(newest.committed_at)}${finished ? ", the last" : ""}`;
+  const when = `${finished ? "the last," : "committed"} at ${clock(newest.committed_at)}`;
   if (doubtful) tile("state", "In doubt", when);
   else if (newest.status === "fresh") tile("state", "Fresh", when);
   else tile("state", "STALE", newest.reason);
@@ -78,6 +78,15 @@ function showStale(rows) {
   byId("stale-note").textContent = `${stale.length} of the last ${rows.length}`;
 }
 
+function generatorsNote(schedule) {
+  const outputs = Object.values(schedule.generators);
+  const running = outputs.filter((kw) => kw < 0).length;
+  const note = `${running} running, ${outputs.length - running} idle`;
+  if (schedule.status === "stale") return `held: ${note}`;
+  const leftOut = schedule.left_out.length - schedule.homes_left_out;
+  return leftOut ? `${note}, ${leftOut} left out` : note;
+}
+
 async function showRecords(health) {
   const key = `${health.newest.hash} ${health.newest.clearing_s}`;
   if (key === drawn) return;
@@ -85,9 +94,7 @@ async function showRecords(health) {
   drawHistory(history.intervals, health.deadline_s);
   drawGenerators(schedule);
   showStale(history.intervals);
-  const outputs = Object.values(schedule.generators);
-  const running = `${outputs.filter((kw) => kw < 0).length} of ${outputs.length} running`;
-  byId("generators-note").textContent = schedule.status === "fresh" ? running : `held; ${running}`;
+  byId("generators-note").textContent = generatorsNote(schedule);
   drawn = key;
 }
 

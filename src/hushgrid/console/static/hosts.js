@@ -26,7 +26,7 @@ function named(state, numbers) {
 
 function notes(hosts) {
   const lines = ["gone", "slow"].filter((state) => hosts[state]?.length).map((state) => named(state, hosts[state]));
-  if (lines.length) lines.push(element("p", "quiet", `They carry ${number(hosts.agents_missing)} agents.`));
+  if (lines.length) lines.push(element("p", "quiet", `Agents affected: ${number(hosts.agents_missing)}`));
   if (!hosts.slow) lines.push(element("p", "quiet", "Only the leader's console knows which hosts are slow."));
   return lines;
 }
