@@ -4,7 +4,7 @@ newest. Loss, duplication and reordering then can't create or destroy mass: they
 
 import numpy as np
 
-from hushgrid.consensus.rows import add_rows
+from hushgrid.consensus.rows import enter
 from hushgrid.consensus.wiring import Side
 from hushgrid.market.units import Index, Ints
 
@@ -20,5 +20,5 @@ class InBooks:
         newer = self.round[edges] < round_number
         if not newer.all():
             edges, totals = edges[newer], totals[newer]
-        add_rows(mass, self._seat[edges], totals - self.total[edges])
-        self.total[edges], self.round[edges] = totals, round_number
+        enter(self.total, edges, totals, mass, self._seat[edges])
+        self.round[edges] = round_number

@@ -13,7 +13,7 @@ import numpy as np
 
 from hushgrid.consensus.books import InBooks
 from hushgrid.consensus.masks import SECRET_ROUNDS, Masks
-from hushgrid.consensus.rows import add_rows
+from hushgrid.consensus.rows import add_rows, charge
 from hushgrid.consensus.wiring import Wiring
 from hushgrid.market.units import Index, Ints
 
@@ -34,10 +34,7 @@ class SecretRounds:
         totals = self._masks.for_round(len(self._sent), len(seat), share.shape[1])
         self._mass -= share * self._degree
         self._debt -= back * self._degree
-        add_rows(self._debt, seat, totals)
-        totals += (share - back)[seat]
-        if self._sent:
-            totals += self._sent[-1]
+        charge(totals, seat, self._debt, share - back, self._sent[-1] if self._sent else None)
         self._sent.append(totals)
         return totals
 

@@ -1,0 +1,89 @@
+/* The loops of rows.py, fused so that each row is touched once. rows.py says what each one means.
+ *
+ * Rows are int64 and indices int32, in C order. Sums wrap, so they are done unsigned. Rows that came off
+ * the wire may be unaligned. Every size and index is checked here, whatever the caller has done.
+ */
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+#include <stdint.h>
+
+typedef uint64_t cell __attribute__((aligned(1)));
+typedef int32_t place __attribute__((aligned(1)));
+
+#if defined(__x86_64__) && defined(__GLIBC__)
+#define VECTORISED __attribute__((target_clones("avx2", "default")))
+#else
+#define VECTORISED
+#endif
+
+static int holds(const Py_buffer *rows, Py_ssize_t count, Py_ssize_t width) {
+    return rows->len == count * width * 8;
+}
+
+static int within(const Py_buffer *index, const Py_buffer *table, Py_ssize_t width) {
+    const place *at = index->buf;
+    Py_ssize_t count = index->len / 4, limit = table->len / (8 * width);
+    int outside = 0;
+    for (Py_ssize_t i = 0; i < count; i++) outside |= at[i] < 0 || at[i] >= limit;
+    return !outside;
+}
+
+static PyObject *finish(int sound, Py_buffer *buffers, int count) {
+    for (int i = 0; i < count; i++) PyBuffer_Release(&buffers[i]);
+    if (!sound) return PyErr_Format(PyExc_ValueError, "an array has the wrong size, or an index is outside it");
+    Py_RETURN_NONE;
+}
+
+VECTORISED static void enter_loop(Py_ssize_t count, Py_ssize_t width, cell *restrict book, const place *edge,
+                                  const cell *restrict totals, cell *restrict mass, const place *seat) {
+    for (Py_ssize_t i = 0; i < count; i++, totals += width) {
+        cell *held = book + edge[i] * width, *own = mass + seat[i] * width;
+        for (Py_ssize_t c = 0; c < width; c++) {
+            own[c] += totals[c] - held[c];
+            held[c] = totals[c];
+        }
+    }
+}
+
+static PyObject *enter(PyObject *self, PyObject *args) {
+    Py_ssize_t width;
+    Py_buffer b[5]; /* book, edges, totals, mass, seats */
+    if (!PyArg_ParseTuple(args, "nw*y*y*w*y*", &width, b, b + 1, b + 2, b + 3, b + 4)) return NULL;
+    Py_ssize_t count = b[1].len / 4;
+    int sound = width > 0 && holds(b + 2, count, width) && b[4].len == b[1].len &&
+                within(b + 1, b, width) && within(b + 4, b + 3, width);
+    if (sound) enter_loop(count, width, b[0].buf, b[1].buf, b[2].buf, b[3].buf, b[4].buf);
+    return finish(sound, b, 5);
+}
+
+VECTORISED static void charge_loop(Py_ssize_t count, Py_ssize_t width, cell *restrict masks, const place *seat,
+                                   cell *restrict debt, const cell *restrict share, const cell *restrict before) {
+    for (Py_ssize_t i = 0; i < count; i++, masks += width) {
+        cell *owed = debt + seat[i] * width;
+        const cell *own = share + seat[i] * width;
+        for (Py_ssize_t c = 0; c < width; c++) {
+            owed[c] += masks[c];
+            masks[c] += own[c] + (before ? before[i * width + c] : 0);
+        }
+    }
+}
+
+static PyObject *charge(PyObject *self, PyObject *args) {
+    Py_ssize_t width;
+    Py_buffer b[5]; /* masks, seats, debt, share, before */
+    if (!PyArg_ParseTuple(args, "nw*y*w*y*y*", &width, b, b + 1, b + 2, b + 3, b + 4)) return NULL;
+    Py_ssize_t count = b[1].len / 4;
+    int sound = width > 0 && holds(b, count, width) && (!b[4].len || holds(b + 4, count, width)) &&
+                b[3].len == b[2].len && within(b + 1, b + 2, width);
+    if (sound) charge_loop(count, width, b[0].buf, b[1].buf, b[2].buf, b[3].buf, b[4].len ? b[4].buf : NULL);
+    return finish(sound, b, 5);
+}
+
+static PyMethodDef methods[] = {
+    {"enter", enter, METH_VARARGS, NULL},
+    {"charge", charge, METH_VARARGS, NULL},
+    {NULL, NULL, 0, NULL},
+};
+static struct PyModuleDef module = {PyModuleDef_HEAD_INIT, "_rows", NULL, -1, methods};
+
+PyMODINIT_FUNC PyInit__rows(void) { return PyModule_Create(&module); }
