@@ -7,12 +7,14 @@ import multiprocessing
 import signal
 import sys
 import tempfile
+import threading
 import time
-from contextlib import closing, suppress
+from collections.abc import Iterator
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 from hushgrid.ledger.location import LedgerConfig, open_ledger
-from hushgrid.ledger.store import Conflict, Unavailable
+from hushgrid.ledger.store import Conflict, Ledger, Unavailable
 from tests.ledger.support import Cluster, chain, eventually
 
 
@@ -36,11 +38,28 @@ def takeover_s(cluster: Cluster) -> float:
         return time.monotonic() - began
 
 
+@contextmanager
+def rival_campaigning(config: LedgerConfig, incumbent: Ledger) -> Iterator[None]:
+    eventually(incumbent.lead)
+    done = threading.Event()
+
+    def campaign() -> None:
+        with closing(open_ledger(config, 1)) as rival:
+            while not done.wait(0.1):
+                with suppress(Unavailable):
+                    rival.lead()
+
+    threading.Thread(target=campaign).start()
+    try:
+        yield
+    finally:
+        done.set()
+
+
 def ride_out(cluster: Cluster, fault: signal.Signals, etcd_leader: bool) -> tuple[float, bool]:
     """Through 4 s without a member, and its return: the longest gap between appends, and if the lead held."""
     hit = (cluster.etcd_leader() + (not etcd_leader)) % 3
-    with closing(open_ledger(cluster.ledger, hit)) as ledger:
-        eventually(ledger.lead)
+    with closing(open_ledger(cluster.ledger, hit)) as ledger, rival_campaigning(cluster.ledger, ledger):
         longest_s, appended_at, head = 0.0, time.monotonic(), ledger.head()
         strike = (lambda: cluster.kill(hit)) if fault == signal.SIGKILL else lambda: cluster.send(fault, hit)
         mend = (lambda: cluster.start(hit)) if fault == signal.SIGKILL else lambda: cluster.heal()

@@ -7,7 +7,7 @@ import httpx
 import pytest
 from msgspec.structs import replace
 
-from hushgrid.ledger import lease
+from hushgrid.ledger import etcd, lease
 from hushgrid.ledger.gateway import Gateway, client_context, http_client
 from hushgrid.ledger.location import LedgerConfig, open_ledger, open_reader
 from hushgrid.ledger.member.config import MemberConfig
@@ -28,11 +28,16 @@ def test_a_leader_that_wakes_up_deposed_commits_nothing(cluster, monkeypatch):
     assert contents(cluster.ledger) == [first]
 
 
-def test_a_busy_leader_keeps_the_lead(cluster):
+def test_a_busy_leader_keeps_the_lead_even_if_etcd_revokes_its_lease(cluster, monkeypatch):
+    monkeypatch.setattr(etcd, "GRACE_S", 2.0)  # a test machine may be starved
     with closing(open_ledger(cluster.ledger, 0)) as busy, closing(open_ledger(cluster.ledger, 1)) as rival:
         eventually(busy.lead)
-        time.sleep(lease.TTL_S + 1)
-        assert not rival.lead()
+        busy._gateway.call("lease/revoke", {"ID": busy._lease.id})  # as an etcd leader may, after a pause
+        until = time.monotonic() + etcd.GRACE_S + 1
+        while time.monotonic() < until:
+            assert not rival.lead()
+            time.sleep(0.1)
+        busy.append(chain(1)[0])
 
 
 def test_an_append_whose_answer_is_lost_counts_once(cluster, monkeypatch):

@@ -4,18 +4,21 @@ Keys, under the configured prefix:
 
     records/<interval, 12 digits>   the record's hashed bytes; written once
     head                            "<interval> <hash>" of the newest record
-    leader                          the leading coordinator's number, attached to its lease
+    leader                          "<coordinator> <lease>" of the leader; a rival replaces it once that
+                                    lease is gone
 
-An append is one transaction: if `leader` is attached to my lease and `head` names my record's predecessor,
+An append is one transaction: if `leader` names my lease and `head` names my record's predecessor,
 write the record and move `head`. etcd judges both at the moment of commit, so a leader that was paused or
 deposed commits nothing, however late its request arrives. All reads are linearizable.
 """
 
 import base64
+import time
+from contextlib import suppress
 from typing import Any
 
-from hushgrid.ledger.gateway import Gateway, Refused, client_context, encoded, http_client
-from hushgrid.ledger.lease import Lease
+from hushgrid.ledger.gateway import Gateway, client_context, encoded, http_client
+from hushgrid.ledger.lease import GRACE_S, Lease, exists
 from hushgrid.ledger.location import LedgerConfig
 from hushgrid.ledger.record import BadRecord, Record, parse_record
 from hushgrid.ledger.store import Conflict, Unavailable
@@ -33,10 +36,9 @@ class EtcdReader:
         self._newest: Record | None = None
 
     def head(self) -> Record | None:
-        found = self._get(self._head_key)
-        if found is None:
+        mark, newest = self._get(self._head_key), self._newest
+        if not mark:
             return None
-        mark, newest = _value(found), self._newest
         if newest is None or _mark(newest.interval, newest.hash) != mark:
             interval = mark.partition(b" ")[0]
             records = self.read(int(interval), 1) if interval.isdigit() else []
@@ -61,7 +63,7 @@ class EtcdReader:
     def close(self) -> None:
         self._client.close()
 
-    def _get(self, key: str) -> Any:
+    def _get(self, key: str) -> bytes:
         return _only(self._gateway.call("kv/range", {"key": key}))
 
     def _record_key(self, interval: int) -> str:
@@ -74,80 +76,99 @@ class EtcdLedger(EtcdReader):
         self._coordinator = coordinator
         self._leader_key = encoded(f"{config.prefix}leader")
         self._lease: Lease | None = None
+        self._absence: tuple[bytes, float] | None = None
+        """The leader whose lease has been gone at every look, and since when."""
 
     def lead(self) -> bool:
         if self._lease is not None:
             self._lease.still_wanted()
-        leader = self._get(self._leader_key) or self._campaign()
-        if self._lease is not None and leader is not None and int(leader.get("lease", 0)) == self._lease.id:
+        leader = self._get(self._leader_key)
+        if self._lease is not None and leader == self._claim(self._lease):
             return True
-        self._resign()
-        return False
+        self._drop_lease()
+        return (not leader or self._has_left(leader)) and self._take_over(leader)
 
     def append(self, record: Record) -> None:
         parse_record(record.body)  # a record that could not be read back would end the ledger
         if self._lease is None:
             raise Conflict("this coordinator does not lead")
         self._lease.still_wanted()
-        key, mark = self._record_key(record.interval), encoded(_mark(record.interval, record.hash))
-        if record.follows(None):
-            follows: dict[str, object] = {"target": "CREATE", "create_revision": 0}
-        else:
-            follows = {"target": "VALUE", "value": encoded(_mark(record.interval - 1, record.prev_hash))}
+        key, mark = self._record_key(record.interval), _mark(record.interval, record.hash)
+        previous = b"" if record.follows(None) else _mark(record.interval - 1, record.prev_hash)
         transaction = {
             "compare": [
-                {"key": self._leader_key, "target": "LEASE", "lease": self._lease.id},
-                {"key": self._head_key} | follows,
+                _holds(self._leader_key, self._claim(self._lease)),
+                _holds(self._head_key, previous),
             ],
             "success": [
                 {"request_put": {"key": key, "value": encoded(record.body)}},
-                {"request_put": {"key": self._head_key, "value": mark}},
+                {"request_put": {"key": self._head_key, "value": encoded(mark)}},
             ],
             "failure": [{"request_range": {"key": self._head_key}}],
         }
         answer = self._gateway.call("kv/txn", transaction)
         # An attempt whose answer was lost may be the reason that this one failed.
-        if not answer.get("succeeded") and (_read_back(answer) or {}).get("value") != mark:
+        if not answer.get("succeeded") and _read_back(answer) != mark:
             raise Conflict(f"this coordinator no longer leads, or record {record.interval} is not the next")
         self._newest = record
 
     def close(self) -> None:
-        self._resign()
+        """Hands over at once if etcd answers, and otherwise when the lease runs out."""
+        if self._lease is not None:
+            resign = {
+                "compare": [_holds(self._leader_key, self._claim(self._lease))],
+                "success": [{"request_delete_range": {"key": self._leader_key}}],
+            }
+            with suppress(Unavailable):
+                self._gateway.call("kv/txn", resign, within_s=1.0)
+        self._drop_lease()
         super().close()
 
-    def _campaign(self) -> Any:
+    def _has_left(self, leader: bytes) -> bool:
+        lease_id = leader.partition(b" ")[2]
+        absence, self._absence = self._absence, None
+        if lease_id.isdigit() and exists(self._gateway, int(lease_id)):
+            return False
+        self._absence = absence if absence and absence[0] == leader else (leader, time.monotonic())
+        return time.monotonic() - self._absence[1] >= GRACE_S
+
+    def _take_over(self, leader: bytes) -> bool:
         """Always on a new lease, so that no request from an earlier term of office can pass the fence."""
-        self._resign()
         self._lease = Lease(self._gateway)
-        claim = {"key": self._leader_key, "value": encoded(str(self._coordinator)), "lease": self._lease.id}
-        look = {"request_range": {"key": self._leader_key}}
+        claim, look = self._claim(self._lease), {"request_range": {"key": self._leader_key}}
         transaction = {
-            "compare": [{"key": self._leader_key, "target": "CREATE", "create_revision": 0}],
-            "success": [{"request_put": claim}, look],
+            "compare": [_holds(self._leader_key, leader)],
+            "success": [{"request_put": {"key": self._leader_key, "value": encoded(claim)}}, look],
             "failure": [look],
         }
-        try:
-            return _read_back(self._gateway.call("kv/txn", transaction))
-        except Refused as error:
-            if "lease not found" not in str(error):
-                raise
-            return None
+        return _read_back(self._gateway.call("kv/txn", transaction)) == claim
 
-    def _resign(self) -> None:
+    def _claim(self, lease: Lease) -> bytes:
+        return f"{self._coordinator} {lease.id}".encode()
+
+    def _drop_lease(self) -> None:
         if self._lease is not None:
-            self._lease.release()
+            self._lease.drop()
             self._lease = None
+
+
+def _holds(key: str, value: bytes) -> dict[str, object]:
+    """A transaction's condition. An empty value stands for a key that is not there."""
+    if not value:
+        return {"key": key, "target": "CREATE", "create_revision": 0}
+    return {"key": key, "target": "VALUE", "value": encoded(value)}
 
 
 def _mark(interval: int, record_hash: str | None) -> bytes:
     return f"{interval} {record_hash}".encode()
 
 
-def _only(answer: Any) -> Any:
-    return answer.get("kvs", [None])[0]
+def _only(answer: Any) -> bytes:
+    """The value in the answer to a read of one key. Empty if there is none."""
+    return _value(answer.get("kvs", [{}])[0])
 
 
-def _read_back(answer: Any) -> Any:
+def _read_back(answer: Any) -> bytes:
     return _only(answer["responses"][-1]["response_range"])
 
 
