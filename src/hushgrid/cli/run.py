@@ -41,7 +41,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def main(arguments: argparse.Namespace) -> int:
-    given: dict[str, Any] = vars(arguments) | {"tuning": _tuning(arguments.set)}
+    given: dict[str, Any] = vars(arguments) | {"tuning": parse_tuning(arguments.set)}
     options = Options(**{field.name: given[field.name] for field in fields(Options)})
     if not arguments.linger_s >= 0:
         raise BadInput("--linger-s can't be negative")
@@ -107,7 +107,7 @@ def _stop(number: int, _frame: object) -> None:
     raise _Stopped(number)
 
 
-def _tuning(assignments: list[str]) -> Tuning:
+def parse_tuning(assignments: list[str]) -> Tuning:
     table: dict[str, object] = {}
     for assignment in assignments:
         key, _, text = assignment.partition("=")

@@ -7,21 +7,26 @@ role imports only its own code, and does so before it says that it is loaded.
 import sys
 import time
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 from hushgrid.harness.faults import Delayed, FaultyHost
 from hushgrid.harness.run_folder import RunFolder
+from hushgrid.harness.transcripts.recorder import LogWriter, Recorder
+from hushgrid.host.equipment import Equipment
 from hushgrid.market.errors import BadInput
 from hushgrid.wire.config import load_config
 from hushgrid.wire.names import parse_peer
 from hushgrid.wire.world import Membership, Node, World
+
+Watched = Callable[[Equipment], Equipment]
 
 
 def node_argv(run: RunFolder, name: str) -> list[str]:
     return [sys.executable, "-P", "-m", "hushgrid.harness.node", str(run.root.absolute()), name]
 
 
-def _serve_host(run: RunFolder, name: str) -> None:
+def _serve_host(run: RunFolder, name: str, watched: Watched) -> None:
     from hushgrid.harness.feed import Feed
     from hushgrid.harness.stage import ProcessStage, note_start
     from hushgrid.host.config import HostConfig
@@ -35,12 +40,12 @@ def _serve_host(run: RunFolder, name: str) -> None:
     def build(world: World, membership: Membership) -> Node:
         stage = ProcessStage(run.notes(number), run.counts(number))
         journal = FileJournal(run.journal(number), config.keep_intervals)
-        feed = Feed(run.feed(number), plan.intervals)
+        feed = watched(Feed(run.feed(number), plan.intervals))
         node = FaultyHost(world, stage, plan.faults, number, membership, config.timetable, journal, feed)
         note_start(run.starts(number), config.data_dir)
         return node
 
-    serve(config, build)
+    serve(config, lambda world, member: _recorded(run, name, world, lambda seen: build(seen, member)))
 
 
 def _serve_coordinator(run: RunFolder, name: str) -> None:
@@ -51,9 +56,17 @@ def _serve_coordinator(run: RunFolder, name: str) -> None:
     faults = run.read_plan().faults
 
     def wrap(world: World, build: Callable[[World], Node]) -> Node:
-        return Delayed(world, faults, build) if faults.delay_ms or faults.jitter_ms else build(world)
+        if faults.delay_ms or faults.jitter_ms:
+            return _recorded(run, name, world, lambda seen: Delayed(seen, faults, build))
+        return _recorded(run, name, world, build)
 
     serve(load_config(run.config(name), CoordinatorConfig), wrap)
+
+
+def _recorded(run: RunFolder, name: str, world: World, build: Callable[[World], Node]) -> Node:
+    if not run.read_plan().record_transcripts:
+        return build(world)
+    return Recorder(parse_peer(name), LogWriter(run.message_logs, name), world, build)
 
 
 def _await_release(run: RunFolder, name: str) -> None:
@@ -62,8 +75,8 @@ def _await_release(run: RunFolder, name: str) -> None:
         time.sleep(0.05)
 
 
-def main(root: str, name: str) -> None:
-    serve = _serve_host if parse_peer(name).role == "host" else _serve_coordinator
+def main(root: str, name: str, watched: Watched = lambda equipment: equipment) -> None:
+    serve = partial(_serve_host, watched=watched) if parse_peer(name).role == "host" else _serve_coordinator
     try:
         serve(RunFolder(Path(root)), name)
     except BadInput as error:
@@ -71,4 +84,4 @@ def main(root: str, name: str) -> None:
 
 
 if __name__ == "__main__":
-    main(*sys.argv[1:])
+    main(sys.argv[1], sys.argv[2])

@@ -1,0 +1,161 @@
+"""What one host's devices may have been told, given the ledger and their bids. No I/O.
+
+Unlike `hushgrid check`, this sees every call to the equipment: those that a wipe took out of the journal,
+and those made with no record at all. It shares no logic with the host.
+
+A stale device holds what it remembers. That is one number after it has acted on a record. A record that it
+heard of too late to act on may or may not have changed it, so in general it is a range.
+"""
+
+import bisect
+import math
+from collections.abc import Callable, Iterable, Iterator, Sequence
+
+import numpy as np
+
+from hushgrid.harness.chaos.history import History
+from hushgrid.harness.chaos.storms import DISK_LOSSES
+from hushgrid.harness.chaos.witness import Act
+from hushgrid.harness.check.devices import Offers, Seating
+from hushgrid.harness.check.evidence import Acts, Terms
+from hushgrid.ledger.record import Record
+from hushgrid.market.bids import Bids
+from hushgrid.market.setpoints import Setpoints
+from hushgrid.market.units import Flags, Floats
+
+NOTICE_S = 10.0
+"""How long after a deadline a running host may take to mark its devices stale."""
+EARLY_S = 10.0
+"""How long before a deadline it may do so, since clocks need agree no better."""
+
+Stamp = tuple[float, int, str | None]
+"""When a host acted, for which interval, and on which record."""
+
+
+def committed_first(stamps: Sequence[Stamp], records: Sequence[Record], history: History) -> Iterator[str]:
+    """A device acts only on the committed record, and no read that starts afterwards can miss that."""
+    reads = sorted((seen.asked_at, seen.interval) for seen in history.sightings if seen.via == "ledger")
+    oldest_from = np.minimum.accumulate([len(records), *(interval for _, interval in reversed(reads))])[::-1]
+    for at, interval, record_hash in stamps:
+        if record_hash is None:
+            continue
+        if interval >= len(records) or records[interval].hash != record_hash:
+            yield f"acted on a record of interval {interval} that the ledger does not hold"
+        elif oldest_from[bisect.bisect(reads, (at, math.inf))] < interval:
+            yield f"acted on interval {interval} before it was in the ledger"
+
+
+def in_order(stamps: Sequence[Stamp]) -> Iterator[str]:
+    newest = -1
+    for _, interval, record_hash in stamps:
+        if interval < newest or (interval == newest and record_hash is None):
+            yield f"acted on interval {interval} after the record of {newest}"
+        newest = newest if record_hash is None else max(newest, interval)
+
+
+def stale_on_time(stamps: Sequence[Stamp], name: str, history: History, intervals: int) -> Iterator[str]:
+    """With a period, a device with no record knows it by the deadline, and does not give up long before."""
+    timetable = history.timetable
+    if timetable.period_s is None:
+        return
+    deadlines_at = timetable.first_gate_at + timetable.period_s * np.arange(intervals) + timetable.deadline_s
+    for at, interval, record_hash in stamps:
+        if record_hash is None and interval < intervals and at < deadlines_at[interval] - EARLY_S:
+            yield f"gave up on interval {interval}, {deadlines_at[interval] - at:.0f} s before its deadline"
+    away = history.hits(name, "kill", "pause", "copy", *DISK_LOSSES)
+    for interval, due_at in enumerate(deadlines_at + NOTICE_S):
+        running = not any(struck.at <= due_at <= struck.until + NOTICE_S for struck in away)
+        if running and not any(at <= due_at and acted >= interval for at, acted, _ in reversed(stamps)):
+            yield f"had neither a record nor a stale mark {NOTICE_S:g} s after the deadline of {interval}"
+
+
+def right_setpoints(
+    acts: Iterable[Act], records: Sequence[Record], bids_of: Callable[[int], Bids], lost_at: Sequence[float]
+) -> Iterator[str]:
+    """`lost_at` is when the host's disk was wiped or rolled back."""
+    devices, last_at = _Devices(records, bids_of), 0.0
+    for at, setpoints in acts:
+        if any(last_at < lost <= at for lost in lost_at):
+            devices.confuse()
+        last_at = at
+        for what, wrong in devices.judge(setpoints):
+            if wrong.any():
+                first = f"first of agent {setpoints.agent[wrong.argmax()]}"
+                yield f"in interval {setpoints.interval}, {what} ({wrong.sum()} in all; {first})"
+
+
+class _Devices:
+    """Arrays are by seat."""
+
+    def __init__(self, records: Sequence[Record], bids_of: Callable[[int], Bids]) -> None:
+        self._records, self._bids_of, self._seating = records, bids_of, Seating()
+        self._next_record = 0
+        self._low_kw, self._high_kw, self._acted_fresh_in, self._scheduled_in = np.empty((4, 0))
+
+    def confuse(self) -> None:
+        """Until its next fresh setpoint, a device may hold any of its old ones, or none."""
+        self._low_kw[:], self._high_kw[:], self._acted_fresh_in[:] = -np.inf, np.inf, -np.inf
+
+    def judge(self, told: Setpoints) -> Iterator[tuple[str, Flags]]:
+        interval = told.interval
+        heard_of = min(interval + (told.hash is not None), len(self._records))
+        for missed in range(self._next_record, heard_of):
+            self._may_have_heard(self._records[missed])
+        offers = self._offers(interval)
+        seat, known = self._seating.find(Acts.from_journals([told]))
+        yield "a device that made no bid was given a setpoint", ~(known & offers.made[seat])
+        rounding_kw, fresh, power_kw = offers.rounding_kw[seat], told.stale_for == 0, told.setpoint_kw
+        implied_kw = np.full(len(seat), np.nan)
+        if told.hash is not None and interval < len(self._records):
+            self._next_record = max(self._next_record, heard_of)
+            implied_kw = _implied_kw(self._records[interval], offers)[seat]
+        yield (
+            "a fresh setpoint is not the committed one",
+            fresh & ~(abs(power_kw - implied_kw) <= rounding_kw),
+        )
+
+        least_kw, most_kw = (limit_kw[seat] for limit_kw in offers.limits_kw)
+        low_kw, high_kw = (
+            np.clip(np.where(told.expired, 0.0, end_kw[seat]), least_kw, most_kw)
+            for end_kw in (self._low_kw, self._high_kw)
+        )
+        held = (power_kw >= low_kw - rounding_kw) & (power_kw <= high_kw + rounding_kw)
+        yield "a stale device neither holds its setpoint nor is at its default", ~fresh & ~held
+        too_old_in = interval - Terms.expire_after
+        yield "a setpoint expired too soon", told.expired & (self._acted_fresh_in[seat] >= too_old_in)
+        yield "a setpoint did not expire", ~fresh & ~told.expired & (self._scheduled_in[seat] < too_old_in)
+
+        if told.hash is not None:
+            settled = np.isfinite(self._low_kw[seat]) | fresh
+            self._low_kw[seat[settled]] = self._high_kw[seat[settled]] = power_kw[settled]
+            self._acted_fresh_in[seat[fresh]] = interval
+
+    def _may_have_heard(self, record: Record) -> None:
+        offers = self._offers(record.interval)
+        implied_kw = _implied_kw(record, offers)
+        scheduled = ~np.isnan(implied_kw)
+        for end_kw, widen in ((self._low_kw, np.minimum), (self._high_kw, np.maximum)):
+            widen(end_kw, np.where(scheduled, implied_kw, np.clip(end_kw, *offers.limits_kw)), out=end_kw)
+        self._scheduled_in[scheduled] = record.interval
+
+    def _offers(self, interval: int) -> Offers:
+        bids = self._bids_of(interval)
+        seat, newcomers = self._seating.admit(bids)
+        if len(newcomers):
+            self._low_kw, self._high_kw = (
+                np.insert(a, newcomers, 0.0) for a in (self._low_kw, self._high_kw)
+            )
+            self._acted_fresh_in = np.insert(self._acted_fresh_in, newcomers, -np.inf)
+            self._scheduled_in = np.insert(self._scheduled_in, newcomers, -np.inf)
+        offers = Offers(self._seating, bids, seat)
+        self._acted_fresh_in[~offers.made] = -np.inf  # an unplugged car need not remember
+        return offers
+
+
+def _implied_kw(record: Record, offers: Offers) -> Floats:
+    """NaN for a device that the record does not schedule."""
+    if record.status == "stale" or record.price_lo is None or record.price_hi is None:
+        return np.full(len(offers.agent), np.nan)
+    from_kw, to_kw = (offers.curves.most_kw(price) for price in (record.price_lo, record.price_hi))
+    implied_kw = offers.by_device(from_kw + (record.fill or 0.0) * (to_kw - from_kw))
+    return np.where(offers.made & ~np.isin(offers.agent, record.left_out), implied_kw, np.nan)
