@@ -58,7 +58,7 @@ class MqttPeer:
         self.client.on_connect = lambda client, *_: client.subscribe("#")
         self.client.on_message = lambda _, __, got: self.heard.setdefault(got.topic, []).append(got.payload)
         self.client.reconnect_delay_set(1, 1)
-        self.client.connect("127.0.0.1", port)
+        self.client.connect_async("127.0.0.1", port)
         self._closed = threading.Event()
 
     def __enter__(self) -> "MqttPeer":
@@ -89,7 +89,6 @@ class Wallbox:
     DEFAULT_AMPS = 32.0
 
     def __init__(self, port: int, charger_id: str, password: str) -> None:
-        self.profiles: list[dict] = []
         self.profile: dict | None = None
         self.accepts_profiles = True
         self.status = "Charging"
@@ -108,16 +107,18 @@ class Wallbox:
         self._thread.join(30)
 
     def amps(self, wall_s: float | None = None) -> float:
-        wall_s, profile = wall_s or time.time(), self.profile
-        if profile is None:
-            return self.DEFAULT_AMPS
+        limit_amps = self.limit_amps(wall_s or time.time())
+        return self.DEFAULT_AMPS if limit_amps is None else limit_amps
+
+    def limit_amps(self, wall_s: float) -> float | None:
+        if (profile := self.profile) is None:
+            return None
         schedule = profile["charging_schedule"]
         into_s = wall_s - datetime.datetime.fromisoformat(schedule["start_schedule"]).timestamp()
-        if not 0 <= into_s < schedule["duration"]:
-            return self.DEFAULT_AMPS
-        return float(
-            [p for p in schedule["charging_schedule_period"] if p["start_period"] <= into_s][-1]["limit"]
-        )
+        begun = [
+            period for period in schedule["charging_schedule_period"] if period["start_period"] <= into_s
+        ]
+        return float(begun[-1]["limit"]) if begun and into_s < schedule["duration"] else None
 
     async def _run(self) -> None:
         headers = {"Authorization": self._authorization}
@@ -167,7 +168,6 @@ class _ChargePoint(ChargePoint):
         if not self._box.accepts_profiles:
             return call_result.SetChargingProfile("Rejected")
         self._box.profile = cs_charging_profiles
-        self._box.profiles.append(cs_charging_profiles)
         return call_result.SetChargingProfile("Accepted")
 
     @on("ClearChargingProfile")
@@ -176,6 +176,10 @@ class _ChargePoint(ChargePoint):
         if known:
             self._box.profile = None
         return call_result.ClearChargingProfile("Accepted" if known else "Unknown")
+
+    @on("ChangeConfiguration")
+    def on_configure(self, **_: object):
+        return call_result.ChangeConfiguration("NotSupported")
 
     @on("TriggerMessage")
     def on_trigger(self, **_: object):

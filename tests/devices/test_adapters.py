@@ -93,6 +93,7 @@ def test_mqtt_carries_readings_in_and_setpoints_out(tmp_path, port, battery):
 
 def test_a_retained_reading_is_not_believed(tmp_path, port, battery):
     with mosquitto(tmp_path, port), MqttPeer(port, {POWER: 1.0}) as peer:
+        eventually(lambda: peer.last(POWER))
         peer.client.publish(SOC, "55", qos=1, retain=True).wait_for_publish(30)
         with running(battery, port):
             eventually(lambda: peer.last(AVAILABILITY))
