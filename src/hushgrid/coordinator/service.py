@@ -17,6 +17,8 @@ from hushgrid.wire.world import Node, World
 Wrap = Callable[[World, Callable[[World], Node]], Node]
 
 _HEALTH_EVERY_S = 0.25
+_HEALTH_EVERY_S_A_HOST = 2e-4  # the file lists every host
+_HEALTH_AT_LEAST_EVERY_S = 5.0  # or the console would take this process for dead
 _CONSOLE_CHECK_S = 1.0
 
 
@@ -31,7 +33,9 @@ def serve(config: CoordinatorConfig, wrap: Wrap | None = None) -> None:
             node = Coordinator(
                 world, config.number, runtime.membership, config.timetable, ledger, config.tuning
             )
-            runtime.every(_HEALTH_EVERY_S, lambda: _write_health(config, runtime, node))
+            every_s = max(_HEALTH_EVERY_S, _HEALTH_EVERY_S_A_HOST * runtime.membership.fleet.hosts)
+            every_s = min(every_s, _HEALTH_AT_LEAST_EVERY_S)
+            runtime.every(every_s, lambda: _write_health(config, runtime, node))
             return node
 
         node = build(runtime) if wrap is None else wrap(runtime, build)
