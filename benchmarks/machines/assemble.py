@@ -1,0 +1,128 @@
+"""Builds the folder that `hushgrid check` takes from the machines' parcels, and holds it against them.
+
+A machine that was replaced may have a parcel from before and one from after. What was witnessed along the
+way must agree with the ledger as it was read at the end: every record that anyone saw or acted on is in it,
+no host went back to an older record, and each journal still gives the setpoints that were acted on.
+"""
+
+import shutil
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from benchmarks.machines.layout import Layout, read_layout
+from benchmarks.machines.parcel import SUFFIX, Parcel, unpack
+from hushgrid.harness.gather import gather
+from hushgrid.harness.outages import Outages
+from hushgrid.harness.run_folder import RunFolder
+from hushgrid.harness.scenario import load_scenario
+from hushgrid.harness.summary import Summary, write_summary
+from hushgrid.harness.supervisor import Death, Pause, Program
+from hushgrid.ledger.record import Record, parse_record
+from hushgrid.market.errors import BadInput
+from hushgrid.market.setpoints import Setpoints
+
+
+def assemble(folder: Path, sources: Sequence[Path], cuts: Sequence[Pause]) -> tuple[Summary, dict[str, Any]]:
+    """Writes `folder/run`. `cuts` are hosts that were cut off from outside, which only the cutter knows."""
+    prepared, run = RunFolder(folder / "prepared"), RunFolder(folder / "run")
+    layout = read_layout(prepared.setup)
+    paths = [path for source in sources for path in source.rglob(folder.name + "-*" + SUFFIX)]
+    parcels = sorted(map(unpack, paths), key=lambda parcel: parcel.packed_at)
+    lives = _lives(parcels)
+    shutil.rmtree(run.root, ignore_errors=True)
+    run.setup.mkdir(parents=True)
+    shutil.copy(prepared.plan, run.plan)
+    deaths = [death for n, own in lives.items() for death in _restore(run, layout, n, own)]
+    endings = [parcel.ending for parcel in parcels if parcel.ending]
+    bodies = (
+        endings[-1]["records"]
+        if endings
+        else [b for _, b in max((p.seen for p in parcels), key=len, default=[])]
+    )
+    if not bodies:
+        raise BadInput(f"none of {len(parcels)} parcels holds a record; see {run.logs}")
+    records = [parse_record(body) for body in bodies]
+    outages, host = Outages(run, records, deaths, cuts), load_scenario(folder / "scenario").host
+    programs = [Program("host", n, [], np.flatnonzero(host == n).tolist()) for n in range(layout.hosts)]
+    clearing_s = gather(run, records, [fault for program in programs for fault in outages.faults(program)])
+    kept = [parcel for own in lives.values() for parcel in own]
+    figures = {
+        "machines_missing": [n for n in range(len(layout.machines)) if n not in lives],
+        "ledgers_read_back": len(endings),
+        "records_seen": sum(len(parcel.seen) for parcel in kept),
+        "acts_seen": sum(act.hash is not None for parcel in kept for act in parcel.acts),
+        "holds_seen": sum(act.hash is None for parcel in kept for act in parcel.acts),
+        "contradictions": [found for own in lives.values() for found in _contradictions(own, records)],
+        "crashes": sorted({death.name for death in deaths if death.crash}),
+        "clock_offset_s": max(parcel.clock_offset_s for parcel in kept),
+        "clock_doubt_s": max(parcel.clock_doubt_s for parcel in kept),
+        "worst_s_by_the_leader": max(
+            (s for end in endings for s in end["clearing_s"].values()), default=None
+        ),
+        "server_cpu_s": [{role: round(s, 2) for role, s in end["cpu_s"].items() if s} for end in endings],
+        "killed_after_gate_s": _kills(layout, kept, records),
+        "largest_parcel_bytes": max(path.stat().st_size for path in paths),
+    }
+    (run.root / "machines.json").write_bytes(msgspec.json.format(msgspec.json.encode(figures)))
+    return write_summary(run, records, clearing_s, None), figures
+
+
+def _lives(parcels: Sequence[Parcel]) -> dict[int, list[Parcel]]:
+    """By machine, the newest parcel from each machine that has had that number."""
+    lives: defaultdict[int, list[Parcel]] = defaultdict(list)
+    for parcel in parcels:
+        own = lives[parcel.machine]
+        if own and all(
+            getattr(parcel, key)[:1] == getattr(own[-1], key)[:1] for key in ("seen", "setpoints")
+        ):
+            own.pop()
+        own.append(parcel)
+    return lives
+
+
+def _restore(run: RunFolder, layout: Layout, index: int, lives: Sequence[Parcel]) -> list[Death]:
+    machine = layout.machines[index]
+    for parcel in lives:
+        for name, data in parcel.files.items():
+            (run.root / name).parent.mkdir(parents=True, exist_ok=True)
+            with (run.root / name).open("ab") as file:
+                file.write(data)
+        for data in parcel.setpoints if machine.host is not None else []:
+            path = run.journal(machine.host) / "setpoints" / str(Setpoints.from_bytes(data).interval)
+            path.parent.mkdir(parents=True, exist_ok=True)
+            path.write_bytes(data)
+    replaced = [Death(name, parcel.packed_at, -9) for parcel in lives[:-1] for name in machine.names]
+    return replaced + [death for parcel in lives for death in parcel.deaths]
+
+
+def _contradictions(lives: Sequence[Parcel], records: Sequence[Record]) -> Iterator[str]:
+    hashes, newest = {record.interval: record.hash for record in records}, -1
+    for parcel in lives:
+        who = f"machine {parcel.machine}"
+        bodies = [body for _, body in parcel.seen] + (parcel.ending["records"] if parcel.ending else [])
+        for record in map(parse_record, bodies):
+            if hashes.get(record.interval) != record.hash:
+                yield f"{who} read a record for interval {record.interval} that the ledger no longer has"
+        for act in (act for act in parcel.acts if act.hash is not None):
+            if hashes.get(act.interval) != act.hash:
+                yield f"{who} acted on a record for interval {act.interval} that is not in the ledger"
+            if act.interval < newest:
+                yield f"{who} acted on interval {act.interval} after interval {newest}"
+            if not act.journalled:
+                yield f"{who} has no journal of the setpoints that it acted on in interval {act.interval}"
+            newest = max(newest, act.interval)
+
+
+def _kills(layout: Layout, parcels: Sequence[Parcel], records: Sequence[Record]) -> dict[str, list[float]]:
+    """By role: how many machines died, and the first and last moments."""
+    after_s: defaultdict[str, list[float]] = defaultdict(list)
+    for parcel in parcels:
+        if layout.kills and parcel.struck_at and layout.kills.interval < len(records):
+            role = "leader" if layout.machines[parcel.machine].host is None else "hosts"
+            after_s[role].append(round(parcel.struck_at - records[layout.kills.interval].gate_closed_at, 2))
+    return {role: [len(times), min(times), max(times)] for role, times in after_s.items()}

@@ -1,0 +1,80 @@
+"""`python -m benchmarks.machines.node WORK NAME`: a host whose acts are witnessed, or a coordinator."""
+
+import os
+import signal
+import sys
+from collections.abc import Callable, Iterable
+from pathlib import Path
+
+from benchmarks.machines.layout import read_layout
+from benchmarks.machines.logbook import Logbook, append
+from hushgrid.coordinator import service as coordinator_service
+from hushgrid.coordinator.config import CoordinatorConfig
+from hushgrid.harness.faults import FaultyHost, Relay
+from hushgrid.harness.feed import Feed
+from hushgrid.harness.run_folder import RunFolder
+from hushgrid.harness.stage import ProcessStage, note_start
+from hushgrid.host import service as host_service
+from hushgrid.host.config import HostConfig
+from hushgrid.host.journal import FileJournal
+from hushgrid.market.setpoints import Setpoints
+from hushgrid.wire import messages as m
+from hushgrid.wire.config import load_config
+from hushgrid.wire.world import Membership, Node, Peer, World
+
+
+class _WitnessedFeed(Feed):
+    def __init__(self, path: Path, intervals: int, acts: Path) -> None:
+        super().__init__(path, intervals)
+        self._acts = acts
+
+    def act(self, setpoints: Setpoints) -> None:
+        append(self._acts, setpoints.to_bytes())
+
+
+class _Doomed(Relay):
+    """The leader that opens this interval dies as it calls the roll of an exact pass. Its successor lives."""
+
+    def __init__(self, world: World, interval: int, mark: Path) -> None:
+        super().__init__(world)
+        self._interval, self._mark = interval, mark
+        self._opened = self._due = False
+
+    def send(self, peers: Iterable[Peer], message: m.Message) -> None:
+        self.world.send(peers, message)
+        if isinstance(message, m.Announce) and message.interval == self._interval:
+            self._opened |= message.number == 1
+            self._due = self._opened and message.exact
+        elif isinstance(message, m.RollCall) and self._due:
+            self._mark.touch()
+            os.kill(os.getpid(), signal.SIGKILL)
+
+
+def _serve_host(run: RunFolder, name: str) -> None:
+    plan, config = run.read_plan(), load_config(run.config(name), HostConfig)
+    number = config.number
+
+    def build(world: World, membership: Membership) -> Node:
+        stage = ProcessStage(run.notes(number), run.counts(number))
+        journal = FileJournal(run.journal(number), config.keep_intervals)
+        feed = _WitnessedFeed(run.feed(number), plan.intervals, Logbook(run.root).acts)
+        node = FaultyHost(world, stage, plan.faults, number, membership, config.timetable, journal, feed)
+        note_start(run.starts(number), config.data_dir)
+        return node
+
+    host_service.serve(config, build)
+
+
+def _serve_coordinator(run: RunFolder, name: str) -> None:
+    kills, mark = read_layout(run.setup).kills, Logbook(run.root).doomed
+
+    def wrap(world: World, build: Callable[[World], Node]) -> Node:
+        return build(world if kills is None or mark.exists() else _Doomed(world, kills.interval, mark))
+
+    coordinator_service.serve(load_config(run.config(name), CoordinatorConfig), wrap)
+
+
+if __name__ == "__main__":
+    (_serve_host if sys.argv[2].startswith("host") else _serve_coordinator)(
+        RunFolder(Path(sys.argv[1])), sys.argv[2]
+    )

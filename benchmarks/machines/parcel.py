@@ -1,0 +1,98 @@
+"""One machine's results in one small file. Nothing is rounded; only logs are cut short.
+
+A host's times of acting are put on the clock of the coordinator that signed each record.
+"""
+
+import lzma
+import time
+from dataclasses import replace
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from benchmarks.machines.clocks import ahead_s
+from benchmarks.machines.layout import read_layout
+from benchmarks.machines.logbook import Logbook, entries
+from hushgrid.harness.run_folder import RunFolder
+from hushgrid.harness.supervisor import Death
+from hushgrid.host.journal import FileJournal
+from hushgrid.market.setpoints import Setpoints
+from hushgrid.wire.messages import SignedRecord
+
+SUFFIX = ".parcel"
+_LOG_TAIL_BYTES = {"host": 4000, "coordinator": 100_000, "ledger": 30_000}
+
+
+class Act(msgspec.Struct, frozen=True, array_like=True):
+    """What the equipment was told, as witnessed off the host's disk."""
+
+    interval: int
+    hash: str | None
+    journalled: bool
+    """The journal, as it is now, gives those devices the same setpoints."""
+
+
+class Parcel(msgspec.Struct, kw_only=True):
+    machine: int
+    packed_at: float
+    deaths: list[Death]
+    struck_at: float | None
+    files: dict[str, bytes]
+    """Logs and the harness's notes, by their paths in a run's folder."""
+    setpoints: list[bytes] = []
+    acts: list[Act] = []
+    clock_offset_s: float = 0.0
+    clock_doubt_s: float = 0.0
+    seen: list[tuple[float, bytes]] = []
+    ending: dict[str, Any] | None = None
+
+
+def pack(work: Path, index: int, path: Path) -> None:
+    run, book = RunFolder(work), Logbook(work)
+    machine = read_layout(run.setup).machines[index]
+    logs = {run.log(name): _LOG_TAIL_BYTES[name.split("-")[0]] for name in machine.names}
+    notes = [] if machine.host is None else [of(machine.host) for of in (run.notes, run.starts, run.counts)]
+    parcel = Parcel(
+        machine=index,
+        packed_at=time.time(),
+        deaths=entries(book.deaths),
+        struck_at=book.struck.stat().st_mtime if book.struck.exists() else None,
+        files={
+            str(file.relative_to(work)): file.read_bytes()[-logs.get(file, 0) :]
+            for file in [*logs, *notes]
+            if file.exists()
+        },
+        seen=entries(book.seen),
+        ending=next(reversed(entries(book.ending)), None),
+    )
+    if machine.host is not None:
+        _add_journal(parcel, FileJournal(run.journal(machine.host), None), book)
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_bytes(lzma.compress(msgspec.msgpack.encode(parcel)))
+
+
+def unpack(path: Path) -> Parcel:
+    return msgspec.msgpack.decode(lzma.decompress(path.read_bytes()), type=Parcel)
+
+
+def _add_journal(parcel: Parcel, journal: FileJournal, book: Logbook) -> None:
+    readings, saved = entries(book.clock), {}
+    for interval in journal.intervals("setpoints"):
+        setpoints = saved[interval] = Setpoints.from_bytes(journal.load("setpoints", interval) or b"")
+        if (at := np.fmax.reduce(setpoints.acted_at, initial=0.0)) > 0:
+            signer = msgspec.msgpack.decode(journal.load("record", interval) or b"", type=SignedRecord).signer
+            offset_s, doubt_s = ahead_s(readings, signer, float(at))
+            parcel.clock_offset_s = max(parcel.clock_offset_s, abs(offset_s))
+            parcel.clock_doubt_s = max(parcel.clock_doubt_s, doubt_s)
+            setpoints = replace(setpoints, acted_at=setpoints.acted_at + offset_s)
+        parcel.setpoints.append(setpoints.to_bytes())
+    for act in map(Setpoints.from_bytes, entries(book.acts)):
+        parcel.acts.append(Act(act.interval, act.hash, _agrees(act, saved.get(act.interval))))
+
+
+def _agrees(act: Setpoints, saved: Setpoints | None) -> bool:
+    if saved is None or saved.hash != act.hash:
+        return False
+    return np.array_equal(act.setpoint_kw, saved.setpoint_kw[np.isin(saved.agent, act.agent)])

@@ -1,0 +1,180 @@
+"""One machine's part in a run, from unpacking the kit until the last interval has been dealt with.
+
+Machines need no orders beyond the same command, given to each at roughly the same time. A coordinator starts
+only when every host has been up for a while, so that no link is first dialled inside a clearing. Nodes that
+die are restarted. After a power cut, or on an empty machine, give the same command again.
+"""
+
+import os
+import sys
+import tarfile
+import time
+from collections.abc import Callable
+from contextlib import closing, suppress
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from benchmarks.machines import clocks
+from benchmarks.machines.layout import FILE, Layout, read_layout
+from benchmarks.machines.logbook import Logbook, append, entries
+from hushgrid.coordinator.config import HEALTH_FILE
+from hushgrid.harness.feed import write_feeds
+from hushgrid.harness.recipe import sample_bids
+from hushgrid.harness.run_folder import RunFolder
+from hushgrid.harness.supervisor import Program, Supervisor
+from hushgrid.host.config import HostConfig
+from hushgrid.host.journal import FileJournal
+from hushgrid.ledger.location import LedgerFile, open_reader
+from hushgrid.ledger.record import Record
+from hushgrid.ledger.store import LedgerReader, Unavailable
+from hushgrid.wire.config import load_config, load_table
+from hushgrid.wire.membership import FileMembership
+
+_TICK_S, _VICTIM_TICK_S, _LEDGER_EVERY_S = 0.2, 0.01, 0.5
+_ABSENT_HOSTS_S = 90.0
+_LINGER_S = 3.0
+_RETURN_S = 10.0
+
+
+class GaveUp(Exception):
+    """The time allowed has passed."""
+
+
+def unpack(kit: Path, index: int, work: Path, disks: Path) -> Layout:
+    """Takes only this machine's own keys from the kit, and makes its host's bids."""
+    run, ready = RunFolder(work), work / "unpacked"
+    if ready.exists():
+        return read_layout(run.setup)
+    with tarfile.open(kit) as archive:
+        archive.extract(f"setup/{FILE}", work, filter="data")
+        layout = read_layout(run.setup)
+        machine = layout.machines[index]
+        own = [*machine.names, *(["ledger"] if machine.host is None else [])]
+        wanted = [one for one in archive if one.name.count("/") < 2 or one.name.split("/")[1] in own]
+        archive.extractall(work, [one for one in wanted if one.isfile()], filter="data")
+    disks.mkdir(parents=True, exist_ok=True)
+    (work / "nodes").unlink(missing_ok=True)
+    (work / "nodes").symlink_to(disks.absolute())
+    if machine.host is not None:
+        host = FileMembership(load_config(run.config(f"host-{machine.host}"), HostConfig)).fleet.host
+        own_bids = (bids.select(host[bids.agent] == machine.host) for bids in sample_bids(layout.recipe))
+        write_feeds([run.feed(machine.host)], np.zeros_like(host), layout.recipe.intervals, own_bids)
+    ready.touch()
+    return layout
+
+
+class Player:
+    def __init__(self, layout: Layout, index: int, work: Path, timeout_s: float, settle_s: float) -> None:
+        self._layout, self._index, self._machine = layout, index, layout.machines[index]
+        self._run, self._book = RunFolder(work.absolute()), Logbook(work)
+        self._give_up_s, self._settle_s = time.monotonic() + timeout_s, settle_s
+        self._nodes = Supervisor(self._run, [self._program(name) for name in self._machine.names])
+        self._deaths_noted = 0
+        self._back_at: float | None = None
+        self._omen = self._omen_of_death()
+
+    def play(self) -> None:
+        if self._book.alive.exists():
+            self._note_deaths_at(self._book.alive.stat().st_mtime)
+        if self._machine.coordinator is not None:
+            self._nodes.kill(f"coordinator-{self._machine.coordinator}", hold=True)
+        self._nodes.start()
+        with closing(self._nodes):
+            if self._machine.host is None:
+                self._serve()
+            else:
+                self._host(self._machine.host)
+
+    def _host(self, number: int) -> None:
+        self._wait(self._run.starts(number).exists)
+        clocks.ask_time(self._layout, self._index, self._book.clock)
+        journal, last = FileJournal(self._run.journal(number), None), self._layout.recipe.intervals - 1
+        self._wait(lambda: journal.load("setpoints", last) is not None)
+        self._wait(lambda: False, _LINGER_S / 3)
+
+    def _serve(self) -> None:
+        number, layout = self._machine.coordinator, self._layout
+        if number is not None:
+            askers = clocks.tell_time(layout, self._index)
+            if not layout.timetabled and not self._book.seen.exists():
+                self._wait(lambda: len(askers) >= layout.hosts, _ABSENT_HOSTS_S)
+                self._wait(lambda: False, self._settle_s)
+            self._nodes.revive(f"coordinator-{number}")
+        ledger = load_table(self._run.setup / "ledger" / "client" / "ledger.toml", LedgerFile).ledger
+        with closing(open_reader(ledger)) as reader:
+            seen = len(entries(self._book.seen))
+            self._read(reader, seen, lambda record: append(self._book.seen, (time.time(), record.body)))
+            records = self._read(reader, 0, lambda _: None)
+        if layout.kills and not self._book.struck.exists():  # the dead will want to catch up
+            back_at = records[layout.kills.interval].committed_at + layout.kills.down_s + _RETURN_S
+            self._wait(lambda: time.time() > back_at)
+        self._wait(lambda: False, _LINGER_S)
+        ending = {
+            "records": [record.body for record in records],
+            "cpu_s": self._nodes.meter.cpu_s(records[0].gate_closed_at, records[-1].committed_at),
+            "clearing_s": self._led_s(),
+        }
+        append(self._book.ending, ending)
+
+    def _read(self, reader: LedgerReader, first: int, each: Callable[[Record], None]) -> list[Record]:
+        records: list[Record] = []
+        while first + len(records) < self._layout.recipe.intervals:
+            self._wait(lambda: False, _LEDGER_EVERY_S)
+            with suppress(Unavailable):
+                for record in reader.read(first + len(records), 256):
+                    each(record)
+                    records.append(record)
+        return records
+
+    def _led_s(self) -> dict[str, float]:
+        path = self._run.disk(f"coordinator-{self._machine.coordinator}") / HEALTH_FILE
+        return msgspec.json.decode(path.read_bytes())["health"]["clearing_s"] if path.exists() else {}
+
+    def _wait(self, done: Callable[[], bool], at_most_s: float = np.inf) -> None:
+        until_s = time.monotonic() + at_most_s
+        while not done() and time.monotonic() < until_s:
+            if time.monotonic() > self._give_up_s:
+                raise GaveUp
+            self._book.alive.touch()
+            self._strike()
+            for death in self._nodes.deaths[self._deaths_noted :]:
+                append(self._book.deaths, death)
+                self._deaths_noted += 1
+            time.sleep(_VICTIM_TICK_S if self._omen else _TICK_S)
+
+    def _omen_of_death(self) -> Callable[[], bool] | None:
+        kills, host = self._layout.kills, self._machine.host
+        if kills is None or self._book.struck.exists():
+            return None
+        if host in kills.hosts:
+            return lambda: (
+                FileJournal(self._run.journal(host), None).load("passes", kills.interval) is not None
+            )
+        return None if self._machine.coordinator is None else self._book.doomed.exists
+
+    def _strike(self) -> None:
+        """Kill all that this machine runs when its time has come, and bring it back later."""
+        if self._omen and self._layout.kills and self._omen():
+            self._book.struck.touch()
+            self._omen, self._back_at = None, time.monotonic() + self._layout.kills.down_s
+            for name in reversed(self._nodes.names):
+                self._nodes.kill(name, hold=True)
+        if self._back_at is not None and time.monotonic() > self._back_at:
+            self._back_at = None
+            for name in self._nodes.names:
+                self._nodes.revive(name)
+
+    def _note_deaths_at(self, at: float) -> None:
+        for name in self._machine.names:
+            append(self._book.deaths, (name, at, -9))
+
+    def _program(self, name: str) -> Program:
+        role, number = name.split("-")
+        argv = ["benchmarks.machines.node", str(self._run.root), name]
+        if role == "ledger":
+            config = self._run.setup / "ledger" / f"member-{number}" / "member.toml"
+            argv = ["hushgrid.cli", "ledger", "member", str(config)]
+        path = {"PYTHONPATH": os.pathsep.join(sys.path)}
+        return Program(role, int(number), [sys.executable, "-P", "-m", *argv], env=path)

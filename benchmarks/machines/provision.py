@@ -1,0 +1,60 @@
+"""Makes a run's scenario, and its kit: the keys and configs of every machine, in one small file.
+
+The kit holds no bids. It does hold every node's key, so it is for measuring and never for a deployment.
+"""
+
+import tarfile
+import time
+from pathlib import Path
+
+import msgspec
+
+from benchmarks.machines import layout as at
+from hushgrid.harness.folders import new_folder
+from hushgrid.harness.generate import generate
+from hushgrid.harness.ports import allow_open_files
+from hushgrid.harness.prepare import Options, prepare, release
+from hushgrid.harness.run_folder import RunFolder
+from hushgrid.harness.scenario import load_scenario
+from hushgrid.ledger.location import LedgerConfig
+from hushgrid.ledger.member.config import Address
+from hushgrid.ledger.member.provision import provision as provision_members
+from hushgrid.wire.world import Peer
+
+
+def provision(folder: Path, kit: Path, layout: at.Layout, options: Options, first_gate_in_s: float) -> None:
+    allow_open_files()
+    with new_folder(folder):
+        generate(folder / "scenario", layout.recipe)
+        scenario, run = load_scenario(folder / "scenario"), RunFolder(folder / "prepared")
+        assert scenario.host is not None
+        prepare(run, scenario, scenario.host, _addresses(layout), _ledger(run, layout), options)
+        for host in range(layout.hosts):
+            run.feed(host).unlink()
+        release(run, time.time() + first_gate_in_s if layout.timetabled else None)
+        (run.setup / at.FILE).write_bytes(msgspec.json.encode(layout))
+        kit.parent.mkdir(parents=True, exist_ok=True)
+        with tarfile.open(kit, "w:gz", format=tarfile.GNU_FORMAT) as archive:
+            archive.add(run.setup, run.setup.name)
+
+
+def _addresses(layout: at.Layout) -> dict[Peer, str]:
+    addresses = {}
+    for machine in layout.machines:
+        if machine.coordinator is not None:
+            port = layout.port + at.COORDINATOR_PORT
+            addresses[Peer("coordinator", machine.coordinator)] = f"{machine.address}:{port}"
+        if machine.host is not None:
+            addresses[Peer("host", machine.host)] = f"{machine.address}:{layout.port + at.HOST_PORT}"
+    return addresses
+
+
+def _ledger(run: RunFolder, layout: at.Layout) -> LedgerConfig:
+    """With every path relative, since machines choose their own folders."""
+    ports = range(layout.port + at.LEDGER_PORT, layout.port + at.LEDGER_PORT + 4)
+    members = [Address(machine.address, *ports) for machine in layout.machines if machine.ledger is not None]
+    disks = [RunFolder(Path("../../..")).disk(f"ledger-{number}") for number in range(len(members))]
+    ledger = provision_members(run.setup / "ledger", members, disks, tls=True).ledger
+    files = {key: getattr(ledger, key) for key in ("ca_file", "cert_file", "key_file")}
+    relative = {key: Path("..", file.relative_to(run.setup.absolute())) for key, file in files.items()}
+    return msgspec.structs.replace(ledger, path=LedgerConfig().path, **relative)
