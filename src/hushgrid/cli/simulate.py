@@ -6,22 +6,31 @@ import os
 import traceback
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import nullcontext
+from multiprocessing import get_context
 
 from hushgrid.harness.simulator.campaign import play
+from hushgrid.harness.simulator.planted import BUGS
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--seed", type=int, default=0, help="the first seed (default 0)")
     parser.add_argument("--seeds", type=int, default=1, help="how many; a single one is told in full")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)), help="processes to use")
+    parser.add_argument("--plant", choices=BUGS, help="plant this bug, to see it caught")
 
 
 def main(arguments: argparse.Namespace) -> int:
     logging.disable()
+    with BUGS[arguments.plant]() if arguments.plant else nullcontext():
+        return _simulate(arguments)
+
+
+def _simulate(arguments: argparse.Namespace) -> int:
     if arguments.seeds == 1:
         return _tell(arguments.seed)
     seeds, failed, tally = range(arguments.seed, arguments.seed + arguments.seeds), 0, Counter[str]()
-    with ProcessPoolExecutor(max(1, arguments.jobs)) as pool:
+    with ProcessPoolExecutor(max(1, arguments.jobs), get_context("fork")) as pool:
         for seed, (findings, counts) in zip(seeds, pool.map(_try, seeds, chunksize=4), strict=True):
             tally += counts
             failed += bool(findings)
@@ -38,7 +47,8 @@ def _try(seed: int) -> tuple[list[str], Counter[str]]:
     except Exception:
         return [traceback.format_exc(limit=-2)], Counter()
     outcomes = (f"interval:{record.reason or 'fresh'}" for record in cluster.ledger.records)
-    return findings, Counter([*outcomes, *(f"fault:{line.split()[2]}" for line in struck)])
+    dropped = (f"dropped:{reason}" for reason in cluster.network.dropped.elements())
+    return findings, Counter([*outcomes, *dropped, *(f"fault:{line.split()[2]}" for line in struck)])
 
 
 def _tell(seed: int) -> int:

@@ -31,6 +31,10 @@ class Fleet:
     def agents(self) -> int:
         return len(self.host)
 
+    @property
+    def limits(self) -> tuple[float, float]:
+        return self.price_floor, self.price_cap
+
     @cached_property
     def homes(self) -> Flags:
         return self.active & ~self.generator

@@ -1,9 +1,8 @@
 """The roll call: who is present, which edges count, and the way to the reader.
 
 An edge counts if both ends are present and the receiver heard any secret round on it. A device sits out if
-it has too little cover, or if it is in an island, whose sum the total would otherwise show. Cover is judged
-on what was heard, so one device sitting out can't void its neighbours' cover in turn; the rare device that
-is left bare by that refuses to give its will, and is evicted.
+it has too little cover, or if it is in an island, whose sum the total would otherwise show. With twelve edges
+and a need for two, one device sitting out almost never makes another do so.
 
 Routes are the coordinator's to choose. That gives it nothing: wills are safe to show to anyone.
 """
@@ -15,6 +14,8 @@ import numpy as np
 from hushgrid.consensus.wiring import Graph
 from hushgrid.market.units import Flags, Index, Ints
 
+MAY_SIT_OUT = 0.002
+"""The share of live devices that a pass may lose for want of cover. Beyond it the pass is run again."""
 _READERS_TRIED = 4
 
 
@@ -25,7 +26,10 @@ def covered(edges: Ints, present_agents: int) -> Flags:
 
 @dataclass(frozen=True, eq=False)
 class Roll:
+    answered: Flags
     present: Flags
+    unheard: Index
+    """Edges between devices that answered, on which nothing got through."""
     counted: np.ndarray
     """int8 by edge: the secret round that counts, or -1."""
     route: Index
@@ -35,21 +39,29 @@ class Roll:
 
 def call_roll(graph: Graph, answered: Flags, heard: np.ndarray, draw: int) -> Roll:
     """`heard` is by edge: the newest secret round that its receiver heard. `draw` picks the reader."""
-    usable = (heard >= 0) & answered[graph.src] & answered[graph.dst]
-    in_edges, out_edges = (
-        np.bincount(end[usable], minlength=len(answered)) for end in (graph.dst, graph.src)
-    )
-    present = answered & covered(in_edges + out_edges, int(answered.sum()))
-    _void(graph, usable, np.flatnonzero(answered & ~present))
+    counted, present = heard.copy(), answered.copy()
+    _void(graph, counted, np.flatnonzero(~answered))
+    void = np.flatnonzero(counted < 0).astype(np.int32)
+    unheard = void[answered[graph.src[void]] & answered[graph.dst[void]]]
+    while True:
+        ends = np.concatenate([graph.src[void], graph.dst[void]])
+        edges = graph.degree - np.bincount(ends, minlength=len(present))
+        bare = np.flatnonzero(present & ~covered(edges, int(answered.sum())))
+        if not len(bare):
+            break
+        present[bare] = False
+        _void(graph, counted, bare)
+        void = np.flatnonzero(counted < 0).astype(np.int32)
+    usable = counted >= 0
     route, depth = _routes(graph, present, usable, draw)
     islands = _islands(graph, present, usable, depth)
     present[islands] = False
-    _void(graph, usable, islands)
-    return Roll(present, np.where(usable, heard, -1).astype(np.int8), route, depth)
+    _void(graph, counted, islands)
+    return Roll(answered, present, unheard, counted, route, depth)
 
 
-def _void(graph: Graph, usable: Flags, agents: Ints) -> None:
-    usable[graph.out_of.of_all(agents)] = usable[graph.into.of_all(agents)] = False
+def _void(graph: Graph, counted: np.ndarray, agents: Ints) -> None:
+    counted[graph.out_of.of_all(agents)] = counted[graph.into.of_all(agents)] = -1
 
 
 def _routes(graph: Graph, present: Flags, usable: Flags, draw: int) -> tuple[Index, Index]:
@@ -60,23 +72,31 @@ def _routes(graph: Graph, present: Flags, usable: Flags, draw: int) -> tuple[Ind
         candidates = np.flatnonzero(untried)
         if len(candidates) <= most:
             break
-        route, depth = _paths_to(graph, usable, int(candidates[draw % len(candidates)]))
+        route, depth = _paths_to(graph, present, usable, int(candidates[draw % len(candidates)]))
         untried &= depth < 0
         if (reached := int((depth >= 0).sum())) > most:
             best, most = (route, depth), reached
     return best
 
 
-def _paths_to(graph: Graph, usable: Flags, reader: int) -> tuple[Index, Index]:
-    route, depth = np.full((2, graph.fleet.agents), -1, np.int32)
-    frontier, level = np.array([reader]), 0
+def _paths_to(graph: Graph, present: Flags, usable: Flags, reader: int) -> tuple[Index, Index]:
+    """Breadth first, from the frontier's edges or from those of the unreached, whichever are fewer."""
+    route, depth = np.full((2, len(present)), -1, np.int32)
+    waiting, left = present.copy(), int(present.sum())
+    frontier, level = np.array([reader], np.int32), 0
     while len(frontier):
-        depth[frontier] = level
-        edges = graph.into.of_all(frontier)
-        edges = edges[usable[edges] & (depth[graph.src[edges]] < 0)]
-        senders = graph.src[edges]
+        depth[frontier], waiting[frontier] = level, False
+        left -= len(frontier)
+        if len(frontier) <= left:
+            edges = graph.into.of_all(frontier)
+            edges = edges.compress(waiting.take(graph.src.take(edges)))
+        else:
+            edges = graph.out_of.of_all(np.flatnonzero(waiting))
+            edges = edges.compress((depth == level).take(graph.dst.take(edges)))
+        edges = edges.compress(usable.take(edges))
+        senders = graph.src.take(edges)
         route[senders] = edges
-        frontier, level = senders[route[senders] == edges], level + 1
+        frontier, level = np.sort(senders.compress(route.take(senders) == edges)), level + 1
     return route, depth
 
 

@@ -103,6 +103,16 @@ class Settlement:
         }
         return {fact: needed[~self._known[fact][needed]] for fact, needed in self._needed.items()}
 
+    def stripped(self) -> int:
+        """How many live devices have only evicted neighbours left. They would refuse, and be evicted too."""
+        graph, secret = self._graph, (Fact.SECRET_SENT, Fact.SECRET_HEARD)
+        asked = np.concatenate([self.holders(fact, self._needed[fact]) for fact in secret])
+        agents, lost = np.unique(asked[self._live[asked]], return_counts=True)
+        agents, lost = agents[lost >= 2], lost[lost >= 2]  # the roll call left each with at least two
+        leaving, entering = (self._counted(side.of_all(agents)) for side in (graph.out_of, graph.into))
+        ends = np.searchsorted(agents, np.concatenate([graph.src[leaving], graph.dst[entering]]))
+        return int((np.bincount(ends, minlength=len(agents)) == lost).sum())
+
     def holders(self, fact: Fact, about: Index) -> Index:
         if fact is Fact.MASS:
             return about

@@ -50,14 +50,18 @@ class Groups:
 
     def __init__(self, keys: Index, groups: int) -> None:
         self._order = sort_order(keys).astype(np.int32)
-        self._count = np.bincount(keys, minlength=groups).astype(np.int32)
-        self._start = (np.cumsum(self._count) - self._count).astype(np.int32)
+        self.count = np.bincount(keys, minlength=groups).astype(np.int32)
+        self._start = (np.cumsum(self.count) - self.count).astype(np.int32)
+        even = len(keys) and (self.count == self.count[0]).all()  # as they are in a whole fleet's rings
+        self._table = self._order.reshape(groups, -1) if even else None
 
     def of(self, key: int) -> Index:
-        return self._order[self._start[key] : self._start[key] + self._count[key]]
+        return self._order[self._start[key] : self._start[key] + self.count[key]]
 
     def of_all(self, keys: Ints | Index) -> Index:
-        count = self._count[keys]
+        if self._table is not None:
+            return self._table.take(keys, axis=0).reshape(-1)
+        count = self.count[keys]
         shift = np.repeat(self._start[keys] - (np.cumsum(count) - count), count)
         members: Index = self._order[shift + np.arange(len(shift))]
         return members
@@ -65,7 +69,7 @@ class Groups:
     def positions(self) -> Index:
         """Each member's position within its group."""
         position = np.empty(len(self._order), np.int32)
-        position[self._order] = np.arange(len(position)) - np.repeat(self._start, self._count)
+        position[self._order] = np.arange(len(position)) - np.repeat(self._start, self.count)
         return position
 
 
@@ -75,6 +79,7 @@ class Graph:
         edges = edges.take(sort_order(fleet.host[edges.src]))
         self.fleet, self.src, self.dst = fleet, edges.src, edges.dst
         self.out_of, self.into = Groups(self.src, fleet.agents), Groups(self.dst, fleet.agents)
+        self.degree = self.out_of.count + self.into.count
         self.out_of_host = Groups(fleet.host[self.src], fleet.hosts)
         self.into_host = Groups(fleet.host[self.dst], fleet.hosts)
         self.out_position, self.in_position = self.out_of_host.positions(), self.into_host.positions()

@@ -25,6 +25,7 @@ _WHY_STALE = {
     "deadline": "No answer could be shown right before the deadline.",
     "no_certificate": "No pass produced an answer that could be shown right.",
     "too_few_homes": "Too few homes took part to keep each one's usage hidden.",
+    "too_little_cover": "Some homes had too few live neighbours to stay hidden, and may not be left out.",
     "shortage": "Demand exceeds supply even at the price cap",
     "surplus": "Supply exceeds demand even at the price floor",
 }

@@ -14,9 +14,11 @@ from hushgrid.consensus.certificate import Totals
 from hushgrid.consensus.fleet import Fleet
 from hushgrid.consensus.masks import scouting_spread_kw
 from hushgrid.consensus.open_rounds import gossip_rounds
+from hushgrid.consensus.roll_call import MAY_SIT_OUT, Roll
 from hushgrid.consensus.wiring import Graph
 from hushgrid.coordinator.coordinator_pass import CoordinatorPass, Steps
 from hushgrid.coordinator.tuning import Tuning
+from hushgrid.coordinator.watch import Patience
 from hushgrid.market.ladder import Bracket, Imbalance, Ladder, Search
 from hushgrid.market.units import UNITS_PER_KW, Flags, balance_tolerance_kw
 from hushgrid.wire import messages as m
@@ -25,7 +27,6 @@ from hushgrid.wire.world import World
 log = logging.getLogger(__name__)
 
 _STANDBYS_BEYOND = 0.1  # of the agents off the roster
-_MAY_SIT_OUT = 0.002
 _SCOUTING_SIGMAS = 4.0
 _LEAST_DRIFT = 0.004
 _RETRY_S = 0.25
@@ -50,6 +51,7 @@ class Gate:
     passes_before: int
     """Run by an earlier leader."""
     last_price: float | None
+    on_probation: frozenset[int]
 
 
 class Clearing:
@@ -72,7 +74,8 @@ class Clearing:
         self.refusal = "deadline"
         """What to record if time runs out."""
         self._fanout = tuning.fanout
-        self._thin_rolls = self._uncertified = self._short_rolls = 0
+        self._patience = Patience(tuning.silence_s, gate.on_probation)
+        self._thin_rolls = self._short_rolls = 0
 
     @property
     def rounds(self) -> int:
@@ -93,17 +96,24 @@ class Clearing:
                 if refusal.reason == "replayed_announcement" and refusal.pass_number >= self.passes:
                     self.passes = min(refusal.pass_number, self.passes + self._tuning.max_passes)
                     self.dropped.discard(host)
-        return Verdict("too_few_homes" if self.refusal == "too_few_homes" else "no_certificate")
+        return Verdict("no_certificate" if self.refusal == "deadline" else self.refusal)
 
     def _roster(self) -> Steps[set[int]]:
-        while True:
-            roster = (self._ready() & self._hosts) - self.dropped
-            if roster and self._fleet.host_homes[sorted(roster)].sum() >= self._fleet.min_homes:
-                return roster
+        """After an outage hosts come back one by one, so do not start with the first few."""
+        roster = (self._ready() & self._hosts) - self.dropped
+        settled_at = self._world.now()
+        while not self._enough(roster) or (self._world.now() < settled_at and roster != self._hosts):
             self.refusal, retry_at = "too_few_homes", self._world.now() + _RETRY_S
-            self.dropped.clear()
+            self._forgive()
             while self._world.now() < retry_at:
                 yield
+            before, roster = roster, self._ready() & self._hosts
+            if roster - before:
+                settled_at = self._world.now() + self._tuning.takeover_s
+        return roster
+
+    def _enough(self, roster: set[int]) -> bool:
+        return bool(roster and self._fleet.host_homes[sorted(roster)].sum() >= self._fleet.min_homes)
 
     def _announce(self, roster: set[int]) -> CoordinatorPass:
         self.passes += 1
@@ -124,21 +134,20 @@ class Clearing:
             fanout=self._fanout,
             patience_s=2 * self._tuning.silence_s * min(1 + self._thin_rolls, 4),
         )
-        graph = self._graphs(fleet, tuple(off_roster) if standbys else ())
-        return CoordinatorPass(self._world, graph, announce, roster, self._tuning.silence_s)
+        self._graph = self._graphs(fleet, tuple(off_roster) if standbys else ())
+        return CoordinatorPass(self._world, self._graph, announce, roster, self._patience)
 
     def _play(self, current: CoordinatorPass) -> Steps[Verdict | None]:
         fleet, ladder = self._fleet, self._ladder
-        answered, roll = yield from current.call_roll()
+        roll = yield from current.call_roll()
         if any(refusal.reason == "replayed_announcement" for refusal in current.refusals.values()):
             return None
-        if (answered & fleet.homes).sum() < fleet.min_homes:
+        if (roll.answered & fleet.homes).sum() < fleet.min_homes:
             return self._too_few(current)
-        if self._too_thin(answered, roll.present) or (roll.present & fleet.homes).sum() < fleet.min_homes:
+        if self._too_thin(roll) or (roll.present & fleet.homes).sum() < fleet.min_homes:
             return None
         self.refusal = "deadline"
-        rounds = min(gossip_rounds(self._fanout or 1, ladder.exact) << self._uncertified, m.MAX_ROUNDS - 10)
-        reports = yield from current.open_rounds(roll, rounds)
+        reports = yield from current.open_rounds(roll, gossip_rounds(self._fanout or 1, ladder.exact))
         if ladder.exact and (roll.present & fleet.generator & ~reports.alive).any():
             return None  # it could not report its setpoint, so do not take a total that can't be used
         settled = yield from current.settle(roll, reports)
@@ -183,7 +192,7 @@ class Clearing:
     def _certified(self, totals: Totals, allowed_kw: float) -> bool:
         if totals.bound_kw > allowed_kw:
             log.warning("pass %d of interval %d failed its certificate", self.passes, self._gate.interval)
-            self._uncertified += 1
+            self._fanout = 0  # if gossip was only too slow on this graph, gathering will not be
         return totals.bound_kw <= allowed_kw
 
     def _too_few(self, current: CoordinatorPass) -> Verdict | None:
@@ -193,19 +202,29 @@ class Clearing:
             self._short_rolls += 1
             if self._short_rolls >= 3 or not (current.gone or self.dropped):
                 return Verdict("too_few_homes")
-        self.dropped.clear()
+        self._forgive()
         return None
 
-    def _too_thin(self, answered: Flags, present: Flags) -> bool:
+    def _forgive(self) -> None:
+        self.dropped.clear()
+        self._patience = Patience(self._tuning.silence_s, frozenset())
+
+    def _too_thin(self, roll: Roll) -> bool:
         """Whether so many lack cover that the pass should be run again, on standbys and with more patience.
 
-        A host whose agents lack it twice is cut off from its neighbours, and the rest go on without it.
+        If it happens twice, the rest go on without any host that is cut off from its neighbours. But homes
+        are not left out for what befell their neighbours: that interval is refused.
         """
-        bare = answered & ~present
-        if bare.sum() <= _MAY_SIT_OUT * answered.sum():
+        bare = roll.answered & ~roll.present
+        if bare.sum() <= MAY_SIT_OUT * roll.answered.sum():
             return False
         if self._thin_rolls:
-            by_host = np.bincount(self._fleet.host[bare], minlength=self._fleet.hosts)
-            self.dropped |= set(np.flatnonzero(2 * by_host > self._fleet.host_sizes).tolist())
-        self._thin_rolls += 1
+            unheard = np.zeros_like(bare)
+            unheard[self._graph.src[roll.unheard]] = unheard[self._graph.dst[roll.unheard]] = True
+            host, hosts = self._fleet.host, self._fleet.hosts
+            cut_off = 2 * np.bincount(host[bare], minlength=hosts) > np.bincount(
+                host[roll.answered], minlength=hosts
+            )
+            self.dropped |= set(host[unheard & cut_off[host]].tolist())
+        self._thin_rolls, self.refusal = self._thin_rolls + 1, "too_little_cover"
         return True

@@ -44,6 +44,7 @@ class Coordinator:
         self._graphs = lru_cache(maxsize=3)(_graph)
         self._graphs(membership.fleet, ())
         self._connected: set[int] = set()
+        self._started_at = world.now()
         self.leader: Leader | None = None
         self._campaign: Future[bool] | None = None
         self._campaigned_at = self._confirmed_at = -np.inf
@@ -126,7 +127,9 @@ class Coordinator:
         elif self.leader is None:
             log.info("leading")
             setting = self._membership, self._timetable, self._ledger, self._tuning
-            self.leader = Leader(self._world, self._number, *setting, self._graphs, self._connected)
+            self.leader = Leader(
+                self._world, self._number, *setting, self._graphs, self._connected, self._started_at
+            )
 
     def _step_down(self, why: str) -> None:
         if self.leader:

@@ -7,13 +7,15 @@ from collections.abc import Callable, Collection, Generator
 from typing import Any, TypeVar
 
 import numpy as np
+from msgspec.structs import replace
 
 from hushgrid.consensus.certificate import Columns, Totals, certify
 from hushgrid.consensus.masks import SECRET_ROUNDS
-from hushgrid.consensus.roll_call import Roll, call_roll
+from hushgrid.consensus.roll_call import MAY_SIT_OUT, Roll, call_roll
 from hushgrid.consensus.settlement import Fact, Reports, Settlement
 from hushgrid.consensus.wiring import Graph, Groups
-from hushgrid.coordinator.watch import Watch
+from hushgrid.coordinator.neighbourhood import by_neighbour
+from hushgrid.coordinator.watch import Patience, Watch
 from hushgrid.market.ladder import Bracket
 from hushgrid.market.units import Flags, Index
 from hushgrid.wire import messages as m
@@ -25,11 +27,13 @@ Steps = Generator[None, None, T]
 Reply = m.Refusal | m.Pulse | m.Recheck | m.Present | m.Report | m.Answer | m.Dispatch
 
 _WATCH_EVERY_S = 0.02
+_WATCH_EVERY_S_A_HOST = 1e-5
+_OFF_ROSTER_FOR_ALL = 32  # a list this short costs less to send to all than to divide
 
 
 class CoordinatorPass:
     def __init__(
-        self, world: World, graph: Graph, announce: m.Announce, roster: set[int], silence_s: float
+        self, world: World, graph: Graph, announce: m.Announce, roster: set[int], patience: Patience
     ) -> None:
         self.announce, self.roster = announce, roster
         self.gone: set[int] = set()
@@ -37,7 +41,7 @@ class CoordinatorPass:
         self.rounds = 0
         self._world, self._graph, self._fleet = world, graph, graph.fleet
         self._columns = Columns.of(len(announce.probes), announce.fanout, self._fleet.agents)
-        self._watch = Watch(self._fleet.host_sizes, self._columns.open, roster, silence_s, world.now())
+        self._watch = Watch(self._fleet.host_sizes, self._columns.open, roster, patience, world.now())
         self._untold: list[int] = []
         self._awaited: set[int] = set()
         self._expected: tuple[type[Reply], Callable[[int, Any], None]] | None = None
@@ -68,8 +72,8 @@ class CoordinatorPass:
             self.gone.add(host)
             self._untold.append(host)
 
-    def call_roll(self) -> Steps[tuple[Flags, Roll]]:
-        """Who answered, and the roll. Nothing has been revealed yet, so the pass may be dropped here."""
+    def call_roll(self) -> Steps[Roll]:
+        """Nothing has been revealed yet, so the pass may be dropped here."""
         graph, fleet = self._graph, self._fleet
         answered, heard = np.zeros(fleet.agents, np.bool_), np.full(len(graph), -1, np.int8)
 
@@ -80,12 +84,12 @@ class CoordinatorPass:
                 raise Rejected("impossible_round")
             answered[agents], heard[edges] = view(present.alive, np.bool_, len(agents)), rounds
 
-        self._world.send([Peer("host", host) for host in sorted(self.roster)], self.announce)
+        self._announce()
         yield from self._collect(self.roster, m.Present, enter)
         self.rounds = SECRET_ROUNDS
         for host in self.gone:
             answered[fleet.agents_of(host)] = False
-        return answered, call_roll(graph, answered, heard, self.announce.pass_id)
+        return call_roll(graph, answered, heard, self.announce.pass_id)
 
     def open_rounds(self, roll: Roll, gossip_rounds: int) -> Steps[Reports]:
         graph, fleet, reports = self._graph, self._fleet, Reports.blank(self._graph)
@@ -127,12 +131,14 @@ class CoordinatorPass:
         return reports
 
     def settle(self, roll: Roll, reports: Reports) -> Steps[tuple[Flags, Totals] | None]:
-        """The participants and their totals. None, and nothing more is asked, if they become too few."""
+        """The participants and their totals. None, and nothing more is asked, if too few would be in them."""
         settlement = Settlement(self._graph, roll, reports, self._columns, gossip=self.announce.fanout > 0)
         step = 0
         while True:
             questions = settlement.questions()
             if (settlement.participants & self._fleet.homes).sum() < self._fleet.min_homes:
+                return None
+            if settlement.stripped() > MAY_SIT_OUT * roll.present.sum():
                 return None
             if not any(len(about) for about in questions.values()):
                 break
@@ -159,6 +165,16 @@ class CoordinatorPass:
         self._world.send([Peer("host", host) for host in hosts], propose)
         yield from self._collect(hosts, m.Dispatch, enter)
         return dict(sorted(setpoints_kw.items())) if len(setpoints_kw) == generators.sum() else None
+
+    def _announce(self) -> None:
+        """Without standbys the graph is the usual one, and a host needs to know only of its neighbours."""
+        announce, hosts = self.announce, sorted(self.roster)
+        if announce.standbys or len(announce.off_roster) <= _OFF_ROSTER_FOR_ALL:
+            self._world.send([Peer("host", host) for host in hosts], announce)
+            return
+        news = by_neighbour(self._graph, announce.off_roster)
+        for host in hosts:
+            self._world.send([Peer("host", host)], replace(announce, off_roster=news.get(host, [])))
 
     def _ask(self, settlement: Settlement, questions: dict[Fact, Index], step: int) -> Steps[None]:
         graph, fleet = self._graph, self._fleet
@@ -201,17 +217,19 @@ class CoordinatorPass:
     ) -> Steps[None]:
         self._awaited, self._expected = set(hosts) - self.gone, (kind, enter)
         self._watch.expect(self._awaited, watched_at := self._world.now())
+        every_s = max(_WATCH_EVERY_S, _WATCH_EVERY_S_A_HOST * self._fleet.hosts)
         while self._awaited:
             yield
-            if self._world.now() - watched_at >= _WATCH_EVERY_S or not self._awaited:
+            if self._world.now() - watched_at >= every_s or not self._awaited:
                 for host in self._watch.give_up(watched_at := self._world.now()):
                     self.lose(host)
                 self._tell_gone()
 
     def _tell_gone(self) -> None:
-        if self._untold:
-            audience = sorted((self.roster - self.gone).union(self._untold))
-            self._world.send(
-                [Peer("host", host) for host in audience], m.Gone(self.announce.pass_id, self._untold)
-            )
-            self._untold = []
+        """Tell each host that it is given up on, and its neighbours."""
+        untold, self._untold = self._untold, []
+        for host in untold:
+            self._world.send([Peer("host", host)], m.Gone(self.announce.pass_id, [host]))
+        for host, gone in sorted(by_neighbour(self._graph, untold).items()):
+            if host in self.roster and host not in self.gone:
+                self._world.send([Peer("host", host)], m.Gone(self.announce.pass_id, gone))

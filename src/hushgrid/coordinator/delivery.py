@@ -3,6 +3,8 @@
 A host is sent records only in order, starting where its own `Hello` said. It is told that a record is the
 newest only on the strength of a ledger operation that began after that `Hello`: a host that lost its disk
 can then never be led back to an older setpoint, even by a leader that has been deposed without knowing.
+
+All hosts are looked at once for each new record or directory. In between, only those that may be behind are.
 """
 
 import statistics
@@ -28,6 +30,7 @@ class Standing:
     """The first interval whose record it has not been sent."""
     acted: int
     clock_offset_s: float
+    stall_s: float = 0.0
 
 
 class Delivery:
@@ -37,15 +40,21 @@ class Delivery:
         self._world, self._number, self._membership, self._ledger = world, number, membership, ledger
         self.hosts: dict[int, Standing] = {}
         self.greeted_at = world.now()
+        self._may_lack_directory: set[int] = set()
+        self._may_lack_records: set[int] = set()
+        self._version = self._next_interval = -1
         self._reading: tuple[Future[tuple[Record | None, list[Record]]], dict[int, Standing]] | None = None
 
     def greet(self, host: int, hello: m.Hello, next_interval: int) -> None:
         first = hello.next_interval if hello.head_hash else max(0, next_interval - _HISTORY_FOR_AN_EMPTY_HOST)
         self.greeted_at = self._world.now()
         self.hosts[host] = Standing(hello, hello.version, first, first, hello.clock - self.greeted_at)
+        self._may_lack_directory.add(host)
+        self._may_lack_records.add(host)
 
     def acted(self, host: int, acted: m.Acted) -> None:
         if standing := self.hosts.get(host):
+            standing.stall_s = acted.stall_s
             standing.acted, standing.clock_offset_s = acted.next_interval, acted.clock - self._world.now()
 
     def ready(self, interval: int, version: int) -> set[int]:
@@ -53,7 +62,9 @@ class Delivery:
 
     def spread_directory(self) -> None:
         version = self._membership.fleet.version
-        if behind := [host for host, standing in self.hosts.items() if standing.version < version]:
+        suspects = self._may_lack_directory if version == self._version else self.hosts.keys()
+        self._version, self._may_lack_directory = version, set()
+        if behind := [host for host in suspects if host in self.hosts and self.hosts[host].version < version]:
             self._world.send([Peer("host", host) for host in behind], m.NewDirectory(self._membership.signed))
             for host in behind:
                 self.hosts[host].version = version
@@ -73,12 +84,12 @@ class Delivery:
             if future.exception() is None:
                 self._send_batch(*future.result(), audience)
         if self._reading is None:
-            behind = {
-                h: at for h, at in self.hosts.items() if at.told < next_interval and at.acted >= at.told
-            }
-            if behind:
-                told = [standing.told for standing in behind.values()]
-                first = min(start for start in told if start > max(told) - _BATCH)
+            suspects = self._may_lack_records if next_interval == self._next_interval else self.hosts.keys()
+            lacking = {h: at for h in suspects if (at := self.hosts.get(h)) and at.told < next_interval}
+            self._next_interval, self._may_lack_records = next_interval, set(lacking)
+            if behind := {host: at for host, at in lacking.items() if at.acted >= at.told}:
+                nearest = max(at.told for at in behind.values())
+                first = min(at.told for at in behind.values() if at.told > nearest - _BATCH)
                 read = self._world.submit(lambda: (self._ledger.head(), self._ledger.read(first, _BATCH)))
                 self._reading = read, behind
 

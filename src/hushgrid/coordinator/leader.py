@@ -4,11 +4,12 @@
 - Hosts hold signed records, so a ledger that has lost some is healed from them before anything is added.
   If the gap is more than they can fill, the leader refuses to serve, and says so.
 - Every interval gets a record. One whose deadline has passed, for whatever reason, gets a stale one.
+- It is polled after every message, so no wait looks at all the hosts each time.
 """
 
 import logging
-from collections.abc import Callable
-from functools import partial
+from collections.abc import Callable, Collection
+from functools import lru_cache, partial
 from typing import Literal, TypeVar
 
 import numpy as np
@@ -20,6 +21,7 @@ from hushgrid.coordinator.clearing import Clearing, Gate, Verdict
 from hushgrid.coordinator.coordinator_pass import CoordinatorPass, Steps
 from hushgrid.coordinator.delivery import Delivery
 from hushgrid.coordinator.tuning import Tuning
+from hushgrid.coordinator.watch import Patience
 from hushgrid.ledger.record import Record, pack_agents
 from hushgrid.ledger.signing import open_record
 from hushgrid.ledger.store import Conflict, Ledger, Unavailable
@@ -33,8 +35,11 @@ T = TypeVar("T")
 Phase = Literal["recovering", "waiting", "clearing", "committing", "delivering"]
 
 _RETRY_S = 0.2
+_REDIAL_S = 10.0  # after a power loss, hosts take up to this long to notice that their link is dead
 _SUMMON_EVERY_S = 3.0
 _TIMES_KEPT = 288
+_CLOCK_VOTE_S_A_HOST = 1e-4  # between two votes
+_SILENCE_S_A_HOST = 1e-3  # at least: hosts pulse ten times in `silence_s`, and one thread hears them all
 
 
 class StartOver(Exception):
@@ -52,6 +57,7 @@ class Leader:
         tuning: Tuning,
         graphs: Callable[[Fleet, tuple[int, ...]], Graph],
         connected: set[int],
+        listening_since: float,
     ) -> None:
         self._world, self._membership, self._timetable = world, membership, timetable
         self._ledger, self._tuning, self._graphs, self._connected = ledger, tuning, graphs, connected
@@ -64,8 +70,10 @@ class Leader:
         self.clearing_s: dict[int, float] = {}
         self.wake_at = np.inf
         self._began_at = self._tended_at = world.now()
+        self._redialled_at = listening_since + _REDIAL_S
         self._summoned_at: float | None = None
         self._left_at: dict[int, float] = {}
+        self._newest_begun = -1
         self._lost_records: dict[int, Record] = {}
         self.steps = self._lead()
 
@@ -88,6 +96,8 @@ class Leader:
             self.problem = f"host {host} is on another chain; see the runbook, under 'A fork'"
             raise Rejected("other_chain")
         self.delivery.greet(host, hello, self.next_interval)
+        if hello.pass_number:
+            self._newest_begun = max(self._newest_begun, hello.pass_interval)
 
     def left(self, host: int) -> None:
         self.delivery.hosts.pop(host, None)
@@ -114,12 +124,13 @@ class Leader:
             self.phase = "clearing"
             self.delivery.spread_directory()
             began_at = self._world.now() - max(0.0, self.delivery.clock()[0] - gate.closed_at)
+            silence_s = max(self._tuning.silence_s, _SILENCE_S_A_HOST * len(_carrying(fleet)))
             self.clearing = clearing = Clearing(
                 self._world,
                 fleet,
                 self._graphs,
                 partial(self.delivery.ready, gate.interval, fleet.version),
-                self._tuning,
+                replace(self._tuning, silence_s=silence_s),
                 gate,
             )
             verdict = yield from self._by_deadline(clearing, began_at + self._timetable.deadline_s)
@@ -159,15 +170,13 @@ class Leader:
         self.summon(sorted(self._connected))
 
     def _heard_enough(self) -> bool:
-        hosts, heard = np.count_nonzero(self._membership.fleet.host_sizes), len(self.delivery.hosts)
-        if heard >= hosts and not self._missing():
+        hosts, heard = _carrying(self._membership.fleet), len(self.delivery.hosts)
+        if self.delivery.hosts.keys() >= hosts:
             return True
-        wait_s = self._tuning.takeover_s if 2 * heard > hosts else self._tuning.rejoin_s
+        if self._world.now() < self._redialled_at:
+            return False
+        wait_s = self._tuning.takeover_s if 2 * heard > len(hosts) else self._tuning.rejoin_s
         return heard > 0 and self._world.now() - self.delivery.greeted_at >= wait_s
-
-    def _missing(self) -> list[int]:
-        carrying = np.flatnonzero(self._membership.fleet.host_sizes).tolist()
-        return [host for host in carrying if host not in self.delivery.hosts]
 
     def _close_gate(self) -> Steps[Gate]:
         interval, last_price = self.next_interval, self.head.price if self.head else None
@@ -177,27 +186,37 @@ class Leader:
         if closed_at is not None:
             yield from self._until(closed_at)
         else:
-            while not self._begun() and self._waiting_for_hosts():
-                yield
+            yield from _while_any(self._expected_back, lambda: _carrying(self._membership.fleet))
         # Hosts that are a few records behind are a moment from being ready.
-        patience_at = self._world.now() + self._tuning.takeover_s
-        while self._world.now() < patience_at and any(
-            h.told < interval for h in self.delivery.hosts.values()
-        ):
-            yield
+        hosts, patience_at = self.delivery.hosts, self._world.now() + self._tuning.takeover_s
+        yield from _while_any(
+            lambda h: h in hosts and hosts[h].told < interval and self._world.now() < patience_at, hosts.keys
+        )
         begun = self._begun()
         if closed_at is None:
             closed_at = min((hello.gate_closed_at for hello in begun), default=self.delivery.clock()[0])
-        return Gate(interval, closed_at, max((hello.pass_number for hello in begun), default=0), last_price)
+        passes_before = max((hello.pass_number for hello in begun), default=0)
+        return Gate(interval, closed_at, passes_before, last_price, self._on_probation())
+
+    def _on_probation(self) -> frozenset[int]:
+        standings = ((host, self.delivery.hosts.get(host)) for host in self.slow)
+        return frozenset(
+            host
+            for host, at in standings
+            if at and (at.acted < at.told or Patience.is_stall(at.stall_s, self._tuning.silence_s))
+        )
 
     def _begun(self) -> list[m.Hello]:
         """From hosts that had joined this interval under an earlier leader."""
         hellos = (standing.hello for standing in self.delivery.hosts.values())
         return [hello for hello in hellos if hello.pass_number and hello.pass_interval == self.next_interval]
 
-    def _waiting_for_hosts(self) -> bool:
+    def _expected_back(self, host: int) -> bool:
+        if host in self.delivery.hosts or self._newest_begun >= self.next_interval:
+            return False
         wait_s = self._tuning.rejoin_s if self.head else self._tuning.start_s
-        return any(self._world.now() - self._left_at.get(h, self._began_at) < wait_s for h in self._missing())
+        recent = self._world.now() - self._left_at.get(host, self._began_at) < wait_s
+        return recent and host in _carrying(self._membership.fleet)
 
     def _until(self, gate_at: float) -> Steps[None]:
         while True:
@@ -208,7 +227,10 @@ class Leader:
             if clock >= gate_at:
                 return
             self.wake_at = self._world.now() + gate_at - clock
+            vote_at = min(self.wake_at, self._world.now() + _CLOCK_VOTE_S_A_HOST * len(self.delivery.hosts))
             yield
+            while self._world.now() < vote_at:
+                yield
 
     def _by_deadline(self, clearing: Clearing, deadline_at: float) -> Steps[Verdict]:
         steps, self.wake_at = clearing.run(), deadline_at
@@ -307,3 +329,16 @@ class Leader:
             else:
                 self.problem = None
                 return result
+
+
+@lru_cache(maxsize=2)
+def _carrying(fleet: Fleet) -> frozenset[int]:
+    return frozenset(np.flatnonzero(fleet.host_sizes).tolist())
+
+
+def _while_any(awaited: Callable[[int], bool], hosts: Callable[[], Collection[int]]) -> Steps[None]:
+    """Wait until no host is `awaited`. While one still is, a step looks at that one alone."""
+    while waiting := [host for host in hosts() if awaited(host)]:
+        for host in waiting:
+            while awaited(host):
+                yield

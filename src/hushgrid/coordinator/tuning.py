@@ -8,8 +8,8 @@ Positive = Annotated[float, msgspec.Meta(gt=0, le=3600)]
 
 
 class Tuning(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    fanout: Annotated[int, msgspec.Meta(ge=0, le=6)] = 4
-    """Neighbours a round in gossip. Zero gathers along shortest paths instead."""
+    fanout: Annotated[int, msgspec.Meta(ge=0, le=6)] = 0
+    """Neighbours a round in gossip. Zero gathers along shortest paths instead, which is far quicker."""
     silence_s: Positive = 1.0
     """A host that is silent for about this long, while the others are not, is left out of the interval."""
     takeover_s: Positive = 2.0

@@ -4,31 +4,47 @@ A host that owes an answer sends pulses. Any gap longer than is normal for a hos
 *lateness* in this pass, so many short stalls count like one long one. It is given up on when its lateness
 stands out from that of the promptest third. When everything is slow, as on an overloaded machine or a long
 path, all lateness grows together and nobody stands out. Time that the coordinator itself lost is not counted.
+
+Waiting for the same stalled host in every interval would set the clearing time. So a host that was given up
+on last time, and has not since said that it runs freely, is *on probation*: it is invited like any other, and
+takes part if it keeps up, but is allowed no lateness beyond the crowd's.
 """
 
 from collections.abc import Collection
+from dataclasses import dataclass
 
 import numpy as np
 
 from hushgrid.market.units import Index
 
-_NORMAL_SHARE = 0.3  # of the silence allowed: three pulses
+_NORMAL_SHARE = 0.2  # of the silence allowed: two pulses
 _NORMAL_S_A_CELL = 2.5e-7  # the longest step of a host, for each agent and column
 _CROWD_FACTOR = 4
-_LONGEST_SILENCE = 12  # times the usual, when most hosts fall silent at once
+_LONGEST_SILENCE = 10  # times the usual, when most hosts fall silent at once
+
+
+@dataclass(frozen=True)
+class Patience:
+    silence_s: float
+    on_probation: frozenset[int]
+
+    @staticmethod
+    def is_stall(seconds: float, silence_s: float) -> bool:
+        return seconds > _NORMAL_SHARE * silence_s
 
 
 class Watch:
     def __init__(
-        self, sizes: Index, columns: int, roster: Collection[int], silence_s: float, now: float
+        self, sizes: Index, columns: int, roster: Collection[int], patience: Patience, now: float
     ) -> None:
-        self._roster = np.array(sorted(roster), np.int64)
-        self._normal_s = _NORMAL_SHARE * silence_s + _NORMAL_S_A_CELL * columns * sizes
-        self._allowed_s = (1 - _NORMAL_SHARE) * silence_s
+        self._roster, self._silence_s = np.array(sorted(roster), np.int64), patience.silence_s
+        self._normal_s = _NORMAL_SHARE * patience.silence_s + _NORMAL_S_A_CELL * columns * sizes
+        self._allowed_s = np.full(len(sizes), (1 - _NORMAL_SHARE) * patience.silence_s)
+        self._allowed_s[list(patience.on_probation)] = 0.0
         self._heard_at = np.full(len(sizes), now)
         self._lateness_s = np.zeros(len(sizes))
         self._owing = np.zeros(len(sizes), np.bool_)
-        self._awake_at, self._tick_s = now, silence_s / 10
+        self._awake_at, self._tick_s = now, patience.silence_s / 10
 
     def expect(self, hosts: Collection[int], now: float) -> None:
         self._owing[list(hosts)], self._heard_at[list(hosts)], self._awake_at = True, now, now
@@ -45,7 +61,7 @@ class Watch:
         lateness_s, third = self._lateness_s + silent_s, (len(self._roster) - 1) // 3
         crowd_s = np.partition(lateness_s[self._roster], third)[third]
         stands_out = lateness_s > self._allowed_s + _CROWD_FACTOR * crowd_s
-        lost = self._owing & (stands_out | (silent_s > _LONGEST_SILENCE * self._allowed_s))
+        lost = self._owing & (stands_out | (silent_s > _LONGEST_SILENCE * self._silence_s))
         return [int(host) for host in np.flatnonzero(lost)]
 
     def _wake(self, now: float) -> None:

@@ -31,6 +31,7 @@ from hushgrid.wire.world import Membership, Peer, Rejected, World
 log = logging.getLogger(__name__)
 
 _IDLE_S = 0.5
+_STALL_MEMORY_S = 10.0
 _RECORD_SLACK_S = 2.0
 _MAX_EARLY_FRAMES = 8
 _MAX_PASSES = 1000
@@ -49,14 +50,15 @@ class Host:
         expire_after: int = 12,
     ) -> None:
         self._world, self._number, self._membership, self._timetable = world, number, membership, timetable
-        self._keeper = Keeper(journal, equipment, world.wall, expire_after)
+        self._keeper = Keeper(journal, equipment, world.wall, membership.fleet.limits, expire_after)
         self._head, self._passes = self._keeper.recover()
         self.current: HostPass | None = None
         self._down: Index = np.empty(0, np.int32)
         self._early: dict[int, deque[m.Shares | m.Pulse]] = {}
         self._chores: deque[tuple[Future[Any], Callable[[Any], None] | None]] = deque()
         self._held_through, self._waiting_since = -1, world.now()
-        self._retried_at = world.now()
+        self._retried_at = self._due_at = world.now()
+        self._stall_s = self._stalled_at = 0.0
         self._fleets: deque[Fleet] = deque(maxlen=2)
         self._wiring = lru_cache(maxsize=3)(
             lambda fleet, absent: Wiring(fleet, draw_edges(fleet, absent), number)
@@ -88,6 +90,7 @@ class Host:
             self._leave_pass()
 
     def receive(self, peer: Peer, message: m.Message) -> None:
+        self._due_at = min(self._due_at, self._world.now())
         if len(self._chores) > _MAX_CHORES:
             raise Rejected("disk_backlog")
         match peer.role, message:
@@ -114,6 +117,9 @@ class Host:
                 raise Rejected("unexpected_message")
 
     def poll(self) -> float:
+        now = self._world.now()
+        if now - self._due_at >= self._stall_s or now - self._stalled_at > _STALL_MEMORY_S:
+            self._stall_s, self._stalled_at = max(0.0, now - self._due_at), now
         while self._chores and self._chores[0][0].done():
             future, then = self._chores.popleft()
             if error := future.exception():
@@ -125,7 +131,9 @@ class Host:
         if self._keeper.behind and not self._chores and self._world.now() - self._retried_at >= _IDLE_S:
             self._retried_at = self._world.now()
             self._later(self._keeper.retry)
-        return min(_IDLE_S, self.current.poll()) if self.current else _IDLE_S
+        due_s = min(_IDLE_S, self.current.poll()) if self.current else _IDLE_S
+        self._due_at = self._world.now() + due_s
+        return due_s
 
     def _follow_directory(self) -> None:
         fleet = self._membership.fleet
@@ -233,7 +241,7 @@ class Host:
             self._later(lambda: None, partial(self._acted, leader, self.next_interval))
 
     def _acted(self, leader: Peer, next_interval: int, _: None) -> None:
-        self._world.send([leader], m.Acted(next_interval, self._world.wall()))
+        self._world.send([leader], m.Acted(next_interval, self._world.wall(), self._stall_s))
 
     def _hold_if_overdue(self) -> None:
         allowed_s = self._timetable.deadline_s + _RECORD_SLACK_S

@@ -55,7 +55,8 @@ class HostPass:
         self._columns = Columns.of(len(announce.probes), announce.fanout, fleet.agents)
         self._neighbours = Neighbours(world, wiring, announce)
         self._pulse_s = max(0.01, announce.patience_s / _PULSES_IN_PATIENCE)
-        self._began_at = self._polled_at = self._told_leader_at = world.now()
+        self._began_at = self._polled_at = world.now()
+        self._told_leader_at = -np.inf
         self._owing = True
         self._stalled, self._rechecks = False, 0
         self._early: list[tuple[int, m.Shares]] = []
@@ -86,7 +87,9 @@ class HostPass:
         if busy:
             return 0.0
         lingering = self._world.now() - self._told_leader_at < self.announce.patience_s
-        return self._pulse_s / 2 if self._hearing or lingering else np.inf
+        pulsed_at = min(self._neighbours.sent_at, self._told_leader_at if self._owing else np.inf)
+        due_s = max(pulsed_at + self._pulse_s - self._world.now(), self._pulse_s / 10)
+        return due_s if self._hearing or lingering else np.inf
 
     def from_neighbour(self, host: int, message: m.Shares | m.Pulse) -> None:
         if isinstance(message, m.Pulse):
@@ -143,7 +146,9 @@ class HostPass:
         self.alive &= ~np.isin(self.wiring.agents, unsound)
         masks = Masks(self._world.entropy(KEY_BYTES))
         ladder = Ladder(np.array(self.announce.probes), self.announce.exact)
-        mass = inputs(bids, self.wiring, ladder, self._columns, self.announce.pass_id, masks)
+        mass = inputs(
+            bids, self._fleet.limits, self.wiring, ladder, self._columns, self.announce.pass_id, masks
+        )
         self._secret = SecretRounds(self.wiring, mass, masks)
         self._hear_early("secret")
         return self._secret
@@ -268,7 +273,7 @@ class HostPass:
         generators = self.wiring.agents[self.wiring.generator & self.alive]
         bids = self._frozen.result()[0]
         bids = bids.select(np.isin(bids.agent, generators))
-        rows_kw = row_setpoints_kw(bids, propose.price_lo, propose.price_hi, propose.fill)
+        rows_kw = row_setpoints_kw(bids, propose.price_lo, propose.price_hi, propose.fill, self._fleet.limits)
         setpoints_kw = np.bincount(np.searchsorted(generators, bids.agent), rows_kw, len(generators))
         answer = dict(zip(generators.tolist(), map(float, setpoints_kw), strict=True))
         self._tell_leader(m.Dispatch(self.announce.pass_id, answer))

@@ -18,7 +18,7 @@ import numpy as np
 from hushgrid.host.equipment import Equipment
 from hushgrid.host.journal import Journal, Kind
 from hushgrid.ledger.record import Record, parse_record
-from hushgrid.market.bids import Bids
+from hushgrid.market.bids import Bids, Limits
 from hushgrid.market.dispatch import Schedule, dispatch
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.units import Index
@@ -32,7 +32,12 @@ _RECORDS_AT_ONCE = 64
 
 class Keeper:
     def __init__(
-        self, journal: Journal, equipment: Equipment, wall: Callable[[], float], expire_after: int
+        self,
+        journal: Journal,
+        equipment: Equipment,
+        wall: Callable[[], float],
+        limits: Limits,
+        expire_after: int,
     ) -> None:
         self._journal, self._equipment, self._wall, self._expire_after = (
             journal,
@@ -40,6 +45,7 @@ class Keeper:
             wall,
             expire_after,
         )
+        self._limits = limits
         self._frozen: tuple[int, Bids] | None = None
         self._unsaved: deque[tuple[Kind, int, bytes]] = deque(maxlen=_MAX_UNSAVED)
         self._last: Setpoints | None = None
@@ -94,7 +100,7 @@ class Keeper:
         """No record came in time: the devices mark their last setpoint stale themselves."""
         bids, _ = self._sound(self._equipment.bids(interval, agents), agents)
         schedule = Schedule(interval, None, self._last.price if self._last else None)
-        held = dispatch(bids, schedule, agents, self._last, self._expire_after)
+        held = dispatch(bids, schedule, agents, self._last, self._limits, self._expire_after)
         self._equipment.act(replace(held, acted_at=np.full(len(held.agent), self._wall())))
 
     def records_from(self, first: int) -> list[SignedRecord]:
@@ -119,7 +125,9 @@ class Keeper:
         joined = any(announce.pass_id == record.pass_id for announce in self._passes(record.interval))
         if joined and record.price_lo is not None and record.price_hi is not None:
             schedule = replace(schedule, prices=(record.price_lo, record.price_hi), fill=record.fill or 0.0)
-        return dispatch(self._sound(bids)[0], schedule, record.left_out, self._last, self._expire_after)
+        return dispatch(
+            self._sound(bids)[0], schedule, record.left_out, self._last, self._limits, self._expire_after
+        )
 
     def _sound(self, bids: Bids, agents: Index | None = None) -> tuple[Bids, Index]:
         unsound = bids.unsound_agents()

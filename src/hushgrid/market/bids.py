@@ -2,7 +2,8 @@
 
 A row draws `p_max_kw` at or below `price_lo`, `p_min_kw` above `price_hi`, and falls linearly between.
 A device's curve is the sum of its rows. Consumption is positive, generation negative. At a step's own
-price we take its upper end; probing a hair above that price sees the lower one.
+price we take its upper end. No price exists beyond the market's `limits`, so a probe out there stands for
+the limit itself, seen from outside: above the cap, a step at the cap is at its lower end.
 """
 
 from collections.abc import Iterable
@@ -16,6 +17,11 @@ import numpy as np
 from hushgrid.market.units import MAX_AGENT_KW, Flags, Floats, Index, Ints, to_units
 
 _CELLS_AT_ONCE = 1 << 16  # keeps the rows-by-probes temporaries in cache
+
+
+Limits = tuple[float, float]
+"""The price floor and cap."""
+NO_LIMITS = (-np.inf, np.inf)
 
 
 class Row(NamedTuple):
@@ -71,30 +77,32 @@ class Bids:
         agents, seat = np.unique(self.agent, return_inverse=True)
         return agents[np.bincount(seat, size_kw, len(agents)) > MAX_AGENT_KW]
 
-    def power_kw(self, price: float) -> Floats:
+    def power_kw(self, price: float, limits: Limits = NO_LIMITS) -> Floats:
         """Each row's power at one price."""
-        return self.p_max_kw - self._drop_kw(np.arange(len(self.agent)), np.array([price])).ravel()
+        return self.p_max_kw - self._drop_kw(np.arange(len(self.agent)), np.array([price]), limits).ravel()
 
-    def responses(self, agents: Index, probes: Floats) -> Ints:
+    def responses(self, agents: Index, probes: Floats, limits: Limits) -> Ints:
         """Net power of each of `agents` (ascending) at each of `probes` (ascending), in fixed point."""
         seat = np.searchsorted(agents, self.agent)
-        below, above = self.price_hi < probes[0], self.price_lo >= probes[-1]
+        below = self.price_hi < min(max(probes[0], limits[0]), limits[1])
+        above = self.price_lo > max(probes[-1], limits[0])
         level_kw = np.bincount(seat, np.where(below, self.p_min_kw, self.p_max_kw), len(agents))
         net_kw = np.tile(level_kw.astype(np.float64), (len(probes), 1))
         moving = np.flatnonzero(~below & ~above & (self.p_max_kw > self.p_min_kw))
         step = max(1, _CELLS_AT_ONCE // max(1, len(moving)))
         for first in range(0, len(probes), step):
-            drop_kw = self._drop_kw(moving, probes[first : first + step])
+            drop_kw = self._drop_kw(moving, probes[first : first + step], limits)
             cell = np.arange(len(drop_kw))[:, None] * len(agents) + seat[moving]
             summed_kw = np.bincount(cell.ravel(), drop_kw.ravel(), len(drop_kw) * len(agents))
             net_kw[first : first + step] -= summed_kw.reshape(len(drop_kw), len(agents))
         return to_units(net_kw).T
 
-    def _drop_kw(self, rows: Ints, prices: Floats) -> Floats:
+    def _drop_kw(self, rows: Ints, prices: Floats, limits: Limits) -> Floats:
         """How far below `p_max_kw` each row is, as prices by rows."""
-        low, span, past = self.price_lo[rows], self._span[rows], prices[:, None]
+        low, span, past = self.price_lo[rows], self._span[rows], np.clip(prices, *limits)[:, None]
         with np.errstate(over="ignore"):
             share: Floats = np.clip((past - low) / span, 0.0, 1.0)
+        share[prices > limits[1]] += (low == limits[1]) & (self.price_hi[rows] == low)
         return share * self._swing_kw[rows]
 
     @cached_property

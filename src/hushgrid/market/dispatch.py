@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from hushgrid.market.bids import Bids
+from hushgrid.market.bids import Bids, Limits
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.units import Flags, Floats, Index, Ints
 
@@ -20,14 +20,14 @@ class Schedule:
     fill: float = 0.0
 
 
-def row_setpoints_kw(bids: Bids, price_lo: float, price_hi: float, fill: float) -> Floats:
+def row_setpoints_kw(bids: Bids, price_lo: float, price_hi: float, fill: float, limits: Limits) -> Floats:
     """Every row moves by the same fraction, so totals balance by linearity and ties share pro rata."""
-    at_low_kw = bids.power_kw(price_lo)
-    return at_low_kw + fill * (bids.power_kw(price_hi) - at_low_kw)
+    at_low_kw = bids.power_kw(price_lo, limits)
+    return at_low_kw + fill * (bids.power_kw(price_hi, limits) - at_low_kw)
 
 
 def dispatch(
-    bids: Bids, schedule: Schedule, left_out: Index, last: Setpoints | None, expire_after: int
+    bids: Bids, schedule: Schedule, left_out: Index, last: Setpoints | None, limits: Limits, expire_after: int
 ) -> Setpoints:
     """Participants follow the schedule. The rest hold `last` within present limits, until it expires."""
     width = max(1, len(bids.names))
@@ -41,7 +41,7 @@ def dispatch(
     setpoint_kw, stale_for = np.zeros(len(devices)), np.zeros(len(devices), np.int32)
     if schedule.prices:
         fresh = ~np.isin(agent, left_out)
-        setpoint_kw = by_device(row_setpoints_kw(bids, *schedule.prices, schedule.fill))
+        setpoint_kw = by_device(row_setpoints_kw(bids, *schedule.prices, schedule.fill, limits))
     held, expired = np.flatnonzero(~fresh), ~fresh
     setpoint_kw[held], stale_for[held] = 0.0, 1
     if last is not None and len(held):

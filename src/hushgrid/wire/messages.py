@@ -74,7 +74,7 @@ class Announce(_Message, frozen=True):
     version: Count
     gate_closed_at: Seconds
     off_roster: Hosts
-    """Hosts that are not in this pass, ascending."""
+    """Hosts that are not in this pass, ascending. Without `standbys`, perhaps only neighbouring ones."""
     standbys: bool
     probes: Annotated[list[Price], msgspec.Meta(min_length=1, max_length=MAX_PROBES)]
     exact: bool
@@ -192,7 +192,9 @@ class Propose(_InPass, frozen=True):
 
 
 class Dispatch(_InPass, frozen=True):
-    generators: dict[Count, Annotated[float, msgspec.Meta(ge=-1e8, le=1e8)]]
+    generators: Annotated[
+        dict[Count, Annotated[float, msgspec.Meta(ge=-1e8, le=1e8)]], msgspec.Meta(max_length=1 << 17)
+    ]
 
 
 class Commit(_Message, frozen=True):
@@ -206,6 +208,8 @@ class Commit(_Message, frozen=True):
 class Acted(_Message, frozen=True):
     next_interval: Count
     clock: Seconds
+    stall_s: Seconds = 0.0
+    """The longest that the host has lately been kept from running."""
 
 
 Message = (

@@ -1,0 +1,70 @@
+import pytest
+
+from hushgrid.harness.markets import HARD_MARKETS
+from hushgrid.harness.simulator.audit import audit
+from hushgrid.harness.simulator.campaign import play
+from hushgrid.harness.simulator.planted import BUGS
+from tests.simulator.support import cluster_for
+
+MARKET = HARD_MARKETS["zero_price"](9)
+
+
+def steps_from_certificate_to_acting(coordinators: int) -> list[tuple[int, str]]:
+    """Every step that any node takes from the first proposal on, by its place in the run."""
+    cluster, names = cluster_for(MARKET, hosts=3, coordinators=coordinators), []
+    cluster.on_moment = lambda peer, name: names.append(name)
+    cluster.run()
+    first = names.index("sending Propose")
+    return list(enumerate(names))[first : names.index("sending Announce", first)]
+
+
+@pytest.mark.parametrize("coordinators", [1, 3])
+@pytest.mark.parametrize("blow", ["kill", "power_loss", "blackout", "pause"])
+def test_a_crash_at_every_step_between_the_certificate_and_the_devices_acting(blow, coordinators):
+    steps = steps_from_certificate_to_acting(coordinators)
+    assert {"before appending", "after appending", "sending Commit", "after acting"} <= {n for _, n in steps}
+    for place, name in steps:
+        cluster = cluster_for(MARKET, hosts=3, coordinators=coordinators)
+        cluster.on_moment = strike_at(place, blow, cluster)
+        cluster.run()
+        assert audit(cluster) == [], name
+        assert [record.interval for record in cluster.ledger.records] == [0, 1]
+        assert cluster.ledger.records[1].status == "fresh", name
+
+
+def strike_at(place, blow, cluster):
+    steps = iter(range(10**9))
+
+    def moment(peer, _name):
+        if next(steps) != place:
+            return
+        victims = cluster.hosts + cluster.coordinators if blow == "blackout" else [peer]
+        for victim in victims:
+            if blow == "pause":
+                cluster.network.processes[victim].pause(5.0)
+            else:
+                cluster.kill(victim, down_s=1.0, power_loss=blow != "kill")
+            if victim.role == "host":
+                agents = cluster.setup.fleet.agents_of(victim.number).tolist()
+                cluster.notes.append(
+                    {"interval": 0, "until": int(blow == "pause"), "kind": blow, "agents": agents}
+                )
+
+    return moment
+
+
+@pytest.mark.parametrize("first", range(0, 40, 10))
+def test_seeds_with_every_kind_of_fault_keep_the_promises(first):
+    for seed in range(first, first + 10):
+        assert play(seed)[2] == [], f"hushgrid simulate --seed {seed}"
+
+
+@pytest.mark.parametrize("seed", [161, 261, 281, 413, 482, 501, 531, 740, 847, 1137])
+def test_seeds_that_once_failed(seed):
+    assert play(seed)[2] == []
+
+
+@pytest.mark.parametrize("bug", BUGS)
+def test_a_planted_bug_is_caught(bug):
+    with BUGS[bug]():
+        assert any(play(seed)[2] for seed in range(300))
