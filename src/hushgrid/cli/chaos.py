@@ -1,6 +1,7 @@
 """`hushgrid chaos`: a seeded fault campaign against real processes. Exits 1 if a promise is broken."""
 
 import argparse
+import itertools
 import statistics
 import sys
 from collections import Counter
@@ -20,6 +21,7 @@ from hushgrid.harness.launcher import RunFailed
 from hushgrid.harness.prepare import Options
 from hushgrid.harness.progress import say
 from hushgrid.harness.scenario import load_scenario
+from hushgrid.market.errors import BadInput
 
 _FINDINGS_SHOWN = 5
 
@@ -29,6 +31,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("scenario", type=Path, nargs="?", metavar="SCENARIO", help="by default one is made, with 2%% churn")
     add("--out", type=Path, required=True, help="a new folder for the scenario, the run and the report")
     add("--seed", type=int, default=0, help="draws the faults; default %(default)s")
+    add("--storms", type=int, metavar="N", help="by default, until the scenario ends")
     add("--kinds", nargs="+", choices=KINDS, default=KINDS, help="by default all")
     add("--homes", type=int, default=2000, help="without a SCENARIO; default %(default)s")
     add("--intervals", type=int, default=200, help="without a SCENARIO; default %(default)s")
@@ -45,6 +48,8 @@ def main(arguments: argparse.Namespace) -> int:
         key: vars(arguments)[key] for key in ("hosts", "coordinators", "ledger", "deadline_s", "period_s")
     }
     options, out = Options(**given, tuning=parse_tuning(arguments.set)), arguments.out
+    if arguments.storms is not None and arguments.storms < 0:
+        raise BadInput("--storms can't be negative")
     with new_folder(out):
         scenario = load_scenario(arguments.scenario or _make_scenario(arguments))
         campaign = Campaign(scenario, out / "run", options, say)
@@ -53,7 +58,8 @@ def main(arguments: argparse.Namespace) -> int:
             for link in campaign.launcher.prepared.console_links:
                 say(f"Console: {link}")
             campaign.start()
-            campaign.weather(draw_storms(arguments.seed, campaign.names, arguments.kinds))
+            storms = draw_storms(arguments.seed, campaign.names, arguments.kinds)
+            campaign.weather(itertools.islice(storms, arguments.storms))
             report = campaign.finish()
     except RunFailed as error:
         print(f"hushgrid chaos: seed {arguments.seed}: {error}", file=sys.stderr)

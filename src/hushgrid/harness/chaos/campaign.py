@@ -89,7 +89,7 @@ class Campaign:
                     self.strike(blow)
             self.wait_until(lambda: self.injector.calm or self._ending())
             self.heal()
-            self._await_recovery()
+            self.await_recovery()
 
     def strike(self, blow: Blow) -> Struck:
         self._end_calm()
@@ -158,7 +158,7 @@ class Campaign:
             return True
         return self.clients.newest + _LAST_CALM_INTERVALS >= self.intervals
 
-    def _await_recovery(self) -> None:
+    def await_recovery(self) -> None:
         launcher, first = self.launcher, self.clients.newest + 2
         owed_from_at = true_time() + RECOVERY_S - self._timetable.deadline_s
 
