@@ -50,8 +50,13 @@ class Gather:
 
 
 def gossip_rounds(fanout: int, exact: bool) -> int:
-    """Enough to shrink the masks below the balance tolerance, or below the scouting noise, on an expander."""
-    return math.ceil((47 if exact else 38) / (0.44 * math.log2(min(fanout, LAYERS) + 1)))
+    """Enough to shrink the masks below the balance tolerance, or below the scouting noise, on an expander.
+
+    A round too few costs a whole pass, so the rates are those of a bad day: 1% loss, and one host in eight
+    absent. They are measured in journal/masking-and-ratio-consensus.md.
+    """
+    bits_a_round = (0.33, 0.53, 0.67, 0.79, 0.86, 0.90)[min(fanout, LAYERS) - 1]
+    return math.ceil((45 if exact else 40) / bits_a_round)
 
 
 class OpenRounds:
