@@ -36,7 +36,7 @@ grep -E '^(cryptography|google-crc32c|httpx|msgspec|numpy|tomli-w|uvloop)==' "$s
 if ! cmp -s "$source/wanted" "$bundle/lib/wanted"; then
     rm -rf "$bundle/lib"
     install "$bundle/lib" -r "$source/wanted" -c "$source/requirements.txt"
-    find "$bundle/lib" \( -name tests -o -name f2py -o -name '*.pyi' -o -name '*.c' -o -name '*.a' \) -prune -exec rm -rf {} +
+    find "$bundle/lib" \( -name tests -o -name '*.pyi' -o -name '*.c' -o -name '*.a' \) -prune -exec rm -rf {} +
     find "$bundle/lib/uvloop" "$bundle/lib/cryptography" -name '*.so' -exec strip --strip-unneeded {} +
     compile "$bundle/lib"
     cp "$source/wanted" "$bundle/lib/wanted"
