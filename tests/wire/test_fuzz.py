@@ -1,7 +1,7 @@
 import pytest
 
 from benchmarks.fuzz_frames import fuzz
-from hushgrid.wire.messages import Answer, Malformed, decode, encode
+from hushgrid.wire.messages import Answer, Dispatch, Malformed, decode, encode
 
 
 def test_hostile_frames_are_accepted_or_refused_and_never_crash_a_decoder():
@@ -14,3 +14,5 @@ def test_a_small_frame_cannot_ask_for_millions_of_objects():
     empty = memoryview(b"")
     with pytest.raises(Malformed):
         decode(encode(Answer(1, 1, [empty] * 100_000, [])))
+    with pytest.raises(Malformed):
+        decode(encode(Dispatch(1, dict.fromkeys(range(200_000), 0.0))))

@@ -23,6 +23,7 @@ from hushgrid.wire.world import Peer, Rejected
 
 _FIRST_RETRY_S = 0.05
 _LONGEST_RETRY_S = {"coordinator": 0.75, "host": 2.0}
+_COORDINATOR_RETRY_S_A_HOST = 5e-4  # so that a whole fleet dials only a few thousand times a second
 _REVIEW_EVERY_S = 10.0
 
 _BASE_FRAME_BYTES = 64 << 20
@@ -61,6 +62,7 @@ class Links:
         self._retries: dict[Peer, asyncio.TimerHandle] = {}
         self._connecting: dict[Link, asyncio.Task[None]] = {}
         self._closing = False
+        self._reviewed = membership.directory
         self._door = Door(
             self, listener, config.limits, lambda: Link(self, membership.identity.answering, None)
         )
@@ -166,13 +168,14 @@ class Links:
 
     def _review(self) -> None:
         """Hold every link against the directory and the date."""
+        changed = self._reviewed is not self._membership.directory
         self._reviewed, self._reviewed_at = self._membership.directory, time.monotonic()
         for link in [*self._dialled.values(), *self._answered.values()]:
             if link.credential is None:
                 continue
             if (reason := self._objection(link.credential)) is not None:
                 link.close(reason)
-            else:
+            elif changed:
                 link.deframer.limit_bytes = self.frame_limit_bytes(link.peer)
         if self._config.role == "host":
             for number in range(len(self._reviewed.coordinators)):
@@ -206,5 +209,8 @@ class Links:
     def _retry_later(self, peer: Peer) -> None:
         if not self._closing and (peer.role == "coordinator" or peer in self._prepared):
             wait_s = self._retry_s.get(peer, _FIRST_RETRY_S)
-            self._retry_s[peer] = min(2 * wait_s, _LONGEST_RETRY_S[peer.role])
+            longest_s = _LONGEST_RETRY_S[peer.role]
+            if peer.role == "coordinator":
+                longest_s = max(longest_s, _COORDINATOR_RETRY_S_A_HOST * self._membership.fleet.hosts)
+            self._retry_s[peer] = min(2 * wait_s, longest_s)
             self._retries[peer] = self.loop.call_later(wait_s * random.uniform(0.5, 1.0), self._dial, peer)

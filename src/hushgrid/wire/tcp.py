@@ -11,7 +11,7 @@ import socket
 
 from hushgrid.wire.names import parse_address
 
-_BACKLOG = 16_384
+_BACKLOG = 2048  # a few seconds of handshakes: in a longer queue, callers give up before their turn
 _CONNECT_S = 2.5  # the kernel's own retries grow too far apart after this
 _KEEPALIVE_IDLE_S = 2
 _TCP_RTO_MAX_MS = 44  # Linux 6.15
