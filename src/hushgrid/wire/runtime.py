@@ -19,7 +19,7 @@ from typing import Self, TypeVar
 
 import uvloop
 
-from hushgrid.wire import tcp
+from hushgrid.wire import memory, tcp
 from hushgrid.wire.config import NodeConfig
 from hushgrid.wire.links import Links
 from hushgrid.wire.logs import log_to_stderr
@@ -87,6 +87,7 @@ class Runtime:
         self._node = node
         self.every(_TICK_S, self._tick)
         self.every(_EXPIRY_CHECK_S, self._warn_of_expiry)
+        self.every(memory.LOOK_EVERY_S, memory.Trimmer().look)
         self._wake()
         gc.collect()
         gc.freeze()
