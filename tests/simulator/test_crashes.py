@@ -1,3 +1,5 @@
+from dataclasses import replace
+
 import pytest
 
 from hushgrid.harness.markets import HARD_MARKETS
@@ -6,7 +8,8 @@ from hushgrid.harness.simulator.campaign import play
 from hushgrid.harness.simulator.planted import BUGS
 from tests.simulator.support import cluster_for
 
-MARKET = HARD_MARKETS["zero_price"](9)
+# Homes with their own solar, twice over: it clears without any one host.
+MARKET = replace(HARD_MARKETS["zero_price"](9), rows=HARD_MARKETS["zero_price"](9).rows[:1] * 2)
 
 
 def steps_from_certificate_to_acting(coordinators: int) -> list[tuple[int, str]]:

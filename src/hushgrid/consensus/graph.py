@@ -77,7 +77,8 @@ def _rings(fleet: Fleet) -> list[Index]:
         order = _shuffle(fleet.seed, f"ring {layer}", founders)
         order = order[sort_order(rank[host[order]])]
         ahead = np.empty(fleet.agents, np.int32)
-        ahead[order] = np.roll(order, -stride)
+        # Each lap ends one place along, so that an agent's standbys are not just a short way back to itself.
+        ahead[order] = np.concatenate([order[stride:], np.roll(order[:stride], -1)])
         for first, end in itertools.pairwise(cohort_ends):
             _splice(ahead, first, end, fleet.seed, layer)
         rings.append(ahead)

@@ -85,6 +85,8 @@ class Clearing:
         if self._fleet.homes.sum() < self._fleet.min_homes:
             return Verdict("too_few_homes")
         for _ in range(self._tuning.max_passes):
+            if self.refusal == "too_little_cover" and self._thin_rolls > 1:
+                yield from self._pause()  # the missing neighbours may be restarting
             roster = yield from self._roster()
             self.current = current = self._announce(roster)
             verdict = yield from self._play(current)
@@ -103,14 +105,18 @@ class Clearing:
         roster = (self._ready() & self._hosts) - self.dropped
         settled_at = self._world.now()
         while not self._enough(roster) or (self._world.now() < settled_at and roster != self._hosts):
-            self.refusal, retry_at = "too_few_homes", self._world.now() + _RETRY_S
+            self.refusal = "too_few_homes"
             self._forgive()
-            while self._world.now() < retry_at:
-                yield
+            yield from self._pause()
             before, roster = roster, self._ready() & self._hosts
             if roster - before:
                 settled_at = self._world.now() + self._tuning.takeover_s
         return roster
+
+    def _pause(self) -> Steps[None]:
+        until = self._world.now() + _RETRY_S
+        while self._world.now() < until:
+            yield
 
     def _enough(self, roster: set[int]) -> bool:
         return bool(roster and self._fleet.host_homes[sorted(roster)].sum() >= self._fleet.min_homes)

@@ -41,7 +41,9 @@ class Record(msgspec.Struct, frozen=True, array_like=True, dict=True, kw_only=Tr
     price_lo: float | None = None
     price_hi: float | None = None
     fill: float | None = None
-    """A device's setpoint is this far from its power at `price_lo` to its power at `price_hi`."""
+    """A device's setpoint is this far from its power at `price_lo` to its power at `price_hi`.
+
+    A price beyond the floor or cap stands for that limit seen from outside, as `market.bids` explains."""
     pass_id: int | None = None
     """The pass that found the answer."""
     homes: int = 0

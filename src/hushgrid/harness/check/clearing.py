@@ -33,7 +33,12 @@ def judge_fresh(
         return
     _judge_price(terms, entry.price, taking_part, offers, blame)
 
-    from_kw, to_kw = (offers.curves.most_kw(price) for price in (entry.price_lo, entry.price_hi))
+    from_kw, to_kw = (
+        offers.curves.least_kw(terms.price_cap)
+        if price > terms.price_cap
+        else offers.curves.most_kw(max(price, terms.price_floor))
+        for price in (entry.price_lo, entry.price_hi)
+    )
     implied_kw = offers.by_device(from_kw + entry.fill * (to_kw - from_kw))
     scheduled = offers.made & taking_part[offers.agent]
     followed = scheduled & conduct.fresh

@@ -193,14 +193,10 @@ def play(seed: int) -> tuple[Cluster, list[str], list[str]]:
     nemesis = Nemesis(cluster, seed)
     cluster.run(limit_s=600.0)
     findings = audit(cluster)
+    if any(record.reason == "no_certificate" for record in cluster.ledger.records):
+        findings.append("an interval used up its passes without a certificate")
     for record in cluster.ledger.records:
         in_peace = not nemesis.struck or record.gate_closed_at - EPOCH > nemesis.quiet_from
-        if (
-            in_peace
-            and record.reason in ("deadline", "no_certificate")
-            and not cluster.setup.faults.slow_hosts
-        ):
-            findings.append(
-                f"interval {record.interval}: stale ({record.reason}) after the faults had stopped"
-            )
+        if in_peace and record.reason == "deadline" and not cluster.setup.faults.slow_hosts:
+            findings.append(f"interval {record.interval}: missed its deadline after the faults had stopped")
     return cluster, nemesis.struck, findings

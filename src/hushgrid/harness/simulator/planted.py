@@ -1,4 +1,4 @@
-"""Bugs planted on purpose, to show that the simulator would catch them. Each patches code only while in use."""
+"""Bugs planted on purpose, to show that the simulator catches them. Each patches code only while in use."""
 
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager
