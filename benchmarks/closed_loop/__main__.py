@@ -48,7 +48,7 @@ def main() -> int:
             day, arguments.hosts, earlier_days, (arguments.keep or Path(scratch)).absolute()
         )
 
-    print(f"\n{table({'hushgrid': ours} | controls, controls['uncoordinated'])}\n")
+    print(f"\n{table({'hushgrid': ours} | controls)}\n")
     print(f"The cluster took {time.monotonic() - started:.0f} s. Devices: {ours.trace.owners}")
     print(f"Worst imbalance between the devices: {ours.worst_imbalance_percent():.4f}% of demand")
     gap = np.abs(np.subtract(ours.prices, controls["central solver"].prices))

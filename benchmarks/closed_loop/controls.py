@@ -45,7 +45,7 @@ class Uncoordinated(Street):
 class OneThreshold(Street):
     """Every device switches at the same fixed price."""
 
-    def outlook(self, agents: Index) -> Outlook:
+    def outlook(self) -> Outlook:
         return Outlook(self.day.interval_h, usual_price=80.0, spread=0.0)
 
 

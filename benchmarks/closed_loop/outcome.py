@@ -38,13 +38,10 @@ class Outcome(msgspec.Struct):
         large = np.abs(steps) > _SWING_PRICE
         return int(np.sum(large[1:] & large[:-1] & (steps[1:] * steps[:-1] < 0)))
 
-    def figures(self, baseline: "Outcome") -> dict[str, float]:
-        steps, cost = np.abs(np.diff(self.prices)), float(self.total("cost").sum())
-        # A day that ends with emptier batteries or cooler houses has only put some of its cost off.
-        owed_mwh = (baseline.total("stored_kwh")[-1] - self.total("stored_kwh")[-1]) / 1000
+    def figures(self) -> dict[str, float]:
+        steps = np.abs(np.diff(self.prices))
         return {
-            "cost of generation": cost,
-            "... with storage made good": cost + owed_mwh * float(np.mean(baseline.prices)),
+            "cost of generation": float(self.total("cost").sum()),
             "paid by homes": float(self.homes_kw @ self.prices) / 1000 * self.day.interval_h,
             "peak, kW": float(self.homes_kw.max()),
             "highest price": max(self.prices),
@@ -53,13 +50,15 @@ class Outcome(msgspec.Struct):
             "largest price step": float(steps.max()),
             "price reversals": self.reversals(),
             "mean room, °C": float(self.total("indoor_c").mean()) / self.trace.owners["heat_pump"],
+            # A day that runs its storage down has only put some of its cost off.
+            "storage gained, kWh": float(self.total("stored_kwh").sum()),
             "limits broken": len(self.broken_limits()),
             "stale intervals": self.stale_intervals,
         }
 
 
-def table(outcomes: dict[str, Outcome], baseline: Outcome) -> str:
-    columns = [outcome.figures(baseline) for outcome in outcomes.values()]
+def table(outcomes: dict[str, Outcome]) -> str:
+    columns = [outcome.figures() for outcome in outcomes.values()]
     rows = [["", *outcomes], ["---", *("---:" for _ in outcomes)]]
     rows += [[name, *(_rounded(column[name]) for column in columns)] for name in columns[0]]
     return "\n".join("| " + " | ".join(row) + " |" for row in rows)

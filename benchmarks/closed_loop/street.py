@@ -41,7 +41,6 @@ class Street:
         owners = {name: len(plant.agents) for name, plant in self.plants.items()}
         self.trace = Trace(defaultdict(list), {}, owners)
         self.next_interval = 0
-        self._stagger = np.random.default_rng([day.seed, 5]).uniform(-1, 1, day.agents)
         self._agents = agents
 
     def start_next_day(self) -> None:
@@ -66,12 +65,12 @@ class Street:
         self._step(setpoints)
         self.prices.note(setpoints)
 
-    def outlook(self, agents: Index) -> Outlook:
-        return self.prices.outlook(self.day.interval_h, self._stagger[agents])
+    def outlook(self) -> Outlook:
+        return self.prices.outlook(self.day.interval_h)
 
     def bid(self, name: str) -> list[Segment]:
         plant = self.plants[name]
-        return plant.model.bid(plant.reading(self.next_interval), self.outlook(plant.agents))
+        return plant.model.bid(plant.reading(self.next_interval), self.outlook())
 
     def _run_until(self, interval: int) -> None:
         assert interval >= self.next_interval, "time can't run backwards"
@@ -80,7 +79,7 @@ class Street:
 
     def _step(self, setpoints: Setpoints | None) -> None:
         """Setpoints are followed as they come. A device without one runs on its own default."""
-        sums = self.trace.sums
+        sums, stored_kwh = self.trace.sums, self._stored_kwh()
         for name, plant in self.plants.items():
             power_kw = np.clip(np.zeros(len(plant.agents)), *limits_kw(self.bid(name)))
             if setpoints is not None and name in setpoints.names:
@@ -89,13 +88,16 @@ class Street:
             sums[name].append(float(power_kw.sum()))
             for limit, beyond in plant.step(self.next_interval, power_kw).items():
                 self.trace.worst[limit] = float(np.max(beyond, initial=self.trace.worst.get(limit, 0.0)))
-        heat = self.houses.model
         sums["cost"].append(sum(stations.cost_an_hour() for stations in self._stations) * self.day.interval_h)
         sums["soc_percent"].append(float(np.sum(self.batteries.reading(0)["soc_percent"])))
         sums["indoor_c"].append(float(self.houses.indoor_c.sum()))
-        heat_kwh = (self.houses.indoor_c * heat.mass_kwh_per_c / heat.cop).sum()
-        sums["stored_kwh"].append(float(self.batteries.stored_kwh.sum() + heat_kwh))
+        sums["stored_kwh"].append(self._stored_kwh() - stored_kwh)
         self.next_interval += 1
+
+    def _stored_kwh(self) -> float:
+        """In batteries, and as warmth at the electricity that it takes."""
+        heat_kwh = self.houses.indoor_c * self.houses.model.mass_kwh_per_c / self.houses.model.cop
+        return float(self.batteries.stored_kwh.sum() + heat_kwh.sum())
 
 
 def fresh_setpoints(interval: int, price: float, bids: Bids, row_kw: Floats) -> Setpoints:

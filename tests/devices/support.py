@@ -15,7 +15,7 @@ from pathlib import Path
 import paho.mqtt.client as paho
 from ocpp.routing import after, on
 from ocpp.v16 import ChargePoint, call, call_result
-from websockets import ConnectionClosed
+from websockets import WebSocketException
 from websockets.asyncio.client import connect
 from websockets.headers import build_authorization_basic
 
@@ -134,7 +134,7 @@ class Wallbox:
                     listening = tasks.create_task(point.start())
                     await point.charge(self._closed)
                     listening.cancel()
-            except* (OSError, ConnectionClosed):
+            except* (OSError, WebSocketException):
                 await asyncio.sleep(0.2)
 
 

@@ -4,6 +4,7 @@ import contextlib
 import datetime
 import json
 import math
+import select
 import signal
 import socket
 import time
@@ -13,7 +14,7 @@ from websockets import InvalidStatus
 from websockets.headers import build_authorization_basic
 from websockets.sync.client import connect
 
-from hushgrid.devices import charger
+from hushgrid.devices import central_system, charger
 from hushgrid.devices.adapters import Adapters
 from hushgrid.devices.charging_session import ChargingSession
 from hushgrid.devices.port import Command, DeviceProblem
@@ -174,6 +175,16 @@ def test_garbage_from_a_charger_does_not_lock_it_out(port, car):
                 link.send(frame)
             with Wallbox(port, "garage", PASSWORD):
                 eventually(lambda: reading(car))
+
+
+def test_idle_strangers_are_limited(port, car, monkeypatch):
+    monkeypatch.setattr(central_system, "_HANDSHAKE_S", 600)
+    with running(car, port):
+        with contextlib.ExitStack() as stack:
+            callers = [stack.enter_context(socket.create_connection(("127.0.0.1", port))) for _ in range(80)]
+            eventually(lambda: len(select.select(callers, [], [], 0)[0]) == 80 - 64)
+        with Wallbox(port, "garage", PASSWORD):
+            eventually(lambda: reading(car))
 
 
 def test_chargers_are_served_on_loopback_and_a_taken_port_is_refused(car):

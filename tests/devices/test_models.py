@@ -70,10 +70,7 @@ def test_one_home_bids_as_it_would_in_a_fleet():
 
         settings = {key: seventh(value) for key, value in msgspec.structs.asdict(plant.model).items()}
         reading = {key: seventh(value) for key, value in plant.reading(110).items()}
-        outlook = street.outlook(plant.agents)
-        alone = msgspec.convert(settings, type(plant.model)).bid(
-            reading, outlook._replace(stagger=seventh(outlook.stagger))
-        )
+        alone = msgspec.convert(settings, type(plant.model)).bid(reading, street.outlook())
         in_fleet = [[seventh(numbers) for numbers in segment] for segment in street.bid(name)]
         np.testing.assert_allclose(np.array(alone, float), in_fleet, atol=1e-12)
 

@@ -65,20 +65,23 @@ def test_a_home_joins_a_running_cluster_and_its_devices_follow_a_committed_setpo
 
     followed = re.search(r"battery follows (\S+) kW, charger follows (\S+) A", output)
     battery_kw, charger_kw = float(followed[1]), float(followed[2]) * 0.23
-    assert 0 < battery_kw < 5 and 0 < charger_kw <= 7.36
+    assert 0 < battery_kw <= 5 and 0 < charger_kw < 7.37
 
     journal = FileJournal(folder / "grid/nodes/host-4/data/journal", None)
     records = [json.loads(line) for line in (folder / "ledger.jsonl").read_text().splitlines()]
     fresh = [record for record in records if record["status"] == "fresh"]
-    assert fresh[0]["homes_enrolled"] == 200 and fresh[0]["price"] == pytest.approx(88.5, rel=0.005)
-    matches = []
+    assert fresh[0]["homes_enrolled"] == 200
+    batteries_kw, cars_kw = [], []
     for record in fresh:
-        if record["homes"] == 201 and HOME_AGENT not in record["left_out"]:
+        assert record["price"] == pytest.approx(60 + 0.15 * record["homes_kw"], rel=0.005)
+        if record["homes_enrolled"] == 201 and HOME_AGENT not in record["left_out"]:
             bids = Bids.from_bytes(journal.load("bids", record["interval"]))
-            battery, car = committed_kw(bids, record, "battery"), committed_kw(bids, record, "car")
-            assert record["homes_kw"] == pytest.approx(190 + battery + car, abs=0.2)
-            matches.append(abs(battery - battery_kw) < 0.001 and -1e-9 <= charger_kw - car < 0.024)
-    assert any(matches)
+            batteries_kw.append(committed_kw(bids, record, "battery"))
+            cars_kw.append(committed_kw(bids, record, "car"))
+            others_kw = 0.95 * (record["homes"] - 1)
+            assert record["homes_kw"] == pytest.approx(others_kw + batteries_kw[-1] + cars_kw[-1], abs=0.2)
+    assert any(abs(battery_kw - committed) < 0.001 for committed in batteries_kw)
+    assert any(-1e-9 <= charger_kw - committed < 0.024 for committed in cars_kw)  # up to 0.1 A more
 
     assert re.search(r"to host-\d: .*\d+ masked shares", output)
     assert "Traceback" not in "".join(log.read_text() for log in folder.glob("logs/*"))

@@ -9,7 +9,6 @@ Rules:
 
 import logging
 import math
-import random
 import threading
 import time
 from collections.abc import Callable, Mapping
@@ -67,7 +66,6 @@ class Household:
     ) -> None:
         self._devices = {name: _Device(port) for name, port in ports.items()}
         self._period_s, self._prices, self._now, self._wall = period_s, prices, now, wall
-        self._stagger = random.uniform(-1, 1)
         self._lock = threading.Lock()
         self._bid_at = self._acted_at = -math.inf
         self._latest: Setpoints | None = None
@@ -114,7 +112,7 @@ class Household:
 
     def _rebid(self) -> None:
         self._bid_at = self._now()
-        outlook = self._prices.outlook(self._period_s / 3600, self._stagger)
+        outlook = self._prices.outlook(self._period_s / 3600)
         for name, device in self._devices.items():
             try:
                 device.bid, device.problem = _checked_bid(device.port, outlook), None

@@ -30,7 +30,6 @@ Ranges = Mapping[str, tuple[Numbers, Numbers]]
 
 METER_SLACK = 1.2
 """A meter may read this many times a device's rating before we call it nonsense."""
-_STAGGER_SHARE = 0.1
 _RAMP_SHARE = 0.25
 
 
@@ -50,16 +49,17 @@ class Outlook(NamedTuple):
     usual_price: float
     spread: float
     """Between what counts as cheap and what counts as dear."""
-    stagger: Numbers = 0.0
-    """From -1 to 1, and different in each home, so that like devices don't all switch at one price."""
 
     def worth(self, urgency: Numbers) -> Numbers:
-        """The price of energy to a device that is sated (0), in need (1), or between."""
-        return self.usual_price + (urgency - 0.5 + _STAGGER_SHARE * self.stagger) * self.spread
+        """The price of energy to a device that is sated (0), in need (1), or between.
+
+        No two devices are in quite the same state, so no two switch at the same price.
+        """
+        return self.usual_price + (urgency - 0.5) * self.spread
 
     @property
     def ramp(self) -> float:
-        """The span of prices over which to go from on to off. Steps make a fleet move as one."""
+        """The span of prices over which to go from on to off."""
         return _RAMP_SHARE * self.spread
 
 

@@ -8,7 +8,7 @@ from collections import deque
 
 import numpy as np
 
-from hushgrid.devices.model import Numbers, Outlook
+from hushgrid.devices.model import Outlook
 from hushgrid.market.setpoints import Setpoints
 
 REMEMBERED = 288
@@ -27,6 +27,6 @@ class PriceMemory:
         if setpoints.price is not None and not setpoints.stale_for.any():
             self._prices.append(setpoints.price)
 
-    def outlook(self, interval_h: float, stagger: Numbers) -> Outlook:
+    def outlook(self, interval_h: float) -> Outlook:
         cheap, usual, dear = np.quantile(self._prices, (0.1, 0.5, 0.9)).tolist()
-        return Outlook(interval_h, usual, max(dear - cheap, _LEAST_SPREAD), stagger)
+        return Outlook(interval_h, usual, max(dear - cheap, _LEAST_SPREAD))

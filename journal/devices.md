@@ -1,0 +1,27 @@
+# Devices: who keeps them safe
+
+These are choices of design, made by reasoning and then tested. Only the figures were measured.
+
+**Safety lives in the bid.** The market may pick any point of a bid, interpolate, or hold an old setpoint. So each
+model offers only powers that are safe for a whole interval, and nothing downstream needs to know any physics. The
+tests drive unclamped physics, written apart from the models, at both ends of every bid and between them, for a
+day. The heat pump keeps 0.1 °C inside its band, which was enough for houses that leak up to 10% more or less than
+their owners think.
+
+**A charger's least current is not convex.** It draws nothing, or at least 6 A, and a bid can't say so. Rounding
+down could make a car late, and rounding up could add 1.4 kW for each car at once. We bid the gap as a step, so only
+a car on the margin lands in it, and that car charges at 6 A for part of the interval. OCPP schedules can say that
+in one profile. Currents round up to 0.1 A. With the cars drawing those rounded currents, all 1,511 were ready.
+
+**A setpoint must end without us.** A setpoint that is valid for long outlives its bid, and a short one lapses while
+the next interval is being cleared, which may take 240 s. So a command ends 20 s after its bid does, and at each gate
+the agent renews the held setpoint, cut to the new bid. MQTT setpoints are not retained, carry their end, and are
+backed by a last will. Charging profiles carry a duration.
+
+**The gate never talks to a device.** Adapters run on their own thread and leave readings in memory. On a running
+cluster with a 4 s period, the home stayed fresh through 14 s of a frozen broker. With all coordinators frozen, both
+devices held their setpoints, were handed back at the 13th stale interval, and followed again once the coordinators
+woke.
+
+**Retained readings are ignored.** They would make start-up quicker, but a state of charge from last week looks the
+same as one from this second. The cost is that a home may bid as fixed load for its first interval.
