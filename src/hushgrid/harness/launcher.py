@@ -29,6 +29,7 @@ from hushgrid.harness.run_folder import RunFolder
 from hushgrid.harness.scenario import Scenario
 from hushgrid.harness.summary import Summary, measure_usage, write_summary
 from hushgrid.harness.supervisor import Program, Supervisor
+from hushgrid.harness.transcripts.files import convert_logs
 from hushgrid.host.journal import FileJournal
 from hushgrid.ledger.location import LedgerConfig, LedgerFile, open_reader
 from hushgrid.ledger.member.config import Address
@@ -140,6 +141,7 @@ class Launcher:
         outages = Outages(self.run, self.records, self.nodes.deaths, self.nodes.pauses)
         seen = [fault for host in self.programs.values() if host.agents for fault in outages.faults(host)]
         clearing_s = gather(self.run, self.records, self.faults + seen)
+        convert_logs(self.run.message_logs, self.prepared.provisioned.directory.fleet, self.run.transcripts)
         homes = self.run.read_plan().homes
         usage = measure_usage(self.nodes.meter, self.nodes.deaths, self.records, clearing_s, homes)
         return write_summary(self.run, self.records, clearing_s, usage)

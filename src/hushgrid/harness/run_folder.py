@@ -47,6 +47,15 @@ class RunFolder:
         """Nodes wait for this to exist before they read their configs."""
         return self.setup / "released"
 
+    @property
+    def message_logs(self) -> Path:
+        """Where nodes log their messages while they run, if asked to. They end up in `transcripts`."""
+        return self.setup / "messages"
+
+    @property
+    def transcripts(self) -> Path:
+        return self.root / "transcripts"
+
     def read_plan(self) -> Plan:
         return msgspec.json.decode(self.plan.read_bytes(), type=Plan)
 
