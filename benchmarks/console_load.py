@@ -1,4 +1,4 @@
-"""How much 100 clients polling the console slow clearing. Exits 1 if by 10% or more.
+"""How much 100 clients polling the console slow clearing. Exits 1 if by 10% or more, 2 if noise hides it.
 
     python -m benchmarks.console_load [--homes N] [--intervals N] [--pairs N] [--every-s S]
 
@@ -118,16 +118,25 @@ def main() -> int:
                 played = play(scenario, arguments.every_s if kind == "with" else None)
                 runs[kind].append(played)
                 print(f"{kind:>7}: median {np.median(played.clearing_s):.2f} s, {played.note}", flush=True)
+    return compare(runs)
+
+
+def compare(runs: dict[str, list[Played]]) -> int:
+    intervals = len(runs["with"][0].clearing_s)
     first = max(played.first_loaded for played in runs["with"])
-    assert first < arguments.intervals, "no interval was cleared under load; ask for more --intervals"
+    assert first < intervals, "no interval was cleared under load; ask for more --intervals"
     seconds = {kind: np.array([played.clearing_s[first:] for played in runs[kind]]) for kind in runs}
-    print(f"Clearing times of intervals {first} to {arguments.intervals - 1}:")
+    print(f"Clearing times of intervals {first} to {intervals - 1}:")
     for kind, times in seconds.items():
         mean, median, worst = times.mean(), np.median(times), times.max()
         print(f"{kind:>7}: mean {mean:.3f} s, median {median:.3f} s, worst {worst:.2f} s")
     by_pair = seconds["with"].mean(axis=1) / seconds["without"].mean(axis=1) - 1
     slowdown = seconds["with"].mean() / seconds["without"].mean() - 1
     print(f"Slowdown of the mean: {slowdown:+.1%}; by pair {', '.join(f'{one:+.1%}' for one in by_pair)}")
+    noise = np.ptp(seconds["without"].mean(axis=1)) / seconds["without"].mean()
+    if noise > 2 * ALLOWED:
+        print(f"The runs without a console differ by {noise:.0%} among themselves. Use a quieter machine.")
+        return 2
     return int(slowdown >= ALLOWED)
 
 

@@ -42,7 +42,7 @@ def everything_served(client: httpx.Client) -> str:
             for n in range(INTERVALS):
                 paths.add(template.format(interval=n, event_id=f"interval-{n}", program_id="clearing-price"))
     texts = [client.get(path).raise_for_status().text for path in paths]
-    parquet = client.get("/api/export?format=parquet").content
+    parquet = client.get("/api/export?format=parquet").raise_for_status().content
     texts.append(str(pq.read_table(io.BytesIO(parquet)).to_pylist()))
     with client.stream("GET", "/api/stream", headers={"Last-Event-ID": "0"}) as stream:
         for line in stream.iter_lines():

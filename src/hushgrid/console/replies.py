@@ -2,14 +2,14 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Callable, Hashable, Iterator, Mapping
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from http import HTTPStatus
 from typing import Any
 
 from pydantic import BaseModel
 from starlette.exceptions import HTTPException
 from starlette.responses import Response, StreamingResponse
-from starlette.types import Receive, Scope, Send
+from starlette.types import Message, Receive, Scope, Send
 
 from hushgrid.console.views import Refusal
 
@@ -73,6 +73,14 @@ class LongResponse(StreamingResponse):
         self._slots = slots
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
-        with self._slots.take(), suppress(TimeoutError):
+        slot = ExitStack()
+
+        async def send_and_free(message: Message) -> None:
+            if message.get("more_body") is False:
+                slot.close()  # first, or a client's next request could be refused for its own last one
+            await send(message)
+
+        with slot, suppress(TimeoutError):
+            slot.enter_context(self._slots.take())
             async with asyncio.timeout(_LONGEST_S):
-                await super().__call__(scope, receive, send)
+                await super().__call__(scope, receive, send_and_free)
