@@ -232,8 +232,11 @@ class HostPass:
             raise Rejected("void_edge")
         if shares.phase == "will":
             self._wills[edges], self._will_held[edges] = rows, True
-        else:
-            self._open.hear(shares.round - _FIRST_OPEN_ROUND, edges, rows)
+            return
+        # Books that show what a device passed on would expose it, if it were evicted for want of a will.
+        if not (willed := self._will_held[edges]).all():
+            edges, rows = edges[willed], rows[willed]
+        self._open.hear(shares.round - _FIRST_OPEN_ROUND, edges, rows)
 
     def _check_roll(self, roll: m.RollCall) -> None:
         if self._roll or "secret" in self._hearing or self._secret is None:
