@@ -17,6 +17,7 @@ from hushgrid.consensus.open_rounds import gossip_rounds
 from hushgrid.consensus.roll_call import MAY_SIT_OUT, Roll
 from hushgrid.consensus.wiring import Graph
 from hushgrid.coordinator.coordinator_pass import CoordinatorPass, Steps
+from hushgrid.coordinator.retries import Retries, SinglesOut
 from hushgrid.coordinator.tuning import Tuning
 from hushgrid.coordinator.watch import Patience
 from hushgrid.market.ladder import Bracket, Imbalance, Ladder, Search
@@ -73,7 +74,7 @@ class Clearing:
         self.passes, self._rounds = gate.passes_before, 0
         self.refusal = "deadline"
         """What to record if time runs out."""
-        self._fanout = tuning.fanout
+        self._fanout, self._retries = tuning.fanout, Retries(fleet, inherited=gate.passes_before > 0)
         self._patience = Patience(tuning.silence_s, gate.on_probation)
         self._thin_rolls = self._short_rolls = 0
 
@@ -141,7 +142,7 @@ class Clearing:
             patience_s=2 * self._tuning.silence_s * min(1 + self._thin_rolls, 4),
         )
         self._graph = self._graphs(fleet, tuple(off_roster) if standbys else ())
-        return CoordinatorPass(self._world, self._graph, announce, roster, self._patience)
+        return CoordinatorPass(self._world, self._graph, announce, roster, self._patience, self._retries)
 
     def _play(self, current: CoordinatorPass) -> Steps[Verdict | None]:
         fleet, ladder = self._fleet, self._ladder
@@ -156,7 +157,10 @@ class Clearing:
         reports = yield from current.open_rounds(roll, gossip_rounds(self._fanout or 1, ladder.exact))
         if ladder.exact and (roll.present & fleet.generator & ~reports.alive).any():
             return None  # it could not report its setpoint, so do not take a total that can't be used
-        settled = yield from current.settle(roll, reports)
+        try:
+            settled = yield from current.settle(roll, reports)
+        except SinglesOut:
+            return Verdict("too_little_cover")
         if settled is None:
             return None
         participants, totals = settled

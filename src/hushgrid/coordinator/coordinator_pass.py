@@ -15,6 +15,7 @@ from hushgrid.consensus.roll_call import MAY_SIT_OUT, Roll, call_roll
 from hushgrid.consensus.settlement import Fact, Reports, Settlement
 from hushgrid.consensus.wiring import Graph, Groups
 from hushgrid.coordinator.neighbourhood import by_neighbour
+from hushgrid.coordinator.retries import Retries, SinglesOut
 from hushgrid.coordinator.watch import Patience, Watch
 from hushgrid.market.ladder import Bracket
 from hushgrid.market.units import Flags, Index
@@ -33,9 +34,15 @@ _OFF_ROSTER_FOR_ALL = 32  # a list this short costs less to send to all than to 
 
 class CoordinatorPass:
     def __init__(
-        self, world: World, graph: Graph, announce: m.Announce, roster: set[int], patience: Patience
+        self,
+        world: World,
+        graph: Graph,
+        announce: m.Announce,
+        roster: set[int],
+        patience: Patience,
+        retries: Retries,
     ) -> None:
-        self.announce, self.roster = announce, roster
+        self.announce, self.roster, self._retries = announce, roster, retries
         self.gone: set[int] = set()
         self.refusals: dict[int, m.Refusal] = {}
         self.rounds = 0
@@ -89,6 +96,8 @@ class CoordinatorPass:
         self.rounds = SECRET_ROUNDS
         for host in self.gone:
             answered[fleet.agents_of(host)] = False
+        if self.announce.exact:
+            answered[self._retries.bench(answered, self.announce.pass_id)] = False
         return call_roll(graph, answered, heard, self.announce.pass_id)
 
     def open_rounds(self, roll: Roll, gossip_rounds: int) -> Steps[Reports]:
@@ -138,6 +147,8 @@ class CoordinatorPass:
             questions = settlement.questions()
             if (settlement.participants & self._fleet.homes).sum() < self._fleet.min_homes:
                 return None
+            if self.announce.exact and self._retries.singles_out(settlement.participants):
+                raise SinglesOut
             if settlement.stripped() > MAY_SIT_OUT * roll.present.sum():
                 return None
             if not any(len(about) for about in questions.values()):
@@ -146,6 +157,8 @@ class CoordinatorPass:
             for fact, about in questions.items():
                 settlement.unanswered(fact, about)
             step += 1
+        if self.announce.exact:
+            self._retries.totalled(settlement.participants)
         participants = np.flatnonzero(settlement.participants).astype(np.int32)
         return settlement.participants, certify(
             self._columns, self.announce.pass_id, participants, *settlement.sums()
