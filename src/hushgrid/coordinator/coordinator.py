@@ -2,6 +2,9 @@
 
 Leading is for efficiency. Safety rests on the ledger's compare-and-swap: a leader that has been deposed and
 does not know it can disturb a pass, but can't commit, and so has nothing to sign.
+
+A leader that reaches the ledger but no host would refuse every interval while the others stood by. So it
+offers them the lead now and then, and carries on if none takes it.
 """
 
 import logging
@@ -27,6 +30,9 @@ log = logging.getLogger(__name__)
 _TICK_S = 0.05
 _CAMPAIGN_EVERY_S = 0.3
 _LEAD_UNCONFIRMED_S = 5.0
+_ALONE_S = 2.0
+_STAND_ASIDE_S = 1.0
+_OFFER_EVERY_S = 10.0
 
 
 class Coordinator:
@@ -48,6 +54,7 @@ class Coordinator:
         self.leader: Leader | None = None
         self._campaign: Future[bool] | None = None
         self._campaigned_at = self._confirmed_at = -np.inf
+        self._offer_at = self._aside_until = -np.inf
         self._problem: str | None = None
 
     def connected(self, peer: Peer) -> None:
@@ -77,6 +84,8 @@ class Coordinator:
             current.receive(peer.number, message)
 
     def poll(self) -> float:
+        if self._standing_aside():
+            return _TICK_S
         self._contest_the_lead()
         if self.leader is None or self.leader.phase == "waiting":
             self._graphs(self._membership.fleet, ())  # so that a new directory is ready before its first gate
@@ -106,6 +115,20 @@ class Coordinator:
         return Health(
             self._number, True, leader.phase, problem, leader.next_interval, hosts, leader.clearing_s
         )
+
+    def _standing_aside(self) -> bool:
+        now = self._world.now()
+        if self._connected or self.leader is None or self.leader.head is None:
+            self._offer_at = now + _ALONE_S
+        elif now >= self._offer_at:
+            log.warning("no host is connected: offering the lead to the other coordinators")
+            self._world.submit(self._ledger.resign)
+            self._campaign, self._aside_until, self._offer_at = (
+                None,
+                now + _STAND_ASIDE_S,
+                now + _OFFER_EVERY_S,
+            )
+        return now < self._aside_until
 
     def _contest_the_lead(self) -> None:
         now = self._world.now()

@@ -29,7 +29,6 @@ class Standing:
     told: int
     """The first interval whose record it has not been sent."""
     acted: int
-    clock_offset_s: float
     stall_s: float = 0.0
 
 
@@ -40,6 +39,7 @@ class Delivery:
         self._world, self._number, self._membership, self._ledger = world, number, membership, ledger
         self.hosts: dict[int, Standing] = {}
         self.greeted_at = world.now()
+        self._clock_offsets_s: dict[int, float] = {}
         self._may_lack_directory: set[int] = set()
         self._may_lack_records: set[int] = set()
         self._version = self._next_interval = -1
@@ -48,14 +48,15 @@ class Delivery:
     def greet(self, host: int, hello: m.Hello, next_interval: int) -> None:
         first = hello.next_interval if hello.head_hash else max(0, next_interval - _HISTORY_FOR_AN_EMPTY_HOST)
         self.greeted_at = self._world.now()
-        self.hosts[host] = Standing(hello, hello.version, first, first, hello.clock - self.greeted_at)
+        self.hosts[host] = Standing(hello, hello.version, first, first)
+        self._clock_offsets_s[host] = hello.clock - self.greeted_at
         self._may_lack_directory.add(host)
         self._may_lack_records.add(host)
 
     def acted(self, host: int, acted: m.Acted) -> None:
         if standing := self.hosts.get(host):
-            standing.stall_s = acted.stall_s
-            standing.acted, standing.clock_offset_s = acted.next_interval, acted.clock - self._world.now()
+            standing.acted, standing.stall_s = acted.next_interval, acted.stall_s
+            self._clock_offsets_s[host] = acted.clock - self._world.now()
 
     def ready(self, interval: int, version: int) -> set[int]:
         return {host for host, at in self.hosts.items() if at.told == interval and at.version >= version}
@@ -94,11 +95,14 @@ class Delivery:
                 self._reading = read, behind
 
     def clock(self) -> tuple[float, bool]:
-        """Unix time, and whether it is our own. A clock that has jumped is outvoted by the hosts'."""
+        """Unix time, and whether it is our own. A clock that has jumped is outvoted by the hosts'.
+
+        A clock that is ahead would give stale records to intervals that are still to come, and that can't be
+        undone. So hosts that have gone keep their votes, and a tie goes to the earlier time.
+        """
         own, now = self._world.wall(), self._world.now()
-        votes = [own, *(now + standing.clock_offset_s for standing in self.hosts.values())]
-        low, high = statistics.median_low(votes), statistics.median_high(votes)
-        return (own, True) if low - _CLOCK_SLACK_S <= own <= high + _CLOCK_SLACK_S else (low, False)
+        voted = statistics.median_low([own, *(now + offset_s for offset_s in self._clock_offsets_s.values())])
+        return (own, True) if abs(own - voted) <= _CLOCK_SLACK_S else (voted, False)
 
     def _send_batch(self, head: Record | None, records: list[Record], audience: dict[int, Standing]) -> None:
         if not (head and records):

@@ -22,6 +22,7 @@ from hushgrid.host.equipment import Equipment
 from hushgrid.host.host_pass import HostPass
 from hushgrid.host.journal import Journal
 from hushgrid.host.keeper import Keeper
+from hushgrid.host.market_clock import MarketClock
 from hushgrid.ledger.signing import open_record
 from hushgrid.market.units import Index
 from hushgrid.wire import messages as m
@@ -52,6 +53,7 @@ class Host:
         self._world, self._number, self._membership, self._timetable = world, number, membership, timetable
         self._keeper = Keeper(journal, equipment, world.wall, membership.fleet.limits, expire_after)
         self._head, self._passes = self._keeper.recover()
+        self._clock = MarketClock(world)
         self.current: HostPass | None = None
         self._down: Index = np.empty(0, np.int32)
         self._early: dict[int, deque[m.Shares | m.Pulse]] = {}
@@ -234,6 +236,8 @@ class Host:
                     raise Rejected("record_off_the_chain")
                 newest = commit.newest and signed is commit.records[-1]
                 self._later(partial(self._keeper.follow, record, signed, newest, self.agents, self._down))
+                if newest and self.current:
+                    self._clock.hear(record.committed_at)
                 self._head, self._held_through, self._waiting_since = record, -1, self._world.now()
                 self._leave_pass()
                 self._early.clear()
@@ -245,7 +249,7 @@ class Host:
 
     def _hold_if_overdue(self) -> None:
         allowed_s = self._timetable.deadline_s + _RECORD_SLACK_S
-        overdue = self._timetable.interval_at(self._world.wall() - allowed_s)
+        overdue = self._timetable.interval_at(self._clock.read() - allowed_s)
         if overdue is None:
             overdue = self.next_interval - 1 + int((self._world.now() - self._waiting_since) // allowed_s)
         if self._timetable.intervals is not None:

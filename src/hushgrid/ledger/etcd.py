@@ -112,7 +112,7 @@ class EtcdLedger(EtcdReader):
             raise Conflict(f"this coordinator no longer leads, or record {record.interval} is not the next")
         self._newest = record
 
-    def close(self) -> None:
+    def resign(self) -> None:
         """Hands over at once if etcd answers, and otherwise when the lease runs out."""
         if self._lease is not None:
             resign = {
@@ -122,6 +122,9 @@ class EtcdLedger(EtcdReader):
             with suppress(Unavailable):
                 self._gateway.call("kv/txn", resign, within_s=1.0)
         self._drop_lease()
+
+    def close(self) -> None:
+        self.resign()
         super().close()
 
     def _has_left(self, leader: bytes) -> bool:

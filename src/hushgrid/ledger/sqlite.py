@@ -94,7 +94,7 @@ class SqliteLedger(SqliteReader):
     def lead(self) -> bool:
         if self._leads():
             return True
-        self._unlock()
+        self.resign()
         with self._database():
             lock = os.open(self._lock_path, os.O_RDWR | os.O_CREAT, 0o600)
             try:
@@ -106,6 +106,11 @@ class SqliteLedger(SqliteReader):
                 raise
         self._lock = lock
         return True
+
+    def resign(self) -> None:
+        if self._lock is not None:
+            os.close(self._lock)
+            self._lock = None
 
     def append(self, record: Record) -> None:
         parse_record(record.body)  # a record that could not be read back would end the ledger
@@ -122,16 +127,11 @@ class SqliteLedger(SqliteReader):
 
     def close(self) -> None:
         super().close()
-        self._unlock()
+        self.resign()
 
     def _leads(self) -> bool:
         """A lock on a file that has been deleted keeps nobody out."""
         return self._lock is not None and os.fstat(self._lock).st_ino == _inode(self._lock_path)
-
-    def _unlock(self) -> None:
-        if self._lock is not None:
-            os.close(self._lock)
-            self._lock = None
 
     def _connect(self) -> sqlite3.Connection:
         self._path.parent.mkdir(parents=True, exist_ok=True)

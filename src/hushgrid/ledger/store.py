@@ -27,6 +27,9 @@ class Ledger(LedgerReader, Protocol):
     def lead(self) -> bool:
         """Take or keep the lead, if nobody else has it. Called a few times a second."""
 
+    def resign(self) -> None:
+        """Let another have the lead, if the caller has it. Never raises."""
+
     def append(self, record: Record) -> None:
         """Durably add the next record, if the caller still leads: one atomic compare-and-swap.
 

@@ -82,6 +82,10 @@ class VirtualLedger:
             self.shared.lease = self, self.now() + _LEASE_S
         return self.shared.lease[0] is self
 
+    def resign(self) -> None:
+        if self.shared.lease[0] is self:
+            self.shared.lease = None, 0.0
+
     def head(self) -> Record | None:
         self._reach()
         return self.shared.records[-1] if self.shared.records else None
