@@ -45,12 +45,16 @@ def committed_first(stamps: Sequence[Stamp], records: Sequence[Record], history:
             yield f"acted on interval {interval} before it was in the ledger"
 
 
-def in_order(stamps: Sequence[Stamp]) -> Iterator[str]:
-    newest = -1
-    for _, interval, record_hash in stamps:
-        if interval < newest or (interval == newest and record_hash is None):
-            yield f"acted on interval {interval} after the record of {newest}"
-        newest = newest if record_hash is None else max(newest, interval)
+def in_order(stamps: Sequence[Stamp], lost_at: Sequence[float]) -> Iterator[str]:
+    """Nor does a host give up on an interval whose record it has had, unless that went with its disk."""
+    newest, newest_at = -1, 0.0
+    for at, interval, record_hash in stamps:
+        if record_hash is not None:
+            if interval < newest:
+                yield f"acted on interval {interval} after the record of {newest}"
+            newest, newest_at = max(newest, interval), at
+        elif interval <= newest and not any(newest_at < lost < at for lost in lost_at):
+            yield f"marked interval {interval} stale after the record of {newest}"
 
 
 def stale_on_time(stamps: Sequence[Stamp], name: str, history: History, intervals: int) -> Iterator[str]:
@@ -72,7 +76,7 @@ def stale_on_time(stamps: Sequence[Stamp], name: str, history: History, interval
 def right_setpoints(
     acts: Iterable[Act], records: Sequence[Record], bids_of: Callable[[int], Bids], lost_at: Sequence[float]
 ) -> Iterator[str]:
-    """`lost_at` is when the host's disk was wiped or rolled back."""
+    """`lost_at` is when the host's disk had been wiped or rolled back."""
     devices, last_at = _Devices(records, bids_of), 0.0
     for at, setpoints in acts:
         if any(last_at < lost <= at for lost in lost_at):

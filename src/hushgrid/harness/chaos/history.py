@@ -15,6 +15,8 @@ class Struck(msgspec.Struct):
     blow: Blow
     """With the leader named."""
     at: float
+    landed_at: float
+    """When its victims were surely hit."""
     until: float
     """When it was undone, and any host that it had killed was running again."""
 

@@ -61,12 +61,13 @@ class Injector:
     def strike(self, blow: Blow) -> Struck:
         if LEADER in blow.victims:
             blow = msgspec.structs.replace(blow, victims=(self.leader(),))
-        struck = Struck(blow, true_time(), math.inf)
+        struck = Struck(blow, true_time(), math.inf, math.inf)
         self.struck.append(struck)
         self._in_force.append(struck)
         self._enforce()
         for name in blow.victims:
             self._tamper(blow.kind, self._run.disk(name), self._run.root / "copies" / name)
+        struck.landed_at = true_time()
         return struck
 
     def tend(self, *, undo_all: bool = False) -> None:
@@ -80,7 +81,7 @@ class Injector:
 
     def _back(self, struck: Struck) -> bool:
         killed = of_role(struck.blow.victims, "host") if struck.blow.kind in _KILLS else ()
-        return all(max(births(acts_folder(self._run, name)), default=0) > struck.at for name in killed)
+        return all(max(births(acts_folder(self._run, name)), default=0) > struck.landed_at for name in killed)
 
     def _enforce(self) -> None:
         blows = [struck.blow for struck in self._in_force]

@@ -68,10 +68,10 @@ def judge(
     for name, host in hosts.items():
         stamps = [(at, setpoints.interval, setpoints.hash) for at, setpoints in host.acts()]
         acts.update(record_hash is None for _, _, record_hash in stamps)
-        lost_at = [struck.at for struck in history.hits(name, *DISK_LOSSES)]
+        lost_at = [struck.landed_at for struck in history.hits(name, *DISK_LOSSES)]
         for rule, findings in {
             "committed_first": device_rules.committed_first(stamps, records, history),
-            "in_order": device_rules.in_order(stamps),
+            "in_order": device_rules.in_order(stamps, lost_at),
             "stale_on_time": device_rules.stale_on_time(stamps, name, history, intervals),
             "right_setpoints": device_rules.right_setpoints(host.acts(), records, host.bids_of, lost_at),
         }.items():
