@@ -51,6 +51,8 @@ class Script:
 
     def __init__(self, mishaps_of: Callable[[int], Iterable[Mishap]]) -> None:
         self._mishaps_of, self._interval = mishaps_of, -1
+        self.healed_at: dict[int, float] = {}
+        """By interval: when all that a cut held back will have arrived."""
         self._due: dict[tuple[int, str], list[Mishap]] = defaultdict(list)
 
     def reached(self, host: Peer, node: FaultyHost, announce: m.Announce, moment: str) -> None:
@@ -80,6 +82,7 @@ class Script:
             cluster.network.processes[host].pause(_AWAY_S)
         else:
             cluster.network.cut([(host, peer) for peer in cluster.hosts + cluster.coordinators], _AWAY_S)
+            self.healed_at[self._interval] = cluster.network.now + _AWAY_S + 0.1
         line = {"kind": "agent_crash" if mishap.kind == "crash" else "slow_host", "label": mishap.label}
         cluster.notes.append(line | {"interval": self._interval, "agents": agents.tolist(), "at": 0.0})
 

@@ -31,11 +31,16 @@ def host_wakes_late(scene: Scene) -> list[Mishap]:
 
 def wills_delayed(scene: Scene) -> list[Mishap]:
     """The network holds back all that a host sends, from the roll call until it has been evicted."""
-    return [Mishap("cut", _any_home(scene), "at the roll call", True, WILL_DELAYED)]
+    return [Mishap("cut", _any_home(scene), "at the roll call", bool(scene.draw.integers(2)), WILL_DELAYED)]
 
 
 def one_crashes(scene: Scene) -> list[Mishap]:
     return [Mishap("crash", _any_home(scene), _any_moment(scene), bool(scene.draw.integers(2)), CRASHED)]
+
+
+def one_is_missing(scene: Scene) -> list[Mishap]:
+    """The attacker's best case: it is left out of one interval, and nobody is from those on either side."""
+    return [Mishap("crash", _any_home(scene), MOMENTS[0], False, CRASHED)] * (scene.interval % 2)
 
 
 def a_large_one_crashes(scene: Scene) -> list[Mishap]:

@@ -89,6 +89,7 @@ class Rehearsal:
         script.cluster = cluster = Cluster(setup, seed)
         for interval in range(len(bids)):
             _play_past(cluster, interval)
+            cluster.network.run_until(lambda: False, script.healed_at.get(interval, 0.0))
             passes = [decode_pass(fleet, logged.pop(pass_id)) for pass_id in _passes_of(logged, interval)]
             notes = [line for line in cluster.notes if line["interval"] == interval]
             yield Played(cluster.ledger.records[interval].to_json(), passes, bids[interval], notes)

@@ -106,5 +106,5 @@ def _outcome(
 ) -> Outcome:
     name = " / ".join([control or row.victims, row.attacker, row.target, row.estimator])
     rates = tally.hits / tally.victims, tally.baseline_hits / tally.victims
-    bound: tuple[str, float, int] = tally.verdict, tally.upper_bound, tally.homes
-    return Outcome(name, bool(control), tally.victims, *rates, passed, *bound, simulated, set_apart, *row)
+    more = tally.verdict, tally.upper_bound, tally.homes, simulated, set_apart, *row
+    return Outcome(name, bool(control), tally.victims, rates[0], rates[1], passed, *more)

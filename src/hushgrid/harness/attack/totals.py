@@ -84,30 +84,37 @@ def between_intervals(days: Sequence[Day], at: int, agents: int) -> Reading:
         value_kw, error_kw = _difference(other, today, days[at].prices, statistics)
         values_kw.append(value_kw - (gone - come - 1) * statistics.mean_kw)
         errors_kw.append(error_kw)
-        strangers = max(strangers, gone + come - 1)
-    variance = np.mean(errors_kw, axis=0) ** 2 + statistics.variance(np.array(float(strangers)))
+        strangers += max(0, gone + come - 1)
+    variance = (
+        np.mean(errors_kw, axis=0) ** 2 + statistics.variance(np.array(1.0 * strangers)) / len(beside) ** 2
+    )
     variance += today.homes.sum() * statistics.change_kw**2 / len(beside)
+    variance += (today.homes.sum() * statistics.trend_kw / len(beside) ** 2) ** 2  # most cancels, if two
     missing = ~today.homes & np.all([other.homes for other in beside], axis=0)
     value_kw = np.tile(np.mean(values_kw, axis=0), (agents, 1))
     return Reading(value_kw, np.where(missing[:, None], np.sqrt(variance), np.inf))
 
 
 def from_the_ledger(days: Sequence[Day]) -> list[Day]:
-    """`days` have one price each, the committed one. Draw a line through each, with the slope that fits."""
+    """`days` have one price each, the committed one. Draw a line through each, with the slope that fits.
+
+    The fleet's statistics are used only to say how far off that line may be.
+    """
     points = np.array([(day.total.prices[0], day.total.power_kw[0]) for day in days if day.total])
-    slope, misfit_kw = 0.0, 0.0
-    if len(points) > _FEWEST_TO_FIT:
-        moves, changes = np.diff(points, axis=0).T
-        slope = min(0.0, float(np.median(changes[moves != 0] / moves[moves != 0]))) if moves.any() else 0.0
-        misfit_kw = float(np.median(np.abs(changes - slope * moves)))
+    moves, changes = np.diff(points.reshape(-1, 2), axis=0).T
+    slope = 0.0
+    if np.count_nonzero(moves) >= _FEWEST_TO_FIT:
+        slope = min(0.0, float(np.median(changes[moves != 0] / moves[moves != 0])))
     lines = []
-    for day in days:
-        total = day.total
-        if total:
-            prices = total.prices[0] + np.linspace(-1, 1, 41) * (abs(total.prices[0]) + 10)
-            total = Total(
-                total.homes, prices, total.power_kw + slope * (prices - total.prices), misfit_kw / 2
+    for at, day in enumerate(days):
+        if total := day.total:
+            typical = (
+                -total.homes.sum() * day.statistics.mean_kw[1] / max(day.prices[2] - day.prices[1], 0.01)
             )
+            moved = max(abs(other.prices[0] - day.prices[0]) for other in days[max(0, at - 1) : at + 2])
+            misfit_kw = moved * max(abs(typical - slope), abs(typical) / 2)
+            prices = total.prices[0] + np.linspace(-1, 1, 41) * (abs(total.prices[0]) + 10)
+            total = Total(total.homes, prices, total.power_kw + slope * (prices - total.prices), misfit_kw)
         lines.append(Day(total, day.prices, day.statistics))
     return lines
 
