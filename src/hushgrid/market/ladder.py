@@ -19,9 +19,11 @@ from hushgrid.market.units import Floats, price_tolerance
 
 _CELL = 1.8  # tolerances
 _LINEAR_BELOW = 2.0
-_SCOUT_OFFSETS = np.array([3.0, 10, 18, 28, 42, 62, 95, 160, 300, 600])
-_SCOUT_PROBES = 28
+_SCOUT_OFFSETS = np.array([4.0, 13, 25, 45, 80, 150, 280, 450, 650])
+_SCOUT_PROBES = 10, 36
+_SCOUT_EVERY = 8  # cells
 _FEWEST_EXACT_PROBES = 12
+_SIGMAS = 4.0
 _GOLDEN = (math.sqrt(5) - 1) / 2
 
 
@@ -70,7 +72,7 @@ class Search:
         self._focus = None if last_price is None else to_cells(self._last_price)
         self._worth_scouting = True
         # Small fleets can afford long ladders, and need them: scouting noise is large beside their demand.
-        self._cheap = min(max(56, 400_000 // max(agents, 1)), 2400)
+        self._cheap = min(56 + 7000 // math.isqrt(max(agents, 1)) + 200_000 // max(agents, 1), 2400)
         self._longest = min(max(64, 38_000_000 // max(agents, 1)), 2400)
 
     def ladder(self, pass_number: int) -> Ladder:
@@ -79,19 +81,22 @@ class Search:
             return Ladder(self._probes(self._scouting_cells(), pass_number), exact=False)
         # Each pass shifts the rungs, so that no price inside the range is totalled exactly twice.
         step = min(max(cells, 1.0) / _FEWEST_EXACT_PROBES, max(1.0, cells / (self._longest - 1)))
-        first = self._low - step * (pass_number * _GOLDEN % 1)
+        first = self._low - step * (pass_number**1.5 * _GOLDEN % 1)
         rungs = first + step * np.arange(math.ceil((self._high - first) / step) + 1)
         return Ladder(self._probes(rungs, pass_number), exact=True)
 
-    def scouted(self, ladder: Ladder, totals_kw: Floats, doubt_kw: float) -> None:
-        """Narrow the range, given that the next pass's totals may differ from these by `doubt_kw`."""
-        before = self._high - self._low
+    def scouted(self, ladder: Ladder, totals_kw: Floats, noise_kw: float, drift_kw: float) -> None:
+        """Narrow the range, given the noise's spread and how far the fleet may drift before the next pass."""
+        doubt_kw = _SIGMAS * noise_kw + drift_kw
         short, long = ladder.probes[totals_kw > doubt_kw], ladder.probes[totals_kw < -doubt_kw]
         low = to_cells(short[-1]) if len(short) else self._low
         high = to_cells(long[0]) if len(long) else self._high
         if low < high:
             self._narrow(low, high, focus=None)
-            self._worth_scouting = self._high - self._low < before / 2
+            # Finer scouting can trim the range only as far as the probes that the noise leaves in doubt.
+            unsure = ladder.probes[np.abs(totals_kw) <= doubt_kw]
+            blurred = to_cells(unsure[-1]) - to_cells(unsure[0]) if len(unsure) else 0.0
+            self._worth_scouting = self._high - self._low - blurred > self._cheap / 2
         else:
             self._missed(ladder, above=bool(len(short)))
 
@@ -132,7 +137,8 @@ class Search:
 
     def _scouting_cells(self) -> Floats:
         if self._focus is None:
-            return np.linspace(self._low, self._high, _SCOUT_PROBES)
+            count = np.clip((self._high - self._low) // _SCOUT_EVERY, *_SCOUT_PROBES)
+            return np.linspace(self._low, self._high, int(count))
         near = self._focus + np.concatenate([-_SCOUT_OFFSETS[::-1], _SCOUT_OFFSETS])
         return np.concatenate([[self._low], near[(near > self._low) & (near < self._high)], [self._high]])
 
