@@ -84,15 +84,18 @@ def assemble(given: argparse.Namespace) -> int:
     kept = subprocess.run(check, check=False).returncode == 0
     print(*(f"{key}: {str(value)[:500]}" for key, value in figures.items()), sep="\n")
     sound = kept and figures["ledgers_read_back"] and not (figures["contradictions"] or figures["crashes"])
+    verdict = "clean" if sound else "NOT CLEAN"
+    if missing := figures["machines_missing"]:
+        verdict += f", BUT {len(missing)} MACHINES SENT NO PARCEL"
     print(
         f"{given.folder.name}: {run.homes:,} homes on {run.hosts} hosts, {run.intervals} intervals: "
         f"median {run.clearing_s_median:.2f} s, p99 {run.clearing_s_p99:.2f} s, "
         f"worst {run.clearing_s_worst:.2f} s, {run.stale} stale, "
         f"passes {statistics.mean(run.passes):.2f} (most {max(run.passes)}), "
         f"rounds a pass {sum(run.rounds) / max(1, sum(run.passes)):.0f}, "
-        f"{run.bytes_per_home_mean / 1000:.1f} kB a home, {'clean' if sound else 'NOT CLEAN'}"
+        f"{run.bytes_per_home_mean / 1000:.1f} kB a home, {verdict}"
     )
-    return 0 if sound else 1
+    return 0 if sound and not missing else 1
 
 
 def _parser() -> argparse.ArgumentParser:

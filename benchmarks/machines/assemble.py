@@ -49,10 +49,15 @@ def assemble(folder: Path, sources: Sequence[Path], cuts: Sequence[Pause]) -> tu
     records = [parse_record(body) for body in bodies]
     outages, host = Outages(run, records, deaths, cuts), load_scenario(folder / "scenario").host
     programs = [Program("host", n, [], np.flatnonzero(host == n).tolist()) for n in range(layout.hosts)]
-    clearing_s = gather(run, records, [fault for program in programs for fault in outages.faults(program)])
+    missing = [n for n in range(len(layout.machines)) if n not in lives]
+    faults = [fault for program in programs for fault in outages.faults(program)]
+    for number in (layout.machines[n].host for n in missing if layout.machines[n].host is not None):
+        whole_run = {"interval": 0, "until": len(records) - 1, "at": records[0].gate_closed_at}
+        faults.append(whole_run | {"kind": "disk_wipe", "agents": programs[number].agents})
+    clearing_s = gather(run, records, faults)
     kept = [parcel for own in lives.values() for parcel in own]
     figures = {
-        "machines_missing": [n for n in range(len(layout.machines)) if n not in lives],
+        "machines_missing": missing,
         "ledgers_read_back": len(endings),
         "records_seen": sum(len(parcel.seen) for parcel in kept),
         "acts_seen": sum(act.hash is not None for parcel in kept for act in parcel.acts),
@@ -64,7 +69,7 @@ def assemble(folder: Path, sources: Sequence[Path], cuts: Sequence[Pause]) -> tu
         "worst_s_by_the_leader": max(
             (s for end in endings for s in end["clearing_s"].values()), default=None
         ),
-        "server_cpu_s": [{role: round(s, 2) for role, s in end["cpu_s"].items() if s} for end in endings],
+        "server_cpu_s": [{role: round(s, 2) for role, s in end["cpu_s"].items() if s > 0} for end in endings],
         "killed_after_gate_s": _kills(layout, kept, records),
         "largest_parcel_bytes": max(path.stat().st_size for path in paths),
     }

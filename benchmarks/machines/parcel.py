@@ -79,6 +79,8 @@ def unpack(path: Path) -> Parcel:
 
 def _add_journal(parcel: Parcel, journal: FileJournal, book: Logbook) -> None:
     readings, saved = entries(book.clock), {}
+    if parcel.struck_at:
+        parcel.struck_at += ahead_s(readings, 0, parcel.struck_at)[0]
     for interval in journal.intervals("setpoints"):
         setpoints = saved[interval] = Setpoints.from_bytes(journal.load("setpoints", interval) or b"")
         if (at := np.fmax.reduce(setpoints.acted_at, initial=0.0)) > 0:

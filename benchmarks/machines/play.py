@@ -12,6 +12,7 @@ import time
 from collections.abc import Callable
 from contextlib import closing, suppress
 from pathlib import Path
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -33,9 +34,10 @@ from hushgrid.wire.config import load_config, load_table
 from hushgrid.wire.membership import FileMembership
 
 _TICK_S, _VICTIM_TICK_S, _LEDGER_EVERY_S = 0.2, 0.01, 0.5
-_ABSENT_HOSTS_S = 90.0
-_LINGER_S = 3.0
-_RETURN_S = 10.0
+_LAST_HOST_S = 30.0
+_DESERTED_S = 30.0
+_LINGER_S, _LONGEST_LINGER_S = 1.5, 15.0
+_RETURN_S = 6.0
 
 
 class GaveUp(Exception):
@@ -91,32 +93,50 @@ class Player:
         self._wait(self._run.starts(number).exists)
         clocks.ask_time(self._layout, self._index, self._book.clock)
         journal, last = FileJournal(self._run.journal(number), None), self._layout.recipe.intervals - 1
-        self._wait(lambda: journal.load("setpoints", last) is not None)
+        self._wait(lambda: journal.load("setpoints", last) is not None or self._deserted())
         self._wait(lambda: False, _LINGER_S / 3)
+
+    def _deserted(self) -> bool:
+        """No coordinator's machine tells the time any more. Runs with a timetable may have long outages."""
+        clock = self._book.clock
+        return (
+            not self._layout.timetabled
+            and clock.exists()
+            and time.time() - clock.stat().st_mtime > _DESERTED_S
+        )
 
     def _serve(self) -> None:
         number, layout = self._machine.coordinator, self._layout
         if number is not None:
             askers = clocks.tell_time(layout, self._index)
             if not layout.timetabled and not self._book.seen.exists():
-                self._wait(lambda: len(askers) >= layout.hosts, _ABSENT_HOSTS_S)
-                self._wait(lambda: False, self._settle_s)
+                self._await_hosts(askers)
             self._nodes.revive(f"coordinator-{number}")
         ledger = load_table(self._run.setup / "ledger" / "client" / "ledger.toml", LedgerFile).ledger
         with closing(open_reader(ledger)) as reader:
             seen = len(entries(self._book.seen))
             self._read(reader, seen, lambda record: append(self._book.seen, (time.time(), record.body)))
             records = self._read(reader, 0, lambda _: None)
-        if layout.kills and not self._book.struck.exists():  # the dead will want to catch up
-            back_at = records[layout.kills.interval].committed_at + layout.kills.down_s + _RETURN_S
-            self._wait(lambda: time.time() > back_at)
         self._wait(lambda: False, _LINGER_S)
         ending = {
             "records": [record.body for record in records],
             "cpu_s": self._nodes.meter.cpu_s(records[0].gate_closed_at, records[-1].committed_at),
-            "clearing_s": self._led_s(),
+            "clearing_s": self._health().get("clearing_s", {}),
         }
         append(self._book.ending, ending)
+        if layout.kills and not self._book.struck.exists():  # the dead will want to catch up
+            back_at = records[layout.kills.interval].committed_at + layout.kills.down_s + _RETURN_S
+            self._wait(lambda: time.time() > back_at)
+        self._wait(
+            lambda: all(h["state"] == "gone" for h in self._health().get("hosts", [])), _LONGEST_LINGER_S
+        )
+        self._wait(lambda: False, _LINGER_S)  # the other machines need a quorum to read the ledger back
+
+    def _await_hosts(self, askers: set[int]) -> None:
+        """Among a thousand machines, a few may never come."""
+        self._wait(lambda: len(askers) >= 0.9 * self._layout.hosts)
+        self._wait(lambda: len(askers) >= self._layout.hosts, _LAST_HOST_S)
+        self._wait(lambda: False, self._settle_s)
 
     def _read(self, reader: LedgerReader, first: int, each: Callable[[Record], None]) -> list[Record]:
         records: list[Record] = []
@@ -128,9 +148,9 @@ class Player:
                     records.append(record)
         return records
 
-    def _led_s(self) -> dict[str, float]:
+    def _health(self) -> dict[str, Any]:
         path = self._run.disk(f"coordinator-{self._machine.coordinator}") / HEALTH_FILE
-        return msgspec.json.decode(path.read_bytes())["health"]["clearing_s"] if path.exists() else {}
+        return msgspec.json.decode(path.read_bytes())["health"] if path.exists() else {}
 
     def _wait(self, done: Callable[[], bool], at_most_s: float = np.inf) -> None:
         until_s = time.monotonic() + at_most_s

@@ -1,0 +1,64 @@
+"""The many-machine benchmark, with loopback addresses for machines."""
+
+import json
+import lzma
+import random
+import subprocess
+import sys
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from benchmarks.machines.clocks import ahead_s
+from benchmarks.machines.parcel import unpack
+
+MACHINES = 9
+COMMAND = [sys.executable, "-m", "benchmarks.machines"]
+REPOSITORY = Path(__file__).parents[2]
+
+
+def machines(*arguments: object) -> subprocess.Popen[str]:
+    command = [*COMMAND, *map(str, arguments)]
+    return subprocess.Popen(command, cwd=REPOSITORY, stdout=subprocess.PIPE, text=True)
+
+
+def assemble(folder: Path) -> tuple[int, dict]:
+    process = machines("assemble", folder / "trial", folder / "results")
+    print(process.communicate()[0])
+    return process.returncode, json.loads((folder / "trial" / "run" / "machines.json").read_text())
+
+
+def test_a_run_outlives_its_leader_and_a_lost_record_would_show(tmp_path: Path) -> None:
+    network = f"127.{random.SystemRandom().randrange(1, 255)}.{random.SystemRandom().randrange(255)}"
+    (tmp_path / "addresses").write_text("\n".join(f"{network}.{n + 1}" for n in range(MACHINES)))
+    fleet = ["--homes", 300, "--intervals", 2, "--kill-in", 1, "--down-s", 2]
+    places = ["--addresses", tmp_path / "addresses", "--kits", tmp_path]
+    assert machines("provision", tmp_path / "trial", *places, *fleet).wait() == 0
+    players = [
+        machines(
+            *("play", tmp_path / "trial.kit", "--index", n, "--settle-s", 1, "--timeout-s", 400),
+            *("--work", tmp_path / f"work-{n}", "--disks", tmp_path / f"disks-{n}"),
+            *("--results", tmp_path / "results"),
+        )
+        for n in range(MACHINES)
+    ]
+    assert [player.wait() for player in players] == [0] * MACHINES
+
+    code, figures = assemble(tmp_path)
+    assert (code, figures["contradictions"]) == (0, [])
+    assert figures["killed_after_gate_s"]["leader"][0] == 1
+
+    for path in (tmp_path / "results").iterdir():
+        if (parcel := unpack(path)).ending:
+            parcel.ending["records"].pop()
+            path.write_bytes(lzma.compress(msgspec.msgpack.encode(parcel)))
+    code, figures = assemble(tmp_path)
+    assert code == 1
+    assert any("no longer has" in found for found in figures["contradictions"])
+    assert any("not in the ledger" in found for found in figures["contradictions"])
+
+
+def test_a_clock_is_read_by_the_quickest_recent_round_trip() -> None:
+    readings = [(0, 0.0, 0.5, 0.001), (0, 999.0, 0.07, 0.1), (0, 1000.0, 0.03, 0.002), (1, 1000.0, 9.0, 0.0)]
+    assert ahead_s(readings, 0, 1000.0) == pytest.approx((0.03, 0.001))
