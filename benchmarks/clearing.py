@@ -37,6 +37,14 @@ def measure(case: str, arguments: argparse.Namespace) -> dict[str, object]:
         if arguments.clarabel:
             solver = [sys.executable, Path(__file__).with_name("clarabel_market.py"), scenario]
             figures["central"] = subprocess.run(solver, check=True, capture_output=True, text=True).stdout
+        if arguments.passes:
+            lines = map(json.loads, (run / "logs" / "coordinator-0.log").read_text().splitlines())
+            figures["timeline"] = "\n".join(
+                f"{line['interval']}.{line['pass']} {line['probes']} probes: "
+                + " ".join(f"{kind[:3]} {start:.2f}-{end:.2f}" for kind, start, end in line["waits_s"])
+                for line in lines
+                if "waits_s" in line
+            )
         return figures | json.loads((run / "summary.json").read_text())
 
 
@@ -51,7 +59,7 @@ def describe(figures: dict) -> str:
         f"{figures['bytes_per_home_mean'] / 1000:.1f} kB a home, "
         f"{usage['peak_memory_bytes'] / 1e9:.1f} GB, "
         f"{'check clean' if figures['promises_kept'] else 'A PROMISE WAS BROKEN'}"
-        f"\n{figures.get('central', '')}"
+        f"\n{figures.get('central', '')}{figures.get('timeline', '')}"
     ).strip()
 
 
@@ -62,6 +70,9 @@ def main() -> int:
     parser.add_argument("--scenario", default="", help="more flags for `hushgrid scenario`, in one string")
     parser.add_argument("--run", default="", help="more flags for `hushgrid run`, in one string")
     parser.add_argument("--clarabel", action="store_true", help="also solve one interval centrally")
+    parser.add_argument(
+        "--passes", action="store_true", help="show when the coordinator waited, and for what"
+    )
     parser.add_argument("--save", type=Path, help="append each case's figures to this JSON-lines file")
     arguments = parser.parse_args()
     results = [measure(case, arguments) for case in (CASES if "all" in arguments.cases else arguments.cases)]

@@ -50,6 +50,13 @@ def test_standbys_replace_only_the_absent():
     assert standing_in.src.min() == standing_in.dst.min() == 90
 
 
+@pytest.mark.parametrize("sizes", [[30] * 3, [1, 12, 2, 2, 16], [6, 6], [9, 3]])
+def test_standbys_join_up_whichever_host_is_left(sizes):
+    for left in range(len(sizes)):
+        edges = draw_edges(fleet_of(sizes), [host for host in range(len(sizes)) if host != left])
+        assert len(edges.src) == LAYERS * sizes[left] * (sizes[left] > 1)
+
+
 def test_imposed_links_are_the_only_ones_used():
     links = np.array([(h, (h + step) % 10) for h in range(10) for step in (1, 2)], np.int32)
     fleet = fleet_of([3, 20] * 5, links=links)

@@ -98,7 +98,7 @@ def test_without_settlement_churn_makes_a_phantom_imbalance_and_the_certificate_
 
     with without_facts(*corrections), without_certificate():
         (fooled := churning(fanout)).run()
-    assert abs(fooled.ledger.records[0].imbalance_kw) > 1e6
+    assert abs(fooled.ledger.records[0].imbalance_kw) > 1000 * 100  # a thousand times the homes' demand
     assert audit(fooled)
 
 

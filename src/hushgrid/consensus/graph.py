@@ -12,6 +12,7 @@ is left with no link wires its agents to each other.
 
 import hashlib
 import itertools
+import math
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from functools import lru_cache
@@ -71,14 +72,15 @@ def _rings(fleet: Fleet) -> list[Index]:
     cohort_ends = [*(np.flatnonzero(np.diff(fleet.cohort)) + 1).tolist(), fleet.agents]
     founders = cohort_ends[0]
     _, host, sizes = np.unique(fleet.host[:founders], return_inverse=True, return_counts=True)
-    stride = max(1, min(sizes.max(), founders - sizes.max()))
+    stride = int(max(1, min(sizes.max(), founders - sizes.max())))
+    # Each lap ends a few places along, so that the ring is one cycle and standbys can reach everyone.
+    twist = next(twist for twist in itertools.count() if math.gcd(founders - twist, stride) == 1)
     rings = []
     for layer, rank in enumerate(_host_orders(fleet.seed, len(sizes))):
         order = _shuffle(fleet.seed, f"ring {layer}", founders)
         order = order[sort_order(rank[host[order]])]
         ahead = np.empty(fleet.agents, np.int32)
-        # Each lap ends one place along, so that an agent's standbys are not just a short way back to itself.
-        ahead[order] = np.concatenate([order[stride:], np.roll(order[:stride], -1)])
+        ahead[order] = np.concatenate([order[stride:], np.roll(order[:stride], -twist)])
         for first, end in itertools.pairwise(cohort_ends):
             _splice(ahead, first, end, fleet.seed, layer)
         rings.append(ahead)

@@ -18,13 +18,13 @@ DECAY_BITS = 2
 KEY_BYTES = 16
 
 # One part is common to all of a home's probes, so that averaging over the probes can't remove it.
-_COMMON_KW, _OWN_KW = 7.0, 2.5
+COMMON_KW, OWN_KW = 7.0, 2.5
 _ZEROS = bytes(1 << 16)
 
 
 def scouting_spread_kw(homes: int) -> float:
     """The standard deviation that scouting noise gives a total."""
-    return math.sqrt(homes * (_COMMON_KW**2 + _OWN_KW**2) / 3)
+    return math.sqrt(homes * (COMMON_KW**2 + OWN_KW**2) / 3)
 
 
 class Masks:
@@ -37,8 +37,8 @@ class Masks:
         return noise
 
     def for_scouting(self, agents: int, columns: int) -> Ints:
-        common = self._uniform(agents, 1) * (_COMMON_KW * UNITS_PER_KW / 2**63)
-        return (common + self._uniform(agents, columns) * (_OWN_KW * UNITS_PER_KW / 2**63)).astype(np.int64)
+        common = self._uniform(agents, 1) * (COMMON_KW * UNITS_PER_KW / 2**63)
+        return (common + self._uniform(agents, columns) * (OWN_KW * UNITS_PER_KW / 2**63)).astype(np.int64)
 
     def _uniform(self, rows: int, columns: int) -> Ints:
         size = rows * columns * 8

@@ -22,7 +22,9 @@ class SecretRounds:
     def __init__(self, wiring: Wiring, inputs: Ints, masks: Masks) -> None:
         self._wiring, self._masks = wiring, masks
         self._mass, self._debt = inputs, np.zeros_like(inputs)
-        self._degree = np.bincount(wiring.out.seat, minlength=len(inputs))[:, None]
+        degree = np.bincount(wiring.out.seat, minlength=len(inputs))
+        # NumPy divides by one number several times faster than by a column of them.
+        self._degree = degree[:, None] if len(degree) == 0 or np.ptp(degree) else degree[0]
         self._sent: list[Ints] = []
         self.heard = InBooks(wiring.into, inputs.shape[1])
 

@@ -28,7 +28,6 @@ from hushgrid.wire.world import World
 log = logging.getLogger(__name__)
 
 _STANDBYS_BEYOND = 0.1  # of the agents off the roster
-_SCOUTING_SIGMAS = 4.0
 _LEAST_DRIFT = 0.004
 _RETRY_S = 0.25
 
@@ -91,6 +90,9 @@ class Clearing:
             roster = yield from self._roster()
             self.current = current = self._announce(roster)
             verdict = yield from self._play(current)
+            fields = {"interval": self._gate.interval, "pass": self.passes, "exact": self._ladder.exact}
+            fields |= {"probes": len(self._ladder.probes), "gone": len(current.gone)}
+            log.info("pass", extra={"fields": fields | {"waits_s": current.waits_s}})
             if verdict:
                 return verdict
             self._rounds, self.current = self.rounds, None
@@ -177,8 +179,7 @@ class Clearing:
         if self._certified(totals, noise_kw):
             crashed = 1 - alive.sum() / max(1, self._fleet.host_sizes[sorted(hosts)].sum())
             drift_kw = max(0.0, totals.size_kw) * (_LEAST_DRIFT + max(0.0, crashed))
-            doubt_kw = _SCOUTING_SIGMAS * noise_kw + drift_kw + totals.bound_kw
-            self._search.scouted(ladder, totals.at_probes_kw, doubt_kw)
+            self._search.scouted(ladder, totals.at_probes_kw, noise_kw, drift_kw + totals.bound_kw)
 
     def _conclude(
         self, current: CoordinatorPass, ladder: Ladder, totals: Totals, participants: Flags

@@ -112,6 +112,8 @@ class Coordinator:
         if leader is None:
             return Health(self._number, False, "following", self._problem, 0, hosts, {})
         problem = leader.problem or self._problem
+        if problem is None and (forked := leader.delivery.forked):
+            problem = f"host {min(forked)} is on another chain; see the runbook, under 'A fork'"
         return Health(
             self._number, True, leader.phase, problem, leader.next_interval, hosts, leader.clearing_s
         )

@@ -46,6 +46,9 @@ class CoordinatorPass:
         self.gone: set[int] = set()
         self.refusals: dict[int, m.Refusal] = {}
         self.rounds = 0
+        self.waits_s: list[tuple[str, float, float]] = []
+        """For each wait on the hosts: for what, and from when to when in the pass."""
+        self._began_at = world.now()
         self._world, self._graph, self._fleet = world, graph, graph.fleet
         self._columns = Columns.of(len(announce.probes), announce.fanout, self._fleet.agents)
         self._watch = Watch(self._fleet.host_sizes, self._columns.open, roster, patience, world.now())
@@ -230,6 +233,7 @@ class CoordinatorPass:
     ) -> Steps[None]:
         self._awaited, self._expected = set(hosts) - self.gone, (kind, enter)
         self._watch.expect(self._awaited, watched_at := self._world.now())
+        from_s = watched_at - self._began_at
         every_s = max(_WATCH_EVERY_S, _WATCH_EVERY_S_A_HOST * self._fleet.hosts)
         while self._awaited:
             yield
@@ -237,6 +241,7 @@ class CoordinatorPass:
                 for host in self._watch.give_up(watched_at := self._world.now()):
                     self.lose(host)
                 self._tell_gone()
+        self.waits_s.append((kind.__name__, round(from_s, 3), round(self._world.now() - self._began_at, 3)))
 
     def _tell_gone(self) -> None:
         """Tell each host that it is given up on, and its neighbours."""

@@ -38,6 +38,8 @@ class Delivery:
     def __init__(self, world: World, number: int, membership: Membership, ledger: LedgerReader) -> None:
         self._world, self._number, self._membership, self._ledger = world, number, membership, ledger
         self.hosts: dict[int, Standing] = {}
+        self.forked: set[int] = set()
+        """Connected, but their newest record is not the ledger's. They are sent nothing."""
         self.greeted_at = world.now()
         self._clock_offsets_s: dict[int, float] = {}
         self._may_lack_directory: set[int] = set()
@@ -111,6 +113,11 @@ class Delivery:
         first, last = records[0].interval, records[-1].interval
         for host, standing in audience.items():
             if self.hosts.get(host) is standing and first <= standing.told <= last:
+                hello, previous = standing.hello, records[standing.told - first].prev_hash
+                if standing.told == hello.next_interval and hello.head_hash != previous:
+                    del self.hosts[host]
+                    self.forked.add(host)
+                    continue
                 commit = m.Commit(signed[standing.told - first :], newest=last >= head.interval)
                 self._world.send([Peer("host", host)], commit)
                 standing.told = last + 1

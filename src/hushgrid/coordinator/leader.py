@@ -37,6 +37,7 @@ Phase = Literal["recovering", "waiting", "clearing", "committing", "delivering"]
 _RETRY_S = 0.2
 _REDIAL_S = 10.0  # after a power loss, hosts take up to this long to notice that their link is dead
 _SUMMON_EVERY_S = 3.0
+_SUMMON_EVERY_S_A_HOST = 1e-3
 _TIMES_KEPT = 288
 _CLOCK_VOTE_S_A_HOST = 1e-4  # between two votes
 _SILENCE_S_A_HOST = 1e-3  # at least: hosts pulse ten times in `silence_s`, and one thread hears them all
@@ -93,7 +94,7 @@ class Leader:
         records = [open_record(signed, self._membership) for signed in hello.records]
         self._lost_records |= {r.interval: r for r in records if r.interval >= self.next_interval}
         if self.head and hello.next_interval == self.next_interval and hello.head_hash != self.head.hash:
-            self.problem = f"host {host} is on another chain; see the runbook, under 'A fork'"
+            self.delivery.forked.add(host)
             raise Rejected("other_chain")
         self.delivery.greet(host, hello, self.next_interval)
         if hello.pass_number:
@@ -101,6 +102,7 @@ class Leader:
 
     def left(self, host: int) -> None:
         self.delivery.hosts.pop(host, None)
+        self.delivery.forked.discard(host)
         self._left_at[host] = self._world.now()
         if self.current_pass:
             self.current_pass.lose(host)
@@ -222,7 +224,8 @@ class Leader:
         while True:
             clock, own = self.delivery.clock()
             self.problem = None if own else "this machine's clock disagrees with the hosts'; using theirs"
-            if not own and self._world.now() - (self._summoned_at or 0) > _SUMMON_EVERY_S:
+            every_s = max(_SUMMON_EVERY_S, _SUMMON_EVERY_S_A_HOST * len(self._connected))
+            if not own and self._world.now() - (self._summoned_at or 0) > every_s:
                 self._summon_all()  # or their clocks have been set since they last spoke
             if clock >= gate_at:
                 return

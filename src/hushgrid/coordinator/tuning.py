@@ -11,7 +11,9 @@ class Tuning(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     fanout: Annotated[int, msgspec.Meta(ge=0, le=6)] = 0
     """Neighbours a round in gossip. Zero gathers along shortest paths instead, which is far quicker."""
     silence_s: Positive = 1.0
-    """A host that is silent for about this long, while the others are not, is left out of the interval."""
+    """A host that is silent for about this long, while the others are not, is left out of the interval.
+
+    It is never less than a millisecond for each host in the fleet: see docs/field.md."""
     takeover_s: Positive = 2.0
     """A new leader starts once most hosts have answered it and no more have for this long."""
     rejoin_s: Positive = 15.0
