@@ -105,7 +105,7 @@ def play(scenario: Scenario, every_s: float | None) -> Played:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--homes", type=int, default=50_000)
-    parser.add_argument("--intervals", type=int, default=16)
+    parser.add_argument("--intervals", type=int, default=24)
     parser.add_argument("--pairs", type=int, default=4)
     parser.add_argument("--every-s", type=float, default=1.0, help="0 polls as fast as the console answers")
     arguments = parser.parse_args()
