@@ -37,7 +37,7 @@ if ! cmp -s "$source/wanted" "$bundle/lib/wanted"; then
     rm -rf "$bundle/lib"
     install "$bundle/lib" -r "$source/wanted" -c "$source/requirements.txt"
     find "$bundle/lib" \( -name tests -o -name '*.pyi' -o -name '*.c' -o -name '*.a' \) -prune -exec rm -rf {} +
-    rm -rf "$bundle"/lib/certifi*  # nodes trust only their own authorities
+    rm "$bundle/lib/certifi/cacert.pem"  # nodes trust only their own authorities
     find "$bundle/lib/uvloop" "$bundle/lib/cryptography" -name '*.so' -exec strip --strip-unneeded {} +
     compile "$bundle/lib"
     cp "$source/wanted" "$bundle/lib/wanted"

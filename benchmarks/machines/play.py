@@ -37,7 +37,6 @@ _TICK_S, _VICTIM_TICK_S, _LEDGER_EVERY_S = 0.2, 0.01, 0.5
 _LAST_HOST_S = 30.0
 _DESERTED_S = 30.0
 _LINGER_S, _LONGEST_LINGER_S = 1.5, 15.0
-_RETURN_S = 6.0
 
 
 class GaveUp(Exception):
@@ -94,7 +93,7 @@ class Player:
         clocks.ask_time(self._layout, self._index, self._book.clock)
         journal, last = FileJournal(self._run.journal(number), None), self._layout.recipe.intervals - 1
         self._wait(lambda: journal.load("setpoints", last) is not None or self._deserted())
-        self._wait(lambda: False, _LINGER_S / 3)
+        self._wait(lambda: False, _LINGER_S / 3 + self._vigil_s())
 
     def _deserted(self) -> bool:
         """No coordinator's machine tells the time any more. Runs with a timetable may have long outages."""
@@ -124,13 +123,16 @@ class Player:
             "clearing_s": self._health().get("clearing_s", {}),
         }
         append(self._book.ending, ending)
-        if layout.kills and not self._book.struck.exists():  # the dead will want to catch up
-            back_at = records[layout.kills.interval].committed_at + layout.kills.down_s + _RETURN_S
-            self._wait(lambda: time.time() > back_at)
-        self._wait(
-            lambda: all(h["state"] == "gone" for h in self._health().get("hosts", [])), _LONGEST_LINGER_S
-        )
+        self._wait(self._hosts_gone, _LONGEST_LINGER_S + self._vigil_s())
         self._wait(lambda: False, _LINGER_S)  # the other machines need a quorum to read the ledger back
+
+    def _vigil_s(self) -> float:
+        """The living stay until the dead are back and have caught up."""
+        kills = self._layout.kills
+        return kills.down_s if kills and not self._book.struck.exists() else 0.0
+
+    def _hosts_gone(self) -> bool:
+        return all(host["state"] == "gone" for host in self._health().get("hosts", []))
 
     def _await_hosts(self, askers: set[int]) -> None:
         """Among a thousand machines, a few may never come."""
