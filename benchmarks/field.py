@@ -196,10 +196,14 @@ class Meter:
         self.node = node = build(world)
         self.receive, self.connected, self.disconnected = node.receive, node.connected, node.disconnected
         self.hosts, self.dropped, self.steps = hosts, world.dropped, script(self)
+        self.longest_step_s = 0.0
 
     def poll(self):
         next(self.steps)
-        return self.node.poll()
+        cpu_s = time.thread_time()
+        wait_s = self.node.poll()
+        self.longest_step_s = max(self.longest_step_s, time.thread_time() - cpu_s)
+        return wait_s
 
     def all_greeted(self):
         return self.node.leader is not None and len(self.node.leader.delivery.hosts) == self.hosts
@@ -215,8 +219,7 @@ class Meter:
         print(f"  {name:<16}{cpu_us:>8.0f} µs{grown_kb:>7.1f} kB more   in {took_s:.1f} s", flush=True)
 
     def finish(self):
-        if self.dropped:
-            print("  dropped:", dict(self.dropped))
+        print(f"  longest step: {self.longest_step_s:.3f} s; dropped: {dict(self.dropped)}", flush=True)
         os.kill(os.getpid(), signal.SIGTERM)
         while True:
             yield
