@@ -69,7 +69,7 @@ class _SizedMasks(Masks):
         super().__init__(key)
         self._case = case
 
-    def for_round(self, round_number: int, edges: int, columns: int) -> Ints:
+    def for_round(self, round_number: int, edges: slice, columns: int) -> Ints:
         bits = max(0, self._case.mask_bits - self._case.decay_bits * round_number)
         return self._uniform(edges, columns) >> (63 - bits)
 
@@ -92,7 +92,8 @@ class LockStep:
         secret = SecretRounds(wiring, self.inputs.copy(), masks)
         for round_number in range(SECRET_ROUNDS):
             arriving = self._arriving(self.alive[edges.src])
-            totals = secret.push()
+            secret.begin()
+            totals = secret.push(slice(0, len(wiring.out)))
             secret.hear(round_number, arriving, totals[arriving])
             if not round_number:
                 self.first_sent = totals

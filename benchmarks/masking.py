@@ -2,7 +2,7 @@
 
     python -m benchmarks.masking STUDY...
 
-Each study prints one table of journal/masking-and-ratio-consensus.md. `diameter` takes about half an hour
+Each study prints one table of journal/masking-and-ratio-consensus.md. `diameter` takes about twenty minutes
 of one core, and the others a few minutes each.
 """
 
@@ -99,16 +99,14 @@ def sizes() -> Table:
         yield bits, decay, f"{will_kw:.1e}", descend(case, every=1)[1], certified_after(case)[1], gathered
 
 
-def budget(fleets: tuple[tuple[int, int, int], ...] = ((SMALL, 12, 20), (SMALL, 32, 20))) -> Table:
-    yield "agents", "hosts", "stalled", "fanout", "runs", "scouting: median, worst, given", "exact"
-    for (homes, hosts, seeds), stalled, fanout in itertools.product(fleets, (0, 1), FANOUTS):
-        case = Case(homes, hosts, fanout, loss=0.01, stalled_hosts=stalled)
-        needed = np.array([certified_after(replace(case, seed=seed)) for seed in range(seeds)]).T
-        cells = [
-            f"{np.median(rounds):.0f}, {rounds.max()}, {gossip_rounds(fanout, exact)}"
-            for rounds, exact in zip(needed, (False, True), strict=True)
-        ]
-        yield homes + 60, hosts, stalled, fanout, seeds, *cells
+def budget() -> Table:
+    """The most rounds needed at fanout 4, with loss and a stalled host."""
+    yield "agents", "hosts", "runs", "scouting", "exact"
+    fleets = [(SMALL, 32, 10), (SMALL, 12, 12), (SMALL, 8, 12), (SMALL, 6, 12)]
+    for homes, hosts, seeds in [*fleets, (LARGE, 32, 4), (LARGE, 12, 3), (LARGE, 8, 2), (400_000, 32, 1)]:
+        cases = (Case(homes, hosts, loss=0.01, stalled_hosts=1, seed=seed) for seed in range(seeds))
+        yield homes + 60, hosts, seeds, *np.max([certified_after(case) for case in cases], axis=0)
+    yield "given now", "", "", gossip_rounds(4, exact=False), gossip_rounds(4, exact=True)
 
 
 def bad_day() -> Table:
@@ -125,9 +123,9 @@ def passes() -> Table:
     yield "homes", "hosts", "intervals", "with a failed certificate", "rounds: median", "worst"
     logger, failures = logging.getLogger("hushgrid.coordinator.clearing"), BufferingHandler(10_000)
     logger.addHandler(failures)
-    for homes, hosts, seeds in ((SMALL, 8, 12), (SMALL, 12, 12), (SMALL, 32, 12), (10_000, 32, 6)):
+    for homes, hosts in itertools.product([SMALL], (8, 12, 32)):
         taken, failed = [], 0
-        for seed in range(seeds):
+        for seed in range(12):
             bids = list(sample_bids(Recipe(homes, intervals=2, start_hour=(3, 13, 18)[seed % 3], seed=seed)))
             fleet, faults = sample_market(homes, hosts, seed)[0], structs.replace(STANDARD_FAULTS, seed=seed)
             cluster = Cluster(
@@ -192,11 +190,9 @@ def canaries(passes: int = 400, probes: int = 64) -> Table:
         yield name, len(ratio), *cells, int((ratio > FACTOR).sum())
 
 
-def diameter(
-    cases: tuple[tuple[int, int], ...] = (*((SMALL, f) for f in FANOUTS), (LARGE, 4), (LARGE, 1)),
-) -> Table:
+def diameter() -> Table:
     yield "agents", "fanout", "bits a round", "rounds to tolerance", "to a certificate", "gathering's depth"
-    for homes, fanout in cases:
+    for homes, fanout in (*itertools.product([SMALL], FANOUTS), (LARGE, 1), (LARGE, 4)):
         case = Case(homes, 200, fanout, diameter=45)
         bits, within, certified = descend(case, every=60)
         yield homes + 60, fanout, f"{bits:.4f}", within, certified, LockStep(case).roll.depth.max()

@@ -2,7 +2,7 @@
 
     python -m benchmarks.alternatives.two_scalar_study STUDY...
 
-Each study prints one table of journal/two-scalar-method.md, in five to fifteen minutes of one core. Doubts go
+Each study prints one table of journal/two-scalar-method.md, in five to thirty minutes of one core. Doubts go
 the method's way: its step is tuned for each market with hindsight, and it starts a tenth above the right
 price, while hushgrid starts knowing nothing.
 """
@@ -139,16 +139,16 @@ def rounds() -> Table:
 
 
 def faults() -> Table:
-    yield "faults", "method", "right", "price error: median, worst", "balance error", "rounds: median"
+    yield "faults", "method", "right", "price error: median, worst", "balance error"
     loss = {"loss": 0.01, "duplicate": 0.01, "reorder": 0.01}
     kinds = {"loss": loss, "churn": {"agent_churn": 0.02}, "both": loss | {"agent_churn": 0.02}}
     for kind, settings in kinds.items():
         runs = [(Market(940, seed), Faults(seed=seed, **settings)) for seed in SEEDS]
         for repaired, masks in itertools.product((False, True), MASKS_KW):
-            outcomes = [
-                by_two_scalar(market, replace(tuned(market, MASKS_KW[masks]), repaired=repaired), hit)
-                for market, hit in runs
-            ]
+            outcomes = []
+            for market, hit in runs:
+                method = replace(tuned(market, MASKS_KW[masks]), repaired=repaired)
+                outcomes.append(by_two_scalar(market, method, hit, one_host=True))
             yield kind, f"{'repaired' if repaired else 'published'}, {masks}", *_summary(outcomes)
         for name, fanout in (("gossip", 4), ("gathering", 0)):
             outcomes = [by_hushgrid(market, fanout, hit) for market, hit in runs]
@@ -156,9 +156,9 @@ def faults() -> Table:
 
 
 def _summary(outcomes: list[Outcome]) -> tuple[str, ...]:
-    price, balance, taken = np.array(outcomes).T
+    price, balance, _ = np.array(outcomes).T
     right = f"{(np.maximum(price, balance) <= 1).sum()} of {len(outcomes)}"
-    return right, *(f"{np.median(e):.2f}, {e.max():.2f}" for e in (price, balance)), f"{np.median(taken):.0f}"
+    return right, *(f"{np.median(e):.2f}, {e.max():.2f}" for e in (price, balance))
 
 
 def leakage() -> Table:
