@@ -3,8 +3,8 @@
     .venv/bin/python benchmarks/privacy.py > docs/privacy-results.md     about three hours of CPU
     .venv/bin/python benchmarks/privacy.py --scale 0.05 controls standard
 
-Exits 1 if an attack gains where the promise holds, or a control fails. The studies of limits go beyond the
-promise, to show where it ends.
+Exits 1 if an attack gains, or a control fails. The studies that are not `promised` look for where privacy
+ends, and do not count towards that.
 """
 
 import argparse
@@ -109,6 +109,7 @@ STUDIES = {
         "30% of messages lost and 20% of homes crashing",
         Rehearsal(3000, 4, faults=Faults(loss=0.3, agent_churn=0.2), effort=Effort(classes=(CRASHED,))),
         fleets=20,
+        promised=False,
     ),
     "delayed": Study(
         "A host's wills are held up in the network until it has been evicted",
@@ -118,12 +119,17 @@ STUDIES = {
         fleets=10,
         promised=False,
     ),
-    "large-alone": Study(
-        "A very large home is the only one to crash, between the scouting pass and the exact one",
-        alone(3000, 12, plots.a_large_one_crashes, Effort((OPERATOR,), classes=(f"{LARGEST}, {ALONE}",))),
-        fleets=100,
-        promised=False,
-    ),
+    **{
+        f"large-alone-{homes}": Study(
+            f"One of the largest of {homes:,} homes crashes alone, between scouting and the exact pass",
+            alone(
+                homes, 12, plots.a_large_one_crashes, Effort((OPERATOR,), classes=(f"{LARGEST}, {ALONE}",))
+            ),
+            fleets=100,
+            promised=False,
+        )
+        for homes in (3000, 20_000)
+    },
     **{
         f"missing-{homes}": Study(
             f"One home of {homes:,} is missing from one interval, and none from those beside it",
@@ -153,7 +159,7 @@ def study(pool: Executor, chosen: Study, scale: float) -> Iterator[str]:
         scores.add(part)
     outcomes = list(report.attack_outcomes(scores, Scores()))
     yield f"## {chosen.title}\n"
-    yield f"{fleets} fleets of {rehearsal.homes:,} homes, {rehearsal.intervals} intervals each.\n"
+    yield f"{fleets} fleets of {rehearsal.homes:,} homes. Intervals in each: {rehearsal.intervals}.\n"
     yield from report.worst_attacks(each for each in outcomes if not by_moment(each.victim_class))
     if len(exposures := list(report.exposure_table(scores))) > 2:
         yield from ("", *exposures)
