@@ -71,7 +71,7 @@ class _SizedMasks(Masks):
 
     def for_round(self, round_number: int, edges: slice, columns: int) -> Ints:
         bits = max(0, self._case.mask_bits - self._case.decay_bits * round_number)
-        return self._uniform(edges, columns) >> (63 - bits)
+        return self._uniform(edges.stop - edges.start, columns) >> (63 - bits)
 
 
 class LockStep:

@@ -31,8 +31,8 @@ class Masks:
     def __init__(self, key: bytes) -> None:
         self._stream = Cipher(algorithms.AES(key), modes.CTR(bytes(16))).encryptor()
 
-    def for_round(self, round_number: int, edges: int, columns: int) -> Ints:
-        noise = self._uniform(edges, columns)
+    def for_round(self, round_number: int, edges: slice, columns: int) -> Ints:
+        noise = self._uniform(edges.stop - edges.start, columns)
         noise >>= 63 - FIRST_MASK_BITS + DECAY_BITS * round_number
         return noise
 

@@ -28,16 +28,27 @@ class SecretRounds:
         self._sent: list[Ints] = []
         self.heard = InBooks(wiring.into, inputs.shape[1])
 
-    def push(self) -> Ints:
-        """Play the next round, and return every out-edge's running total."""
+    def begin(self) -> None:
+        """Start the next round. Every out-edge must then be pushed, once."""
         assert len(self._sent) < SECRET_ROUNDS
-        seat = self._wiring.out.seat
         share, back = self._mass // (self._degree + 1), self._debt // np.maximum(self._degree, 1)
-        totals = self._masks.for_round(len(self._sent), len(seat), share.shape[1])
         self._mass -= share * self._degree
         self._debt -= back * self._degree
-        charge(totals, seat, self._debt, share - back, self._sent[-1] if self._sent else None)
-        self._sent.append(totals)
+        self._each = share - back
+        self._sent.append(np.empty((len(self._wiring.out), share.shape[1]), np.int64))
+
+    def push(self, edges: slice) -> Ints:
+        """These out-edges' new running totals."""
+        *before, now = self._sent
+        totals = self._masks.for_round(len(before), edges, now.shape[1])
+        charge(
+            totals,
+            self._wiring.out.seat[edges],
+            self._debt,
+            self._each,
+            before[-1][edges] if before else None,
+        )
+        now[edges] = totals
         return totals
 
     def hear(self, round_number: int, edges: Index, totals: Ints) -> None:

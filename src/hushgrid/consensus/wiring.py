@@ -27,6 +27,16 @@ class Side:
     def __len__(self) -> int:
         return len(self.seat)
 
+    def pieces(self, size: int) -> list[tuple[int, slice]]:
+        """Each link's edges, at most `size` at a time, with the links taking turns."""
+        longest = max((link.stop - link.start for link in self.links.values()), default=0)
+        return [
+            (host, slice(link.start + offset, min(link.start + offset + size, link.stop)))
+            for offset in range(0, longest, size)
+            for host, link in self.links.items()
+            if link.start + offset < link.stop
+        ]
+
 
 class Wiring:
     def __init__(self, fleet: Fleet, edges: Edges, host: int) -> None:

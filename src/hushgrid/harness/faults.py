@@ -30,7 +30,7 @@ T = TypeVar("T")
 
 _FIRST_WINDOW_S = 1.0
 _CRASH_EVERY_S = 0.005
-_OVERTAKE_WITHIN_S = 0.02
+_OVERTAKE_WITHIN_S = 0.2
 _FRAME_BYTES = 4 + 22 + 40  # length, TLS record and the message's own fields
 
 
@@ -122,7 +122,7 @@ class _LossyWire(Relay):
     def __init__(self, world: World, faults: Faults, draw: np.random.Generator) -> None:
         super().__init__(world)
         self._faults, self._draw = faults, draw
-        self._held: dict[Peer, tuple[float, m.Shares]] = {}
+        self._held: dict[Peer, deque[tuple[float, tuple[int, int, int], m.Shares]]] = {}
 
     def send(self, peers: Iterable[Peer], message: m.Message) -> None:
         if isinstance(message, m.Shares):
@@ -134,21 +134,27 @@ class _LossyWire(Relay):
             )
 
     def flush(self) -> float:
-        for peer in [peer for peer, (due, _) in self._held.items() if due <= self.now()]:
-            self.world.send([peer], self._held.pop(peer)[1])
-        return _OVERTAKE_WITHIN_S if self._held else np.inf
+        """A message that nothing follows can't be overtaken, and is only late."""
+        for peer, held in self._held.items():
+            while held and held[0][0] <= self.now():
+                self.world.send([peer], held.popleft()[2])
+        return _OVERTAKE_WITHIN_S / 2 if any(self._held.values()) else np.inf
 
     def _send_shares(self, peer: Peer, shares: m.Shares) -> None:
-        rows, faults = len(shares.edges) // 4, self._faults
-        arriving = ~self._hit(faults.loss, rows)
-        late, twice = arriving & self._hit(faults.reorder, rows), arriving & self._hit(faults.duplicate, rows)
+        edges, faults = m.view(shares.edges, np.int32), self._faults
+        arriving = ~self._hit(faults.loss, len(edges))
+        late, twice = (
+            arriving & self._hit(share, len(edges)) for share in (faults.reorder, faults.duplicate)
+        )
         for chosen in (arriving & ~late, twice):
             if chosen.any():
                 self.world.send([peer], _some(shares, chosen))
-        if peer in self._held:
-            self.world.send([peer], self._held.pop(peer)[1])
+        held = self._held.setdefault(peer, deque())
+        while held and held[0][1] <= (shares.pass_id, shares.round, int(edges[-1])):
+            self.world.send([peer], held.popleft()[2])
         if late.any():
-            self._held[peer] = self.now() + _OVERTAKE_WITHIN_S, _some(shares, late)
+            overtaken_by = shares.pass_id, shares.round + 1, int(edges[late][-1])
+            held.append((self.now() + _OVERTAKE_WITHIN_S, overtaken_by, _some(shares, late)))
 
     def _hit(self, share: float, count: int) -> Flags:
         return self._draw.random(count) < share
@@ -178,8 +184,9 @@ class _Meter(Relay):
         peers = list(peers)
         if isinstance(message, m.Shares) and self.host.current:
             out, edges = self.host.current.wiring.out, m.view(message.edges, np.int32)
-            rows = np.bincount(out.seat[out.links[peers[0].number]][edges], minlength=len(self.own_bytes))
-            self.own_bytes += rows[: len(self.own_bytes)] * (4 + len(message.totals) // len(edges))
+            seats = out.seat[out.links[peers[0].number]].take(edges)
+            if len(self.own_bytes) == len(self.host.current.alive):  # or agents have just joined or left
+                np.add.at(self.own_bytes, seats, 4.0 + len(message.totals) // len(edges))
             self.shared_bytes += _FRAME_BYTES + 22 * (len(message.totals) >> 14)
         else:
             self.shared_bytes += len(peers) * (26 + len(m.encode(message)))

@@ -34,7 +34,7 @@ log = logging.getLogger(__name__)
 _IDLE_S = 0.5
 _STALL_MEMORY_S = 10.0
 _RECORD_SLACK_S = 2.0
-_MAX_EARLY_FRAMES = 8
+_MAX_EARLY_FRAMES, _MAX_EARLY_FRAME_BYTES = 512, 1 << 19
 _MAX_PASSES = 1000
 _MAX_CHORES = 4096
 
@@ -56,7 +56,7 @@ class Host:
         self._clock = MarketClock(world)
         self.current: HostPass | None = None
         self._down: Index = np.empty(0, np.int32)
-        self._early: dict[int, deque[m.Shares | m.Pulse]] = {}
+        self._early: deque[tuple[int, m.Shares]] = deque(maxlen=_MAX_EARLY_FRAMES)
         self._chores: deque[tuple[Future[Any], Callable[[Any], None] | None]] = deque()
         self._held_through, self._waiting_since = -1, world.now()
         self._retried_at = self._due_at = world.now()
@@ -176,11 +176,11 @@ class Host:
         noted = self._later(partial(self._keeper.note, self._passes))
         self.current = HostPass(self._world, leader, announce, fleet, wiring, frozen, noted)
         self.lose(self._down)
-        early, self._early = self._early, {}
-        for host, frames in early.items():
-            for frame in frames:
-                if frame.pass_id == announce.pass_id and host in wiring.into.links:
-                    self.current.from_neighbour(host, frame)
+        early = [(host, frame) for host, frame in self._early if frame.pass_id == announce.pass_id]
+        self._early.clear()
+        for host, frame in early:
+            if host in wiring.into.links:
+                self.current.from_neighbour(host, frame)
 
     def _objection(self, announce: m.Announce, fleet: Fleet, earlier: list[m.Announce]) -> str | None:
         probes, off_roster = np.array(announce.probes), announce.off_roster
@@ -208,9 +208,10 @@ class Host:
     def _from_neighbour(self, host: int, message: m.Shares | m.Pulse) -> None:
         if self.current and message.pass_id == self.current.announce.pass_id:
             self.current.from_neighbour(host, message)
-        elif isinstance(message, m.Shares) and all(message.pass_id != old.pass_id for old in self._passes):
-            # A neighbour may hear of a pass before we do.
-            self._early.setdefault(host, deque(maxlen=_MAX_EARLY_FRAMES)).append(message)
+        elif isinstance(message, m.Shares) and message.phase == "secret":
+            new = all(message.pass_id != old.pass_id for old in self._passes)
+            if new and len(message.edges) + len(message.totals) <= _MAX_EARLY_FRAME_BYTES:
+                self._early.append((host, message))  # a neighbour may hear of a pass before we do
 
     def _from_leader(
         self, current: HostPass, message: m.Gone | m.RollCall | m.Recheck | m.Ask | m.Propose

@@ -35,7 +35,8 @@ _FIRST_OPEN_ROUND = SECRET_ROUNDS + 1
 _PULSES_IN_PATIENCE = 20
 _PULSES_IN_A_STALL = 3
 _DISK_PATIENCES = 5
-_MAX_EARLY_FRAMES_A_LINK = 64
+_PIECE_BYTES = 250_000
+_MAX_EARLY_FRAMES_A_PIECE = 32
 
 
 class HostPass:
@@ -54,6 +55,9 @@ class HostPass:
         self._world, self._fleet, self._frozen, self._noted = world, fleet, frozen, noted
         self._columns = Columns.of(len(announce.probes), announce.fanout, fleet.agents)
         self._neighbours = Neighbours(world, wiring, announce)
+        # Memory, not arithmetic, limits a busy machine. A piece stays in cache from its mask to its socket.
+        size = max(1, _PIECE_BYTES // (8 * self._columns.secret))
+        self._pieces = [(host, p, 2 * (p.stop - p.start) > size) for host, p in wiring.out.pieces(size)]
         self._pulse_s = max(0.01, announce.patience_s / _PULSES_IN_PATIENCE)
         self._began_at = self._polled_at = world.now()
         self._told_leader_at = -np.inf
@@ -95,14 +99,14 @@ class HostPass:
         if isinstance(message, m.Pulse):
             self._neighbours.heard(host, message.rounds_sent)
             return
-        self._neighbours.heard(host, message.round + 1)
+        self._neighbours.heard(host, message.round + (message.phase == "open"))
         if message.phase != ("secret", "will", "open")[np.sign(message.round - SECRET_ROUNDS) + 1]:
             raise Rejected("wrong_phase")
         if message.phase not in self._hearing:
             return
         if self._secret if message.phase == "secret" else self._open:
             self._hear(host, message)
-        elif len(self._early) < _MAX_EARLY_FRAMES_A_LINK * len(self.wiring.into.links):
+        elif len(self._early) < _MAX_EARLY_FRAMES_A_PIECE * (len(self._pieces) + len(self.wiring.into.links)):
             self._early.append((host, message))
 
     def from_leader(self, message: m.Gone | m.RollCall | m.Recheck | m.Ask | m.Propose) -> None:
@@ -129,7 +133,8 @@ class HostPass:
         secret = self._start_secret_rounds(*self._frozen.result())
         for _ in range(SECRET_ROUNDS):
             yield True
-            self._neighbours.send("secret", self.alive[self.wiring.out.seat], secret.push())
+            yield from self._send_secret_round(secret)
+        self._neighbours.pulse()  # no secret frame says that it is the last, so say it twice
         yield from self._finish_phase()
         while not self._noted.done():
             yield False
@@ -153,22 +158,42 @@ class HostPass:
         self._hear_early("secret")
         return self._secret
 
+    def _send_secret_round(self, secret: SecretRounds) -> Iterator[bool]:
+        secret.begin()
+        for host, piece, pause in self._pieces:
+            totals, alive = secret.push(piece), np.flatnonzero(self.alive.take(self.wiring.out.seat[piece]))
+            if len(alive) < len(totals):
+                totals = totals.take(alive, axis=0)
+            self._neighbours.send("secret", host, alive + piece.start, totals)
+            if pause:
+                yield True
+        self._neighbours.rounds_sent += 1
+
+    def _send_wills(self, wills: Ints, counted: Flags) -> Iterator[bool]:
+        seat = self.wiring.out.seat
+        for host, piece, pause in self._pieces:
+            yield from self._confirm_roll()
+            edges = np.flatnonzero(counted[piece] & self.alive.take(seat[piece])) + piece.start
+            self._neighbours.send("will", host, edges, wills.take(seat[edges], axis=0))
+            if pause:
+                yield True
+        self._neighbours.rounds_sent += 1
+
     def _play_open_rounds(self, secret: SecretRounds, roll: m.RollCall) -> Iterator[bool]:
         into, out = self.wiring.into, self.wiring.out
         rounds_in, rounds_out = view(roll.counted_in, np.int8), view(roll.counted_out, np.int8)
         self._counted_in, counted_out = rounds_in >= 0, rounds_out >= 0
         wills, secret_sent = secret.close(rounds_in, rounds_out)
         rounds = self._start_open_rounds(wills, roll, counted_out)
-        yield from self._confirm_roll()
-        self._neighbours.send("will", counted_out & self.alive[out.seat], wills, out.seat)
         self._hear_early("will")
         self._hear_early("open")
+        yield from self._send_wills(wills, counted_out)
         for round_number in range(roll.rounds):
             yield True
             while round_number and not self._neighbours.caught_up():
                 yield False
             sending = rounds.push(round_number, self.alive)
-            self._neighbours.send("open", sending & self.alive[out.seat], rounds.sent)
+            self._neighbours.send_open_round(sending & self.alive[out.seat], rounds.sent)
         yield from self._finish_phase()
         self._hearing = ()
         books = [rounds.mass, rounds.sent, secret_sent, rounds.heard.total, secret.heard.total, self._wills]

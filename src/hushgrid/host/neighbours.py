@@ -1,6 +1,6 @@
 """A host's links to its neighbours in one pass: sending a round, and knowing when one has been heard.
 
-Every link carries something in every round, so that its receiver need not guess. While a host waits, it
+Every link carries something in every open round, so that its receiver need not guess. While a host waits, it
 sends pulses instead: a host that is held up then looks different from one that is gone, and one silence
 does not spread through the graph.
 """
@@ -15,6 +15,8 @@ from hushgrid.market.units import Flags, Index, Ints
 from hushgrid.wire.messages import Announce, Pulse, Shares, pack, view
 from hushgrid.wire.world import Peer, Rejected, World
 
+Phase = Literal["secret", "will", "open"]
+
 
 class Neighbours:
     def __init__(self, world: World, wiring: Wiring, announce: Announce) -> None:
@@ -26,20 +28,21 @@ class Neighbours:
         self.rounds_sent = 0
         self.sent_at = world.now()
 
-    def send(
-        self, phase: Literal["secret", "will", "open"], sending: Flags, table: Ints, row: Index | None = None
-    ) -> None:
-        """One round. Each edge that is `sending` carries its own row of `table`, or the one in `row`."""
-        round_number, idle = self.rounds_sent, []
-        self.rounds_sent += 1
-        for host, link in self._out.items():
-            edges = np.flatnonzero(sending[link]).astype(np.int32)
-            if not len(edges):
-                idle.append(host)
-                continue
-            totals = table[link].take(edges, axis=0) if row is None else table.take(row[link][edges], axis=0)
-            shares = Shares(self._announce.pass_id, phase, round_number, pack(edges), pack(totals))
+    def send(self, phase: Phase, host: int, edges: Ints, totals: Ints) -> None:
+        """Some of this round's messages on one link. `edges` are out-edges, ascending."""
+        if host in self._out and len(edges):
+            on_link = (edges - self._out[host].start).astype(np.int32)
+            shares = Shares(self._announce.pass_id, phase, self.rounds_sent, pack(on_link), pack(totals))
             self._world.send([Peer("host", host)], shares)
+
+    def send_open_round(self, sending: Flags, books: Ints) -> None:
+        """One frame a link, which also says that the round is over."""
+        idle = []
+        for host, link in self._out.items():
+            edges = np.flatnonzero(sending[link]) + link.start
+            self.send("open", host, edges, books.take(edges, axis=0))
+            idle += [host] * (not len(edges))
+        self.rounds_sent += 1
         self.pulse(idle)
 
     def pulse(self, hosts: Iterable[int] | None = None) -> None:

@@ -19,9 +19,9 @@ from hushgrid.market.units import Floats, price_tolerance
 
 _CELL = 1.8  # tolerances
 _LINEAR_BELOW = 2.0
-_SCOUT_OFFSETS = np.array([4.0, 13, 25, 45, 80, 150, 280, 450, 650])
-_SCOUT_PROBES = 10, 36
-_SCOUT_EVERY = 8  # cells
+_SCOUT_OFFSETS = np.array([4.0, 13, 28, 55, 110])
+_SCOUT_PROBES = 8, 28
+_SCOUT_EVERY, _FAR_SCOUT_EVERY = 8, 170  # cells
 _FEWEST_EXACT_PROBES = 12
 _SIGMAS = 4.0
 _GOLDEN = (math.sqrt(5) - 1) / 2
@@ -72,7 +72,7 @@ class Search:
         self._focus = None if last_price is None else to_cells(self._last_price)
         self._worth_scouting = True
         # Small fleets can afford long ladders, and need them: scouting noise is large beside their demand.
-        self._cheap = min(56 + 7000 // math.isqrt(max(agents, 1)) + 200_000 // max(agents, 1), 2400)
+        self._cheap = min(28 + 9000 // math.isqrt(max(agents, 1)) + 200_000 // max(agents, 1), 2400)
         self._longest = min(max(64, 38_000_000 // max(agents, 1)), 2400)
 
     def ladder(self, pass_number: int) -> Ladder:
@@ -139,7 +139,9 @@ class Search:
         if self._focus is None:
             count = np.clip((self._high - self._low) // _SCOUT_EVERY, *_SCOUT_PROBES)
             return np.linspace(self._low, self._high, int(count))
-        near = self._focus + np.concatenate([-_SCOUT_OFFSETS[::-1], _SCOUT_OFFSETS])
+        far = np.arange(_SCOUT_OFFSETS[-1], self._high - self._low, _FAR_SCOUT_EVERY)[1:]
+        offsets = np.concatenate([_SCOUT_OFFSETS, far])
+        near = self._focus + np.concatenate([-offsets[::-1], offsets])
         return np.concatenate([[self._low], near[(near > self._low) & (near < self._high)], [self._high]])
 
     def _probes(self, cells: Floats, pass_number: int) -> Floats:

@@ -5,6 +5,7 @@ The weakened protocols exist only here, as patches that last for one simulated r
 
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext
+from functools import cache, partial
 from unittest.mock import patch
 
 import numpy as np
@@ -32,9 +33,11 @@ Weakening = Callable[[Masks, Wiring, int, int], Ints]
 @contextmanager
 def weakened(noise: Weakening) -> Iterator[None]:
     def rounds(wiring: Wiring, inputs: Ints, masks: Masks) -> SecretRounds:
+        drawn = cache(partial(noise, masks, wiring))
+
         class Weak(Masks):
-            def for_round(self, round_number: int, edges: int, columns: int) -> Ints:
-                return noise(masks, wiring, round_number, columns)
+            def for_round(self, round_number: int, edges: slice, columns: int) -> Ints:
+                return drawn(round_number, columns)[edges].copy()
 
         return SecretRounds(wiring, inputs, Weak(bytes(16)))
 
@@ -48,7 +51,7 @@ def no_masks(masks: Masks, wiring: Wiring, round_number: int, columns: int) -> I
 
 def textbook_masks(masks: Masks, wiring: Wiring, round_number: int, columns: int) -> Ints:
     """Full size, but one noise for all of a device's listeners, all taken back by the last round."""
-    noise = masks.for_round(round_number, len(wiring.agents), columns)[wiring.out.seat]
+    noise = masks.for_round(round_number, slice(0, len(wiring.agents)), columns)[wiring.out.seat]
     return noise * (round_number < SECRET_ROUNDS - 1)
 
 
