@@ -14,7 +14,6 @@ from pathlib import Path
 import numpy as np
 import psutil
 
-from hushgrid.coordinator.tuning import Tuning
 from hushgrid.harness.check.files import check_run
 from hushgrid.harness.faults import Faults
 from hushgrid.harness.generate import Recipe, generate
@@ -40,7 +39,7 @@ def main(folder: Path, intervals: int) -> int:
     scenario.mkdir(parents=True)
     generate(scenario, Recipe(HOMES, intervals=intervals, faults=Faults(seed=1, agent_churn=0.02, loss=0.01)))
     samples = []
-    with Launcher(load_scenario(scenario), out, Options(tuning=Tuning(fanout=0))) as launcher:
+    with Launcher(load_scenario(scenario), out, Options()) as launcher:
         launcher.start()
         for interval in np.linspace(0, intervals - 1, SAMPLES + 1).astype(int)[1:]:
             launcher.wait_for(interval)

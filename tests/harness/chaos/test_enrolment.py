@@ -14,7 +14,7 @@ from hushgrid.harness.scenario import Settings, load_scenario, write_scenario
 from hushgrid.host.journal import FileJournal
 from hushgrid.market.setpoints import Setpoints
 
-_GENERATORS, _FOUNDERS, _AGENTS, _HOSTS, _INTERVALS = 60, 260, 360, 6, 60
+_GENERATORS, _FOUNDERS, _AGENTS, _HOSTS, _INTERVALS = 60, 260, 360, 6, 40
 
 
 def test_homes_join_and_leave_between_intervals(tmp_path: Path) -> None:

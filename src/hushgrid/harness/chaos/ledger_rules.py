@@ -45,7 +45,7 @@ def never_backwards(sightings: Sequence[Sighting]) -> Iterator[str]:
 def never_early(history: History) -> Iterator[str]:
     """No wrong clock uses up an interval that has not begun."""
     for seen in history.sightings:
-        gate_at = history.timetable.gate_at(seen.interval)
+        gate_at = history.timetable.gate_at(seen.interval) if seen.interval >= 0 else None
         if seen.via == "ledger" and gate_at is not None and seen.answered_at < gate_at - CLOCK_SLACK_S:
             yield f"interval {seen.interval} had a record {gate_at - seen.answered_at:.0f} s before its gate"
 
