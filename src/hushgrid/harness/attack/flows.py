@@ -65,8 +65,9 @@ def _scaled_up(view: View, statistics: Statistics, round_number: int) -> Reading
     share = sum(kept ** (earlier + 1) for earlier in range(round_number + 1))
     input_kw = sum_by(shares.src[rows], shares.values[rows], agents) / (np.maximum(seen, 1) * share)[:, None]
     miss_kw = np.abs(input_kw[:, CANARY] - view.canaries_kw).max(axis=1)
-    usual_kw = 1.5 * np.median(miss_kw[seen > 0]) if seen.any() else np.inf
-    error_kw = np.where(seen > 0, np.where(miss_kw < EXACT_KW, 0.0, np.maximum(miss_kw, usual_kw)), np.inf)
+    usual_kw = np.median((miss_kw * np.sqrt(seen))[seen > 0]) if seen.any() else np.inf
+    error_kw = np.maximum(miss_kw / 3, usual_kw / np.sqrt(np.maximum(seen, 1)))
+    error_kw = np.where(seen > 0, np.where(miss_kw < EXACT_KW, 0.0, error_kw), np.inf)
     return blurred(view, statistics, input_kw[:, TARGET], error_kw)
 
 

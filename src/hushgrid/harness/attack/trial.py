@@ -190,7 +190,8 @@ def _average(all_cases: Sequence[_Cases], intervals: Sequence[_Interval], agents
     weights, sums_kw = np.zeros((2, agents, 3))
     wander_kw = np.mean([interval.statistics.spread_kw for interval in intervals], axis=0) / 2 + 1e-3
     for cases in all_cases:
-        for reading in cases.readings.values():
+        # The sum of a large group is off by much the same every time, and would only mislead.
+        for reading in (cases.readings[estimator] for estimator in (*_ON_FLOWS, PASSES)):
             weight = 1 / (reading.error_kw**2 + wander_kw**2)
             weights[cases.homes] += weight
             sums_kw[cases.homes] += weight * reading.value_kw
