@@ -1,0 +1,27 @@
+# Measuring on many machines
+
+The aim was a run on 1,000 one-core machines that are paid for by the minute, and to which little can be sent or
+from which little can be fetched. The figures of the runs are in docs/real-machines.md.
+
+**Bids are made where they are used.** Feeds for 400,000 homes are hundreds of megabytes. Making the whole
+fleet's bids from the recipe and keeping one host's share takes about 2 s for 10 intervals, and the kit for 1,000
+machines is 270 kB. That needed the recipe apart from the Parquet and SciPy code, whose libraries (325 MB) are four
+times the rest of the bundle. If a machine drew other bids than the scenario's, `check` would fail on its setpoints.
+
+**Results are not rounded.** Packing a host's journal with LZMA gives 72 kB for 400 agents and 10 intervals. Fetching
+the machines in groups was simpler than packing harder.
+
+**Clocks are measured, not trusted.** The machines were up to 107 ms apart, against a median clearing time of
+340 ms, and `check` calls any act before its record's commit a broken promise. A record's times are hashed, so it is
+the hosts' times that are moved, onto the signer's clock. The worst time then agreed with the leader's own
+measurement to within 10 ms, and to within 40 ms with 60 ms round trips.
+
+**Kills come from inside.** A clearing lasts a third of a second, so an order from outside would mostly miss it.
+The leader kills itself as it calls the roll of the exact pass: 1.09 s after the gate, with 60 ms round trips.
+
+**A wrong guess.** When the leader's machine was destroyed, five intervals in a row went stale. The first suspects
+were name lookups and ledger calls that hung on the lost machine. The logs showed a new leader after about 5 s, and
+the hosts' journals showed the cause: an exact pass of 972 probes after a price jump, which took 3 s, where each
+overdue interval had 2.5 s left. The same pass had been making every sixth interval five times slower than the rest.
+With a second scouting pass after a wrong guess, the 20,000-home run sent 14.7 kB a home instead of 40.7, though
+other changes landed between the two runs.
