@@ -10,10 +10,12 @@ from hushgrid.consensus.wiring import Wiring
 from hushgrid.coordinator.retries import Retries
 from hushgrid.coordinator.tuning import Tuning
 from hushgrid.harness.attack import plots, report, trial
+from hushgrid.harness.attack.books import group_sums
 from hushgrid.harness.attack.coalitions import ALL_BUT_ONE, ATTACKERS, ONE_NEIGHBOUR, OPERATOR, ranks
 from hushgrid.harness.attack.controls import CONTROLS, no_masks, run_control, weakened
 from hushgrid.harness.attack.exposures import Exposure
-from hushgrid.harness.attack.rehearsal import Rehearsal
+from hushgrid.harness.attack.mishaps import Mishap
+from hushgrid.harness.attack.rehearsal import Rehearsal, Scene
 from hushgrid.harness.attack.swap import Trials, held_out_auc, swap_trials
 from hushgrid.harness.attack.trial import Effort, Row, Scores
 from hushgrid.harness.attack.victims import ALONE, CRASHED, LARGEST, ORDINARY, STALLED
@@ -82,10 +84,20 @@ def test_thin_masks_are_averaged_away() -> None:
 
 
 def test_the_operator_reads_no_device_whose_wills_were_all_lost() -> None:
-    storm = Rehearsal(
-        3000, 3, 6, faults=Faults(loss=0.35, agent_churn=0.1), effort=Effort((OPERATOR,), classes=(CRASHED,))
-    )
-    assert {kind for _, _, kind in storm.attack(seed=1).exposures} == {Exposure.NONE}
+    """They crash once they have passed their mass on, so their open books would stand in for their wills."""
+
+    def late_crashes(scene: Scene) -> list[Mishap]:
+        return [Mishap("crash", scene.draw.choice(1500, 75), "after its report", False, CRASHED)]
+
+    storm, evicted = Rehearsal(1500, 2, 8, faults=Faults(loss=0.5), plot=late_crashes), 0
+    fleet = storm.fleet(1)
+    for played in storm.play(fleet, storm.bids(1), 1):
+        for transcript in played.transcripts:
+            everything = everyones_view(transcript, fleet.homes, target_prices(50, played.transcripts))
+            groups = group_sums(everything.narrowed_to(np.zeros_like(fleet.homes)))
+            assert not ((groups.homes == 1) & (groups.error_kw < 1)).any()
+            evicted += transcript.agents.evicted.sum()
+    assert evicted
 
 
 def test_a_stalled_host_keeps_its_wills_but_a_delayed_will_is_a_known_exposure() -> None:
