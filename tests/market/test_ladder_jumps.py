@@ -16,7 +16,7 @@ def test_the_exact_ladder_is_short_after_a_jump(last_price: float, price: float)
         ladder = search.ladder(number)
         if ladder.exact:
             break
-        search.scouted(ladder, 1e6 * (price - ladder.probes), doubt_kw=1.0)
+        search.scouted(ladder, 1e6 * (price - ladder.probes), noise_kw=0.25, drift_kw=0.0)
     assert ladder.exact
     assert len(ladder.probes) <= 64
     assert ladder.probes[0] <= price <= ladder.probes[-1]

@@ -71,6 +71,8 @@ class Clearing:
         self.current: CoordinatorPass | None = None
         self.dropped: set[int] = set()
         self.passes, self._rounds = gate.passes_before, 0
+        self.hurry_at = np.inf
+        """When there is no more time for gossip."""
         self.refusal = "deadline"
         """What to record if time runs out."""
         self._fanout, self._retries = tuning.fanout, Retries(fleet, inherited=gate.passes_before > 0)
@@ -126,6 +128,8 @@ class Clearing:
 
     def _announce(self, roster: set[int]) -> CoordinatorPass:
         self.passes += 1
+        if self._world.now() > self.hurry_at:
+            self._fanout = 0
         fleet, off_roster = self._fleet, sorted(self._hosts - roster)
         missing = fleet.host_sizes[off_roster].sum() / fleet.host_sizes.sum()
         standbys = bool(off_roster) and bool(missing > _STANDBYS_BEYOND or self._thin_rolls)
@@ -142,6 +146,7 @@ class Clearing:
             exact=self._ladder.exact,
             fanout=self._fanout,
             patience_s=2 * self._tuning.silence_s * min(1 + self._thin_rolls, 4),
+            pulse_s=max(0.001, self._tuning.silence_s / 10),
         )
         self._graph = self._graphs(fleet, tuple(off_roster) if standbys else ())
         return CoordinatorPass(self._world, self._graph, announce, roster, self._patience, self._retries)

@@ -103,6 +103,7 @@ class Leader:
     def left(self, host: int) -> None:
         self.delivery.hosts.pop(host, None)
         self.delivery.forked.discard(host)
+        self.slow.discard(host)
         self._left_at[host] = self._world.now()
         if self.current_pass:
             self.current_pass.lose(host)
@@ -136,7 +137,8 @@ class Leader:
                 gate,
             )
             verdict = yield from self._by_deadline(clearing, began_at + self._timetable.deadline_s)
-            self.slow = clearing.dropped | (clearing.current.gone if clearing.current else set())
+            lost = clearing.dropped | (clearing.current.gone if clearing.current else set())
+            self.slow = {host for host in lost if self._left_at.get(host, -np.inf) < began_at}
             self.clearing = None
             yield from self._commit(self._record(gate, fleet, clearing, verdict), began_at)
 
@@ -177,6 +179,8 @@ class Leader:
             return True
         if self._world.now() < self._redialled_at:
             return False
+        if 2 * heard > len(hosts) and heard >= len(self._connected):
+            return True  # we have long been listening, so the rest are down, and not just slow to dial
         wait_s = self._tuning.takeover_s if 2 * heard > len(hosts) else self._tuning.rejoin_s
         return heard > 0 and self._world.now() - self.delivery.greeted_at >= wait_s
 
@@ -237,6 +241,7 @@ class Leader:
 
     def _by_deadline(self, clearing: Clearing, deadline_at: float) -> Steps[Verdict]:
         steps, self.wake_at = clearing.run(), deadline_at
+        clearing.hurry_at = deadline_at - 0.8 * self._timetable.deadline_s
         try:
             while self._world.now() < deadline_at:
                 next(steps)

@@ -32,10 +32,9 @@ from hushgrid.wire.messages import pack, view
 from hushgrid.wire.world import Peer, Rejected, World
 
 _FIRST_OPEN_ROUND = SECRET_ROUNDS + 1
-_PULSES_IN_PATIENCE = 20
 _PULSES_IN_A_STALL = 3
 _DISK_PATIENCES = 5
-_PIECE_BYTES = 250_000
+_PIECE_BYTES = 500_000
 _MAX_EARLY_FRAMES_A_PIECE = 32
 
 
@@ -58,7 +57,7 @@ class HostPass:
         # Memory, not arithmetic, limits a busy machine. A piece stays in cache from its mask to its socket.
         size = max(1, _PIECE_BYTES // (8 * self._columns.secret))
         self._pieces = [(host, p, 2 * (p.stop - p.start) > size) for host, p in wiring.out.pieces(size)]
-        self._pulse_s = max(0.01, announce.patience_s / _PULSES_IN_PATIENCE)
+        self._pulse_s = announce.pulse_s
         self._began_at = self._polled_at = world.now()
         self._told_leader_at = -np.inf
         self._owing = True

@@ -83,6 +83,8 @@ class Announce(_Message, frozen=True):
     """Neighbours a round in gossip. Zero gathers along shortest paths instead."""
     patience_s: Seconds
     """How long to wait on a silent link."""
+    pulse_s: Annotated[float, msgspec.Meta(ge=0.001, le=3600)] = 0.1
+    """How often to show that a host which is waiting is still there."""
 
 
 class _InPass(_Message, frozen=True):
