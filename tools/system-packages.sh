@@ -4,7 +4,7 @@ set -euo pipefail
 PATH=$PATH:/usr/sbin
 missing=()
 for need in etcd:etcd-server mosquitto:mosquitto chromium:chromium chromedriver:chromium-driver \
-    promtool:prometheus tcpdump:tcpdump; do
+    promtool:prometheus tcpdump:tcpdump systemd-analyze:systemd; do
     command -v "${need%%:*}" >/dev/null || missing+=("${need##*:}")
 done
 [ ${#missing[@]} -gt 0 ] || exit 0

@@ -109,8 +109,7 @@ class CoordinatorPass:
         # Each lost message holds its mass back by a round. What is still on its way at the end is settled.
         rounds = gossip_rounds if self.announce.fanout else deepest + 2 + deepest // 8
         start = (deepest - roll.depth).astype(np.int16)
-        route = np.full(fleet.agents, -1, np.int32)
-        route[roll.route >= 0] = graph.out_position[roll.route[roll.route >= 0]]
+        route = np.append(graph.out_position, np.int32(-1)).take(roll.route)  # -1 stays -1
         homes_present, agents_present = int((roll.present & fleet.homes).sum()), int(roll.present.sum())
         hosts = self._hosts_of(roll.present)
         for host in hosts:
@@ -119,12 +118,12 @@ class CoordinatorPass:
                 pass_id=self.announce.pass_id,
                 homes=homes_present,
                 agents=agents_present,
-                present=pack(roll.present[agents]),
-                counted_in=pack(roll.counted[into]),
-                counted_out=pack(roll.counted[out]),
+                present=pack(roll.present.take(agents)),
+                counted_in=pack(roll.counted.take(into)),
+                counted_out=pack(roll.counted.take(out)),
                 rounds=rounds,
-                route=pack(route[agents]),
-                start=pack(start[agents]),
+                route=pack(route.take(agents)),
+                start=pack(start.take(agents)),
             )
             self._world.send([Peer("host", host)], call)
 

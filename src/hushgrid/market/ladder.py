@@ -19,9 +19,9 @@ from hushgrid.market.units import Floats, price_tolerance
 
 _CELL = 1.8  # tolerances
 _LINEAR_BELOW = 2.0
-_SCOUT_OFFSETS = np.array([4.0, 13, 28, 55, 110])
-_SCOUT_PROBES = 8, 28
-_SCOUT_EVERY, _FAR_SCOUT_EVERY = 8, 170  # cells
+_SCOUT_OFFSETS = np.array([8.0, 40])
+_SCOUT_PROBES = 8, 18
+_SCOUT_EVERY, _FAR_SCOUT_EVERY = 8, 140  # cells
 _FEWEST_EXACT_PROBES = 12
 _SIGMAS = 4.0
 _GOLDEN = (math.sqrt(5) - 1) / 2
@@ -78,12 +78,12 @@ class Search:
     def ladder(self, pass_number: int) -> Ladder:
         cells = self._high - self._low
         if cells > self._cheap and self._worth_scouting:
-            return Ladder(self._probes(self._scouting_cells(), pass_number), exact=False)
+            return Ladder(self._probes(self._scouting_cells(), pass_number, both_sides=False), exact=False)
         # Each pass shifts the rungs, so that no price inside the range is totalled exactly twice.
         step = min(max(cells, 1.0) / _FEWEST_EXACT_PROBES, max(1.0, cells / (self._longest - 1)))
         first = self._low - step * (pass_number**1.5 * _GOLDEN % 1)
         rungs = first + step * np.arange(math.ceil((self._high - first) / step) + 1)
-        return Ladder(self._probes(rungs, pass_number), exact=True)
+        return Ladder(self._probes(rungs, pass_number, both_sides=True), exact=True)
 
     def scouted(self, ladder: Ladder, totals_kw: Floats, noise_kw: float, drift_kw: float) -> None:
         """Narrow the range, given the noise's spread and how far the fleet may drift before the next pass."""
@@ -144,12 +144,13 @@ class Search:
         near = self._focus + np.concatenate([-offsets[::-1], offsets])
         return np.concatenate([[self._low], near[(near > self._low) & (near < self._high)], [self._high]])
 
-    def _probes(self, cells: Floats, pass_number: int) -> Floats:
-        """A ladder that reaches the floor or the cap probes it from both sides, to see a step there."""
+    def _probes(self, cells: Floats, pass_number: int, both_sides: bool) -> Floats:
+        """A ladder that reaches the floor or the cap probes it from outside, and to see a step, inside."""
         inside = to_prices(cells[(cells > self._ends[0] + 1e-6) & (cells < self._ends[1] - 1e-6)])
-        ends = [self._floor] if cells[0] <= self._ends[0] + 1e-6 else []
-        ends += [self._cap] if cells[-1] >= self._ends[1] - 1e-6 else []
-        hairs = [end + side * pass_number * math.ulp(max(abs(end), 1e-3)) for end in ends for side in (-1, 1)]
+        ends = [(self._floor, -1)] if cells[0] <= self._ends[0] + 1e-6 else []
+        ends += [(self._cap, 1)] if cells[-1] >= self._ends[1] - 1e-6 else []
+        ends += [(end, -side) for end, side in ends if both_sides]
+        hairs = [end + side * pass_number * math.ulp(max(abs(end), 1e-3)) for end, side in ends]
         return np.unique(np.concatenate([inside, hairs]))
 
     def _bracket(self, prices: Floats, totals_kw: Floats) -> Bracket | None:
