@@ -72,7 +72,7 @@ class Search:
         self._focus = None if last_price is None else to_cells(self._last_price)
         self._worth_scouting = True
         # Small fleets can afford long ladders, and need them: scouting noise is large beside their demand.
-        self._cheap = min(28 + 9000 // math.isqrt(max(agents, 1)), 2400)
+        self._cheap = min(28 + 7000 // math.isqrt(max(agents, 1)), 2400)
         self._longest = min(max(64, 38_000_000 // max(agents, 1)), 2400)
 
     def ladder(self, pass_number: int) -> Ladder:
