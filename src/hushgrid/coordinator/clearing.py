@@ -50,6 +50,7 @@ class Gate:
     closed_at: float
     passes_before: int
     """Run by an earlier leader."""
+    exact_rolls: dict[int, bytes]
     last_price: float | None
     on_probation: frozenset[int]
 
@@ -76,6 +77,7 @@ class Clearing:
         self.refusal = "deadline"
         """What to record if time runs out."""
         self._fanout, self._retries = tuning.fanout, Retries(fleet, inherited=gate.passes_before > 0)
+        self._retries.inherit(gate.exact_rolls)
         self._patience = Patience(tuning.silence_s, gate.on_probation)
         self._thin_rolls = self._short_rolls = 0
 

@@ -200,9 +200,12 @@ class Leader:
         )
         begun = self._begun()
         if closed_at is None:
-            closed_at = min((hello.gate_closed_at for hello in begun), default=self.delivery.clock()[0])
-        passes_before = max((hello.pass_number for hello in begun), default=0)
-        return Gate(interval, closed_at, passes_before, last_price, self._on_probation())
+            closed_at = min(
+                (hello.gate_closed_at for hello in begun.values()), default=self.delivery.clock()[0]
+            )
+        passes_before = max((hello.pass_number for hello in begun.values()), default=0)
+        exact_rolls = {host: hello.exact_roll for host, hello in begun.items()}
+        return Gate(interval, closed_at, passes_before, exact_rolls, last_price, self._on_probation())
 
     def _on_probation(self) -> frozenset[int]:
         standings = ((host, self.delivery.hosts.get(host)) for host in self.slow)
@@ -212,10 +215,12 @@ class Leader:
             if at and (at.acted < at.told or Patience.is_stall(at.stall_s, self._tuning.silence_s))
         )
 
-    def _begun(self) -> list[m.Hello]:
+    def _begun(self) -> dict[int, m.Hello]:
         """From hosts that had joined this interval under an earlier leader."""
-        hellos = (standing.hello for standing in self.delivery.hosts.values())
-        return [hello for hello in hellos if hello.pass_number and hello.pass_interval == self.next_interval]
+        hellos = ((host, standing.hello) for host, standing in self.delivery.hosts.items())
+        return {
+            h: hello for h, hello in hellos if hello.pass_number and hello.pass_interval == self.next_interval
+        }
 
     def _expected_back(self, host: int) -> bool:
         if host in self.delivery.hosts or self._newest_begun >= self.next_interval:

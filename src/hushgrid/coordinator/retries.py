@@ -3,7 +3,8 @@
 Two exact totals differ by the homes that are in only one. Shifting the probes does not hide that, because the
 fleet's curve can be interpolated. So a retry *benches* some healthy homes, drawn afresh, and any home that
 crashed in between is lost in their sum. A small fleet can't spare enough. There a total is refused if it
-would single out a few homes, and fewer than `min_homes`. A new leader can't tell, and goes on.
+would single out a few homes, and fewer than `min_homes`. A new leader learns from the hosts who
+was in the total that its predecessor may have taken.
 """
 
 import numpy as np
@@ -24,6 +25,16 @@ class Retries:
         """`inherited` if an earlier leader ran passes, and so may have taken a total."""
         self._fleet, self._inherited = fleet, inherited
         self._totalled: list[Flags] = []
+
+    def inherit(self, rolls: dict[int, bytes]) -> None:
+        """Hosts' parts of an earlier leader's exact roll call. The other hosts may or may not have been in it."""
+        fleet = self._fleet
+        known = {host: roll for host, roll in rolls.items() if 0 < len(roll) == len(fleet.agents_of(host))}
+        for others_present in (False, True) if known else ():
+            present = np.full(fleet.agents, others_present)
+            for host, roll in known.items():
+                present[fleet.agents_of(host)] = np.frombuffer(roll, np.uint8) > 0
+            self.totalled(present)
 
     def totalled(self, participants: Flags) -> None:
         self._totalled.append(participants & self._fleet.homes)

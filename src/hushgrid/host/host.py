@@ -55,6 +55,7 @@ class Host:
         self._head, self._passes = self._keeper.recover()
         self._clock = MarketClock(world)
         self.current: HostPass | None = None
+        self._exact_roll = b""
         self._down: Index = np.empty(0, np.int32)
         self._early: deque[tuple[int, m.Shares]] = deque(maxlen=_MAX_EARLY_FRAMES)
         self._chores: deque[tuple[Future[Any], Callable[[Any], None] | None]] = deque()
@@ -154,6 +155,7 @@ class Host:
             pass_number=last.number if last else 0,
             gate_closed_at=last.gate_closed_at if last else 0.0,
             clock=self._world.wall(),
+            exact_roll=self._exact_roll,
         )
         self._world.send([leader], hello)
 
@@ -170,7 +172,7 @@ class Host:
         self._leave_pass()
         self._passes = [*earlier, announce]
         if not earlier:
-            self._waiting_since = self._world.now()
+            self._waiting_since, self._exact_roll = self._world.now(), b""
         wiring = self._wiring(fleet, tuple(announce.off_roster) if announce.standbys else ())
         frozen = self._later(partial(self._keeper.freeze, announce.interval, wiring.agents))
         noted = self._later(partial(self._keeper.note, self._passes))
@@ -220,6 +222,8 @@ class Host:
             self._leave_pass()
         else:
             current.from_leader(message)
+            if isinstance(message, m.RollCall) and current.announce.exact:
+                self._exact_roll = bytes(message.present)
 
     def _leave_pass(self) -> None:
         if self.current:

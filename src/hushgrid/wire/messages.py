@@ -58,6 +58,8 @@ class Hello(_Message, frozen=True):
     """The newest pass that the host has seen, or zero."""
     gate_closed_at: Seconds
     clock: Seconds
+    exact_roll: bytes = b""
+    """bool by agent: who was present in that interval's latest exact pass, if the host remembers one."""
 
 
 class NewDirectory(_Message, frozen=True):
