@@ -4,7 +4,7 @@ WORKERS ?= $(shell n=$$(nproc); echo $$((n < 8 ? 2 : n / 4)))
 PORT ?= 8470
 LINGER_S ?= 10
 
-.PHONY: install lint test demo bench pin
+.PHONY: install lint test demo bench bench-all pin
 
 install: .venv/installed
 
@@ -31,7 +31,11 @@ demo: install
 	$(BIN)/hushgrid check out/demo/scenario out/demo/run
 
 bench: install
-	$(BIN)/python benchmarks/clearing.py 50k
+	$(BIN)/python -m benchmarks.clearing 50k
+
+bench-all: install
+	mkdir -p out
+	$(BIN)/python -m benchmarks.clearing all --save out/one-machine.jsonl
 
 pin:
 	$(BIN)/uv pip compile --quiet --no-header --no-annotate --extra dev pyproject.toml -o requirements.txt
