@@ -27,7 +27,7 @@ class Retries:
         self._totalled: list[Flags] = []
 
     def inherit(self, rolls: dict[int, bytes]) -> None:
-        """Hosts' parts of an earlier leader's exact roll call. The other hosts may or may not have been in it."""
+        """Hosts' parts of an earlier leader's exact roll call. Other hosts may or may not be in it."""
         fleet = self._fleet
         known = {host: roll for host, roll in rolls.items() if 0 < len(roll) == len(fleet.agents_of(host))}
         for others_present in (False, True) if known else ():
