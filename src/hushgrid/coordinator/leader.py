@@ -36,6 +36,7 @@ Phase = Literal["recovering", "waiting", "clearing", "committing", "delivering"]
 
 _RETRY_S = 0.2
 _REDIAL_S = 10.0  # after a power loss, hosts take up to this long to notice that their link is dead
+_PAUSE_S = 3.0
 _SUMMON_EVERY_S = 3.0
 _SUMMON_EVERY_S_A_HOST = 1e-3
 _TIMES_KEPT = 288
@@ -70,7 +71,7 @@ class Leader:
         self.slow: set[int] = set()
         self.clearing_s: dict[int, float] = {}
         self.wake_at = np.inf
-        self._began_at = self._tended_at = world.now()
+        self._awake_since = self._polled_at = self._tended_at = world.now()
         self._redialled_at = listening_since + _REDIAL_S
         self._summoned_at: float | None = None
         self._left_at: dict[int, float] = {}
@@ -110,6 +111,9 @@ class Leader:
 
     def tend(self) -> None:
         """Keep hosts up to date, whatever else is going on."""
+        if self._world.now() - self._polled_at > _PAUSE_S:  # no host could dial us meanwhile
+            self._awake_since = self._world.now()
+        self._polled_at = self._world.now()
         if self.phase == "recovering" or self._world.now() - self._tended_at < _RETRY_S / 4:
             return
         self._tended_at = self._world.now()
@@ -226,7 +230,7 @@ class Leader:
         if host in self.delivery.hosts or self._newest_begun >= self.next_interval:
             return False
         wait_s = self._tuning.rejoin_s if self.head else self._tuning.start_s
-        recent = self._world.now() - self._left_at.get(host, self._began_at) < wait_s
+        recent = self._world.now() - max(self._left_at.get(host, 0.0), self._awake_since) < wait_s
         return recent and host in _carrying(self._membership.fleet)
 
     def _until(self, gate_at: float) -> Steps[None]:
