@@ -27,6 +27,7 @@ NOTICE_S = 10.0
 """How long after a deadline a running host may take to mark its devices stale."""
 EARLY_S = 10.0
 """How long before a deadline it may do so, since clocks need agree no better."""
+_SAVES_WITHIN_S = 1.0
 
 Stamp = tuple[float, int, str | None]
 """When a host acted, for which interval, and on which record."""
@@ -74,15 +75,26 @@ def stale_on_time(stamps: Sequence[Stamp], name: str, history: History, interval
 
 
 def right_setpoints(
-    acts: Iterable[Act], records: Sequence[Record], bids_of: Callable[[int], Bids], lost_at: Sequence[float]
+    acts: Iterable[Act],
+    records: Sequence[Record],
+    bids_of: Callable[[int], Bids],
+    name: str,
+    history: History,
 ) -> Iterator[str]:
-    """`lost_at` is when the host's disk had been wiped or rolled back."""
+    """A host that is killed while its disk is full forgets what it did since the disk filled."""
+    lost_at = [struck.landed_at for struck in history.hits(name, *DISK_LOSSES)]
+    unsaved = [
+        (full.at - _SAVES_WITHIN_S, kill.landed_at)
+        for full in history.hits(name, "full")
+        for kill in history.hits(name, "kill")
+        if full.at <= kill.at <= full.until + _SAVES_WITHIN_S
+    ]
     devices, last_at = _Devices(records, bids_of), 0.0
     for at, setpoints in acts:
         if any(last_at < lost <= at for lost in lost_at):
             devices.confuse()
         last_at = at
-        for what, wrong in devices.judge(setpoints):
+        for what, wrong in devices.judge(setpoints, saved=not any(a <= at <= b for a, b in unsaved)):
             if wrong.any():
                 first = f"first of agent {setpoints.agent[wrong.argmax()]}"
                 yield f"in interval {setpoints.interval}, {what} ({wrong.sum()} in all; {first})"
@@ -100,7 +112,7 @@ class _Devices:
         """Until its next fresh setpoint, a device may hold any of its old ones, or none."""
         self._low_kw[:], self._high_kw[:], self._acted_fresh_in[:] = -np.inf, np.inf, -np.inf
 
-    def judge(self, told: Setpoints) -> Iterator[tuple[str, Flags]]:
+    def judge(self, told: Setpoints, saved: bool) -> Iterator[tuple[str, Flags]]:
         interval = told.interval
         heard_of = min(interval + (told.hash is not None), len(self._records))
         for missed in range(self._next_record, heard_of):
@@ -129,7 +141,7 @@ class _Devices:
         yield "a setpoint expired too soon", told.expired & (self._acted_fresh_in[seat] >= too_old_in)
         yield "a setpoint did not expire", ~fresh & ~told.expired & (self._scheduled_in[seat] < too_old_in)
 
-        if told.hash is not None:
+        if told.hash is not None and saved:
             settled = np.isfinite(self._low_kw[seat]) | fresh
             self._low_kw[seat[settled]] = self._high_kw[seat[settled]] = power_kw[settled]
             self._acted_fresh_in[seat[fresh]] = interval

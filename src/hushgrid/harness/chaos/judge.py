@@ -73,7 +73,9 @@ def judge(
             "committed_first": device_rules.committed_first(stamps, records, history),
             "in_order": device_rules.in_order(stamps, lost_at),
             "stale_on_time": device_rules.stale_on_time(stamps, name, history, intervals),
-            "right_setpoints": device_rules.right_setpoints(host.acts(), records, host.bids_of, lost_at),
+            "right_setpoints": device_rules.right_setpoints(
+                host.acts(), records, host.bids_of, name, history
+            ),
         }.items():
             found.setdefault(rule, []).extend(f"{name} {finding}" for finding in findings)
     blows = (struck.blow for struck in history.struck if struck.blow.kind != "copy")
