@@ -15,6 +15,7 @@ work takes 0.3 s, and the wait for a stalled host took another second in every i
 | **probation**: invite it, but allow it no lateness while it says it stalls | built. The wait fell from 1.04 s to 0.21 s from the second interval on |
 
 Only the coordinator gives up on a host, and it tells that host's neighbours. Links time out by themselves only for cuts that it can't see.
+A one-way cut at first cost that timeout, 2 s, in every pass (5.5 to 6.1 s an interval, against 1.5 s), so a link that has timed out now gets 0.3 s until it carries something again.
 Lateness adds up over a pass, so that many short stalls count like one long one. A host that stalls 300 ms a round had first slipped just under what
 counted as a normal gap, and an interval took 69 s with gossip; the normal gap is now 0.2 s, plus a term for the host's size.
 

@@ -130,6 +130,7 @@ def test_a_one_way_cut_between_live_hosts_leaves_nobody_out(hosts):
     cluster.run()
     assert audit(cluster) == []
     assert reasons(cluster) == [None, None]
+    assert times_s(cluster)[1] < 1.0  # virtual seconds: the dead link is not waited for again
 
 
 def test_when_all_other_hosts_are_cut_off_the_last_clears_on_standbys():

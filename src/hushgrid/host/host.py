@@ -56,6 +56,7 @@ class Host:
         self._clock = MarketClock(world)
         self.current: HostPass | None = None
         self._exact_roll = b""
+        self._dead_links: set[int] = set()
         self._down: Index = np.empty(0, np.int32)
         self._early: deque[tuple[int, m.Shares]] = deque(maxlen=_MAX_EARLY_FRAMES)
         self._chores: deque[tuple[Future[Any], Callable[[Any], None] | None]] = deque()
@@ -176,7 +177,7 @@ class Host:
         wiring = self._wiring(fleet, tuple(announce.off_roster) if announce.standbys else ())
         frozen = self._later(partial(self._keeper.freeze, announce.interval, wiring.agents))
         noted = self._later(partial(self._keeper.note, self._passes))
-        self.current = HostPass(self._world, leader, announce, fleet, wiring, frozen, noted)
+        self.current = HostPass(self._world, leader, announce, fleet, wiring, frozen, noted, self._dead_links)
         self.lose(self._down)
         early = [(host, frame) for host, frame in self._early if frame.pass_id == announce.pass_id]
         self._early.clear()
@@ -208,6 +209,7 @@ class Host:
         return None
 
     def _from_neighbour(self, host: int, message: m.Shares | m.Pulse) -> None:
+        self._dead_links.discard(host)
         if self.current and message.pass_id == self.current.announce.pass_id:
             self.current.from_neighbour(host, message)
         elif isinstance(message, m.Shares) and message.phase == "secret":

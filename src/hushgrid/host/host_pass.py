@@ -48,12 +48,13 @@ class HostPass:
         wiring: Wiring,
         frozen: Future[tuple[Bids, Index]],
         noted: Future[None],
+        dead_links: set[int],
     ) -> None:
         self.leader, self.announce, self.wiring = leader, announce, wiring
         self.alive = np.ones(len(wiring.agents), np.bool_)
         self._world, self._fleet, self._frozen, self._noted = world, fleet, frozen, noted
         self._columns = Columns.of(len(announce.probes), announce.fanout, fleet.agents)
-        self._neighbours = Neighbours(world, wiring, announce)
+        self._neighbours = Neighbours(world, wiring, announce, dead_links)
         # Memory, not arithmetic, limits a busy machine. A piece stays in cache from its mask to its socket.
         size = max(1, _PIECE_BYTES // (8 * self._columns.secret))
         self._pieces = [(host, p, 2 * (p.stop - p.start) > size) for host, p in wiring.out.pieces(size)]

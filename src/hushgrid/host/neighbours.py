@@ -17,9 +17,13 @@ from hushgrid.wire.world import Peer, Rejected, World
 
 Phase = Literal["secret", "will", "open"]
 
+_PULSES_FOR_A_DEAD_LINK = 3
+
 
 class Neighbours:
-    def __init__(self, world: World, wiring: Wiring, announce: Announce) -> None:
+    def __init__(self, world: World, wiring: Wiring, announce: Announce, dead: set[int]) -> None:
+        """`dead` outlives the pass: hosts whose link timed out, and has carried nothing since."""
+        self._dead = dead
         self._world, self._wiring, self._announce = world, wiring, announce
         off_roster = set(announce.off_roster)
         self._out = {host: edges for host, edges in wiring.out.links.items() if host not in off_roster}
@@ -68,11 +72,15 @@ class Neighbours:
 
     def caught_up(self) -> bool:
         """Whether every link has delivered as many rounds as this host has sent, or has been given up on."""
-        overdue = self._world.now() - self._announce.patience_s
+        announce, now = self._announce, self._world.now()
         behind = [host for host, rounds in self._rounds_heard.items() if rounds < self.rounds_sent]
         for host in behind:
-            if self._heard_at[host] >= overdue:
+            patience_s = (
+                _PULSES_FOR_A_DEAD_LINK * announce.pulse_s if host in self._dead else announce.patience_s
+            )
+            if now - self._heard_at[host] <= patience_s:
                 return False
+            self._dead.add(host)
             del self._rounds_heard[host]
         return True
 
