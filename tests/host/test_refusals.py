@@ -37,6 +37,12 @@ class Stopped:
         self.cluster = Cluster(setup, seed=1)
         self.cluster.network.run_until(lambda: bool(self.all(at)), 60)
 
+    def play_on_to_the_exact_roll_call(self) -> None:
+        def there() -> bool:
+            return self.all(m.Announce)[-1].exact and len(self.all(m.Present)) == len(self.all(m.Announce))
+
+        self.cluster.network.run_until(there, 60)
+
     def all(self, kind: type[Kind]) -> list[Kind]:
         return [e.message for e in self.entries if e.node == HOST and isinstance(e.message, kind)]
 
@@ -103,6 +109,7 @@ def test_a_devices_last_secret_book() -> None:
 @pytest.mark.parametrize("restarted", [False, True])
 def test_a_second_exact_total_at_one_price(restarted: bool) -> None:
     host = Stopped(at=m.Present)
+    host.play_on_to_the_exact_roll_call()
     first = host.all(m.Announce)[-1]
     assert first.exact
     if restarted:
