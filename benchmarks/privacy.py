@@ -93,6 +93,11 @@ STUDIES = {
         alone(3000, 24, plots.one_crashes, Effort(unions=1, classes=(ALONE,))),
         fleets=480,
     ),
+    "alone-10000": Study(
+        "The same in a larger fleet, against the largest coalitions",
+        alone(10_000, 24, plots.one_crashes, Effort(("random 30%", "random 50%"), classes=(ALONE,))),
+        fleets=150,
+    ),
     "gossip": Study(
         "Gossip, four neighbours a round, with crashes in each round",
         Rehearsal(
