@@ -121,9 +121,10 @@ def test_a_retry_without_cover_gives_a_home_away_and_one_with_cover_does_not(
 
 
 def test_a_small_deployment_refuses_a_retry_that_would_give_a_home_away() -> None:
-    (played,) = RETRY.play(replace(RETRY.fleet(1), min_homes=100), RETRY.bids(1)[:1], 1)
-    assert played.record["reason"] == "too_little_cover"
-    assert not len(played.transcripts[-1].testimony.fact)
+    """A generator dies in the first interval, and the leader in the second."""
+    for played in RETRY.play(replace(RETRY.fleet(1), min_homes=100), RETRY.bids(1)[:2], 1):
+        assert played.record["reason"] == "too_little_cover"
+        assert not len(played.transcripts[-1].testimony.fact)
 
 
 def test_a_swap_shows_only_without_masks() -> None:
