@@ -13,7 +13,8 @@ from hushgrid.coordinator.config import CoordinatorConfig
 from hushgrid.host.config import HostConfig
 from hushgrid.wire.config import load_config
 from hushgrid.wire.membership import FileMembership
-from tests.wire.support import free_addresses, wait_for
+from tests.support import eventually
+from tests.wire.support import free_addresses
 
 
 @pytest.fixture
@@ -156,12 +157,12 @@ def test_a_deployment_clears_takes_in_a_host_and_cuts_one_off(hushgrid, start, t
     for number in range(5):
         enrol(number, generators=int(number == 0))
     running = [start(name) for name in ("coordinator-0", *(f"host-{number}" for number in range(5)))]
-    wait_for(lambda: generates(50))
+    eventually(lambda: generates(50))
     enrol(5, generators=0)
     running.append(start("host-5"))
-    wait_for(lambda: generates(60))
+    eventually(lambda: generates(60))
     hushgrid("enroll grid revoke host-2")
-    wait_for(lambda: generates(50))
+    eventually(lambda: generates(50))
     health = json.loads((nodes / "coordinator-0/data/health.json").read_text())
     assert health["dropped"]["revoked"] and health["health"]["hosts"][2]["state"] == "gone"
     for process in running:
@@ -179,9 +180,9 @@ def test_a_coordinator_keeps_its_console_running_and_takes_it_along(hushgrid, st
     config.write_text(f"{plain}\n[http]\nlisten = '{console}'\n")
     coordinator = start("coordinator-0")
     children = psutil.Process(coordinator.pid).children
-    (first,) = wait_for(children)
+    (first,) = eventually(children)
     first.kill()
-    (second,) = wait_for(lambda: [child for child in children() if child != first])
+    (second,) = eventually(lambda: [child for child in children() if child != first])
     coordinator.terminate()
     assert coordinator.wait(60) == 0 and not second.is_running()
 

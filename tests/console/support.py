@@ -2,12 +2,11 @@
 
 import asyncio
 import math
-import socket
 import subprocess
 import sys
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, get_args
@@ -29,22 +28,10 @@ from hushgrid.ledger.record import Record, pack_agents
 from hushgrid.wire.config import load_config, write_config
 from hushgrid.wire.files import replace_file
 from hushgrid.wire.timetable import Timetable
+from tests.support import eventually, free_port
 
 HOMES, LEFT_OUT, GENERATORS = 5000, 100, 60
 BACK_TO_BACK = Timetable(period_s=None)
-
-
-def free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]
-
-
-def eventually(condition: Callable[[], Any], timeout_s: float = 120) -> Any:
-    give_up_at = time.monotonic() + timeout_s
-    while not (found := condition()):
-        assert time.monotonic() < give_up_at, "it never happened"
-        time.sleep(0.05)
-    return found
 
 
 def answers(url: str, **options: Any) -> bool:

@@ -9,7 +9,8 @@ from openadr3 import OpenADRClient
 from openadr3.auth import fetch_token
 
 from hushgrid.wire.timetable import Timetable
-from tests.console.support import Site, eventually
+from tests.console.support import Site
+from tests.support import eventually
 
 
 def test_the_openadr3_client_reads_the_committed_prices(tmp_path: Path) -> None:

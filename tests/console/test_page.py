@@ -3,7 +3,8 @@
 from selenium.webdriver.common.by import By
 
 from tests.console.browser import open_browser
-from tests.console.support import Site, eventually
+from tests.console.support import Site
+from tests.support import eventually
 
 
 def test_an_operator_signs_in_and_watches_things_go_wrong(site: Site) -> None:

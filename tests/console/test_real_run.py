@@ -14,8 +14,9 @@ from hushgrid.harness.markets import Market
 from hushgrid.harness.prepare import Options
 from hushgrid.harness.scenario import load_scenario
 from hushgrid.market.bids import Row
-from tests.console.support import answers, eventually, free_port
+from tests.console.support import answers
 from tests.harness.correct_run import write_market
+from tests.support import eventually, free_port
 
 HOMES, INTERVALS = 40, 3
 GENERATOR = HOMES

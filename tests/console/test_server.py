@@ -23,7 +23,8 @@ from hushgrid.console.server import serve
 from hushgrid.console.settings import split_listen
 from hushgrid.console.stream import MAX_STREAMS
 from hushgrid.market.errors import BadInput
-from tests.console.support import Site, answers, bearer, command, eventually
+from tests.console.support import Site, answers, bearer, command
+from tests.support import eventually
 
 
 def records_in(response: httpx.Response) -> Iterator[dict]:

@@ -9,7 +9,7 @@ import socket
 import subprocess
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 
 import paho.mqtt.client as paho
@@ -19,14 +19,7 @@ from websockets import WebSocketException
 from websockets.asyncio.client import connect
 from websockets.headers import build_authorization_basic
 
-
-def eventually(found: Callable[[], object], timeout_s: float = 60.0):
-    """The first true value of `found`."""
-    give_up_at = time.monotonic() + timeout_s
-    while not (value := found()):
-        assert time.monotonic() < give_up_at, f"not true after {timeout_s:g} s"
-        time.sleep(0.05)
-    return value
+from tests.support import eventually
 
 
 def listening(port: int) -> bool:

@@ -21,7 +21,8 @@ from hushgrid.devices.port import Command, DeviceProblem
 from hushgrid.devices.settings import MqttConfig, OcppConfig, parse_device
 from hushgrid.harness.ports import Ports
 from hushgrid.market.errors import BadInput
-from tests.devices.support import MqttPeer, Wallbox, eventually, mosquitto
+from tests.devices.support import MqttPeer, Wallbox, mosquitto
+from tests.support import eventually
 
 PASSWORD = "correct horse battery"
 SOC, POWER = "inverter/soc", "hushgrid/home/battery/power_kw"

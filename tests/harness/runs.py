@@ -3,11 +3,12 @@
 import json
 import subprocess
 import sys
-import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
+
+from tests.support import eventually
 
 HUSHGRID = [sys.executable, "-m", "hushgrid.cli"]
 PATIENCE_S = 300
@@ -46,10 +47,7 @@ def state(pid: int) -> str:
 
 
 def until(done: Callable[[], object]) -> None:
-    give_up_s = time.monotonic() + PATIENCE_S
-    while not done():
-        assert time.monotonic() < give_up_s, "waited in vain"
-        time.sleep(0.02)
+    eventually(done, PATIENCE_S)
 
 
 def assert_checks_clean(scenario: Path, out: Path) -> None:

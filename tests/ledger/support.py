@@ -18,6 +18,7 @@ from hushgrid.ledger.location import LedgerConfig, open_ledger, open_reader
 from hushgrid.ledger.member.disk import Disk
 from hushgrid.ledger.record import Record, pack_agents
 from hushgrid.ledger.store import Conflict, Ledger, Unavailable
+from tests.support import free_port
 
 ALL = tuple(range(MEMBERS))
 
@@ -75,7 +76,7 @@ class Cluster:
     def __init__(self, folder: Path, tls: bool = True) -> None:
         self.folder = folder
         self.disks = [folder / f"disk-{number}" for number in ALL]
-        self.etcd = provision_etcd(folder / "config", self.disks, tls=tls)
+        self.etcd = provision_etcd(folder / "config", self.disks, free_port, tls)
         self.ledger = self.etcd.ledger
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
 

@@ -185,3 +185,16 @@ def test_a_new_leader_takes_no_total_that_would_single_out_a_home(crashes, reaso
     cluster.on_moment = strike
     cluster.run()
     assert reasons(cluster) == [reason]
+
+
+def test_probation_does_not_lapse_while_a_host_keeps_stalling():
+    timetable = Timetable(2.5, EPOCH + 1, 10.0, 16)
+    cluster = cluster_for(
+        ordinary(60, 16), 8, faults=Faults(slow_hosts=1, slow_delay_ms=2000), timetable=timetable
+    )
+    slow = Peer("host", int(cluster.setup.faults.slow(cluster.setup.fleet)[0]))
+    cluster.network.after(
+        1.5, lambda: cluster.network.processes[slow].pause(1.7)
+    )  # the first stall is the longest
+    cluster.run()
+    assert max(times_s(cluster)[1:]) < 0.5

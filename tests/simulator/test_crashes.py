@@ -67,7 +67,27 @@ def test_seeds_that_once_failed(seed):
     assert play(seed)[2] == []
 
 
-@pytest.mark.parametrize("bug", BUGS)
+def test_a_leader_that_wakes_up_deposed_commits_nothing_unless_the_fencing_is_skipped():
+    def findings():
+        cluster, paused = cluster_for(MARKET, hosts=3, coordinators=3), []
+
+        def pause_once(peer, name):
+            if name == "sending Propose" and not paused:
+                paused.append(cluster.network.processes[peer].pause(8.0))
+
+        cluster.on_moment = pause_once
+        cluster.run()
+        cluster.network.run_until(lambda: False, 20.0)
+        return audit(cluster)
+
+    assert findings() == []
+    with BUGS["skip-the-fencing"]():
+        assert findings()
+
+
+@pytest.mark.parametrize(
+    "bug", [bug for bug in BUGS if bug != "skip-the-fencing"]
+)  # which is rarely met by chance
 def test_a_planted_bug_is_caught(bug):
     with BUGS[bug]():
         assert any(play(seed)[2] for seed in range(300))

@@ -3,7 +3,6 @@
 import dataclasses
 import socket
 import ssl
-import time
 from collections import Counter
 
 import msgspec
@@ -22,10 +21,10 @@ from hushgrid.wire.membership import FileMembership
 from hushgrid.wire.names import parse_address
 from hushgrid.wire.provision import provision, write_keys
 from hushgrid.wire.world import Peer
+from tests.support import eventually, free_port
 
 HOST_0, HOST_1, HOST_2 = (Peer("host", number) for number in range(3))
 COORDINATOR = Peer("coordinator", 0)
-PATIENCE_S = 60
 
 
 class BareCoordinatorConfig(NodeConfig, frozen=True, kw_only=True):
@@ -33,11 +32,7 @@ class BareCoordinatorConfig(NodeConfig, frozen=True, kw_only=True):
 
 
 def free_addresses(count):
-    listeners = [socket.create_server(("127.0.0.1", 0)) for _ in range(count)]
-    addresses = [f"127.0.0.1:{listener.getsockname()[1]}" for listener in listeners]
-    for listener in listeners:
-        listener.close()
-    return addresses
+    return [f"127.0.0.1:{free_port()}" for _ in range(count)]
 
 
 def small_fleet(hosts=3, agents=12):
@@ -72,14 +67,6 @@ def new_keys(folder, made, peer, *, issuer=None, days=1.0):
         with (folder / "authority.crt").open("ab") as trusted:
             trusted.write(certificate_pem(made.authority.certificate))
     return folder
-
-
-def wait_for(condition, meanwhile=lambda: time.sleep(0.02)):
-    give_up_at = time.monotonic() + PATIENCE_S
-    while not (result := condition()):
-        assert time.monotonic() < give_up_at, "it never happened"
-        meanwhile()
-    return result
 
 
 class End:
@@ -123,7 +110,7 @@ class Network:
         return self._ends[-1]
 
     def until(self, condition):
-        return wait_for(condition, self.step)
+        return eventually(condition, 60, self.step)
 
     def step(self):
         self._loop.call_later(0.005, self._loop.stop)

@@ -4,11 +4,8 @@ Start every command in `argv`, in any order, and restart any that dies with the 
 process id stands for its etcd too. Its data folder is its whole disk, and may be wiped or rolled back.
 """
 
-import itertools
-import random
-import socket
 import sys
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -21,8 +18,6 @@ from hushgrid.ledger.member.status import ask
 from hushgrid.wire.config import load_table
 
 MEMBERS = 3
-_PORTS = range(10_000, 16_000)
-"""Below those that the kernel hands out, so that no outgoing connection takes a dead member's port."""
 
 
 @dataclass(frozen=True)
@@ -49,23 +44,10 @@ class EtcdCluster:
 
 
 def provision_etcd(
-    config_dir: Path, data_dirs: Sequence[Path], members: Sequence[Address] | None = None, tls: bool = True
+    config_dir: Path, data_dirs: Sequence[Path], reserve_port: Callable[[], int], tls: bool = True
 ) -> EtcdCluster:
-    """Writes configs and keys under `config_dir`, and starts nothing. By default, on free loopback ports."""
+    """Writes configs and keys under `config_dir`, and starts nothing. The members are on loopback."""
     find_etcd()
-    made = provision(config_dir, members or loopback_members(), [data.absolute() for data in data_dirs], tls)
+    members = [Address("127.0.0.1", *(reserve_port() for _ in range(4))) for _ in range(MEMBERS)]
+    made = provision(config_dir, members, [data.absolute() for data in data_dirs], tls)
     return EtcdCluster(made.ledger, made.member_files)
-
-
-def loopback_members() -> list[Address]:
-    ports = filter(_is_free, random.SystemRandom().sample(_PORTS, len(_PORTS)))
-    return [Address("127.0.0.1", *itertools.islice(ports, 4)) for _ in range(MEMBERS)]
-
-
-def _is_free(port: int) -> bool:
-    with socket.socket() as probe:
-        try:
-            probe.bind(("127.0.0.1", port))
-        except OSError:
-            return False
-    return True

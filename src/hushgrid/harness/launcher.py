@@ -32,7 +32,6 @@ from hushgrid.harness.supervisor import Program, Supervisor
 from hushgrid.harness.transcripts.files import convert_logs
 from hushgrid.host.journal import FileJournal
 from hushgrid.ledger.location import LedgerConfig, LedgerFile, open_reader
-from hushgrid.ledger.member.config import Address
 from hushgrid.ledger.record import Record
 from hushgrid.ledger.store import Unavailable
 from hushgrid.wire.config import load_table
@@ -177,10 +176,8 @@ class Launcher:
             self.programs[name] = Program(peer.role, peer.number, node_argv(self.run, name), agents)
 
     def _add_etcd(self) -> LedgerConfig:
-        reserve = self.ports.reserve
-        members = [Address("127.0.0.1", *(reserve() for _ in range(4))) for _ in range(MEMBERS)]
         disks = [self.run.disk(f"ledger-{number}") for number in range(MEMBERS)]
-        self.etcd = provision_etcd(self.run.setup / "ledger", disks, members)
+        self.etcd = provision_etcd(self.run.setup / "ledger", disks, self.ports.reserve)
         for number, argv in enumerate(self.etcd.argv):
             self.programs[f"ledger-{number}"] = Program("ledger", number, argv)
         return self.etcd.ledger

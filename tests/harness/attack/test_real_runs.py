@@ -24,10 +24,11 @@ from hushgrid.harness.transcripts.recorder import Entry, LogWriter, read_log
 from hushgrid.market.units import UNITS_PER_KW, Floats, to_units
 from hushgrid.wire import messages as m
 from hushgrid.wire.world import Peer
-from tests.console.support import answers, eventually, free_port
+from tests.console.support import answers
 from tests.console.test_real_run import HOMES, telltale_market
 from tests.harness.correct_run import write_market
 from tests.harness.runs import hushgrid, lines, until
+from tests.support import eventually, free_port
 
 FIELDS = {"attack", "control", "victims", "hit_rate", "baseline_hit_rate", "passed"}
 

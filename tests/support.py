@@ -1,0 +1,29 @@
+"""What tests with real processes have in common: waiting, and ports that no other test can take."""
+
+import atexit
+import time
+from collections.abc import Callable
+from typing import TypeVar
+
+from hushgrid.harness.ports import Ports
+
+T = TypeVar("T")
+
+_PORTS = Ports()
+atexit.register(_PORTS.close)
+
+
+def free_port() -> int:
+    """It stays this process's own, also before anything listens on it and between restarts."""
+    return _PORTS.reserve()
+
+
+def eventually(
+    found: Callable[[], T], within_s: float = 120, meanwhile: Callable[[], object] = lambda: time.sleep(0.02)
+) -> T:
+    """The first true value of `found`."""
+    give_up_at = time.monotonic() + within_s
+    while not (value := found()):
+        assert time.monotonic() < give_up_at, f"it did not happen within {within_s:g} s"
+        meanwhile()
+    return value
