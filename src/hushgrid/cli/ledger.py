@@ -11,7 +11,6 @@ from pathlib import Path
 
 from hushgrid.ledger.backup import back_up, restore
 from hushgrid.ledger.chain import BrokenChain
-from hushgrid.ledger.durable import new_file
 from hushgrid.ledger.export import csv_lines, jsonl_lines, write_parquet
 from hushgrid.ledger.location import open_ledger
 from hushgrid.ledger.member.config import Address, MemberConfig
@@ -21,6 +20,7 @@ from hushgrid.ledger.source import locate, records_at
 from hushgrid.ledger.store import Conflict, Unavailable
 from hushgrid.market.errors import BadInput
 from hushgrid.wire.config import load_table
+from hushgrid.wire.files import new_file
 from hushgrid.wire.logs import log_to_stderr
 from hushgrid.wire.names import parse_address
 

@@ -4,6 +4,8 @@ import os
 from pathlib import Path
 from typing import Literal, Protocol, get_args
 
+from hushgrid.wire.files import sync
+
 Kind = Literal["bids", "passes", "record", "setpoints"]
 
 
@@ -28,8 +30,8 @@ class FileJournal:
         if not folder.is_dir():
             for each in get_args(Kind):
                 (self._folder / each).mkdir(mode=0o700, parents=True, exist_ok=True)
-            _sync(self._folder)
-            _sync(self._folder.parent)
+            sync(self._folder)
+            sync(self._folder.parent)
         if self._keep is not None:
             others = [old for old in self.intervals(kind) if old != interval]
             for old in others[: max(0, len(others) - max(1, self._keep - 1))]:
@@ -40,7 +42,7 @@ class FileJournal:
             file.flush()
             os.fsync(file.fileno())
         draft.replace(folder / str(interval))
-        _sync(folder)
+        sync(folder)
 
     def load(self, kind: Kind, interval: int) -> bytes | None:
         try:
@@ -53,11 +55,3 @@ class FileJournal:
             return sorted(int(path.name) for path in (self._folder / kind).iterdir() if path.name.isdigit())
         except FileNotFoundError:
             return []
-
-
-def _sync(folder: Path) -> None:
-    descriptor = os.open(folder, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)

@@ -16,9 +16,9 @@ from collections.abc import Iterable, Iterator
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
-from hushgrid.ledger.durable import sync
 from hushgrid.ledger.record import BadRecord, Record, parse_record
 from hushgrid.ledger.store import Conflict, Unavailable
+from hushgrid.wire.files import sync
 
 _SCHEMA = "CREATE TABLE IF NOT EXISTS records (interval INTEGER PRIMARY KEY, body BLOB NOT NULL)"
 _BUSY_TIMEOUT_S = 2.0

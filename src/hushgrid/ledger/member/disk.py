@@ -11,9 +11,9 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
-from hushgrid.ledger.durable import sync
 from hushgrid.ledger.member.raft_log import RaftLog, read_log
 from hushgrid.market.errors import BadInput
+from hushgrid.wire.files import sync
 
 _LOCK_WAIT_S = 10.0
 
