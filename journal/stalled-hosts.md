@@ -23,6 +23,8 @@ counted as a normal gap, and an interval took 69 s with gossip; the normal gap i
 
 - Pulses were a twentieth of a link's patience. When a retry doubled the patience, pulses became rarer than the gap allowed on probation, and a healthy host was
   dropped (simulator seed 2864). They are now separate, and a host that has restarted is not on probation.
+- A host remembered only its *longest* stall, for 10 s. Slightly shorter ones did not renew that, so probation lapsed now and then, and the full second came back in just the
+  intervals that count: one of the 20 in a `make demo`.
 - A new leader waited 2 s for stragglers. After a power loss, hosts take 8 s to notice that their link is dead, so it cleared without them (seeds 161 and 740). A
   coordinator that has just started now waits 10 s unless all have answered, while a warm standby need not wait at all.
 

@@ -18,7 +18,8 @@ import numpy as np
 from hushgrid.market.units import UNITS_PER_KW, Floats, Index, Ints
 
 _CANARY_BITS = 47
-_FACTORS = {2: 1e5, 16: 16.0}
+GATHERING_CANARIES, _GOSSIP_CANARIES = 2, 16
+_FACTORS = {GATHERING_CANARIES: 1e5, _GOSSIP_CANARIES: 16.0}
 
 
 @dataclass(frozen=True)
@@ -29,7 +30,9 @@ class Columns:
 
     @classmethod
     def of(cls, probes: int, fanout: int, agents: int) -> "Columns":
-        return cls(probes, 16 if fanout else 2, 1 << (61 - agents.bit_length()))
+        return cls(
+            probes, _GOSSIP_CANARIES if fanout else GATHERING_CANARIES, 1 << (61 - agents.bit_length())
+        )
 
     @property
     def secret(self) -> int:

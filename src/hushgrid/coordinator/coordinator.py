@@ -55,11 +55,14 @@ class Coordinator:
         self._campaign: Future[bool] | None = None
         self._campaigned_at = self._confirmed_at = -np.inf
         self._offer_at = self._aside_until = -np.inf
+        self._offered = False
+        """Since a host last connected. With no hosts anywhere the lead goes round, and that is said once."""
         self._problem: str | None = None
 
     def connected(self, peer: Peer) -> None:
         if peer.role == "host":
             self._connected.add(peer.number)
+            self._offered = False
             if self.leader:
                 self.leader.summon([peer.number])
 
@@ -123,13 +126,11 @@ class Coordinator:
         if self._connected or self.leader is None or self.leader.head is None:
             self._offer_at = now + _ALONE_S
         elif now >= self._offer_at:
-            log.warning("no host is connected: offering the lead to the other coordinators")
+            if not self._offered:
+                log.warning("no host is connected: offering the lead to the other coordinators")
             self._world.submit(self._ledger.resign)
-            self._campaign, self._aside_until, self._offer_at = (
-                None,
-                now + _STAND_ASIDE_S,
-                now + _OFFER_EVERY_S,
-            )
+            self._campaign, self._offered = None, True
+            self._aside_until, self._offer_at = now + _STAND_ASIDE_S, now + _OFFER_EVERY_S
         return now < self._aside_until
 
     def _contest_the_lead(self) -> None:
@@ -138,8 +139,12 @@ class Coordinator:
             campaign, self._campaign = self._campaign, None
             try:
                 self._settle_lead(campaign.result())
+                if self._problem:
+                    log.info("the ledger is available again")
                 self._confirmed_at, self._problem = now, None
             except Unavailable as error:
+                if not self._problem:
+                    log.warning("the ledger is unavailable: %s", error)
                 self._problem = f"the ledger is unavailable: {error}"
                 if now - self._confirmed_at > _LEAD_UNCONFIRMED_S:
                     self._step_down(self._problem)
@@ -150,7 +155,7 @@ class Coordinator:
         if not leading:
             self._step_down("another coordinator leads")
         elif self.leader is None:
-            log.info("leading")
+            log.log(logging.DEBUG if self._offered else logging.INFO, "leading")
             setting = self._membership, self._timetable, self._ledger, self._tuning
             self.leader = Leader(
                 self._world, self._number, *setting, self._graphs, self._connected, self._started_at
@@ -158,7 +163,7 @@ class Coordinator:
 
     def _step_down(self, why: str) -> None:
         if self.leader:
-            log.warning("no longer leading: %s", why)
+            log.log(logging.DEBUG if self._offered else logging.WARNING, "no longer leading: %s", why)
             self.leader.steps.close()
             self.leader = None
 

@@ -122,7 +122,8 @@ class Host:
 
     def poll(self) -> float:
         now = self._world.now()
-        if now - self._due_at >= self._stall_s or now - self._stalled_at > _STALL_MEMORY_S:
+        # A stall about as long as the one remembered renews the memory.
+        if 2 * (now - self._due_at) >= self._stall_s or now - self._stalled_at > _STALL_MEMORY_S:
             self._stall_s, self._stalled_at = max(0.0, now - self._due_at), now
         while self._chores and self._chores[0][0].done():
             future, then = self._chores.popleft()

@@ -23,6 +23,7 @@ _SCOUT_OFFSETS = np.array([8.0, 40])
 _SCOUT_PROBES = 8, 18
 _SCOUT_EVERY, _FAR_SCOUT_EVERY = 8, 140  # cells
 _FEWEST_EXACT_PROBES = 12
+_LITTLE_TRIMMED = 0.9  # of the range is left
 _SIGMAS = 4.0
 _GOLDEN = (math.sqrt(5) - 1) / 2
 
@@ -92,11 +93,13 @@ class Search:
         low = to_cells(short[-1]) if len(short) else self._low
         high = to_cells(long[0]) if len(long) else self._high
         if low < high:
+            # An even scout that trims little would be followed by much the same one, for ever.
+            stuck = self._focus is None and high - low > _LITTLE_TRIMMED * (self._high - self._low)
             self._narrow(low, high, focus=None)
             # Finer scouting can trim the range only as far as the probes that the noise leaves in doubt.
             unsure = ladder.probes[np.abs(totals_kw) <= doubt_kw]
             blurred = to_cells(unsure[-1]) - to_cells(unsure[0]) if len(unsure) else 0.0
-            self._worth_scouting = self._high - self._low - blurred > self._cheap / 2
+            self._worth_scouting = not stuck and self._high - self._low - blurred > self._cheap / 2
         else:
             self._missed(ladder, above=bool(len(short)))
 

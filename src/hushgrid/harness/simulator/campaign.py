@@ -6,9 +6,13 @@ moments that matter. The last interval is left in peace, and must then get a rea
 
 import random
 from collections.abc import Callable
+from functools import partial
+from typing import Any
+from unittest.mock import patch
 
 import numpy as np
 
+from hushgrid.consensus.certificate import GATHERING_CANARIES, Columns, Totals, certify
 from hushgrid.coordinator.tuning import Tuning
 from hushgrid.harness.faults import Faults
 from hushgrid.harness.markets import nasty_market
@@ -187,12 +191,22 @@ class Nemesis:
             del cluster.ledger.records[self._draw.randint(0, cluster.interval) :]
 
 
+def _watched_certify(inexact: list[str], columns: Columns, *arguments: Any) -> Totals:
+    """Gathering is exact whatever fails, so an error is a bug, even though a retry would hide it."""
+    totals = certify(columns, *arguments)
+    if totals.bound_kw and columns.canaries == GATHERING_CANARIES:
+        inexact.append("a pass that gathered failed its certificate")
+    return totals
+
+
 def play(seed: int) -> tuple[Cluster, list[str], list[str]]:
     """The finished cluster, the faults that struck it, and every promise that it broke."""
     cluster = Cluster(draw_setup(seed), seed)
     nemesis = Nemesis(cluster, seed)
-    cluster.run(limit_s=600.0)
-    findings = audit(cluster)
+    inexact: list[str] = []
+    with patch("hushgrid.coordinator.coordinator_pass.certify", partial(_watched_certify, inexact)):
+        cluster.run(limit_s=600.0)
+    findings = audit(cluster) + inexact
     if any(record.reason == "no_certificate" for record in cluster.ledger.records):
         findings.append("an interval used up its passes without a certificate")
     for record in cluster.ledger.records:
