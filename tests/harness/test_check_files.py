@@ -48,6 +48,12 @@ def test_a_broken_promise_exits_1_and_is_named(run, scenario, tmp_path):
     assert [(f["promise"], f["interval"]) for f in json.loads(machine.stdout)["findings"]] == [(5, 4)]
 
 
+@pytest.mark.parametrize(("deadline_s", "broken"), [(240.0, {}), (0.001, {4: 6})])
+def test_fresh_records_are_held_to_the_deadline_in_the_summary(run, scenario, tmp_path, deadline_s, broken):
+    (run.write(tmp_path / "run") / "summary.json").write_text(json.dumps({"deadline_s": deadline_s}))
+    assert check_run(scenario, tmp_path / "run").broken == broken
+
+
 def test_a_run_that_does_not_exist_is_bad_input(scenario, tmp_path):
     result = check(scenario, tmp_path / "nowhere")
     assert result.returncode == 2
@@ -90,6 +96,7 @@ def replace_column(name, value):
         ("ledger.jsonl", lambda path: path.write_text('{"interval": 0}'), "missing required field"),
         ("faults.jsonl", cut_short, "faults.jsonl line 1 is damaged"),
         ("faults.jsonl", lambda path: path.unlink(), "were left out"),
+        ("summary.json", lambda path: path.write_text("{"), "summary.json is damaged"),
         ("setpoints", shutil.rmtree, "setpoints is missing"),
         ("setpoints/0.parquet", lambda path: path.unlink(), "has no row"),
         ("setpoints/0.parquet", cut_short, "0.parquet can't be read"),

@@ -104,6 +104,7 @@ def prepare(
         coordinators=options.coordinators,
         homes=int(fleet.homes.sum()),
         intervals=settings.intervals,
+        deadline_s=options.deadline_s,
     )
     run.plan.write_bytes(msgspec.json.encode(plan))
     return Prepared(provisioned, links)

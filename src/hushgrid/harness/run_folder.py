@@ -24,6 +24,7 @@ class Plan(msgspec.Struct, frozen=True):
     coordinators: int
     homes: int
     intervals: int
+    deadline_s: float | None = None
 
 
 @dataclass(frozen=True)

@@ -31,6 +31,7 @@ class Summary(msgspec.Struct, frozen=True):
     hosts: int
     intervals: int
     stale: int
+    deadline_s: float | None
     bytes_per_home_mean: float
     bytes_per_home_max: float
     clearing_s_median: float
@@ -52,6 +53,7 @@ def write_summary(
         hosts=plan.hosts,
         intervals=len(records),
         stale=sum(record.status == "stale" for record in records),
+        deadline_s=plan.deadline_s,
         bytes_per_home_mean=bytes_mean,
         bytes_per_home_max=bytes_max,
         clearing_s_median=float(np.quantile(clearing_s, 0.5, method="inverted_cdf")),

@@ -16,19 +16,33 @@ from hushgrid.market.errors import BadInput
 T = TypeVar("T")
 
 
+class _Summary(msgspec.Struct):
+    deadline_s: float | None = None
+
+
 def check_run(scenario_folder: Path, run: Path) -> Verdict:
     scenario = load_scenario(scenario_folder)
     if not run.is_dir():
         raise BadInput(f"{run}: no such folder. Give the one that was passed to `hushgrid run --out`")
     settings, found = scenario.settings, Findings()
-    terms = Terms(
-        scenario.generator, settings.intervals, settings.price_floor, settings.price_cap, settings.min_homes
-    )
+    market = settings.price_floor, settings.price_cap, settings.min_homes
+    terms = Terms(scenario.generator, settings.intervals, *market, _deadline_s(run / "summary.json", found))
     faults_file = run / "faults.jsonl"  # without it nobody has an excuse, which is the strict reading
     faults = list(_lines(faults_file, Fault, 5, found)) if faults_file.exists() else []
     records = _lines(run / "ledger.jsonl", dict[str, object], 3, found)
     acts = SetpointFiles(run / "setpoints", settings.intervals, found).each_interval()
     return judge(terms, records, _in_order(scenario.each_interval()), _in_order(acts), faults, found)
+
+
+def _deadline_s(summary: Path, found: Findings) -> float | None:
+    """A run that was cut short has no summary."""
+    try:
+        return msgspec.json.decode(summary.read_bytes(), type=_Summary).deadline_s
+    except FileNotFoundError:
+        return None
+    except (OSError, msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        found.add(4, None, f"{summary} is damaged: {error}")
+        return None
 
 
 def _lines(path: Path, kind: type[T], promise: int, found: Findings) -> Iterator[T]:
