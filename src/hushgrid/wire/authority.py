@@ -30,8 +30,8 @@ class Authority:
 
     @classmethod
     def create(cls) -> Self:
-        key, name = Ed25519PrivateKey.generate(), _name(f"hushgrid authority {secrets.token_hex(4)}")
-        builder = _builder(name, name, key.public_key(), _AUTHORITY_DAYS)
+        key, name = Ed25519PrivateKey.generate(), f"hushgrid authority {secrets.token_hex(4)}"
+        builder = certificate_builder(name, _name(name), key.public_key(), _AUTHORITY_DAYS)
         builder = builder.add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
         builder = builder.add_extension(_key_usage(signs_certificates=True), critical=True)
         return cls(key, builder.sign(key, None))
@@ -39,7 +39,7 @@ class Authority:
     def issue(self, peer: Peer, key: Ed25519PublicKey, days: float = CERTIFICATE_DAYS) -> x509.Certificate:
         both_ends = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH])
         issuer = x509.AuthorityKeyIdentifier.from_issuer_public_key(self.key.public_key())
-        builder = _builder(_name(peer_name(peer)), self.certificate.subject, key, days)
+        builder = certificate_builder(peer_name(peer), self.certificate.subject, key, days)
         builder = builder.add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
         builder = builder.add_extension(_key_usage(signs_certificates=False), critical=True)
         builder = builder.add_extension(both_ends, critical=False).add_extension(issuer, critical=False)
@@ -74,11 +74,11 @@ def _name(common_name: str) -> x509.Name:
     return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
 
 
-def _builder(
-    subject: x509.Name, issuer: x509.Name, key: Ed25519PublicKey, days: float
+def certificate_builder(
+    name: str, issuer: x509.Name, key: Ed25519PublicKey, days: float
 ) -> x509.CertificateBuilder:
     now = datetime.now(UTC)
-    builder = x509.CertificateBuilder().subject_name(subject).issuer_name(issuer).public_key(key)
+    builder = x509.CertificateBuilder().subject_name(_name(name)).issuer_name(issuer).public_key(key)
     builder = builder.not_valid_before(now - _BACKDATED).not_valid_after(now + timedelta(days=days))
     builder = builder.add_extension(x509.SubjectKeyIdentifier.from_public_key(key), critical=False)
     return builder.serial_number(1 + secrets.randbits(62))

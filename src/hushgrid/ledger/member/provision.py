@@ -7,22 +7,20 @@ and no host may be admitted. That authority's key is never written down: to rene
 import ipaddress
 from collections.abc import Sequence
 from dataclasses import dataclass
-from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+from cryptography.x509.oid import ExtendedKeyUsageOID
 
 from hushgrid.ledger.location import LedgerConfig, LedgerFile
 from hushgrid.ledger.member.config import MEMBER_NAME, Address, MemberConfig, is_ip_address
 from hushgrid.ledger.member.process import member_name
-from hushgrid.wire.authority import Authority, certificate_pem, key_pem
+from hushgrid.wire.authority import Authority, certificate_builder, certificate_pem, key_pem
 from hushgrid.wire.config import load_table, write_table
 from hushgrid.wire.files import replace_file
 
-_VALID = timedelta(days=10 * 365)
-_BACKDATED = timedelta(days=30)
+_VALID_DAYS = 10 * 365
 _CA, _CERT, _KEY = Path("ledger-authority.crt"), Path("ledger.crt"), Path("ledger.key")
 
 
@@ -56,14 +54,8 @@ def provision(folder: Path, members: Sequence[Address], data_dirs: Sequence[Path
 
 
 def _write_keys(folder: Path, authority: Authority, name: str, host: str | None) -> None:
-    key, now = Ed25519PrivateKey.generate(), datetime.now(UTC)
-    builder = x509.CertificateBuilder(
-        issuer_name=authority.certificate.subject,
-        subject_name=x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, name)]),
-        public_key=key.public_key(),
-        serial_number=x509.random_serial_number(),
-    )
-    builder = builder.not_valid_before(now - _BACKDATED).not_valid_after(now + _VALID)
+    key = Ed25519PrivateKey.generate()
+    builder = certificate_builder(name, authority.certificate.subject, key.public_key(), _VALID_DAYS)
     issuer = x509.AuthorityKeyIdentifier.from_issuer_public_key(authority.key.public_key())
     uses = [ExtendedKeyUsageOID.CLIENT_AUTH, *([ExtendedKeyUsageOID.SERVER_AUTH] if host else [])]
     builder = builder.add_extension(issuer, False).add_extension(x509.ExtendedKeyUsage(uses), False)
