@@ -21,10 +21,12 @@ from benchmarks.closed_loop.outcome import Outcome
 from benchmarks.closed_loop.street import Street, Trace, add_up
 from hushgrid.consensus.fleet import Fleet
 from hushgrid.coordinator.config import CoordinatorConfig
+from hushgrid.coordinator.tuning import Tuning
 from hushgrid.harness import tether
 from hushgrid.harness.ports import Ports
 from hushgrid.host.config import HostConfig
 from hushgrid.ledger.location import LedgerConfig, open_reader
+from hushgrid.ledger.record import Record
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.wire.config import NodeConfig
 from hushgrid.wire.files import replace_file
@@ -35,6 +37,8 @@ from hushgrid.wire.timetable import Timetable
 _ROOT = Path(__file__).parents[2]
 _SETUP_FILE, _READY_FILE, _TRACE_FILE = "setup.json", "ready", "trace.json"
 _START_S, _INTERVAL_S = 300.0, 10.0
+_PATIENT = Tuning(silence_s=60.0)
+"""The day has no faults, so a silent host is only busy, and leaving its street out would change the day."""
 
 
 class _Setup(msgspec.Struct):
@@ -62,11 +66,8 @@ class HostedStreet(Street):
 
 def play_on_cluster(day: Day, hosts: int, earlier_days: list[list[float]], folder: Path) -> Outcome:
     """Raises `RuntimeError` if a node dies or the day does not end. Each node's log is in `folder`."""
-    timetable, ledger = (
-        Timetable(period_s=None, intervals=day.intervals),
-        LedgerConfig(path=folder / "ledger.db"),
-    )
-    coordinator = CoordinatorConfig(number=0, timetable=timetable, ledger=ledger)
+    timetable, ledger = Timetable(period_s=None, intervals=day.intervals), _ledger_in(folder)
+    coordinator = CoordinatorConfig(number=0, timetable=timetable, ledger=ledger, tuning=_PATIENT)
     equipment = f"{__name__}:{HostedStreet.__name__}"
     host_configs = [HostConfig(number=at, timetable=timetable, equipment=equipment) for at in range(hosts)]
     host_folders = [folder / peer_name(config.peer) for config in host_configs]
@@ -80,11 +81,19 @@ def play_on_cluster(day: Day, hosts: int, earlier_days: list[list[float]], folde
         running.append(stack.enter_context(_running(folder, coordinator)))
         timeout_s = _START_S + _INTERVAL_S * day.intervals
         _wait(lambda: all((at / _TRACE_FILE).exists() for at in host_folders), running, timeout_s)
-    with contextlib.closing(open_reader(ledger)) as reader:
-        records = reader.read(0, day.intervals)
+    records = read_records(day, folder)
     traces = [msgspec.json.decode((at / _TRACE_FILE).read_bytes(), type=Trace) for at in host_folders]
     stale = sum(record.status == "stale" for record in records)
     return Outcome(day, [record.price or 0.0 for record in records], add_up(traces), stale)
+
+
+def read_records(day: Day, folder: Path) -> list[Record]:
+    with contextlib.closing(open_reader(_ledger_in(folder))) as reader:
+        return reader.read(0, day.intervals)
+
+
+def _ledger_in(folder: Path) -> LedgerConfig:
+    return LedgerConfig(path=folder / "ledger.db")
 
 
 def _fleet(day: Day, hosts: int) -> Fleet:
