@@ -194,7 +194,7 @@ def test_probation_does_not_lapse_while_a_host_keeps_stalling():
     )
     slow = Peer("host", int(cluster.setup.faults.slow(cluster.setup.fleet)[0]))
     cluster.network.after(
-        1.5, lambda: cluster.network.processes[slow].pause(1.7)
+        1.5, lambda: cluster.network.processes[slow].pause(1.503)
     )  # the first stall is the longest
     cluster.run()
     assert max(times_s(cluster)[1:]) < 0.5

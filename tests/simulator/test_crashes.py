@@ -62,7 +62,9 @@ def test_seeds_with_every_kind_of_fault_keep_the_promises(first):
         assert play(seed)[2] == [], f"hushgrid simulate --seed {seed}"
 
 
-@pytest.mark.parametrize("seed", [60, 161, 261, 281, 320, 413, 482, 531, 740, 847, 2864, 3314, 6792, 9112])
+@pytest.mark.parametrize(
+    "seed", [60, 161, 261, 281, 320, 413, 482, 531, 740, 847, 2864, 3314, 6792, 9112, 11341]
+)
 def test_seeds_that_once_failed(seed):
     assert play(seed)[2] == []
 

@@ -159,7 +159,7 @@ class Clearing:
         if any(refusal.reason == "replayed_announcement" for refusal in current.refusals.values()):
             return None
         if (roll.answered & fleet.homes).sum() < fleet.min_homes:
-            return self._too_few(current)
+            return (yield from self._too_few(current))
         if self._too_thin(roll) or (roll.present & fleet.homes).sum() < fleet.min_homes:
             return None
         self.refusal = "deadline"
@@ -213,14 +213,18 @@ class Clearing:
             self._fanout = 0  # if gossip was only too slow on this graph, gathering will not be
         return totals.bound_kw <= allowed_kw
 
-    def _too_few(self, current: CoordinatorPass) -> Verdict | None:
-        """Hosts that are down may be back before the deadline. Homes that crashed will not."""
-        self.refusal = "too_few_homes"
-        if self._hosts <= self._ready():
-            self._short_rolls += 1
-            if self._short_rolls >= 3 or not (current.gone or self.dropped):
-                return Verdict("too_few_homes")
+    def _too_few(self, current: CoordinatorPass) -> Steps[Verdict | None]:
+        """Stalled hosts get two more tries, and those that are down have until the deadline."""
+        self.refusal, self._short_rolls = "too_few_homes", self._short_rolls + 1
+        tried, silent = set(current.roster), current.gone | self.dropped
         self._forgive()
+        if silent and self._short_rolls < 3:
+            return None
+        while not (self._ready() & self._hosts) - tried:
+            tried &= self._ready()
+            if tried == self._hosts:
+                return Verdict("too_few_homes")
+            yield from self._pause()
         return None
 
     def _forgive(self) -> None:
