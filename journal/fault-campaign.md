@@ -68,8 +68,8 @@ Four findings were the judge's own mistakes. Each was traced through the history
 
 ## Noticed and left
 
-- A wiped host loses its saved bids. If its homes took part in the interval under way, their devices go to their
-  defaults until the next one, although the record counts them in.
+- A wiped host loses its saved bids. If its homes took part in the interval under way, they get no setpoint until
+  the next one. Equipment that does not keep its last one goes to its default, although the record counts it in.
 - A host that reaches the leader but none of its neighbours holds an interval up for over 6 s before it is
   dropped. With a 3 s deadline, every such interval was stale.
 - With back-to-back intervals and every host's disk full, the leader refuses each after three passes, without

@@ -4,6 +4,7 @@ After construction every method runs on the worker thread, in the order submitte
 - Bids and the note of a pass are on disk before the host answers that pass's roll call.
 - A device follows a record only if the journal shows that its saved bid went into the record's pass.
 - The record is saved before the equipment moves, so a restart never falls back to an older setpoint.
+- A participant whose bid was lost with the disk gets no setpoint: any would contradict the record.
 - A full disk keeps a host out of new passes, but not from acting on one it was part of.
 """
 
@@ -85,6 +86,8 @@ class Keeper:
         bids = self._saved_bids(record.interval)
         if bids is None and newest:
             bids = self._equipment.bids(record.interval, agents)
+            if record.status == "fresh":
+                bids = bids.select(np.isin(bids.agent, record.left_out))
         if bids is None:
             return
         self._last = setpoints = self._dispatch(bids, record)
