@@ -1,0 +1,83 @@
+# Attacks that won, and attacks that lost
+
+The masks held against everything. What leaked was the *totals*, and the settlement's books, and each time it was to
+the operator alone. [docs/privacy.md](../docs/privacy.md) has the final figures.
+
+## Writing an attacker that can be believed
+
+An attack on 450 GW masks returns garbage, and garbage scores below the baseline, so a broken attacker looks just like a
+sound protocol. Three things guard against that.
+
+- **Estimators know their own error.** The canaries go through the same arithmetic and their truth is public. An
+  estimator falls back on the baseline when it has nothing, and is never told whether the masks are on.
+- **The exact algebra is a graph search.** Every unknown book or will is in two balances with opposite signs, so the sums
+  that a coalition can work out are the connected components. No case analysis is needed, and it found leak 2.
+- **Thinned masks.** With masks cut to a few kW, the gain in points for "all but one", on 1,000 homes over 72 intervals:
+
+| masks, either way | first message | best linear | average |
+|---|---|---|---|
+| 0.3 kW | 34.6 | 40.5 | 31.4 |
+| 3 kW | 0.4 | 4.0 | 25.1 |
+| 30 kW | 0.0 | −0.5 | −4.9 |
+| 300 kW | 0.0 | 0.0 | 0.0 |
+
+That last test caught a bug. The average first scored −52 points at 300 kW. It took the sum of the whole honest fleet as
+an independent reading each interval, though that is off by much the same amount every time. Under real masks the bug
+showed only as a pass. The baseline had the opposite fault: it trusted the ledger's total without allowing for moves in the
+price or the fleet's trend, and handed the attacker a false gain of 1.8 points.
+
+## Won 1: two exact totals in one interval
+
+The rule was never to total one price twice, and each pass shifts its rungs. That hides nothing: a fleet's curve can be
+interpolated, and the median over five probes passes over the steps. When one home of 1,000 crashed after the first total,
+and a generator or the leader then died, the operator hit 94 of 94 against a baseline of 43%.
+
+The ledger says that the final total is zero at the committed price, so the first total alone gives the home away. Nothing
+done to the second pass's *numbers* can help; only who is in it. The options, of which only the chosen ones were built:
+
+| option | |
+|---|---|
+| noise on exact totals | the balance tolerance leaves room for a spread of well under 1 kW at 4,000 homes |
+| always refuse a retry | a killed leader or generator would cost the interval |
+| generators hand in their curves with their report | removes one cause of three. Still worth doing, as it also saves a round trip |
+| **bench healthy homes in the retry** | chosen. Participation allows 0.25%, which is ten homes from 4,000 up. At 5,000: 46.2% against 46.0% |
+| **refuse if the totals would differ by a few homes** | chosen for smaller fleets, up to their `min_homes` |
+
+Benching two or three homes would only expose those, so small fleets bench none. At first a new leader did not know who was
+in its predecessor's total, and went on. Now the hosts tell it, and with `min_homes = 100` all 80 such retries were refused.
+
+## Won 2: evicted after passing its mass on
+
+Eviction shows a device's secret books, and its missing will is supposed to hide it. But in gathering it passes its whole
+mass to one neighbour, and that open book *is* the will. If every will was lost and the open message was not, the operator
+read it. At 30% loss and 20% churn that exposed 16 of 12,800 crashed homes.
+
+Dropping such a pass would never end on a large lossy fleet. Instead a device now ignores open messages on an edge whose will it
+lacks, and the settlement treats the edge as cut. That gave 0 of the same 12,800. A longer run found what is left: one group
+of six in 48,000 crashes. Asking for a group's open books first, and recovering it if its weights show that it is empty, should
+close that. It would add a round trip to most passes of a large fleet, and was not built.
+
+## Won 3: the only home missing from an interval
+
+I expected consumption to leak, through a very large home that crashed between scouting and the exact pass. It did not: 92.8%
+against a baseline of 92.8%. Sensitivity leaked, across intervals. Base load wanders from one interval to the next and drowns
+a home, but it cancels out of the *drop* between two probes, and what remains is steady. The gain was 8 points at 200 homes, and 13
+for the largest homes of 3,000. After the ladders were retuned it was 12 and 8. It fades with size.
+
+This is not fixed. Exact totals at the probes are what clears the market, and a small fleet has too few homes to bench.
+I guessed that narrower ladders would help, but at 200 homes the gain rose when they were narrowed.
+
+## Lost
+
+- **Anything on the secret rounds,** even with eleven of twelve neighbours, and averaged over 288 intervals.
+- **A stalled host that wakes late.** It asks before sending its wills, and none arrived late in 26,857 cases. If the *network*
+  holds the wills back instead, one colluding listener reads 39% of that host's homes. That is a known exposure.
+- **Dying between two steps of the settlement.** It exposed nobody to the operator.
+- **Scouting totals against exact ones.** The noise on a total is 235 kW at 3,000 homes.
+
+## Looked at, with no attack written
+
+- **The size column,** less the total at the top probe, is the fleet's exports plus the generators' output there. In 1 of 72
+  intervals of 1,000 homes just one home exported. Someone who knew the generators' bids would learn its figure, but not its name.
+- **The probes a hair from the floor or cap** repeat almost exactly between passes. That is leak 1 without the interpolation, and has
+  the same cure.
