@@ -9,6 +9,9 @@ from hushgrid.harness.ports import Ports
 
 T = TypeVar("T")
 
+PATIENCE_S = 300
+"""Only a failing test waits so long, so it is enough for the busiest machine."""
+
 _PORTS = Ports()
 atexit.register(_PORTS.close)
 
@@ -19,7 +22,9 @@ def free_port() -> int:
 
 
 def eventually(
-    found: Callable[[], T], within_s: float = 120, meanwhile: Callable[[], object] = lambda: time.sleep(0.02)
+    found: Callable[[], T],
+    within_s: float = PATIENCE_S,
+    meanwhile: Callable[[], object] = lambda: time.sleep(0.02),
 ) -> T:
     """The first true value of `found`."""
     give_up_at = time.monotonic() + within_s

@@ -3,15 +3,12 @@
 import json
 import subprocess
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
-from tests.support import eventually
-
 HUSHGRID = [sys.executable, "-m", "hushgrid.cli"]
-PATIENCE_S = 300
 
 
 def hushgrid(*arguments: object) -> subprocess.CompletedProcess[str]:
@@ -44,10 +41,6 @@ def state(pid: int) -> str:
         return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0].replace("Z", "X")
     except OSError:
         return "X"
-
-
-def until(done: Callable[[], object]) -> None:
-    eventually(done, PATIENCE_S)
 
 
 def assert_checks_clean(scenario: Path, out: Path) -> None:

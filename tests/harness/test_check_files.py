@@ -3,8 +3,6 @@
 import json
 import random
 import shutil
-import subprocess
-import sys
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -14,6 +12,7 @@ from hushgrid.harness.check import setpoint_files
 from hushgrid.harness.check.files import check_run
 from hushgrid.harness.markets import hundredfold_jump, no_bids, one_after_another, shortage
 from tests.harness.correct_run import correct_run, write_market
+from tests.harness.runs import hushgrid
 
 MARKET = one_after_another([shortage(6), no_bids(6), hundredfold_jump(6)])
 
@@ -28,13 +27,8 @@ def scenario(tmp_path):
     return write_market(tmp_path / "scenario", MARKET)
 
 
-def check(*arguments):
-    command = [sys.executable, "-m", "hushgrid.cli", "check", *map(str, arguments)]
-    return subprocess.run(command, capture_output=True, text=True, timeout=120)
-
-
 def test_a_correct_run_exits_0_with_its_figures(run, scenario, tmp_path):
-    result = check(scenario, run.write(tmp_path / "run"))
+    result = hushgrid("check", scenario, run.write(tmp_path / "run"))
     assert result.returncode == 0, result.stdout + result.stderr
     assert "6 fresh, 3 stale (3 shortage)" in result.stdout
     assert "worst 10.50 s" in result.stdout
@@ -42,7 +36,10 @@ def test_a_correct_run_exits_0_with_its_figures(run, scenario, tmp_path):
 
 def test_a_broken_promise_exits_1_and_is_named(run, scenario, tmp_path):
     run.faults.clear()
-    text, machine = check(scenario, run.write(tmp_path / "run")), check(scenario, tmp_path / "run", "--json")
+    text, machine = (
+        hushgrid("check", scenario, run.write(tmp_path / "run")),
+        hushgrid("check", scenario, tmp_path / "run", "--json"),
+    )
     assert (text.returncode, machine.returncode) == (1, 1)
     assert "BROKEN  promise 5: participation\n          interval 4: 1 of the 6 homes" in text.stdout
     assert [(f["promise"], f["interval"]) for f in json.loads(machine.stdout)["findings"]] == [(5, 4)]
@@ -55,7 +52,7 @@ def test_fresh_records_are_held_to_the_deadline_in_the_summary(run, scenario, tm
 
 
 def test_a_run_that_does_not_exist_is_bad_input(scenario, tmp_path):
-    result = check(scenario, tmp_path / "nowhere")
+    result = hushgrid("check", scenario, tmp_path / "nowhere")
     assert result.returncode == 2
     assert "nowhere: no such folder" in result.stderr and "Traceback" not in result.stderr
 

@@ -1,9 +1,6 @@
 """The hard markets on real processes, held against the promises; then the same run, tampered with."""
 
-import json
 import shutil
-import subprocess
-import sys
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -13,6 +10,7 @@ from hushgrid.harness.check.files import check_run
 from hushgrid.harness.markets import HARD_MARKETS, Market, nasty_market, one_after_another
 from hushgrid.market.central import Imbalance, solve
 from tests.harness.correct_run import Run, curves_of, write_market
+from tests.harness.runs import hushgrid, lines
 
 ON_THEIR_OWN = ("five_homes", "one_agent")
 TOGETHER = one_after_another([make(40) for name, make in HARD_MARKETS.items() if name not in ON_THEIR_OWN])
@@ -20,8 +18,7 @@ TOGETHER = one_after_another([make(40) for name, make in HARD_MARKETS.items() if
 
 def play(market: Market, folder, hosts: int):
     scenario, run = write_market(folder / "scenario", market), folder / "run"
-    command = [sys.executable, "-m", "hushgrid.cli", "run", scenario, "--out", run, "--hosts", str(hosts)]
-    result = subprocess.run(command, capture_output=True, text=True, timeout=800)
+    result = hushgrid("run", scenario, "--out", run, "--hosts", hosts)
     assert result.returncode == 0, result.stdout + result.stderr
     return scenario, run
 
@@ -62,7 +59,7 @@ def test_hard_markets_clear_and_tampering_with_their_run_is_caught(tmp_path):
 
 
 def read_run(folder) -> Run:
-    records = [json.loads(line) for line in (folder / "ledger.jsonl").read_text().splitlines()]
+    records = lines(folder / "ledger.jsonl")
     rows = pa.concat_tables(pq.read_table(path) for path in (folder / "setpoints").glob("*.parquet"))
     return Run(TOGETHER, records, rows.to_pylist())
 

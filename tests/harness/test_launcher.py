@@ -17,16 +17,8 @@ from hushgrid.harness.generate import Recipe, generate
 from hushgrid.harness.launcher import Launcher, RunFailed
 from hushgrid.harness.prepare import Options
 from hushgrid.harness.scenario import load_scenario
-from tests.harness.runs import (
-    PATIENCE_S,
-    assert_checks_clean,
-    hushgrid,
-    lines,
-    processes,
-    running,
-    state,
-    until,
-)
+from tests.harness.runs import assert_checks_clean, hushgrid, lines, processes, running, state
+from tests.support import PATIENCE_S, eventually
 
 
 def made(tmp_path: Path, intervals: int, faults: Faults | None = None, hosts: int = 6) -> tuple[Path, Path]:
@@ -73,7 +65,7 @@ def test_a_host_that_an_outsider_wipes_and_kills_is_restarted(tmp_path: Path) ->
     with running(scenario, out, "--period-s", 1.5) as launcher:
         victim = processes(out)["host-2"]
         os.kill(victim["pid"], signal.SIGSTOP)
-        until(lambda: state(victim["pid"]) == "T")
+        eventually(lambda: state(victim["pid"]) == "T")
         shutil.rmtree(out / victim["dir"])
         os.kill(victim["pid"], signal.SIGKILL)
         assert launcher.wait(PATIENCE_S) == 0
@@ -120,7 +112,7 @@ def test_no_process_outlives_the_launcher(tmp_path: Path, number: signal.Signals
         launcher.send_signal(number)
         assert launcher.wait(PATIENCE_S) in (-number, 128 + number)
     if number == signal.SIGKILL:
-        until(lambda: set(map(state, pids)) == {"X"})
+        eventually(lambda: set(map(state, pids)) == {"X"})
     else:
         assert set(map(state, pids)) == {"X"} and not list(out.rglob("feed"))
 

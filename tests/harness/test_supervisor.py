@@ -13,13 +13,14 @@ import pytest
 from hushgrid.harness.ports import Ports
 from hushgrid.harness.run_folder import RunFolder
 from hushgrid.harness.supervisor import Program, Supervisor
-from tests.harness.runs import processes, state, until
+from tests.harness.runs import processes, state
+from tests.support import eventually
 
 
 def started(folder: Path, *argv: str) -> closing[Supervisor]:
     supervisor = Supervisor(RunFolder(folder), [Program("host", 0, list(argv), [4, 7])])
     supervisor.start()
-    until((folder / "processes.json").exists)
+    eventually((folder / "processes.json").exists)
     return closing(supervisor)
 
 
@@ -33,7 +34,7 @@ def test_a_held_program_stays_down_and_comes_back_on_a_wiped_disk(tmp_path: Path
         time.sleep(0.5)
         assert supervisor.pid("host-0") is None
         supervisor.revive("host-0")
-        until(lambda: processes(tmp_path)["host-0"]["pid"] != first["pid"])
+        eventually(lambda: processes(tmp_path)["host-0"]["pid"] != first["pid"])
         assert (tmp_path / first["dir"]).is_dir()
         assert [(death.name, death.crash) for death in supervisor.deaths] == [("host-0", False)]
 
@@ -41,9 +42,9 @@ def test_a_held_program_stays_down_and_comes_back_on_a_wiped_disk(tmp_path: Path
 def test_a_paused_program_that_ignores_sigterm_is_left_alone_and_then_stopped(tmp_path: Path) -> None:
     with started(tmp_path, "sh", "-c", f"trap '' TERM; touch {tmp_path}/deaf; exec sleep 600") as supervisor:
         pid = processes(tmp_path)["host-0"]["pid"]
-        until((tmp_path / "deaf").exists)
+        eventually((tmp_path / "deaf").exists)
         supervisor.pause("host-0")
-        until(lambda: state(pid) == "T")
+        eventually(lambda: state(pid) == "T")
         assert supervisor.pid("host-0") == pid
     assert state(pid) == "X"
 
@@ -51,7 +52,7 @@ def test_a_paused_program_that_ignores_sigterm_is_left_alone_and_then_stopped(tm
 def test_the_meter_counts_the_cpu_time_of_the_dead(tmp_path: Path) -> None:
     burn = "import time\nwhile time.process_time() < 0.3: pass"
     with started(tmp_path, sys.executable, "-c", burn) as supervisor:
-        until(lambda: len(supervisor.deaths) >= 3)
+        eventually(lambda: len(supervisor.deaths) >= 3)
     assert supervisor.meter.cpu_s(0, math.inf)["host"] > 0.6
     assert supervisor.meter.peak_memory_bytes() > 10_000_000
 

@@ -27,7 +27,7 @@ from hushgrid.wire.world import Peer
 from tests.console.support import answers
 from tests.console.test_real_run import HOMES, telltale_market
 from tests.harness.correct_run import write_market
-from tests.harness.runs import hushgrid, lines, until
+from tests.harness.runs import hushgrid, lines
 from tests.support import eventually, free_port
 
 FIELDS = {"attack", "control", "victims", "hit_rate", "baseline_hit_rate", "passed"}
@@ -109,7 +109,7 @@ def test_no_bid_or_setpoint_is_on_the_coordinators_side_or_on_the_wire(tmp_path:
             launcher.start()
             launcher.deliver()
             clear.sendto(planted_kw.tobytes(), ("127.0.0.1", ports[0]))
-            until(lambda: found(planted_kw, pcap.read_bytes()))
+            eventually(lambda: found(planted_kw, pcap.read_bytes()))
         url, _, token = launcher.prepared.console_links[0].partition("/?token=")
         eventually(lambda: answers(url))
         metrics = httpx.get(f"{url}/metrics", headers={"Authorization": f"Bearer {token}"}).raise_for_status()
