@@ -12,13 +12,13 @@ import msgspec
 from benchmarks.machines import layout as at
 from hushgrid.harness.folders import new_folder
 from hushgrid.harness.generate import generate
-from hushgrid.harness.ports import allow_open_files
 from hushgrid.harness.prepare import Options, prepare, release
 from hushgrid.harness.run_folder import RunFolder
 from hushgrid.harness.scenario import load_scenario
 from hushgrid.ledger.location import LedgerConfig
 from hushgrid.ledger.member.config import Address
 from hushgrid.ledger.member.provision import provision as provision_members
+from hushgrid.wire.process import allow_open_files
 from hushgrid.wire.world import Peer
 
 

@@ -23,7 +23,7 @@ from hushgrid.harness.gather import gather
 from hushgrid.harness.node import node_argv
 from hushgrid.harness.outages import Outages
 from hushgrid.harness.placement import place_agents
-from hushgrid.harness.ports import Ports, allow_open_files, check_free
+from hushgrid.harness.ports import Ports, check_free
 from hushgrid.harness.prepare import Options, peers, prepare, release, sqlite_ledger
 from hushgrid.harness.run_folder import RunFolder
 from hushgrid.harness.scenario import Scenario
@@ -36,6 +36,7 @@ from hushgrid.ledger.record import Record
 from hushgrid.ledger.store import Unavailable
 from hushgrid.wire.config import load_table
 from hushgrid.wire.names import peer_name
+from hushgrid.wire.process import allow_open_files
 
 _POLL_S = 0.1
 _RECORDS_AT_ONCE = 256

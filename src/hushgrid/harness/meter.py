@@ -40,7 +40,7 @@ class Meter:
         started_s = time.thread_time()
         cpu_s, memory_bytes = self._retired_s.copy(), _usage(os.getpid())[1]
         for role, pid in processes:
-            for used_s, resident_bytes in map(_usage, [pid, *_children(pid)] if role == "ledger" else [pid]):
+            for used_s, resident_bytes in map(_usage, [pid, *children(pid)] if role == "ledger" else [pid]):
                 cpu_s[role] += used_s
                 memory_bytes += resident_bytes
         if self._count == _MOST_SAMPLES:
@@ -71,7 +71,7 @@ class Meter:
         self._samples[: self._count, _MEMORY] = peaks
 
 
-def _children(pid: int) -> list[int]:
+def children(pid: int) -> list[int]:
     """A ledger member runs etcd as its child."""
     try:
         return [int(child) for child in Path(f"/proc/{pid}/task/{pid}/children").read_bytes().split()]

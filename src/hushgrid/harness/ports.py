@@ -1,6 +1,5 @@
 """Loopback ports that stay a run's own while their nodes are down."""
 
-import resource
 import socket
 
 from hushgrid.console.settings import split_listen
@@ -26,12 +25,6 @@ class Ports:
     def close(self) -> None:
         while self._held:
             self._held.pop().close()
-
-
-def allow_open_files() -> None:
-    """A port and a feed for each of a thousand hosts is more than the usual soft limit."""
-    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
 
 
 def check_free(listen: str, count: int) -> None:

@@ -21,9 +21,14 @@ _PREDECESSOR_EXIT_S = 3.0
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 
 
+def allow_open_files() -> None:
+    """A socket for each of a thousand hosts is more than the usual soft limit."""
+    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+
+
 def tune_process() -> None:
-    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    allow_open_files()
     # Each TLS record lets go of the interpreter, and would wait 5 ms to get it back from a busy worker.
     sys.setswitchinterval(0.0005)
     mallopt = getattr(ctypes.CDLL(None), "mallopt", None)

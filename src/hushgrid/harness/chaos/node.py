@@ -20,9 +20,10 @@ from typing import Any
 
 from hushgrid.harness.chaos.conditions import conditions_file, read_conditions
 from hushgrid.harness.chaos.cuts import Cuts
-from hushgrid.harness.chaos.relay import Relay, children
+from hushgrid.harness.chaos.relay import Relay
 from hushgrid.harness.chaos.storms import role_of
 from hushgrid.harness.chaos.witness import Witness, acts_folder, true_time
+from hushgrid.harness.meter import children
 from hushgrid.harness.run_folder import RunFolder
 from hushgrid.wire.files import Watch
 

@@ -15,6 +15,7 @@ from pathlib import Path
 import msgspec
 
 from hushgrid.harness.chaos.conditions import Conditions
+from hushgrid.harness.meter import children
 from hushgrid.harness.run_folder import RunFolder
 
 _LOOPBACK = "127.0.0.1"
@@ -26,13 +27,6 @@ class _Process(msgspec.Struct):
     role: str
     index: int
     pid: int
-
-
-def children(pid: int) -> list[int]:
-    try:
-        return [int(child) for child in Path(f"/proc/{pid}/task/{pid}/children").read_bytes().split()]
-    except OSError:
-        return []
 
 
 class Relay:
