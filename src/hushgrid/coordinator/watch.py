@@ -4,6 +4,7 @@ A host that owes an answer sends pulses. Any gap longer than is normal for a hos
 *lateness* in this pass, so many short stalls count like one long one. It is given up on when its lateness
 stands out from that of the promptest third. When everything is slow, as on an overloaded machine or a long
 path, all lateness grows together and nobody stands out. Time that the coordinator itself lost is not counted.
+A pass that has run long allows more, since its steps are heavy and running it again would cost as long.
 
 Waiting for the same stalled host in every interval would set the clearing time. So a host that was given up
 on last time, and has not since said that it runs freely, is *on probation*: it is invited like any other, and
@@ -20,6 +21,7 @@ from hushgrid.market.units import Index
 _NORMAL_SHARE = 0.2  # of the silence allowed: two pulses
 _NORMAL_S_A_CELL = 2.5e-7  # the longest step of a host, for each agent and column
 _CROWD_FACTOR = 4
+_LONG_PASS, _LONG_PASS_SHARE = 3, 0.25  # beyond so many silences, this share of the time is allowed
 _LONGEST_SILENCE = 10  # times the usual, when most hosts fall silent at once
 
 
@@ -45,6 +47,7 @@ class Watch:
         self._lateness_s = np.zeros(len(sizes))
         self._owing = np.zeros(len(sizes), np.bool_)
         self._awake_at, self._tick_s = now, patience.silence_s / 10
+        self._long_at = now + _LONG_PASS * patience.silence_s
 
     def expect(self, hosts: Collection[int], now: float) -> None:
         self._owing[list(hosts)], self._heard_at[list(hosts)], self._awake_at = True, now, now
@@ -60,7 +63,8 @@ class Watch:
         silent_s = np.maximum(0, now - self._heard_at - self._normal_s) * self._owing
         lateness_s, third = self._lateness_s + silent_s, (len(self._roster) - 1) // 3
         crowd_s = np.partition(lateness_s[self._roster], third)[third]
-        stands_out = lateness_s > self._allowed_s + _CROWD_FACTOR * crowd_s
+        grace_s = _LONG_PASS_SHARE * max(0.0, now - self._long_at)
+        stands_out = lateness_s > self._allowed_s + grace_s + _CROWD_FACTOR * crowd_s
         lost = self._owing & (stands_out | (silent_s > _LONGEST_SILENCE * self._silence_s))
         return [int(host) for host in np.flatnonzero(lost)]
 
