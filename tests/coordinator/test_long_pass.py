@@ -1,4 +1,4 @@
-"""How long a host may fall silent depends on how long the pass has run."""
+"""How long a host may fall silent depends on how wide the pass is, and how long it has run."""
 
 import numpy as np
 import pytest
@@ -7,11 +7,23 @@ from hushgrid.coordinator.watch import Patience, Watch
 
 
 @pytest.mark.parametrize(
-    ("silent_from_s", "silent_s", "lost"), [(0.0, 1.2, {0}), (15.0, 2.0, set()), (15.0, 7.0, {0})]
+    ("columns", "silent_from_s", "silent_s", "lost"),
+    [
+        (50, 0.0, 1.2, {0}),
+        (50, 15.0, 2.0, set()),
+        (50, 15.0, 7.0, {0}),
+        (1900, 0.0, 4.0, set()),
+        (1900, 0.0, 11.0, {0}),
+    ],
 )
-def test_a_long_pass_is_not_lost_to_one_slow_step(silent_from_s: float, silent_s: float, lost: set[int]):
-    hosts = range(4)
-    watch, given_up = Watch(np.full(4, 600, np.int32), 50, hosts, Patience(1.0, frozenset()), 0.0), set()
+def test_a_heavy_pass_is_not_lost_to_one_slow_step(
+    columns: int, silent_from_s: float, silent_s: float, lost: set[int]
+):
+    hosts = range(32)
+    watch, given_up = (
+        Watch(np.full(32, 600, np.int32), columns, hosts, Patience(1.0, frozenset()), 0.0),
+        set(),
+    )
     watch.expect(hosts, 0.0)
     for now in np.arange(0.0, silent_from_s + silent_s, 0.05).tolist():
         for host in hosts[1:] if now > silent_from_s else hosts:

@@ -4,7 +4,7 @@ A host that owes an answer sends pulses. Any gap longer than is normal for a hos
 *lateness* in this pass, so many short stalls count like one long one. It is given up on when its lateness
 stands out from that of the promptest third. When everything is slow, as on an overloaded machine or a long
 path, all lateness grows together and nobody stands out. Time that the coordinator itself lost is not counted.
-A pass that has run long allows more, since its steps are heavy and running it again would cost as long.
+A wide or long pass allows more, since its steps are heavy and running it again would cost as long.
 
 Waiting for the same stalled host in every interval would set the clearing time. So a host that was given up
 on last time, and has not since said that it runs freely, is *on probation*: it is invited like any other, and
@@ -20,6 +20,7 @@ from hushgrid.market.units import Index
 
 _NORMAL_SHARE = 0.2  # of the silence allowed: two pulses
 _NORMAL_S_A_CELL = 2.5e-7  # the longest step of a host, for each agent and column
+_WIDE_PASS = 100  # columns; beyond it, allow for hosts that share cores waiting for each other's steps
 _CROWD_FACTOR = 4
 _LONG_PASS, _LONG_PASS_SHARE = 3, 0.25  # beyond so many silences, this share of the time is allowed
 _LONGEST_SILENCE = 10  # times the usual, when most hosts fall silent at once
@@ -43,6 +44,7 @@ class Watch:
         self._normal_s = _NORMAL_SHARE * patience.silence_s + _NORMAL_S_A_CELL * columns * sizes
         self._allowed_s = np.full(len(sizes), (1 - _NORMAL_SHARE) * patience.silence_s)
         self._allowed_s[list(patience.on_probation)] = 0.0
+        self._allowed_s += _NORMAL_S_A_CELL * max(0, columns - _WIDE_PASS) * int(sizes.sum())
         self._heard_at = np.full(len(sizes), now)
         self._lateness_s = np.zeros(len(sizes))
         self._owing = np.zeros(len(sizes), np.bool_)
