@@ -25,3 +25,25 @@ the hosts' journals showed the cause: an exact pass of 972 probes after a price 
 overdue interval had 2.5 s left. The same pass had been making every sixth interval five times slower than the rest.
 With a second scouting pass after a wrong guess, the 20,000-home run sent 14.7 kB a home instead of 40.7, though
 other changes landed between the two runs.
+
+## What 1,000 machines showed
+
+The same commit was rehearsed on 20 machines first, and needed no change. The median at 50 homes a host went from
+0.32 s to 1.91 s, and from 1.70 s to 4.62 s with 60 ms round trips. There were more passes (2.7 against 2.2) of more
+rounds (15 against 11), and with the long round trips the open rounds took 0.95 s a pass.
+
+**Among 1,000 machines, some link is often dead, and that sets the worst time.** A host waits 2 s for a silent
+neighbour, and the roll call waits for that host. The coordinator remembers a silent *host* for the rest of the
+interval, but nobody remembers a silent *link*, so the 2 s are paid again in every pass. The coordinators' logs show
+it in 18 of 27 passes at 400,000 homes (intervals of 7.5 to 8.4 s for three passes, against 2.1 and 2.7 s once it
+stopped) and in all 13 logged passes of the first run with kills, which came within 0.7 s of its 25 s. We infer the dead
+links from that exact wait and from the cluster's monitoring; hosts don't log whom they waited for. Remembering silent
+links from pass to pass should save most of it. It is not built.
+
+**A wrong guess.** The first run with kills broke promise 5, because one machine's tunnels had failed. When the monitoring
+stopped listing that machine we ran it again. But it lists only peers that were recently sent to, and the machine was still
+cut off, so the second run broke the promise in the same way. Replacing the machine first would have been right.
+Both runs are in the table.
+
+**The harness should not wait for ever.** A coordinator's machine that never hears from 90% of the hosts waits until
+its timeout, and the next run's ledger can't be founded without it. That idled the whole cluster for nearly two minutes.
