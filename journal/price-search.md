@@ -37,6 +37,24 @@ Lowering the margin from 4 to 3.5 standard deviations saved about one probe in s
 - Shifting each pass's rungs by multiples of the golden ratio seemed sure to keep them apart. But shifts add up, so pass 3 landed on pass 1's rungs
   after pass 2 had narrowed the range, and hosts rightly refused it.
 
+## Flat curves
+
+Running unfamiliar markets on real processes showed two faults that realistic fleets never met. Where the whole curve lies within the noise (nearly inelastic demand, or a wide range
+of optimal prices), the search repeated one scout until it ran out of passes. With that stopped, it took one ladder of up to 1,900 probes: 13.5 GB at only 20,000 homes.
+
+We tried the remedies on 240 flat curves, half with churn, with the search alone. Times are estimated from the cost of a probe and a pass, as mean / worst:
+
+| remedy | 20,000 homes | 50,000 | 400,000 |
+|---|---|---|---|
+| none: up to 38 million cells a pass | 2.1 / 3.0 s | 4.2 / 24.6 s | 8.1 / 46 s |
+| a coarse exact ladder first, within 8 million cells | 1.3 / 12.3 s, and some never finished | 1.7 / 11.5 s | 7.5 / 39 s |
+| and a second ladder as long as can be afforded | 1.4 / 16.1 s, the same | 1.8 / 7.3 s | 7.9 / 24 s |
+| and, after a miss, shift the coarse curve and aim again, without scouting | 1.3 / 3.2 s | 1.6 / 4.1 s | 7.1 / 15.3 s |
+| and no new bench of homes unless it is needed (at best: never) | 1.1 / 2.6 s | 1.4 / 2.9 s | 6.7 / 12.4 s |
+
+A shorter ladder alone made the tail worse. On a flat curve, the homes benched to cover a second total move the price by more than a short ladder spans, and scouting again can't see through
+the noise. Fleets under 4,000 homes, which can't bench, still get their one long ladder.
+
 ## What is left
 
 Small fleets have too little demand to see through the noise, so their exact ladders are long: up to 800 probes at 1,000 homes. That costs bytes, and it

@@ -10,12 +10,24 @@ def retries(homes: int, min_homes: int = 1, inherited: bool = False) -> tuple[Re
     return Retries(fleet, inherited), fleet.active.copy()
 
 
-def test_only_a_retry_benches_homes_and_never_the_same_ones() -> None:
-    cover, everyone = retries(8000)
+def test_only_a_retry_that_would_differ_by_a_few_homes_benches_some() -> None:
+    cover, everyone = retries(8001)
     assert not len(cover.bench(everyone, 1))
     cover.totalled(everyone)
-    first, second = cover.bench(everyone, 1), cover.bench(everyone, 2)
-    assert len(set(first)) == 20 and first.max() < 8000 and set(first) != set(second)
+    agents = np.arange(len(everyone))
+    assert not len(cover.bench(everyone, 1)) and not len(cover.bench(agents >= 20, 1))
+    first = cover.bench(agents >= 1, 1)
+    assert len(set(first)) == 20 and first.max() < 8001
+    cover.totalled((agents >= 1) & ~np.isin(agents, first))
+    assert set(cover.bench(agents >= 1, 2)) == set(first)
+    assert len(set(cover.bench(agents >= 2, 3)) - set(first)) >= 15
+
+
+def test_a_fleet_that_can_bench_never_singles_out_a_home_whatever_min_homes_is() -> None:
+    cover, everyone = retries(8000)
+    cover.totalled(everyone)
+    assert not len(cover.bench(everyone, 1))
+    assert cover.singles_out(np.arange(len(everyone)) >= 1)
 
 
 def test_a_new_leader_assumes_that_a_total_was_taken() -> None:

@@ -13,6 +13,7 @@ from hushgrid.harness.markets import HARD_MARKETS, Market, one_after_another
 from hushgrid.harness.simulator.audit import audit
 from hushgrid.harness.simulator.machines import EPOCH
 from hushgrid.harness.simulator.planted import without_certificate, without_facts
+from hushgrid.harness.transcripts.recorder import Recorder
 from hushgrid.wire import messages as m
 from hushgrid.wire.timetable import Timetable
 from hushgrid.wire.world import Peer
@@ -98,7 +99,7 @@ def test_without_settlement_churn_makes_a_phantom_imbalance_and_the_certificate_
 
     with without_facts(*corrections), without_certificate():
         (fooled := churning(fanout)).run()
-    assert abs(fooled.ledger.records[0].imbalance_kw) > 1000 * 100  # a thousand times the homes' demand
+    assert abs(fooled.ledger.records[0].imbalance_kw) > 1e6
     assert audit(fooled)
 
 
@@ -198,3 +199,20 @@ def test_probation_does_not_lapse_while_a_host_keeps_stalling():
     )  # the first stall is the longest
     cluster.run()
     assert max(times_s(cluster)[1:]) < 0.5
+
+
+@pytest.mark.parametrize("name", ["inelastic_on_steep_supply", "range_of_prices"])
+def test_a_large_fleet_with_a_flat_curve_needs_few_passes_and_no_huge_ladder(name):
+    market, widths = HARD_MARKETS[name](12_000), []
+
+    def wrap(peer, world, build):
+        return Recorder(peer, lambda entry: widths.extend(probes(entry)), world, build)
+
+    def probes(entry):
+        return [len(entry.message.probes)] if isinstance(entry.message, m.Announce) else []
+
+    cluster = cluster_for(replace(market, rows=market.rows[:1]), faults=STANDARD, wrap=wrap)
+    cluster.run()
+    assert audit(cluster) == []
+    assert reasons(cluster) == [None]
+    assert cluster.ledger.records[0].passes <= 7 and max(widths) <= 700

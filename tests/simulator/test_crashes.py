@@ -10,11 +10,12 @@ from tests.simulator.support import cluster_for
 
 # Homes with their own solar, twice over: it clears without any one host.
 MARKET = replace(HARD_MARKETS["zero_price"](9), rows=HARD_MARKETS["zero_price"](9).rows[:1] * 2)
+ONE_GENERATOR = replace(MARKET, rows=HARD_MARKETS["zero_price"](9).rows[1:] * 2)
 
 
-def steps_from_certificate_to_acting(coordinators: int) -> list[tuple[int, str]]:
+def steps_from_certificate_to_acting(market, coordinators: int) -> list[tuple[int, str]]:
     """Every step that any node takes from the first proposal on, by its place in the run."""
-    cluster, names = cluster_for(MARKET, hosts=3, coordinators=coordinators), []
+    cluster, names = cluster_for(market, hosts=3, coordinators=coordinators), []
     cluster.on_moment = lambda peer, name: names.append(name)
     cluster.run()
     first = names.index("sending Propose")
@@ -23,16 +24,19 @@ def steps_from_certificate_to_acting(coordinators: int) -> list[tuple[int, str]]
 
 @pytest.mark.parametrize("coordinators", [1, 3])
 @pytest.mark.parametrize("blow", ["kill", "power_loss", "blackout", "pause"])
-def test_a_crash_at_every_step_between_the_certificate_and_the_devices_acting(blow, coordinators):
-    steps = steps_from_certificate_to_acting(coordinators)
+@pytest.mark.parametrize("market", [MARKET, ONE_GENERATOR], ids=["solar", "one generator"])
+def test_a_crash_at_every_step_between_the_certificate_and_the_devices_acting(market, blow, coordinators):
+    steps = steps_from_certificate_to_acting(market, coordinators)
     assert {"before appending", "after appending", "sending Commit", "after acting"} <= {n for _, n in steps}
     for place, name in steps:
-        cluster = cluster_for(MARKET, hosts=3, coordinators=coordinators)
+        cluster = cluster_for(market, hosts=3, coordinators=coordinators)
         cluster.on_moment = strike_at(place, blow, cluster)
         cluster.run()
         assert audit(cluster) == [], name
         assert [record.interval for record in cluster.ledger.records] == [0, 1]
-        assert cluster.ledger.records[1].status == "fresh", name
+        after = cluster.ledger.records[1]
+        still_paused = blow == "pause" and market is ONE_GENERATOR and 0 in after.left_out
+        assert after.reason == ("shortage" if still_paused else None), name
 
 
 def strike_at(place, blow, cluster):

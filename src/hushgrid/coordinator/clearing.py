@@ -169,7 +169,7 @@ class Clearing:
         try:
             settled = yield from current.settle(roll, reports)
         except SinglesOut:
-            return Verdict("too_little_cover")
+            return None if self._retries.can_bench else Verdict("too_little_cover")
         if settled is None:
             return None
         participants, totals = settled

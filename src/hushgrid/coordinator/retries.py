@@ -1,8 +1,8 @@
 """Cover for a second exact total in one interval, as after a missed ladder or a dead generator or leader.
 
 Two exact totals differ by the homes that are in only one. Shifting the probes does not hide that, because the
-fleet's curve can be interpolated. So a retry *benches* some healthy homes, drawn afresh, and any home that
-crashed in between is lost in their sum. A small fleet can't spare enough. There a total is refused if it
+fleet's curve can be interpolated. So a retry that would differ by only a few *benches* some healthy homes,
+and those few are lost in their sum. A small fleet can't spare enough. There a total is refused if it
 would single out a few homes, and fewer than `min_homes`. A new leader learns from the hosts who
 was in the total that its predecessor may have taken.
 """
@@ -25,6 +25,8 @@ class Retries:
         """`inherited` if an earlier leader ran passes, and so may have taken a total."""
         self._fleet, self._inherited = fleet, inherited
         self._totalled: list[Flags] = []
+        self._bench: Ints = np.empty(0, np.int64)
+        self.can_bench = False
 
     def inherit(self, rolls: dict[int, bytes]) -> None:
         """Hosts' parts of an earlier leader's exact roll call. Other hosts may or may not be in it."""
@@ -40,15 +42,24 @@ class Retries:
         self._totalled.append(participants & self._fleet.homes)
 
     def bench(self, answered: Flags, draw: int) -> Ints:
-        """The homes to leave out of an exact pass."""
-        if not (self._inherited or self._totalled):
-            return np.empty(0, np.int64)
+        """The homes to leave out of an exact pass. A new bench moves the price, so it is drawn sparingly."""
         homes = np.flatnonzero(answered & self._fleet.homes)
         count = min(int(_MAY_BENCH * len(homes)), _MOST_BENCHED, (len(homes) - self._fleet.min_homes) // 2)
-        return np.random.default_rng(draw).choice(homes, count * (count >= _FEWEST_HIDDEN), replace=False)
+        self.can_bench = count >= _FEWEST_HIDDEN
+        playing = answered.copy()
+        playing[self._bench] = False
+        unknown_before, too_many = self._inherited and not len(self._bench), len(self._bench) > 1.1 * count
+        if not self.can_bench:
+            self._bench = self._bench[:0]
+        elif unknown_before or too_many or self._differs_by_fewer_than(count, playing):
+            self._bench = np.random.default_rng(draw).choice(homes, count, replace=False)
+        return self._bench
 
     def singles_out(self, participants: Flags) -> bool:
         """Whether an exact total over these would differ from an earlier one by too few homes."""
-        fewest = min(self._fleet.min_homes, _FEWEST_HIDDEN)
-        changes = (np.count_nonzero((participants & self._fleet.homes) != each) for each in self._totalled)
+        fewest = _FEWEST_HIDDEN if self.can_bench else min(self._fleet.min_homes, _FEWEST_HIDDEN)
+        return self._differs_by_fewer_than(fewest, participants)
+
+    def _differs_by_fewer_than(self, fewest: int, agents: Flags) -> bool:
+        changes = (np.count_nonzero((agents & self._fleet.homes) != each) for each in self._totalled)
         return any(0 < changed < fewest for changed in changes)

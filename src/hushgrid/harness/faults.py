@@ -4,7 +4,8 @@ Loss, duplication and reordering are drawn for each agent's message, not for the
 frame that loses all its rows is not sent, so with one agent a process the receiver hears only silence.
 
 Victims crash at uniform moments of the clearing, whose length is taken from recent intervals. Any that are
-left when the exact pass is being settled crash then, so that all fall between gate closure and commit.
+left when their host has reported on the exact pass crash then, so that all fall between gate closure and
+commit. Those on a stalled host, which may sleep through both, crash at the gate.
 """
 
 import heapq
@@ -246,12 +247,10 @@ class FaultyHost:
         if isinstance(message, m.Commit) and self._interval is not None:
             self._crash(1.0)
         self.host.receive(peer, message)
-        if self._settling:
-            self._crash(1.0)
         if self._interval is not None and self.host.next_interval > self._interval:
             self._close()
         if self._interval is None and self.host.current:
-            self._open(self.host.current.announce.interval)
+            self._open(self.host.current.announce)
 
     def poll(self) -> float:
         current = self.host.current
@@ -265,14 +264,16 @@ class FaultyHost:
             window_s = min(self._lengths_s, default=_FIRST_WINDOW_S)
             self._crash((self._world.now() - self._opened_at) / window_s)
         due_s = min(self.host.poll(), self._lossy_wire.flush(), self._slow_wire.flush())
+        if self._settling:
+            self._crash(1.0)
         return min(due_s, 4 * _CRASH_EVERY_S) if pending else due_s
 
     def _sent(self, message: m.Message) -> None:
         current = self.host.current
-        self._settling |= isinstance(message, m.Answer) and current is not None and current.announce.exact
+        self._settling |= isinstance(message, m.Report) and current is not None and current.announce.exact
 
-    def _open(self, interval: int) -> None:
-        fleet, faults = self._membership.fleet, self._faults
+    def _open(self, announce: m.Announce) -> None:
+        fleet, faults, interval = self._membership.fleet, self._faults, announce.interval
         self._interval, self._opened_at, self._settling = interval, self._world.now(), False
         self._meter.own_bytes, self._meter.shared_bytes = np.zeros(len(self.host.agents)), 0
         victims, moments = faults.victims(
@@ -286,19 +287,22 @@ class FaultyHost:
         if self._number in hosts and not self._stage.noted(interval):
             self._kill_moment = moments[hosts == self._number][0]
         if self._slow:
-            self._note("slow_host", self.host.agents)
+            self._note("slow_host", self.host.agents, announce.gate_closed_at)
+            self._crash_agents(len(self._victims), announce.gate_closed_at)
 
     def _crash(self, progress: float) -> None:
         self._crashed_at = self._world.now()
-        due = int(np.searchsorted(self._moments, progress))
-        if due:
-            self.host.lose(self._victims[:due])
-            self._note("agent_crash", self._victims[:due])
-            self._victims, self._moments = self._victims[due:], self._moments[due:]
+        self._crash_agents(int(np.searchsorted(self._moments, progress)), self._world.wall())
         if self._kill_moment <= progress:
             self._kill_moment = np.inf
-            self._note("host_kill", self.host.agents)
+            self._note("host_kill", self.host.agents, self._world.wall())
             self._stage.die()
+
+    def _crash_agents(self, count: int, at: float) -> None:
+        if count:
+            self.host.lose(self._victims[:count])
+            self._note("agent_crash", self._victims[:count], at)
+            self._victims, self._moments = self._victims[count:], self._moments[count:]
 
     def _close(self) -> None:
         self.host.regain()
@@ -310,7 +314,5 @@ class FaultyHost:
         self._stage.count({"interval": self._interval, **traffic})
         self._interval, self._settling = None, False
 
-    def _note(self, kind: str, agents: Index) -> None:
-        self._stage.note(
-            {"interval": self._interval, "kind": kind, "agents": agents.tolist(), "at": self._world.wall()}
-        )
+    def _note(self, kind: str, agents: Index, at: float) -> None:
+        self._stage.note({"interval": self._interval, "kind": kind, "agents": agents.tolist(), "at": at})

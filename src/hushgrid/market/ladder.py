@@ -3,7 +3,8 @@
 Two exact totals over almost the same homes would give away the difference. So the search *scouts*, under
 noise that never cancels, until one *exact* ladder can cover every price that is still plausible, with
 probes close enough that any two neighbours are a right answer. It then needs that one exact pass, unless
-the fleet changes under it by more than it allowed for.
+the fleet changes under it by more than it allowed for, or its curve is so flat that noise leaves more prices
+open than a large fleet can afford to probe. Then a coarse exact ladder comes first.
 
 Distances are in *cells*. A cell is the widest bracket whose middle is within tolerance of both ends, so
 cells are equal near zero and grow in proportion to the price beyond it.
@@ -74,7 +75,9 @@ class Search:
         self._worth_scouting = True
         # Small fleets can afford long ladders, and need them: scouting noise is large beside their demand.
         self._cheap = min(28 + 7000 // math.isqrt(max(agents, 1)), 2400)
-        self._longest = min(max(64, 38_000_000 // max(agents, 1)), 2400)
+        self._longest = min(max(80, 8_000_000 // max(agents, 1)), 2400)
+        self._shape: tuple[Floats, Floats] | None = None
+        """Cells and totals of the last exact ladder that was too coarse."""
 
     def ladder(self, pass_number: int) -> Ladder:
         cells = self._high - self._low
@@ -121,13 +124,32 @@ class Search:
         if len(balanced) and bound_kw <= resolution_kw:
             price = float(balanced[np.argmin(np.abs(balanced - self._last_price))])
             return Bracket(min(max(price, self._floor), self._cap), price, price, 0.0)
-        if len(short) == len(probes) or len(long) == len(probes):
+        cells = np.array([to_cells(price) for price in probes.tolist()])
+        if len(short) and len(long):
+            self._shape = cells, totals_kw
+            self._aim(cells, totals_kw)
+        elif len(probes) in (len(short), len(long)) and not self._aim_again(cells, totals_kw):
             self._missed(ladder, above=bool(len(short)))
-        elif len(short) and len(long):
-            low, high = to_cells(probes[short[-1]]), to_cells(probes[long[0]])
-            slack = max(0.0, self._cheap - (high - low)) / 2
-            self._narrow(low - slack, high + slack, focus=None)
         return None
+
+    def _aim_again(self, cells: Floats, totals_kw: Floats) -> bool:
+        """Homes that drop out shift the fleet's curve more than they bend it, so an earlier one serves."""
+        if self._shape is None:
+            return False
+        (known_cells, known_kw), near, self._shape = self._shape, -1 if totals_kw[0] > 0 else 0, None
+        shifted_kw = known_kw + totals_kw[near] - np.interp(cells[near], known_cells, known_kw)
+        if not shifted_kw[0] > 0 > shifted_kw[-1]:
+            return False
+        self._shape = known_cells, shifted_kw
+        self._aim(known_cells, shifted_kw)
+        return bool(self._low < cells[0] - 1 if near == 0 else self._high > cells[-1] + 1)
+
+    def _aim(self, cells: Floats, totals_kw: Floats) -> None:
+        """Centre the longest ladder that can be afforded on where these totals cross zero."""
+        low, high = cells[totals_kw > 0][-1], cells[totals_kw < 0][0]
+        slack = max(0.0, self._longest - 2 - (high - low)) / 2
+        self._narrow(low - slack, high + slack, focus=None)
+        self._worth_scouting = False
 
     def _missed(self, ladder: Ladder, above: bool) -> None:
         edge = to_cells(ladder.probes[-1 if above else 0])
