@@ -1,7 +1,7 @@
 # A console that can't slow clearing, or mislead
 
-All figures are from a 32-core machine that other work was loading heavily (load average 10 to 160). CPU times
-can be trusted from it. Clearing times can't.
+Unless they say otherwise, figures are from a 32-core machine that other work was loading heavily (load average
+10 to 160). CPU times can be trusted from it. Clearing times can't.
 
 ## Keeping clients away from clearing
 
@@ -30,6 +30,10 @@ decide whether it is under 10%:
 
 In the first, the two runs with no console at all had medians of 15.7 s and 1.4 s. So the benchmark now refuses
 to give a verdict when those runs differ by more than 20%, as they also did in the second (74%).
+
+On an idle 32-core machine, at commit `06f48bc`, it gave a verdict: **+0.4%**, which is within the noise. Three pairs
+of runs at 50,000 homes had a mean of 0.668 s without and 0.671 s with, and by pair +1.4%, +2.5% and -2.7%. The
+console gave 295 answers a second, in 1.1 ms at the median and 9 to 16 ms at the 99th percentile.
 
 ## Low priority starved its start
 
