@@ -53,7 +53,8 @@ We tried the remedies on 240 flat curves, half with churn, with the search alone
 | and no new bench of homes unless it is needed (at best: never) | 1.1 / 2.6 s | 1.4 / 2.9 s | 6.7 / 12.4 s |
 
 A shorter ladder alone made the tail worse. On a flat curve, the homes benched to cover a second total move the price by more than a short ladder spans, and scouting again can't see through
-the noise. Fleets under 4,000 homes, which can't bench, still get their one long ladder.
+the noise. Fleets under 4,000 homes, which can't bench, still get their one long ladder. Drawing the bench only when needed had a flaw that an independent test found: a home that answered the
+roll and then sat out made every retry differ by one, and none drew a bench. A refused total now forces one.
 
 ## What is left
 

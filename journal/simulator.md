@@ -20,6 +20,7 @@ The first 100 seeds all passed, which proved little.
 | 2,500 more | 2 | pulses that slowed down when patience grew; gossip against the deadline |
 | 10,000 | 2 | a leader that counted its own pause against restarting hosts |
 | 10,000 more | 1 | too few homes used up all passes in 5 s, while hosts were restarting |
+| 10,000 more | 1 | a host whose homes' neighbours had crashed was taken for cut off, on the strength of one lost edge |
 
 None was a wrong price, or a lost or forked record. Most of these seeds are now tests. The final campaign is in [fault testing](../docs/fault-testing.md).
 

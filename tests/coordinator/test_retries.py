@@ -47,3 +47,12 @@ def test_a_total_may_differ_by_no_home_or_by_many() -> None:
     agents = np.arange(len(everyone))
     refused = [cover.singles_out((agents >= lost) & (agents < 503)) for lost in (0, 1, 9, 10)]
     assert refused == [False, True, True, False]
+
+
+def test_a_total_that_was_refused_forces_a_bench() -> None:
+    """A home that answers the roll and then sits out for want of cover would otherwise block every retry."""
+    cover, everyone = retries(8000)
+    cover.totalled(everyone)
+    assert not len(cover.bench(everyone, 1))
+    assert cover.singles_out(np.arange(len(everyone)) >= 1)
+    assert len(cover.bench(everyone, 2)) == 20

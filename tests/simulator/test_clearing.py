@@ -216,3 +216,13 @@ def test_a_large_fleet_with_a_flat_curve_needs_few_passes_and_no_huge_ladder(nam
     assert audit(cluster) == []
     assert reasons(cluster) == [None]
     assert cluster.ledger.records[0].passes <= 7 and max(widths) <= 700
+
+
+def test_the_rest_clear_without_hosts_that_reach_only_the_coordinator():
+    cluster = cluster_for(ordinary(120, 1), hosts=12)
+    away = cluster.hosts[8:]
+    paths = [(near, far) for near in away for far in cluster.hosts[:8]]
+    cluster.network.cut(paths + [path[::-1] for path in paths], 1000)
+    cluster.run()
+    assert reasons(cluster) == [None]
+    assert np.array_equal(cluster.ledger.records[0].left_out, np.flatnonzero(cluster.setup.fleet.host >= 8))

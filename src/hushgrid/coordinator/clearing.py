@@ -244,9 +244,9 @@ class Clearing:
             unheard = np.zeros_like(bare)
             unheard[self._graph.src[roll.unheard]] = unheard[self._graph.dst[roll.unheard]] = True
             host, hosts = self._fleet.host, self._fleet.hosts
-            cut_off = 2 * np.bincount(host[bare], minlength=hosts) > np.bincount(
-                host[roll.answered], minlength=hosts
+            cut_off, up = (
+                np.bincount(host[some], minlength=hosts) for some in (bare & unheard, roll.answered)
             )
-            self.dropped |= set(host[unheard & cut_off[host]].tolist())
+            self.dropped |= set(np.flatnonzero(2 * cut_off > up).tolist())
         self._thin_rolls, self.refusal = self._thin_rolls + 1, "too_little_cover"
         return True

@@ -26,7 +26,7 @@ class Retries:
         self._fleet, self._inherited = fleet, inherited
         self._totalled: list[Flags] = []
         self._bench: Ints = np.empty(0, np.int64)
-        self.can_bench = False
+        self.can_bench = self._refused = False
 
     def inherit(self, rolls: dict[int, bytes]) -> None:
         """Hosts' parts of an earlier leader's exact roll call. Other hosts may or may not be in it."""
@@ -51,14 +51,15 @@ class Retries:
         unknown_before, too_many = self._inherited and not len(self._bench), len(self._bench) > 1.1 * count
         if not self.can_bench:
             self._bench = self._bench[:0]
-        elif unknown_before or too_many or self._differs_by_fewer_than(count, playing):
+        elif self._refused or unknown_before or too_many or self._differs_by_fewer_than(count, playing):
             self._bench = np.random.default_rng(draw).choice(homes, count, replace=False)
         return self._bench
 
     def singles_out(self, participants: Flags) -> bool:
         """Whether an exact total over these would differ from an earlier one by too few homes."""
         fewest = _FEWEST_HIDDEN if self.can_bench else min(self._fleet.min_homes, _FEWEST_HIDDEN)
-        return self._differs_by_fewer_than(fewest, participants)
+        self._refused = self._differs_by_fewer_than(fewest, participants)
+        return self._refused
 
     def _differs_by_fewer_than(self, fewest: int, agents: Flags) -> bool:
         changes = (np.count_nonzero((agents & self._fleet.homes) != each) for each in self._totalled)
