@@ -34,11 +34,11 @@ rounds (15 against 11), and with the long round trips the open rounds took 0.95 
 
 **Among 1,000 machines, some link is often dead, and that sets the worst time.** A host waits 2 s for a silent
 neighbour, and the roll call waits for that host. The coordinator remembers a silent *host* for the rest of the
-interval, but nobody remembers a silent *link*, so the 2 s are paid again in every pass. The coordinators' logs show
+interval, but at that commit nobody remembered a silent *link*, so the 2 s were paid again in every pass. The coordinators' logs show
 it in 18 of 27 passes at 400,000 homes (intervals of 7.5 to 8.4 s for three passes, against 2.1 and 2.7 s once it
 stopped) and in all 13 logged passes of the first run with kills, which came within 0.7 s of its 25 s. We infer the dead
 links from that exact wait and from the cluster's monitoring; hosts don't log whom they waited for. Remembering silent
-links from pass to pass should save most of it. It is not built.
+links from pass to pass should save most of it. A later commit [does that](stalled-hosts.md), but has not run on many machines.
 
 **A wrong guess.** The first run with kills broke promise 5, because one machine's tunnels had failed. When the monitoring
 stopped listing that machine we ran it again. But it lists only peers that were recently sent to, and the machine was still
