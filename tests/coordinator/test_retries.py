@@ -56,3 +56,15 @@ def test_a_total_that_was_refused_forces_a_bench() -> None:
     assert not len(cover.bench(everyone, 1))
     assert cover.singles_out(np.arange(len(everyone)) >= 1)
     assert len(cover.bench(everyone, 2)) == 20
+
+
+def test_the_bench_follows_the_draw_and_covers_every_earlier_total() -> None:
+    def bench(draw: int, missing: int) -> set[int]:
+        cover, everyone = retries(8100)
+        agents = np.arange(len(everyone))
+        cover.totalled(everyone)
+        cover.totalled(agents >= 500)
+        return set(cover.bench(agents >= missing, draw))
+
+    assert len(bench(1, missing=19)) == 20 and not bench(1, missing=20)
+    assert bench(1, missing=19) != bench(2, missing=19)
