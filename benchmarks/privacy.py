@@ -1,6 +1,6 @@
 """Attacks the real protocol in the simulator, on at least 10,000 victims of each class for each attacker.
 
-    .venv/bin/python benchmarks/privacy.py > docs/privacy-results.md     about three hours of CPU
+    .venv/bin/python benchmarks/privacy.py > docs/privacy-results.md     about ten hours of CPU
     .venv/bin/python benchmarks/privacy.py --scale 0.05 controls standard
 
 Exits 1 if an attack gains, or a control fails. The studies that are not `promised` look for where privacy
@@ -96,7 +96,7 @@ STUDIES = {
     "alone-10000": Study(
         "The same in a larger fleet, against the largest coalitions",
         alone(10_000, 24, plots.one_crashes, Effort(("random 30%", "random 50%"), classes=(ALONE,))),
-        fleets=150,
+        fleets=480,
     ),
     "gossip": Study(
         "Gossip, four neighbours a round, with crashes in each round",
