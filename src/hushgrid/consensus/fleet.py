@@ -1,11 +1,12 @@
 """Who is enrolled, and the market's rules. The enrolment authority signs this; the operator cannot."""
 
+import math
 from dataclasses import dataclass
 from functools import cached_property
 
 import numpy as np
 
-from hushgrid.market.units import Flags, Index
+from hushgrid.market.units import Flags, Floats, Index
 
 
 @dataclass(frozen=True, eq=False)
@@ -26,6 +27,10 @@ class Fleet:
     """Agents enrolled together share a cohort. It never falls as the agent number rises."""
     links: Index | None = None
     """Rows of (source host, destination host): if given, the only paths that neighbours may use."""
+    min_share: float = 0.0
+    """A fresh interval needs this share of the enrolled homes, as well as `min_homes`."""
+    rating_kw: Floats | None = None
+    """The most that each agent may bid, either way: infinite where it has no rating. None if nobody has."""
 
     @property
     def agents(self) -> int:
@@ -38,6 +43,11 @@ class Fleet:
     @cached_property
     def homes(self) -> Flags:
         return self.active & ~self.generator
+
+    @cached_property
+    def fewest_homes(self) -> int:
+        """How many homes a fresh interval needs."""
+        return max(self.min_homes, math.ceil(round(self.min_share * int(self.homes.sum()), 6)))
 
     @cached_property
     def host_sizes(self) -> Index:

@@ -22,6 +22,10 @@ class BadRecord(Exception):
     """Bytes that are not a record."""
 
 
+class NewerRecord(BadRecord):
+    """A record in a format from a later release. It is not damaged."""
+
+
 class Record(msgspec.Struct, frozen=True, array_like=True, dict=True, kw_only=True):
     interval: int
     status: Literal["fresh", "stale"]
