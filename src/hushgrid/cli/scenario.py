@@ -16,6 +16,10 @@ _FAULT_FLAGS = {
     "loss": (float, "share of neighbour messages dropped"),
     "duplicate": (float, "share delivered twice"),
     "reorder": (float, "share overtaken by the next"),
+    "control_loss": (float, "share of messages between hosts and coordinators dropped"),
+    "control_duplicate": (float, "share of those delivered twice"),
+    "late": (float, "share of all messages held back while later ones overtake them"),
+    "late_ms": (float, "for how long"),
     "delay_ms": (float, "one-way delay on every message"),
     "jitter_ms": (float, "a random extra delay of up to this"),
     "slow_hosts": (int, "how many hosts stall before each round"),
@@ -40,7 +44,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--faults",
         choices=["none", "standard"],
         default="none",
-        help="standard: 2%% agent churn, 1%% each of loss, duplication and reordering, one slow host",
+        help="standard: 2%% agent churn, one slow host, and 1%% each of loss, control loss, "
+        "duplication and reordering",
     )
     add("--fault-seed", type=int, help="draws the faults")
     for name, (kind, meaning) in _FAULT_FLAGS.items():

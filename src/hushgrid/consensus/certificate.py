@@ -35,6 +35,10 @@ class Columns:
         )
 
     @property
+    def first_canary(self) -> int:
+        return self.probes + 1
+
+    @property
     def secret(self) -> int:
         return self.probes + 1 + self.canaries
 

@@ -74,5 +74,12 @@ class OpenRounds:
         self.changed[edges] = round_number
         return self.changed >= max(0, round_number - self._weights.repeats)
 
+    def weights(self) -> Ints:
+        """Each device's weight, and at least 1 if it holds any mass: a neighbour may have sent it rubbish."""
+        weights = self.mass[:, -1].copy()
+        weightless = np.flatnonzero(weights <= 0)
+        weights[weightless] = self.mass[weightless].any(axis=1)
+        return weights
+
     def hear(self, round_number: int, edges: Index, totals: Ints) -> None:
         self.heard.hear(round_number, edges, totals, self.mass)

@@ -41,6 +41,10 @@ class Fact(IntEnum):
     def secret(self) -> bool:
         return self in (Fact.SECRET_SENT, Fact.SECRET_HEARD)
 
+    def width(self, columns: Columns) -> int:
+        """Only the rows of the open rounds carry a weight."""
+        return columns.secret if self.secret or self is Fact.WILL else columns.open
+
 
 _SIGNS = {Fact.OPEN_SENT: 1, Fact.SECRET_SENT: 1, Fact.OPEN_HEARD: -1, Fact.SECRET_HEARD: -1, Fact.WILL: 1}
 
@@ -80,6 +84,11 @@ class Settlement:
     @property
     def participants(self) -> Flags:
         return self._roll.present & ~self.evicted
+
+    @property
+    def live(self) -> Flags:
+        """The devices that have answered everything so far."""
+        return self._live
 
     def questions(self) -> dict[Fact, Index]:
         """What is still to be asked, given who is silent now. The settlement is done when that is nothing."""
@@ -133,13 +142,18 @@ class Settlement:
         correction[-1] += len(self._needed[Fact.WILL]) * self._columns.weight_unit
         return self._sum(Fact.MASS), correction
 
-    def _sum(self, fact: Fact) -> Ints:
+    def counted_rows(self, fact: Fact) -> tuple[Index, Ints]:
+        """What was handed in and went into the sums: its agents or edges, and their rows."""
+        if not self._handed_in[fact]:
+            return np.empty(0, np.int32), np.empty((0, fact.width(self._columns)), np.int64)
         needed = np.zeros_like(self._known[fact])
         needed[self._needed[fact]] = True
+        about, rows = (np.concatenate(parts) for parts in zip(*self._handed_in[fact], strict=True))
+        return about[needed[about]], rows[needed[about]]
+
+    def _sum(self, fact: Fact) -> Ints:
         total = np.zeros(self._columns.open, np.int64)
-        if self._handed_in[fact]:
-            about, rows = (np.concatenate(parts) for parts in zip(*self._handed_in[fact], strict=True))
-            total[: rows.shape[1]] = rows[needed[about]].sum(axis=0)  # only open rows carry a weight
+        total[: fact.width(self._columns)] = self.counted_rows(fact)[1].sum(axis=0)
         return total
 
     def _counted(self, edges: Index) -> Index:

@@ -7,6 +7,8 @@ evicted with them.
 
 import numpy as np
 
+from hushgrid.consensus.certificate import Columns
+from hushgrid.consensus.inspection import SHOWN
 from hushgrid.consensus.settlement import Fact
 from hushgrid.consensus.wiring import Wiring
 from hushgrid.market.units import Flags, Index, Ints
@@ -44,8 +46,22 @@ class Testimony:
                 raise Improper("secret_books_of_a_live_neighbour")
             if fact is Fact.WILL and lost_in[about].any():
                 raise Improper("will_of_an_evicted_neighbour")
-            seats = about if fact is Fact.MASS else (out if fact.at_sender else into).seat[about]
+            seats = self._seats(fact, about)
             given.append(alive[seats] & hidden[seats] if fact.secret else alive[seats])
         return given, [
             self._books[fact][wanted[fact][gives]] for fact, gives in zip(wanted, given, strict=True)
         ]
+
+    def public_columns(self, columns: Columns, alive: Flags) -> list[Ints]:
+        """The canaries and weight of every book. Each column has masks of its own, so these hide nothing."""
+        shown = []
+        for fact in SHOWN:
+            book = self._books[fact]
+            holders = self._seats(fact, np.arange(len(book), dtype=np.int32))
+            shown.append(book[:, columns.first_canary :] * alive[holders, None])
+        return shown
+
+    def _seats(self, fact: Fact, about: Index) -> Index:
+        if fact is Fact.MASS:
+            return about
+        return (self._wiring.out if fact.at_sender else self._wiring.into).seat[about]

@@ -16,8 +16,11 @@ from hushgrid.consensus.masks import scouting_spread_kw
 from hushgrid.consensus.open_rounds import gossip_rounds
 from hushgrid.consensus.roll_call import MAY_SIT_OUT, Roll
 from hushgrid.consensus.wiring import Graph
-from hushgrid.coordinator.coordinator_pass import CoordinatorPass, Steps
+from hushgrid.coordinator.coordinator_pass import CoordinatorPass
+from hushgrid.coordinator.exchange import Steps
+from hushgrid.coordinator.health import Complaint
 from hushgrid.coordinator.retries import Retries, SinglesOut
+from hushgrid.coordinator.suspects import Suspects
 from hushgrid.coordinator.tuning import Tuning
 from hushgrid.coordinator.watch import Patience
 from hushgrid.market.ladder import Bracket, Imbalance, Ladder, Search
@@ -42,6 +45,7 @@ class Verdict:
     participants: Flags | None = None
     generators: dict[int, float] = field(default_factory=dict)
     pass_id: int | None = None
+    bound_kw: float | None = None
 
 
 @dataclass(frozen=True)
@@ -71,6 +75,9 @@ class Clearing:
         self._hosts = set(np.flatnonzero(fleet.host_sizes).tolist())
         self.current: CoordinatorPass | None = None
         self.dropped: set[int] = set()
+        self.suspects = Suspects(fleet)
+        self._complaints: dict[int, Complaint] = {}
+        self._renumbered_for: set[int] = set()
         self.passes, self._rounds = gate.passes_before, 0
         self.hurry_at = np.inf
         """When there is no more time for gossip."""
@@ -85,8 +92,14 @@ class Clearing:
     def rounds(self) -> int:
         return self._rounds + (self.current.rounds if self.current else 0)
 
+    @property
+    def complaints(self) -> dict[int, Complaint]:
+        """Against the hosts that lost their place, or whose agents did."""
+        dropped = {host: self._complaints.get(host, "cut_off") for host in self.dropped}
+        return dropped | (self.current.exchange.gone if self.current else {}) | self.suspects.complaints
+
     def run(self) -> Steps[Verdict]:
-        if self._fleet.homes.sum() < self._fleet.min_homes:
+        if self._fleet.homes.sum() < self._fleet.fewest_homes:
             return Verdict("too_few_homes")
         for _ in range(self._tuning.max_passes):
             if self.refusal == "too_little_cover" and self._thin_rolls > 1:
@@ -96,27 +109,42 @@ class Clearing:
             verdict = yield from self._play(current)
             fields = {"interval": self._gate.interval, "pass": self.passes, "exact": self._ladder.exact}
             fields |= {"probes": len(self._ladder.probes), "gone": len(current.gone)}
-            log.info("pass", extra={"fields": fields | {"waits_s": current.waits_s}})
+            log.info("pass", extra={"fields": fields | {"waits_s": current.exchange.waits_s}})
             if verdict:
                 return verdict
             self._rounds, self.current = self.rounds, None
             self.dropped |= current.gone & self._ready()  # one that restarts is welcome back
-            for host, refusal in current.refusals.items():
-                if refusal.reason == "replayed_announcement" and refusal.pass_number >= self.passes:
-                    self.passes = min(refusal.pass_number, self.passes + self._tuning.max_passes)
-                    self.dropped.discard(host)
+            self._complaints |= current.exchange.gone
+            for host, number in self._seen_later_passes(current).items():
+                self.passes = max(self.passes, min(number, current.announce.number + self._tuning.max_passes))
+                self.dropped.discard(host)
+                self._renumbered_for.add(host)
         return Verdict("no_certificate" if self.refusal == "deadline" else self.refusal)
+
+    def _seen_later_passes(self, current: CoordinatorPass) -> dict[int, int]:
+        """Hosts that have joined another leader's passes, and the newest number. Each is believed once."""
+        return {
+            host: refusal.pass_number
+            for host, refusal in current.exchange.refusals.items()
+            if refusal.reason == "replayed_announcement"
+            and refusal.pass_number >= current.announce.number
+            and host not in self._renumbered_for
+        }
+
+    def _available(self) -> set[int]:
+        return (self._ready() & self._hosts) - self.suspects.banned
 
     def _roster(self) -> Steps[set[int]]:
         """After an outage hosts come back one by one, so do not start with the first few."""
-        roster = (self._ready() & self._hosts) - self.dropped
-        settled_at = self._world.now()
+        roster = self._available() - self.dropped
+        settled_at, seen = self._world.now(), set(roster)
         while not self._enough(roster) or (self._world.now() < settled_at and roster != self._hosts):
             self.refusal = "too_few_homes"
             self._forgive()
             yield from self._pause()
-            before, roster = roster, self._ready() & self._hosts
-            if roster - before:
+            roster = self._available()
+            if roster - seen:  # only the first time, or one host could put it off for ever
+                seen |= roster
                 settled_at = self._world.now() + self._tuning.takeover_s
         return roster
 
@@ -126,7 +154,7 @@ class Clearing:
             yield
 
     def _enough(self, roster: set[int]) -> bool:
-        return bool(roster and self._fleet.host_homes[sorted(roster)].sum() >= self._fleet.min_homes)
+        return bool(roster and self._fleet.host_homes[sorted(roster)].sum() >= self._fleet.fewest_homes)
 
     def _announce(self, roster: set[int]) -> CoordinatorPass:
         self.passes += 1
@@ -151,16 +179,18 @@ class Clearing:
             pulse_s=max(0.001, self._tuning.silence_s / 10),
         )
         self._graph = self._graphs(fleet, tuple(off_roster) if standbys else ())
-        return CoordinatorPass(self._world, self._graph, announce, roster, self._patience, self._retries)
+        return CoordinatorPass(
+            self._world, self._graph, announce, roster, self._patience, self._retries, self.suspects
+        )
 
     def _play(self, current: CoordinatorPass) -> Steps[Verdict | None]:
         fleet, ladder = self._fleet, self._ladder
         roll = yield from current.call_roll()
-        if any(refusal.reason == "replayed_announcement" for refusal in current.refusals.values()):
+        if self._seen_later_passes(current):
             return None
-        if (roll.answered & fleet.homes).sum() < fleet.min_homes:
+        if (roll.answered & fleet.homes).sum() < fleet.fewest_homes:
             return (yield from self._too_few(current))
-        if self._too_thin(roll) or (roll.present & fleet.homes).sum() < fleet.min_homes:
+        if self._too_thin(roll) or (roll.present & fleet.homes).sum() < fleet.fewest_homes:
             return None
         self.refusal = "deadline"
         reports = yield from current.open_rounds(roll, gossip_rounds(self._fanout or 1, ladder.exact))
@@ -173,6 +203,10 @@ class Clearing:
         if settled is None:
             return None
         participants, totals = settled
+        if totals.bound_kw and not current.announce.fanout:  # gathering is exact, so somebody has lied
+            log.warning("pass %d of interval %d was spoiled", self.passes, self._gate.interval)
+            yield from current.inspect(roll, reports)
+            return None
         if not ladder.exact:
             self._scouted(ladder, totals, participants, reports.alive, current.roster - current.gone)
             return None
@@ -205,7 +239,7 @@ class Clearing:
         generators = yield from current.schedule_generators(participants, found)
         if generators is None:
             return None
-        return Verdict(None, found, None, participants, generators, current.announce.pass_id)
+        return Verdict(None, found, None, participants, generators, current.announce.pass_id, totals.bound_kw)
 
     def _certified(self, totals: Totals, allowed_kw: float) -> bool:
         if totals.bound_kw > allowed_kw:
@@ -220,9 +254,9 @@ class Clearing:
         self._forgive()
         if silent and self._short_rolls < 3:
             return None
-        while not (self._ready() & self._hosts) - tried:
+        while not self._available() - tried:
             tried &= self._ready()
-            if tried == self._hosts:
+            if tried == self._hosts - self.suspects.banned:
                 return Verdict("too_few_homes")
             yield from self._pause()
         return None
@@ -234,8 +268,8 @@ class Clearing:
     def _too_thin(self, roll: Roll) -> bool:
         """Whether so many lack cover that the pass should be run again, on standbys and with more patience.
 
-        If it happens twice, the rest go on without any host that is cut off from its neighbours. But homes
-        are not left out for what befell their neighbours: that interval is refused.
+        If it happens twice, the rest go on without any host or agent that is cut off from its neighbours. But
+        homes are not left out for what befell their neighbours: that interval is refused.
         """
         bare = roll.answered & ~roll.present
         if bare.sum() <= MAY_SIT_OUT * roll.answered.sum():
@@ -248,5 +282,12 @@ class Clearing:
                 np.bincount(host[some], minlength=hosts) for some in (bare & unheard, roll.answered)
             )
             self.dropped |= set(np.flatnonzero(2 * cut_off > up).tolist())
+            self.suspects.excluded |= self._mute(roll) & bare & (2 * cut_off <= up)[host]
         self._thin_rolls, self.refusal = self._thin_rolls + 1, "too_little_cover"
         return True
+
+    def _mute(self, roll: Roll) -> Flags:
+        """Agents on most of whose edges nothing got through, although the other end was there."""
+        ends = np.concatenate([self._graph.src[roll.unheard], self._graph.dst[roll.unheard]])
+        mute: Flags = 2 * np.bincount(ends, minlength=self._fleet.agents) > self._graph.degree
+        return mute

@@ -16,8 +16,8 @@ import numpy as np
 from hushgrid.consensus.fleet import Fleet
 from hushgrid.consensus.graph import draw_edges
 from hushgrid.consensus.wiring import Graph
-from hushgrid.coordinator.coordinator_pass import Reply
-from hushgrid.coordinator.health import Health, HostHealth
+from hushgrid.coordinator.exchange import FromHost
+from hushgrid.coordinator.health import TOO_SLOW, Health, HostHealth
 from hushgrid.coordinator.leader import Leader, StartOver
 from hushgrid.coordinator.tuning import Tuning
 from hushgrid.ledger.store import Ledger, Unavailable
@@ -73,7 +73,7 @@ class Coordinator:
                 self.leader.left(peer.number)
 
     def receive(self, peer: Peer, message: m.Message) -> None:
-        if peer.role != "host" or not isinstance(message, Reply | m.Hello | m.Acted | m.NewDirectory):
+        if peer.role != "host" or not isinstance(message, FromHost | m.Hello | m.Acted | m.NewDirectory):
             raise Rejected("unexpected_message")
         if isinstance(message, m.NewDirectory):
             self._membership.adopt(message.signed)
@@ -82,9 +82,9 @@ class Coordinator:
         elif isinstance(message, m.Hello):
             self.leader.hello(peer.number, message)
         elif isinstance(message, m.Acted):
-            self.leader.delivery.acted(peer.number, message)
+            self.leader.acted(peer.number, message)
         elif (current := self.leader.current_pass) and message.pass_id == current.announce.pass_id:
-            current.receive(peer.number, message)
+            current.exchange.receive(peer.number, message)
 
     def poll(self) -> float:
         if self._standing_aside():
@@ -104,22 +104,26 @@ class Coordinator:
         return min(_TICK_S, due_s) if due_s > 0 else _TICK_S
 
     def health(self) -> Health:
-        leader, slow = self.leader, self.leader.slow if self.leader else set()
-        hosts = [
-            HostHealth(
-                host, agents, "gone" if host not in self._connected else "slow" if host in slow else "up"
-            )
-            for host, agents in enumerate(self._membership.fleet.host_sizes.tolist())
-            if agents
-        ]
+        leader = self.leader
+        sizes = self._membership.fleet.host_sizes.tolist()
+        hosts = [self._host_health(host, agents) for host, agents in enumerate(sizes) if agents]
         if leader is None:
             return Health(self._number, False, "following", self._problem, 0, hosts, {})
         problem = leader.problem or self._problem
         if problem is None and (forked := leader.delivery.forked):
             problem = f"host {min(forked)} is on another chain; see the runbook, under 'A fork'"
+        progress = leader.phase, problem, leader.next_interval
         return Health(
-            self._number, True, leader.phase, problem, leader.next_interval, hosts, leader.clearing_s
+            self._number, True, *progress, hosts, leader.clearing_s, leader.guilty, leader.idle_generators()
         )
+
+    def _host_health(self, host: int, agents: int) -> HostHealth:
+        complaint = self.leader.complaints.get(host) if self.leader else None
+        standing = self.leader.delivery.hosts.get(host) if self.leader else None
+        damaged = standing.said.damaged if standing else 0
+        if host not in self._connected:
+            return HostHealth(host, agents, "gone", complaint)
+        return HostHealth(host, agents, "slow" if complaint in TOO_SLOW else "up", complaint, damaged)
 
     def _standing_aside(self) -> bool:
         now = self._world.now()

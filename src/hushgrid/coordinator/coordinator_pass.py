@@ -3,33 +3,32 @@
 It sees who answered, and masked books. Its steps are generators that yield while they wait for hosts.
 """
 
-from collections.abc import Callable, Collection, Generator
-from typing import Any, TypeVar
+from collections import Counter
 
 import numpy as np
 from msgspec.structs import replace
 
 from hushgrid.consensus.certificate import Columns, Totals, certify
+from hushgrid.consensus.inspection import SHOWN, Inspection
 from hushgrid.consensus.masks import SECRET_ROUNDS
 from hushgrid.consensus.roll_call import MAY_SIT_OUT, Roll, call_roll
 from hushgrid.consensus.settlement import Fact, Reports, Settlement
 from hushgrid.consensus.wiring import Graph, Groups
+from hushgrid.coordinator.exchange import Exchange, Steps
 from hushgrid.coordinator.neighbourhood import by_neighbour
 from hushgrid.coordinator.retries import Retries, SinglesOut
-from hushgrid.coordinator.watch import Patience, Watch
+from hushgrid.coordinator.suspects import Suspects
+from hushgrid.coordinator.watch import Patience
 from hushgrid.market.ladder import Bracket
 from hushgrid.market.units import Flags, Index
 from hushgrid.wire import messages as m
 from hushgrid.wire.messages import pack, view
-from hushgrid.wire.world import Peer, Rejected, World
+from hushgrid.wire.world import Rejected, World
 
-T = TypeVar("T")
-Steps = Generator[None, None, T]
-Reply = m.Refusal | m.Pulse | m.Recheck | m.Present | m.Report | m.Answer | m.Dispatch
-
-_WATCH_EVERY_S = 0.02
-_WATCH_EVERY_S_A_HOST = 1e-5
 _OFF_ROSTER_FOR_ALL = 32  # a list this short costs less to send to all than to divide
+_MOST_STEPS_WITHHELD = (
+    12  # a host whose agents fall silent one after another could extend a settlement for ever
+)
 
 
 class CoordinatorPass:
@@ -41,46 +40,18 @@ class CoordinatorPass:
         roster: set[int],
         patience: Patience,
         retries: Retries,
+        suspects: Suspects,
     ) -> None:
-        self.announce, self.roster, self._retries = announce, roster, retries
-        self.gone: set[int] = set()
-        self.refusals: dict[int, m.Refusal] = {}
+        self.announce, self.roster, self._retries, self._suspects = announce, roster, retries, suspects
         self.rounds = 0
-        self.waits_s: list[tuple[str, float, float]] = []
-        """For each wait on the hosts: for what, and from when to when in the pass."""
-        self._began_at = world.now()
-        self._world, self._graph, self._fleet = world, graph, graph.fleet
+        self._graph, self._fleet = graph, graph.fleet
         self._columns = Columns.of(len(announce.probes), announce.fanout, self._fleet.agents)
-        self._watch = Watch(self._fleet.host_sizes, self._columns.open, roster, patience, world.now())
-        self._untold: list[int] = []
-        self._awaited: set[int] = set()
-        self._expected: tuple[type[Reply], Callable[[int, Any], None]] | None = None
+        self.exchange = Exchange(world, graph, announce, self._columns.open, roster, patience)
+        self._withheld: Counter[int] = Counter()
 
-    def receive(self, host: int, message: Reply) -> None:
-        if host not in self._awaited:
-            return
-        assert self._expected
-        kind, enter = self._expected
-        if isinstance(message, m.Refusal):
-            self.refusals[host] = message
-            self.lose(host)
-        elif isinstance(message, m.Pulse | m.Recheck):
-            self._watch.heard(host, self._world.now(), done=False)
-            if isinstance(message, m.Recheck):
-                self._world.send([Peer("host", host)], message)
-        elif isinstance(message, kind):
-            enter(host, message)
-            self._watch.heard(host, self._world.now(), done=True)
-            self._awaited.discard(host)
-        else:
-            raise Rejected("out_of_turn")
-
-    def lose(self, host: int) -> None:
-        if host in self.roster and host not in self.gone:
-            self._watch.heard(host, self._world.now(), done=True)
-            self._awaited.discard(host)
-            self.gone.add(host)
-            self._untold.append(host)
+    @property
+    def gone(self) -> set[int]:
+        return set(self.exchange.gone)
 
     def call_roll(self) -> Steps[Roll]:
         """Nothing has been revealed yet, so the pass may be dropped here."""
@@ -93,12 +64,14 @@ class CoordinatorPass:
             if (rounds >= SECRET_ROUNDS).any():
                 raise Rejected("impossible_round")
             answered[agents], heard[edges] = view(present.alive, np.bool_, len(agents)), rounds
+            self.exchange.accuse(host, present.too_slow)
 
-        self._announce()
-        yield from self._collect(self.roster, m.Present, enter)
+        yield from self.exchange.collect(self._announcements(), m.Present, enter, SECRET_ROUNDS)
         self.rounds = SECRET_ROUNDS
         for host in self.gone:
             answered[fleet.agents_of(host)] = False
+        answered &= ~self._suspects.excluded
+        self._suspects.void_disputed(graph, heard)
         if self.announce.exact:
             answered[self._retries.bench(answered, self.announce.pass_id)] = False
         return call_roll(graph, answered, heard, self.announce.pass_id)
@@ -111,10 +84,10 @@ class CoordinatorPass:
         start = (deepest - roll.depth).astype(np.int16)
         route = np.append(graph.out_position, np.int32(-1)).take(roll.route)  # -1 stays -1
         homes_present, agents_present = int((roll.present & fleet.homes).sum()), int(roll.present.sum())
-        hosts = self._hosts_of(roll.present)
-        for host in hosts:
+        calls = {}
+        for host in self._hosts_of(roll.present):
             agents, into, out = fleet.agents_of(host), graph.into_host.of(host), graph.out_of_host.of(host)
-            call = m.RollCall(
+            calls[host] = m.RollCall(
                 pass_id=self.announce.pass_id,
                 homes=homes_present,
                 agents=agents_present,
@@ -125,7 +98,6 @@ class CoordinatorPass:
                 route=pack(route.take(agents)),
                 start=pack(start.take(agents)),
             )
-            self._world.send([Peer("host", host)], call)
 
         def enter(host: int, report: m.Report) -> None:
             agents, into, out = fleet.agents_of(host), graph.into_host.of(host), graph.out_of_host.of(host)
@@ -135,7 +107,7 @@ class CoordinatorPass:
             reports.wills[into] = view(report.wills, np.bool_, len(into))
             reports.alive[agents] = view(report.alive, np.bool_, len(agents))
 
-        yield from self._collect(hosts, m.Report, enter)
+        yield from self.exchange.collect(calls, m.Report, enter, rounds)
         self.rounds += 1 + rounds
         for host in self.gone:
             reports.alive[fleet.agents_of(host)] = False
@@ -144,10 +116,10 @@ class CoordinatorPass:
     def settle(self, roll: Roll, reports: Reports) -> Steps[tuple[Flags, Totals] | None]:
         """The participants and their totals. None, and nothing more is asked, if too few would be in them."""
         settlement = Settlement(self._graph, roll, reports, self._columns, gossip=self.announce.fanout > 0)
-        step = 0
+        self._settlement, step = settlement, 0
         while True:
             questions = settlement.questions()
-            if (settlement.participants & self._fleet.homes).sum() < self._fleet.min_homes:
+            if (settlement.participants & self._fleet.homes).sum() < self._fleet.fewest_homes:
                 return None
             if self.announce.exact and self._retries.singles_out(settlement.participants):
                 raise SinglesOut
@@ -166,6 +138,24 @@ class CoordinatorPass:
             self._columns, self.announce.pass_id, participants, *settlement.sums()
         )
 
+    def inspect(self, roll: Roll, reports: Reports) -> Steps[None]:
+        """Find who spoiled the certificate of the settlement just made, and tell `Suspects`."""
+        inspection = Inspection(self._graph, roll, reports, self._settlement, self._columns)
+
+        def enter(host: int, statement: m.Statement) -> None:
+            if len(statement.books) != len(SHOWN):
+                raise Rejected("impossible_statement")
+            books = [
+                view(book, np.int64, len(inspection.subjects(fact, host)), inspection.width(fact))
+                for fact, book in zip(SHOWN, statement.books, strict=True)
+            ]
+            inspection.enter(host, view(statement.alive, np.bool_, len(books[0])), books)
+
+        requests = dict.fromkeys(self._hosts_of(roll.present), m.Inspect(self.announce.pass_id))
+        yield from self.exchange.collect(requests, m.Statement, enter)
+        self._suspects.note(self._graph, inspection.blame(self.announce.pass_id))
+        self._retries.disregard(self._suspects.guilty)
+
     def schedule_generators(self, participants: Flags, bracket: Bracket) -> Steps[dict[int, float] | None]:
         """Every participating generator's setpoint, or None if one is silent."""
         generators, setpoints_kw = participants & self._fleet.generator, {}
@@ -175,48 +165,50 @@ class CoordinatorPass:
             due = set(own[generators[own]].tolist())
             setpoints_kw.update({agent: kw for agent, kw in dispatch.generators.items() if agent in due})
 
-        hosts = self._hosts_of(generators)
         propose = m.Propose(self.announce.pass_id, bracket.price_lo, bracket.price_hi, bracket.fill)
-        self._world.send([Peer("host", host) for host in hosts], propose)
-        yield from self._collect(hosts, m.Dispatch, enter)
+        yield from self.exchange.collect(
+            dict.fromkeys(self._hosts_of(generators), propose), m.Dispatch, enter
+        )
         return dict(sorted(setpoints_kw.items())) if len(setpoints_kw) == generators.sum() else None
 
-    def _announce(self) -> None:
+    def _announcements(self) -> dict[int, m.Announce]:
         """Without standbys the graph is the usual one, and a host needs to know only of its neighbours."""
         announce, hosts = self.announce, sorted(self.roster)
         if announce.standbys or len(announce.off_roster) <= _OFF_ROSTER_FOR_ALL:
-            self._world.send([Peer("host", host) for host in hosts], announce)
-            return
+            return dict.fromkeys(hosts, announce)
         news = by_neighbour(self._graph, announce.off_roster)
-        for host in hosts:
-            self._world.send([Peer("host", host)], replace(announce, off_roster=news.get(host, [])))
+        return {host: replace(announce, off_roster=news.get(host, [])) for host in hosts}
 
     def _ask(self, settlement: Settlement, questions: dict[Fact, Index], step: int) -> Steps[None]:
         graph, fleet = self._graph, self._fleet
         holders = {fact: fleet.host[settlement.holders(fact, about)] for fact, about in questions.items()}
         by_host = {fact: Groups(hosts, fleet.hosts) for fact, hosts in holders.items()}
         asked: dict[int, list[Index]] = {}
+        asks = {}
         for host in sorted(set(np.concatenate(list(holders.values())).tolist()) - self.gone):
             asked[host] = about = [questions[fact][by_host[fact].of(host)] for fact in Fact]
             evicted = np.concatenate(
                 [graph.dst[about[Fact.SECRET_SENT]], graph.src[about[Fact.SECRET_HEARD]]]
             )
             wanted = [pack(self._positions(fact)[about[fact]]) for fact in Fact]
-            self._world.send([Peer("host", host)], m.Ask(self.announce.pass_id, step, pack(evicted), wanted))
+            asks[host] = m.Ask(self.announce.pass_id, step, pack(evicted), wanted)
 
         def enter(host: int, answer: m.Answer) -> None:
-            if answer.step != step or not len(answer.given) == len(answer.rows) == len(Fact):
-                raise Rejected("out_of_turn")
+            if not len(answer.given) == len(answer.rows) == len(Fact):
+                raise Rejected("impossible_answer")
             facts = []
             for fact in Fact:
                 if len(about := asked[host][fact]):
                     about = about[view(answer.given[fact], np.bool_, len(about))]
-                    width = self._columns.secret if fact.secret or fact is Fact.WILL else self._columns.open
+                    width = fact.width(self._columns)
                     facts.append((fact, about, view(answer.rows[fact], np.int64, len(about), width)))
+            self._withheld[host] += sum(len(about) for _, about, _ in facts) < sum(map(len, asked[host]))
+            if self._withheld[host] > _MOST_STEPS_WITHHELD:
+                raise Rejected("endless_settlement")
             for entry in facts:
                 settlement.hand_in(*entry)
 
-        yield from self._collect(asked, m.Answer, enter)
+        yield from self.exchange.collect(asks, m.Answer, enter)
 
     def _positions(self, fact: Fact) -> Index:
         if fact is Fact.MASS:
@@ -225,28 +217,4 @@ class CoordinatorPass:
 
     def _hosts_of(self, agents: Flags) -> list[int]:
         counts = np.bincount(self._fleet.host[agents], minlength=self._fleet.hosts)
-        return [host for host in np.flatnonzero(counts).tolist() if host not in self.gone]
-
-    def _collect(
-        self, hosts: Collection[int], kind: type[Reply], enter: Callable[[int, Any], None]
-    ) -> Steps[None]:
-        self._awaited, self._expected = set(hosts) - self.gone, (kind, enter)
-        self._watch.expect(self._awaited, watched_at := self._world.now())
-        from_s = watched_at - self._began_at
-        every_s = max(_WATCH_EVERY_S, _WATCH_EVERY_S_A_HOST * self._fleet.hosts)
-        while self._awaited:
-            yield
-            if self._world.now() - watched_at >= every_s or not self._awaited:
-                for host in self._watch.give_up(watched_at := self._world.now()):
-                    self.lose(host)
-                self._tell_gone()
-        self.waits_s.append((kind.__name__, round(from_s, 3), round(self._world.now() - self._began_at, 3)))
-
-    def _tell_gone(self) -> None:
-        """Tell each host that it is given up on, and its neighbours."""
-        untold, self._untold = self._untold, []
-        for host in untold:
-            self._world.send([Peer("host", host)], m.Gone(self.announce.pass_id, [host]))
-        for host, gone in sorted(by_neighbour(self._graph, untold).items()):
-            if host in self.roster and host not in self.gone:
-                self._world.send([Peer("host", host)], m.Gone(self.announce.pass_id, gone))
+        return [host for host in np.flatnonzero(counts).tolist() if host not in self.exchange.gone]

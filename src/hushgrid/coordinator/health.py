@@ -4,12 +4,31 @@ from typing import Literal
 
 import msgspec
 
+Complaint = Literal[
+    "disconnected",
+    "silent",
+    "overdue",
+    "slow_to_send",
+    "bids_or_disk_hang",
+    "cut_off",
+    "refused",
+    "nonsense",
+    "spoiled_the_total",
+    "disputed_a_sum",
+]
+"""Why a host, or some of its agents, lost their place in an interval."""
+TOO_SLOW: tuple[Complaint, ...] = ("silent", "overdue", "slow_to_send", "bids_or_disk_hang", "cut_off")
+
 
 class HostHealth(msgspec.Struct, frozen=True):
     host: int
     agents: int
     state: Literal["up", "slow", "gone"]
-    """Slow: connected, but dropped from the latest interval for its silence. Gone: not connected."""
+    """Slow: connected, but dropped from the latest interval. Gone: not connected."""
+    complaint: Complaint | None = None
+    """From the latest interval."""
+    damaged: int = 0
+    """Files of its journal that it has set aside in the last day."""
 
 
 class Health(msgspec.Struct, frozen=True):
@@ -22,3 +41,7 @@ class Health(msgspec.Struct, frozen=True):
     hosts: list[HostHealth]
     clearing_s: dict[int, float]
     """For recent intervals that this coordinator led: from gate closure until the last host had acted."""
+    guilty: list[int] = []
+    """Some of the agents that spoiled a total in the latest interval."""
+    idle_generators: list[int] = []
+    """In the newest record's schedule, but have not said that they acted on it."""

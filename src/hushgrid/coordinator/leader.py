@@ -5,10 +5,11 @@
   If the gap is more than they can fill, the leader refuses to serve, and says so.
 - Every interval gets a record. One whose deadline has passed, for whatever reason, gets a stale one.
 - It is polled after every message, so no wait looks at all the hosts each time.
+- Every wait has a limit that no one host can stretch.
 """
 
 import logging
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable
 from functools import lru_cache, partial
 from typing import Literal, TypeVar
 
@@ -18,12 +19,15 @@ from msgspec.structs import replace
 from hushgrid.consensus.fleet import Fleet
 from hushgrid.consensus.wiring import Graph
 from hushgrid.coordinator.clearing import Clearing, Gate, Verdict
-from hushgrid.coordinator.coordinator_pass import CoordinatorPass, Steps
-from hushgrid.coordinator.delivery import Delivery
+from hushgrid.coordinator.coordinator_pass import CoordinatorPass
+from hushgrid.coordinator.delivery import Delivery, Standing
+from hushgrid.coordinator.exchange import Steps
+from hushgrid.coordinator.health import Complaint
+from hushgrid.coordinator.lost_records import LostRecords
+from hushgrid.coordinator.resend import Resend
 from hushgrid.coordinator.tuning import Tuning
 from hushgrid.coordinator.watch import Patience
 from hushgrid.ledger.record import Record, pack_agents
-from hushgrid.ledger.signing import open_record
 from hushgrid.ledger.store import Conflict, Ledger, Unavailable
 from hushgrid.wire import messages as m
 from hushgrid.wire.timetable import Timetable
@@ -40,6 +44,9 @@ _PAUSE_S = 3.0
 _SUMMON_EVERY_S = 3.0
 _SUMMON_EVERY_S_A_HOST = 1e-3
 _TIMES_KEPT = 288
+_GUILTY_NAMED = 100
+_ACTS_WITHIN_S = 2.0
+_KEEPS_OTHERS_WAITING = ("overdue", "slow_to_send", "bids_or_disk_hang")
 _CLOCK_VOTE_S_A_HOST = 1e-4  # between two votes
 _SILENCE_S_A_HOST = 1e-3  # at least: hosts pulse ten times in `silence_s`, and one thread hears them all
 
@@ -68,7 +75,9 @@ class Leader:
         self.head: Record | None = None
         self.phase: Phase = "recovering"
         self.problem: str | None = None
-        self.slow: set[int] = set()
+        self.complaints: dict[int, Complaint] = {}
+        """From the latest interval, against hosts that stayed connected."""
+        self.guilty: list[int] = []
         self.clearing_s: dict[int, float] = {}
         self.wake_at = np.inf
         self._awake_since = self._polled_at = self._tended_at = world.now()
@@ -76,7 +85,14 @@ class Leader:
         self._summoned_at: float | None = None
         self._left_at: dict[int, float] = {}
         self._newest_begun = -1
-        self._lost_records: dict[int, Record] = {}
+        self._lost_records = LostRecords(membership)
+        self._summonses: dict[int, tuple[m.Summon, Resend]] = {}
+        """Those that are not answered yet."""
+        self._greeted: set[int] = set()
+        self._greeted_at = world.now()
+        """When a host last answered for the first time since all were summoned."""
+        self._has_cleared = False
+        self._idle_judged_from = -np.inf
         self.steps = self._lead()
 
     @property
@@ -87,40 +103,74 @@ class Leader:
     def current_pass(self) -> CoordinatorPass | None:
         return self.clearing.current if self.clearing else None
 
+    def idle_generators(self) -> list[int]:
+        """Those in the newest schedule that have had time to say that they acted on it, and have not."""
+        if self.head is None or self.phase == "recovering" or self._world.now() < self._idle_judged_from:
+            return []
+        idle = self.delivery.not_acted(self.head) & self._membership.fleet.generator
+        return [agent for agent in np.flatnonzero(idle).tolist() if agent in self.head.generators]
+
     def summon(self, hosts: list[int]) -> None:
         if self._summoned_at is not None:
-            self._world.send([Peer("host", host) for host in hosts], m.Summon(self.next_interval))
+            summons = m.Summon(self.next_interval, int.from_bytes(self._world.entropy(8)) >> 1)
+            self._summonses |= {host: (summons, Resend()) for host in hosts}
+            self._send_summonses(hosts)
 
     def hello(self, host: int, hello: m.Hello) -> None:
-        records = [open_record(signed, self._membership) for signed in hello.records]
-        self._lost_records |= {r.interval: r for r in records if r.interval >= self.next_interval}
-        if self.head and hello.next_interval == self.next_interval and hello.head_hash != self.head.hash:
+        if host not in self._summonses or hello.nonce != self._summonses[host][0].nonce:
+            return  # a duplicate, or the answer to an earlier summons
+        del self._summonses[host]
+        self._lost_records.offer(host, hello.records)
+        if host not in self._greeted:
+            self._greeted.add(host)
+            self._greeted_at = self._world.now()
+        at_head = self.head and hello.standing.next_interval == self.next_interval
+        if self.head and at_head and hello.head_hash != self.head.hash:
             self.delivery.forked.add(host)
             raise Rejected("other_chain")
+        self.delivery.forked.discard(host)
         self.delivery.greet(host, hello, self.next_interval)
-        if hello.pass_number:
+        if hello.pass_number and not self._has_cleared:
             self._newest_begun = max(self._newest_begun, hello.pass_interval)
+
+    def acted(self, host: int, acted: m.Acted) -> None:
+        standing = self.delivery.hosts.get(host)
+        if standing and standing.said.life == acted.life:
+            self.delivery.acted(host, acted)
+        elif host not in self._summonses:
+            self.summon([host])
 
     def left(self, host: int) -> None:
         self.delivery.hosts.pop(host, None)
         self.delivery.forked.discard(host)
-        self.slow.discard(host)
+        self._summonses.pop(host, None)
+        self.complaints.pop(host, None)
         self._left_at[host] = self._world.now()
         if self.current_pass:
-            self.current_pass.lose(host)
+            self.current_pass.exchange.lose(host, "disconnected")
 
     def tend(self) -> None:
         """Keep hosts up to date, whatever else is going on."""
         if self._world.now() - self._polled_at > _PAUSE_S:  # no host could dial us meanwhile
             self._awake_since = self._world.now()
         self._polled_at = self._world.now()
-        if self.phase == "recovering" or self._world.now() - self._tended_at < _RETRY_S / 4:
+        if self._world.now() - self._tended_at < _RETRY_S / 4:
             return
         self._tended_at = self._world.now()
-        if self.phase != "committing" and max(self._lost_records, default=-1) >= self.next_interval:
+        self._send_summonses(self._summonses)
+        if self.phase == "recovering":
+            return
+        if self.phase != "committing" and self._lost_records.from_interval(self.next_interval):
             raise StartOver
         self.delivery.spread_directory()
         self.delivery.catch_up(self.next_interval)
+
+    def _send_summonses(self, hosts: Iterable[int]) -> None:
+        for host in hosts:
+            summons, resend = self._summonses[host]
+            if self._world.now() >= resend.due_at:
+                resend.sent(self._world.now())
+                self._world.send([Peer("host", host)], summons)
 
     def _lead(self) -> Steps[None]:
         yield from self._recover()
@@ -141,10 +191,14 @@ class Leader:
                 gate,
             )
             verdict = yield from self._by_deadline(clearing, began_at + self._timetable.deadline_s)
-            lost = clearing.dropped | (clearing.current.gone if clearing.current else set())
-            self.slow = {host for host in lost if self._left_at.get(host, -np.inf) < began_at}
-            self.clearing = None
-            yield from self._commit(self._record(gate, fleet, clearing, verdict), began_at)
+            self.complaints = {
+                host: complaint
+                for host, complaint in clearing.complaints.items()
+                if self._left_at.get(host, -np.inf) < began_at or host in clearing.suspects.complaints
+            }
+            self.guilty = np.flatnonzero(clearing.suspects.guilty)[:_GUILTY_NAMED].tolist()
+            self.clearing, self._has_cleared = None, True
+            yield from self._commit(partial(self._record, gate, fleet, clearing), verdict, began_at)
 
     def _recover(self) -> Steps[None]:
         self.head = yield from self._with_ledger(self._ledger.head)
@@ -152,14 +206,15 @@ class Leader:
         while True:
             while not self._heard_enough():
                 yield
-            if max(self._lost_records, default=-1) < self.next_interval:
-                self.problem = None
+            lost_records = self._lost_records.from_interval(self.next_interval)
+            if not lost_records:
+                self.problem, self._idle_judged_from = None, self._world.now() + _ACTS_WITHIN_S
                 return
-            lost = self._lost_records.get(self.next_interval)
+            lost = lost_records.get(self.next_interval)
             if lost and lost.follows(self.head):
                 log.warning("the ledger had lost interval %d; restoring it from a host", lost.interval)
                 yield from self._append(lost)
-                if self.next_interval not in self._lost_records:
+                if self.next_interval not in lost_records:
                     self._summon_all()
                 continue
             self.problem = (
@@ -172,7 +227,8 @@ class Leader:
             yield
 
     def _summon_all(self) -> None:
-        self._summoned_at = self.delivery.greeted_at = self._world.now()
+        self._summoned_at = self._greeted_at = self._world.now()
+        self._greeted.clear()
         if self.phase == "recovering":
             self.delivery.hosts.clear()
         self.summon(sorted(self._connected))
@@ -186,7 +242,7 @@ class Leader:
         if 2 * heard > len(hosts) and heard >= len(self._connected):
             return True  # we have long been listening, so the rest are down, and not just slow to dial
         wait_s = self._tuning.takeover_s if 2 * heard > len(hosts) else self._tuning.rejoin_s
-        return heard > 0 and self._world.now() - self.delivery.greeted_at >= wait_s
+        return heard > 0 and self._world.now() - self._greeted_at >= wait_s
 
     def _close_gate(self) -> Steps[Gate]:
         interval, last_price = self.next_interval, self.head.price if self.head else None
@@ -196,7 +252,7 @@ class Leader:
         if closed_at is not None:
             yield from self._until(closed_at)
         else:
-            yield from _while_any(self._expected_back, lambda: _carrying(self._membership.fleet))
+            yield from self._await_absent_hosts()
         # Hosts that are a few records behind are a moment from being ready.
         hosts, patience_at = self.delivery.hosts, self._world.now() + self._tuning.takeover_s
         yield from _while_any(
@@ -204,34 +260,51 @@ class Leader:
         )
         begun = self._begun()
         if closed_at is None:
-            closed_at = min(
-                (hello.gate_closed_at for hello in begun.values()), default=self.delivery.clock()[0]
-            )
+            closed_at = self._inherited_gate([hello.gate_closed_at for hello in begun.values()])
         passes_before = max((hello.pass_number for hello in begun.values()), default=0)
         exact_rolls = {host: hello.exact_roll for host, hello in begun.items()}
         return Gate(interval, closed_at, passes_before, exact_rolls, last_price, self._on_probation())
 
+    def _inherited_gate(self, claims: list[float]) -> float:
+        """The second earliest of the hosts' claims and the present, so that no one host can date it back."""
+        times = sorted([*(at for at in claims if at < self.delivery.clock()[0]), self.delivery.clock()[0]])
+        return times[min(1, len(times) - 1, len(_carrying(self._membership.fleet)) - 1)]
+
     def _on_probation(self) -> frozenset[int]:
-        standings = ((host, self.delivery.hosts.get(host)) for host in self.slow)
+        def still_stalls(standing: Standing) -> bool:
+            return standing.acted < standing.told or Patience.is_stall(
+                standing.said.stall_s, self._tuning.silence_s
+            )
+
         return frozenset(
             host
-            for host, at in standings
-            if at and (at.acted < at.told or Patience.is_stall(at.stall_s, self._tuning.silence_s))
+            for host, complaint in self.complaints.items()
+            if host in self.delivery.hosts
+            and (complaint in _KEEPS_OTHERS_WAITING or still_stalls(self.delivery.hosts[host]))
         )
 
     def _begun(self) -> dict[int, m.Hello]:
         """From hosts that had joined this interval under an earlier leader."""
+        if self._has_cleared:
+            return {}
         hellos = ((host, standing.hello) for host, standing in self.delivery.hosts.items())
         return {
             h: hello for h, hello in hellos if hello.pass_number and hello.pass_interval == self.next_interval
         }
 
-    def _expected_back(self, host: int) -> bool:
-        if host in self.delivery.hosts or self._newest_begun >= self.next_interval:
-            return False
+    def _await_absent_hosts(self) -> Steps[None]:
+        """With intervals back to back, wait for hosts that have only just gone, or have yet to start."""
         wait_s = self._tuning.rejoin_s if self.head else self._tuning.start_s
-        recent = self._world.now() - max(self._left_at.get(host, 0.0), self._awake_since) < wait_s
-        return recent and host in _carrying(self._membership.fleet)
+        began_at = self._world.now()
+
+        def expected(host: int) -> bool:
+            if host in self.delivery.hosts or self._newest_begun >= self.next_interval:
+                return False
+            left_at = min(self._left_at.get(host, 0.0), began_at + wait_s)  # however often it comes and goes
+            recent = self._world.now() - max(left_at, self._awake_since) < wait_s
+            return recent and host in _carrying(self._membership.fleet)
+
+        yield from _while_any(expected, lambda: _carrying(self._membership.fleet))
 
     def _until(self, gate_at: float) -> Steps[None]:
         while True:
@@ -278,6 +351,9 @@ class Leader:
             prev_hash=head.hash if head else None,
             homes_enrolled=int(fleet.homes.sum()),
         )
+        if head:
+            not_acted = np.flatnonzero(self.delivery.not_acted(head)).astype(np.int32)
+            record = replace(record, packed_not_acted=pack_agents(not_acted))
         if taking_part is not None:
             left_out = pack_agents(np.flatnonzero(fleet.active & ~taking_part).astype(np.int32))
             record = replace(record, packed_left_out=left_out, homes=int((taking_part & fleet.homes).sum()))
@@ -287,23 +363,36 @@ class Leader:
             record,
             status="fresh",
             price=float(bracket.price),
-            homes_kw=0.0 - sum(verdict.generators.values()),
+            homes_kw=bracket.net_kw - sum(verdict.generators.values()),
             generators=verdict.generators,
             price_lo=bracket.price_lo,
             price_hi=bracket.price_hi,
             fill=bracket.fill,
             pass_id=verdict.pass_id,
+            total_lo_kw=bracket.total_lo_kw,
+            total_hi_kw=bracket.total_hi_kw,
+            bound_kw=verdict.bound_kw,
         )
 
-    def _commit(self, record: Record, began_at: float) -> Steps[None]:
+    def _commit(
+        self, record_of: Callable[[Verdict], Record], verdict: Verdict, began_at: float
+    ) -> Steps[None]:
         self.phase, audience = "committing", dict(self.delivery.hosts)
-        yield from self._append(record)
+        # If the ledger is away until after the deadline, the answer that waited for it is no longer one.
+        deadline_at = began_at + self._timetable.deadline_s if verdict.bracket else np.inf
+        yield from self._append(record_of(verdict), (deadline_at, lambda: record_of(Verdict("deadline"))))
+        assert self.head
+        record = self.head
+        self._idle_judged_from = self._world.now() + _ACTS_WITHIN_S
         self.phase = "delivering"
-        self.delivery.broadcast(record, audience, newest=not self._overdue(record.interval + 1))
+        next_overdue = self._until_gate_s(record.interval + 1) < -self._timetable.deadline_s
+        self.delivery.broadcast(record, audience, newest=not next_overdue)
         fields = {"interval": record.interval, "status": record.status, "reason": record.reason}
         log.info("committed", extra={"fields": fields | {"price": record.price, "passes": record.passes}})
-        owing = [(h, at) for h, at in audience.items() if at.told > record.interval and h not in self.slow]
-        give_up_at = self._world.now() + self._tuning.delivery_s
+        owing = [
+            (h, at) for h, at in audience.items() if at.told > record.interval and h not in self.complaints
+        ]
+        give_up_at = self._world.now() + min(self._tuning.delivery_s, self._until_gate_s(record.interval + 1))
         while owing and self._world.now() < give_up_at:
             host, standing = owing[-1]
             if standing.acted > record.interval or self.delivery.hosts.get(host) is not standing:
@@ -313,27 +402,40 @@ class Leader:
         self.clearing_s[record.interval] = self._world.now() - began_at
         self.clearing_s.pop(record.interval - _TIMES_KEPT, None)
 
-    def _overdue(self, interval: int) -> bool:
+    def _until_gate_s(self, interval: int) -> float:
+        """Infinite if no clock closes that gate."""
         gate_at, intervals = self._timetable.gate_at(interval), self._timetable.intervals
         if gate_at is None or (intervals is not None and interval >= intervals):
-            return False
-        return self.delivery.clock()[0] > gate_at + self._timetable.deadline_s
+            return np.inf
+        return gate_at - self.delivery.clock()[0]
 
-    def _append(self, record: Record) -> Steps[None]:
-        def append() -> bool:
+    def _append(
+        self, record: Record, instead: tuple[float, Callable[[], Record]] | None = None
+    ) -> Steps[None]:
+        """`instead` is a time after which to try another record, and how to make that."""
+        tried = [record]
+
+        def append() -> Record | None:
             try:
-                self._ledger.append(record)
+                self._ledger.append(tried[-1])
             except Conflict:  # perhaps with our own earlier try
-                return self._ledger.head() == record
-            return True
+                return self._ledger.head()
+            return tried[-1]
 
-        if not (yield from self._with_ledger(append)):
+        def reconsider() -> None:
+            if instead and len(tried) == 1 and self._world.now() > instead[0]:
+                tried.append(instead[1]())
+
+        head = yield from self._with_ledger(append, reconsider)
+        if head not in tried:
             raise StartOver
-        self.head = record
-        self._lost_records.pop(record.interval, None)
+        self.head = head
 
-    def _with_ledger(self, work: Callable[[], T]) -> Steps[T]:
+    def _with_ledger(
+        self, work: Callable[[], T], before_each_try: Callable[[], None] = lambda: None
+    ) -> Steps[T]:
         while True:
+            before_each_try()
             future = self._world.submit(work)
             while not future.done():
                 yield

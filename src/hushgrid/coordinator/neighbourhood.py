@@ -19,3 +19,8 @@ def by_neighbour(graph: Graph, away: Iterable[int]) -> dict[int, list[int]]:
         for neighbour in {*ends[:1].tolist(), *ends[1:][ends[1:] != ends[:-1]].tolist()}:
             news.setdefault(neighbour, []).append(host)
     return news
+
+
+def receivers_of(graph: Graph, host: int) -> set[int]:
+    """The hosts that a host sends to."""
+    return set(np.unique(graph.fleet.host[graph.dst[graph.out_of_host.of(host)]]).tolist())

@@ -27,6 +27,7 @@ class Retries:
         self._totalled: list[Flags] = []
         self._bench: Ints = np.empty(0, np.int64)
         self.can_bench = self._refused = False
+        self._protected = fleet.homes
 
     def inherit(self, rolls: dict[int, bytes]) -> None:
         """Hosts' parts of an earlier leader's exact roll call. Other hosts may or may not be in it."""
@@ -41,10 +42,14 @@ class Retries:
     def totalled(self, participants: Flags) -> None:
         self._totalled.append(participants & self._fleet.homes)
 
+    def disregard(self, liars: Flags) -> None:
+        """A home that spoils a total gives up its cover. Otherwise it could have every interval refused."""
+        self._protected = self._fleet.homes & ~liars
+
     def bench(self, answered: Flags, draw: int) -> Ints:
         """The homes to leave out of an exact pass. A new bench moves the price, so it is drawn sparingly."""
         homes = np.flatnonzero(answered & self._fleet.homes)
-        count = min(int(_MAY_BENCH * len(homes)), _MOST_BENCHED, (len(homes) - self._fleet.min_homes) // 2)
+        count = min(int(_MAY_BENCH * len(homes)), _MOST_BENCHED, (len(homes) - self._fleet.fewest_homes) // 2)
         self.can_bench = count >= _FEWEST_HIDDEN
         playing = answered.copy()
         playing[self._bench] = False
@@ -62,5 +67,5 @@ class Retries:
         return self._refused
 
     def _differs_by_fewer_than(self, fewest: int, agents: Flags) -> bool:
-        changes = (np.count_nonzero((agents & self._fleet.homes) != each) for each in self._totalled)
+        changes = (np.count_nonzero((agents != each) & self._protected) for each in self._totalled)
         return any(0 < changed < fewest for changed in changes)

@@ -1,7 +1,8 @@
 """A scenario's faults, injected around a real host or coordinator. The simulator uses the same code.
 
-Loss, duplication and reordering are drawn for each agent's message, not for the frame that batches them. A
-frame that loses all its rows is not sent, so with one agent a process the receiver hears only silence.
+Loss, duplication, reordering and lateness are drawn for each agent's message, not for the frame that batches
+them. A frame that loses all its rows is not sent, so with one agent a process the receiver hears only
+silence.
 
 Victims crash at uniform moments of the clearing, whose length is taken from recent intervals. Any that are
 left when their host has reported on the exact pass crash then, so that all fall between gate closure and
@@ -22,6 +23,7 @@ from hushgrid.consensus.fleet import Fleet
 from hushgrid.host.equipment import Equipment
 from hushgrid.host.host import Host
 from hushgrid.host.journal import Journal
+from hushgrid.ledger.record import parse_record
 from hushgrid.market.units import Flags, Index
 from hushgrid.wire import messages as m
 from hushgrid.wire.timetable import Timetable
@@ -42,6 +44,10 @@ class Faults(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     loss: float = 0.0
     duplicate: float = 0.0
     reorder: float = 0.0
+    control_loss: float = 0.0
+    control_duplicate: float = 0.0
+    late: float = 0.0
+    late_ms: float = 3000.0
     delay_ms: float = 0.0
     jitter_ms: float = 0.0
     slow_hosts: int = 0
@@ -119,6 +125,54 @@ class _SlowWire(Relay):
         return max(1e-4, self._queue[0][0] - self.now()) if self._queue else np.inf
 
 
+class _ControlWire(Relay):
+    """Drops and duplicates messages between hosts and coordinators, and makes any message late.
+
+    A late message outlives its link, as it would in a broker's queue.
+    """
+
+    def __init__(self, world: World, faults: Faults, draw: np.random.Generator, role: str) -> None:
+        super().__init__(world)
+        self._faults, self._draw, self._role = faults, draw, role
+        self._late: deque[tuple[float, Peer, m.Message]] = deque()
+
+    def send(self, peers: Iterable[Peer], message: m.Message) -> None:
+        faults = self._faults
+        if isinstance(message, m.Shares) and faults.late:
+            for peer in peers:
+                self._send_shares(peer, message)
+        elif faults.control_loss or faults.control_duplicate or faults.late:
+            self.world.send([peer for peer in peers for _ in range(self._copies_now(peer, message))], message)
+        else:
+            self.world.send(peers, message)
+
+    def flush(self) -> float:
+        while self._late and self._late[0][0] <= self.now():
+            _, peer, message = self._late.popleft()
+            self.world.send([peer], message)
+        return max(1e-4, self._late[0][0] - self.now()) if self._late else np.inf
+
+    def _copies_now(self, peer: Peer, message: m.Message) -> int:
+        control = peer.role != self._role
+        if control and self._draw.random() < self._faults.control_loss:
+            return 0
+        copies = 1 + (control and self._draw.random() < self._faults.control_duplicate)
+        if self._draw.random() < self._faults.late:
+            self._hold(peer, message)
+            return copies - 1
+        return copies
+
+    def _send_shares(self, peer: Peer, shares: m.Shares) -> None:
+        late = self._draw.random(len(shares.edges) // 4) < self._faults.late
+        if not late.all():
+            self.world.send([peer], _some(shares, ~late))
+        if late.any():
+            self._hold(peer, _some(shares, late))
+
+    def _hold(self, peer: Peer, message: m.Message) -> None:
+        self._late.append((self.now() + self._faults.late_ms / 1000, peer, message))
+
+
 class _LossyWire(Relay):
     def __init__(self, world: World, faults: Faults, draw: np.random.Generator) -> None:
         super().__init__(world)
@@ -171,6 +225,11 @@ def _some(shares: m.Shares, chosen: Flags) -> m.Shares:
     )
 
 
+def _reaches(commit: m.Commit, interval: int) -> bool:
+    """Or is it a late copy of an earlier one?"""
+    return any(parse_record(signed.body).interval >= interval for signed in commit.records[-1:])
+
+
 class _Meter(Relay):
     """Counts what each agent sends. Frame headers and reports are shared evenly among a host's agents."""
 
@@ -195,20 +254,21 @@ class _Meter(Relay):
         self._sent(message)
 
 
-class Delayed:
-    """Any node, with delay and jitter on what it sends."""
+class FaultyCoordinator:
+    """A coordinator, with the scenario's faults on what it sends."""
 
-    def __init__(self, world: World, faults: Faults, build: Callable[[World], Node]) -> None:
-        self._wire = _SlowWire(world, faults, faults.generator(3))
-        self.node = build(self._wire)
+    def __init__(self, world: World, faults: Faults, number: int, build: Callable[[World], Node]) -> None:
+        self._slow_wire = _SlowWire(world, faults, faults.generator(3))
+        self._control_wire = _ControlWire(self._slow_wire, faults, faults.generator(6, number), "coordinator")
+        self.node = build(self._control_wire)
         self.receive, self.connected = self.node.receive, self.node.connected
 
     def disconnected(self, peer: Peer) -> None:
-        self._wire.drop(peer)
+        self._slow_wire.drop(peer)
         self.node.disconnected(peer)
 
     def poll(self) -> float:
-        return min(self.node.poll(), self._wire.flush())
+        return min(self.node.poll(), self._control_wire.flush(), self._slow_wire.flush())
 
 
 class FaultyHost:
@@ -226,7 +286,8 @@ class FaultyHost:
         self._world, self._stage, self._faults = world, stage, faults
         self._number, self._membership = number, membership
         self._slow_wire = _SlowWire(world, faults, faults.generator(4, number))
-        self._lossy_wire = _LossyWire(self._slow_wire, faults, faults.generator(5, number))
+        self._control_wire = _ControlWire(self._slow_wire, faults, faults.generator(7, number), "host")
+        self._lossy_wire = _LossyWire(self._control_wire, faults, faults.generator(5, number))
         self._meter = _Meter(self._lossy_wire, self._sent)
         self.host = self._meter.host = Host(self._meter, number, membership, timetable, journal, equipment)
         self.connected = self.host.connected
@@ -244,7 +305,7 @@ class FaultyHost:
         self.host.disconnected(peer)
 
     def receive(self, peer: Peer, message: m.Message) -> None:
-        if isinstance(message, m.Commit) and self._interval is not None:
+        if isinstance(message, m.Commit) and self._interval is not None and _reaches(message, self._interval):
             self._crash(1.0)
         self.host.receive(peer, message)
         if self._interval is not None and self.host.next_interval > self._interval:
@@ -263,7 +324,9 @@ class FaultyHost:
         if pending and self._world.now() - self._crashed_at >= _CRASH_EVERY_S:
             window_s = min(self._lengths_s, default=_FIRST_WINDOW_S)
             self._crash((self._world.now() - self._opened_at) / window_s)
-        due_s = min(self.host.poll(), self._lossy_wire.flush(), self._slow_wire.flush())
+        due_s = min(
+            self.host.poll(), self._lossy_wire.flush(), self._control_wire.flush(), self._slow_wire.flush()
+        )
         if self._settling:
             self._crash(1.0)
         return min(due_s, 4 * _CRASH_EVERY_S) if pending else due_s

@@ -8,6 +8,7 @@ import os
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -19,6 +20,7 @@ import pyarrow.parquet as pq
 from hushgrid.harness.run_folder import RunFolder
 from hushgrid.harness.stage import read_lines
 from hushgrid.host.journal import FileJournal
+from hushgrid.host.journal_entry import Damaged
 from hushgrid.ledger.record import Record
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.units import Floats, Index
@@ -84,9 +86,10 @@ def _gather_host(run: RunFolder, host: int, absent: Sequence[Index]) -> Floats:
 def _groups(journal: FileJournal) -> Iterator[list[Setpoints]]:
     group, rows = [], 0
     for interval in sorted(journal.intervals("setpoints")):
-        if (data := journal.load("setpoints", interval)) is not None:
-            group.append(Setpoints.from_bytes(data))
-            rows += len(group[-1].agent)
+        with suppress(Damaged):
+            if (data := journal.load("setpoints", interval)) is not None:
+                group.append(Setpoints.from_bytes(data))
+                rows += len(group[-1].agent)
         if rows >= _GROUP_ROWS:
             yield group
             group, rows = [], 0

@@ -14,7 +14,14 @@ from hushgrid.market.units import Index
 __all__ = ["STANDARD_FAULTS", "Recipe", "generate", "ring_of_layers"]
 
 STANDARD_FAULTS = Faults(
-    seed=1, agent_churn=0.02, loss=0.01, duplicate=0.01, reorder=0.01, slow_hosts=1, slow_delay_ms=2000
+    seed=1,
+    agent_churn=0.02,
+    loss=0.01,
+    duplicate=0.01,
+    reorder=0.01,
+    control_loss=0.01,
+    slow_hosts=1,
+    slow_delay_ms=2000,
 )
 
 _MOST_HOMES = 10_000_000

@@ -10,7 +10,7 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
-from hushgrid.harness.faults import Delayed, FaultyHost
+from hushgrid.harness.faults import FaultyCoordinator, FaultyHost
 from hushgrid.harness.run_folder import RunFolder
 from hushgrid.harness.transcripts.recorder import LogWriter, Recorder
 from hushgrid.host.equipment import Equipment
@@ -56,9 +56,8 @@ def _serve_coordinator(run: RunFolder, name: str) -> None:
     faults = run.read_plan().faults
 
     def wrap(world: World, build: Callable[[World], Node]) -> Node:
-        if faults.delay_ms or faults.jitter_ms:
-            return _recorded(run, name, world, lambda seen: Delayed(seen, faults, build))
-        return _recorded(run, name, world, build)
+        number = parse_peer(name).number
+        return _recorded(run, name, world, lambda seen: FaultyCoordinator(seen, faults, number, build))
 
     serve(load_config(run.config(name), CoordinatorConfig), wrap)
 

@@ -140,6 +140,7 @@ def _fleet(scenario: Scenario, host: Index) -> Fleet:
         active=np.ones(scenario.agents, np.bool_),
         cohort=np.zeros(scenario.agents, np.int32),
         links=scenario.links,
+        min_share=scenario.settings.min_share,
     )
 
 

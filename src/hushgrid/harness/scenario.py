@@ -27,7 +27,17 @@ from hushgrid.market.units import MAX_PRICE, Flags, Index
 MAX_HOSTS = 100_000
 MAX_INTERVALS = 10_000_000
 
-_SHARES = ("agent_churn", "host_churn", "loss", "duplicate", "reorder")
+_SHARES = (
+    "agent_churn",
+    "host_churn",
+    "loss",
+    "duplicate",
+    "reorder",
+    "control_loss",
+    "control_duplicate",
+    "late",
+    "min_share",
+)
 _MAX_DELAY_MS = 3_600_000
 
 
@@ -39,6 +49,7 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=
     price_floor: float
     price_cap: float
     min_homes: int = 1
+    min_share: float = 0.0
     faults: Faults = msgspec.field(default_factory=Faults)
 
 
@@ -113,7 +124,7 @@ def check_settings(settings: Settings, source: str) -> None:
         "slow_hosts": (0, MAX_HOSTS),
     }
     limits |= dict.fromkeys(_SHARES, (0, 1))
-    limits |= dict.fromkeys(("delay_ms", "jitter_ms", "slow_delay_ms"), (0, _MAX_DELAY_MS))
+    limits |= dict.fromkeys(("delay_ms", "jitter_ms", "slow_delay_ms", "late_ms"), (0, _MAX_DELAY_MS))
     values = msgspec.structs.asdict(settings) | msgspec.structs.asdict(settings.faults)
     for key, (low, high) in limits.items():
         if not low <= values[key] <= high:

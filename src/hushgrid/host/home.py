@@ -12,6 +12,7 @@ from hushgrid.host.home_config import HomeConfig
 from hushgrid.host.home_status import STATUS_FILE, HomeStatus, describe
 from hushgrid.host.host import Host
 from hushgrid.host.journal import FileJournal
+from hushgrid.host.journal_entry import Damaged
 from hushgrid.host.service import serve
 from hushgrid.host.traffic import CountingWorld
 from hushgrid.market.bids import Bids
@@ -89,6 +90,7 @@ class _Home:
 def _remembered_prices(journal: FileJournal) -> PriceMemory:
     prices = PriceMemory()
     for interval in journal.intervals("setpoints")[-REMEMBERED:]:
-        if saved := journal.load("setpoints", interval):
-            prices.note(Setpoints.from_bytes(saved))
+        with contextlib.suppress(Damaged):  # the host sets it aside if it matters
+            if saved := journal.load("setpoints", interval):
+                prices.note(Setpoints.from_bytes(saved))
     return prices

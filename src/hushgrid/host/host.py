@@ -3,13 +3,15 @@
 It refuses a pass that is not newer than the last one it saw, that has too few homes, or that asks again for
 an exact total at a price already totalled. The journal keeps those refusals good across a restart. It acts
 only on a record that a coordinator has signed, that extends its own chain, and that the leader says is the
-ledger's newest. When no record comes in time, its devices mark themselves stale.
+ledger's newest. It judges the record's age itself. When no record comes in time, its devices mark themselves
+stale.
 """
 
 import logging
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Future
+from contextlib import suppress
 from functools import lru_cache, partial
 from typing import Any
 
@@ -18,11 +20,14 @@ import numpy as np
 from hushgrid.consensus.fleet import Fleet
 from hushgrid.consensus.graph import draw_edges
 from hushgrid.consensus.wiring import Wiring
+from hushgrid.host.early_frames import EarlyFrames
 from hushgrid.host.equipment import Equipment
 from hushgrid.host.host_pass import HostPass
 from hushgrid.host.journal import Journal
-from hushgrid.host.keeper import Keeper
+from hushgrid.host.keeper import Arrival, Keeper
 from hushgrid.host.market_clock import MarketClock
+from hushgrid.host.neighbours import LinkHistory
+from hushgrid.ledger.record import Record, parse_record
 from hushgrid.ledger.signing import open_record
 from hushgrid.market.units import Index
 from hushgrid.wire import messages as m
@@ -34,8 +39,6 @@ log = logging.getLogger(__name__)
 _IDLE_S = 0.5
 _STALL_MEMORY_S = 10.0
 _RECORD_SLACK_S = 2.0
-_MAX_EARLY_FRAMES, _MAX_EARLY_FRAME_BYTES = 512, 1 << 19
-_MAX_PASSES = 1000
 _MAX_CHORES = 4096
 
 
@@ -51,14 +54,17 @@ class Host:
         expire_after: int = 12,
     ) -> None:
         self._world, self._number, self._membership, self._timetable = world, number, membership, timetable
-        self._keeper = Keeper(journal, equipment, world.wall, membership.fleet.limits, expire_after)
-        self._head, self._passes = self._keeper.recover()
+        self._keeper = Keeper(journal, equipment, world, membership, expire_after)
+        self._life = self._new_life()
+        signed, self._passes = self._keeper.recover()
+        self._head: tuple[Record, m.SignedRecord] | None = None
+        self._take_head(signed)
         self._clock = MarketClock(world)
         self.current: HostPass | None = None
         self._exact_roll = b""
-        self._dead_links: set[int] = set()
+        self._links = LinkHistory()
         self._down: Index = np.empty(0, np.int32)
-        self._early: deque[tuple[int, m.Shares]] = deque(maxlen=_MAX_EARLY_FRAMES)
+        self._early = EarlyFrames()
         self._chores: deque[tuple[Future[Any], Callable[[Any], None] | None]] = deque()
         self._held_through, self._waiting_since = -1, world.now()
         self._retried_at = self._due_at = world.now()
@@ -71,7 +77,7 @@ class Host:
 
     @property
     def next_interval(self) -> int:
-        return self._head.interval + 1 if self._head else 0
+        return self._head[0].interval + 1 if self._head else 0
 
     @property
     def agents(self) -> Index:
@@ -100,23 +106,19 @@ class Host:
         match peer.role, message:
             case "host", m.Shares() | m.Pulse():
                 self._from_neighbour(peer.number, message)
-            case "coordinator", m.Gone() | m.RollCall() | m.Recheck() | m.Ask() | m.Propose():
-                if self.current and (self.current.leader, self.current.announce.pass_id) == (
-                    peer,
-                    message.pass_id,
-                ):
-                    self._from_leader(self.current, message)
             case "coordinator", m.Announce():
                 self._join(peer, message)
+            case "coordinator", m.InPass():
+                self._from_leader(peer, message)
             case "coordinator", m.Commit():
                 self._follow(peer, message)
             case "coordinator", m.Summon():
-                self._later(
-                    partial(self._keeper.records_from, message.records_from), partial(self._hello, peer)
-                )
+                records = partial(self._keeper.records_from, message.records_from)
+                self._later(records, partial(self._hello, peer, message.nonce))
             case "coordinator", m.NewDirectory():
                 self._membership.adopt(message.signed)
                 self._follow_directory()
+                self._acknowledge(peer)
             case _:
                 raise Rejected("unexpected_message")
 
@@ -144,33 +146,72 @@ class Host:
         fleet = self._membership.fleet
         if not self._fleets or fleet.version != self._fleets[-1].version:
             self._fleets.append(fleet)
+            self._check_head()
             self._world.prepare(Peer("host", host) for host in self._wiring(fleet, ()).out.links)
 
-    def _hello(self, leader: Peer, records: list[m.SignedRecord] | None) -> None:
+    def _check_head(self) -> None:
+        """A new directory may have revoked the key that signed the newest records."""
+        try:
+            if self._head:
+                open_record(self._head[1], self._membership)
+        except Rejected:
+            self._head, self._life = None, self._new_life()
+            self._later(lambda: self._keeper.recover()[0], self._take_head)
+
+    def _take_head(self, signed: m.SignedRecord | None) -> None:
+        self._head = (parse_record(signed.body), signed) if signed else None
+
+    def _new_life(self) -> int:
+        return int.from_bytes(self._world.entropy(8)) >> 1
+
+    def _standing(self, next_interval: int, followed: Index) -> m.Acted:
+        return m.Acted(
+            life=self._life,
+            uptime_s=self._world.now(),
+            clock=self._world.wall(),
+            version=self._fleets[-1].version,
+            next_interval=next_interval,
+            idle=self.agents[~np.isin(self.agents, followed)].tobytes(),
+            stall_s=self._stall_s,
+            damaged=self._keeper.damaged,
+        )
+
+    def _acknowledge(self, leader: Peer) -> None:
+        """Say where this host stands, once the worker has done all that it has been given so far."""
+        next_interval = self.next_interval
+
+        def send(followed: Index) -> None:
+            self._world.send([leader], self._standing(min(next_interval, self.next_interval), followed))
+
+        self._later(lambda: self._keeper.followed, send)
+
+    def _hello(self, leader: Peer, nonce: int, records: list[m.SignedRecord] | None) -> None:
         last = self._passes[-1] if self._passes else None
         hello = m.Hello(
-            version=self._fleets[-1].version,
-            next_interval=self.next_interval,
-            head_hash=self._head.hash if self._head else None,
+            nonce=nonce,
+            standing=self._standing(self.next_interval, self._keeper.followed),
+            head_hash=self._head[0].hash if self._head else None,
             records=records or [],
             pass_interval=last.interval if last else 0,
             pass_number=last.number if last else 0,
             gate_closed_at=last.gate_closed_at if last else 0.0,
-            clock=self._world.wall(),
             exact_roll=self._exact_roll,
         )
         self._world.send([leader], hello)
 
     def _join(self, leader: Peer, announce: m.Announce) -> None:
+        if self._current_pass(leader, announce.pass_id):
+            raise Rejected("replayed_announcement")  # only a duplicate, so the leader need not be told
         fleet = next((fleet for fleet in self._fleets if fleet.version == announce.version), None)
         if announce.version < self._fleets[-1].version:
             self._world.send([leader], m.NewDirectory(self._membership.signed))
         earlier = [other for other in self._passes if other.interval == announce.interval]
         reason = self._objection(announce, fleet, earlier) if fleet else "other_directory"
-        if reason or not fleet:
+        if reason:
             number = earlier[-1].number if earlier else 0
-            self._world.send([leader], m.Refusal(announce.pass_id, reason or "", number))
+            self._world.send([leader], m.Refusal(announce.pass_id, reason, number))
             raise Rejected(reason)
+        assert fleet
         self._leave_pass()
         self._passes = [*earlier, announce]
         if not earlier:
@@ -178,15 +219,22 @@ class Host:
         wiring = self._wiring(fleet, tuple(announce.off_roster) if announce.standbys else ())
         frozen = self._later(partial(self._keeper.freeze, announce.interval, wiring.agents))
         noted = self._later(partial(self._keeper.note, self._passes))
-        self.current = HostPass(self._world, leader, announce, fleet, wiring, frozen, noted, self._dead_links)
+        self.current = HostPass(self._world, leader, announce, fleet, wiring, frozen, noted, self._links)
         self.lose(self._down)
-        early = [(host, frame) for host, frame in self._early if frame.pass_id == announce.pass_id]
-        self._early.clear()
-        for host, frame in early:
+        for host, frame in self._early.take(announce.pass_id):
             if host in wiring.into.links:
-                self.current.from_neighbour(host, frame)
+                with suppress(Rejected, m.Malformed):  # as good as lost
+                    self.current.from_neighbour(host, frame)
 
-    def _objection(self, announce: m.Announce, fleet: Fleet, earlier: list[m.Announce]) -> str | None:
+    def _current_pass(self, leader: Peer, pass_id: int) -> HostPass | None:
+        current = self.current
+        return (
+            current if current and (current.leader, current.announce.pass_id) == (leader, pass_id) else None
+        )
+
+    def _objection(
+        self, announce: m.Announce, fleet: Fleet, earlier: list[m.Announce]
+    ) -> m.RefusalReason | None:
         probes, off_roster = np.array(announce.probes), announce.off_roster
         if announce.interval < self.next_interval or (earlier and announce.number <= earlier[-1].number):
             return "replayed_announcement"
@@ -198,11 +246,11 @@ class Host:
             or self._number in off_roster
         ):
             return "impossible_announcement"
-        if len(earlier) >= _MAX_PASSES:
+        if announce.number > m.MAX_PASSES:
             return "too_many_passes"
         if (
             fleet.host_homes.sum() - fleet.host_homes[np.unique(off_roster).astype(int)].sum()
-            < fleet.min_homes
+            < fleet.fewest_homes
         ):
             return "too_few_homes"
         if announce.exact and any(other.exact and np.isin(probes, other.probes).any() for other in earlier):
@@ -210,18 +258,25 @@ class Host:
         return None
 
     def _from_neighbour(self, host: int, message: m.Shares | m.Pulse) -> None:
-        self._dead_links.discard(host)
+        self._links.dead.discard(host)
         if self.current and message.pass_id == self.current.announce.pass_id:
             self.current.from_neighbour(host, message)
-        elif isinstance(message, m.Shares) and message.phase == "secret":
-            new = all(message.pass_id != old.pass_id for old in self._passes)
-            if new and len(message.edges) + len(message.totals) <= _MAX_EARLY_FRAME_BYTES:
-                self._early.append((host, message))  # a neighbour may hear of a pass before we do
+        elif (
+            isinstance(message, m.Shares) and message.phase == "secret" and not self._joined(message.pass_id)
+        ):
+            self._early.keep(host, message)
 
-    def _from_leader(
-        self, current: HostPass, message: m.Gone | m.RollCall | m.Recheck | m.Ask | m.Propose
-    ) -> None:
-        if isinstance(message, m.Gone) and self._number in message.hosts:
+    def _joined(self, pass_id: int) -> bool:
+        return any(announce.pass_id == pass_id for announce in self._passes)
+
+    def _from_leader(self, leader: Peer, message: m.InPass) -> None:
+        current = self._current_pass(leader, message.pass_id)
+        if current is None:
+            if isinstance(message, m.Poll):
+                left = m.Refusal(message.pass_id, "left_the_pass", 0)
+                missing = m.Progress(message.pass_id, message.turn, "missing")
+                self._world.send([leader], left if self._joined(message.pass_id) else missing)
+        elif isinstance(message, m.Gone) and self._number in message.hosts:
             self._leave_pass()
         else:
             current.from_leader(message)
@@ -235,33 +290,43 @@ class Host:
 
     def _follow(self, leader: Peer, commit: m.Commit) -> None:
         try:
+            if commit.life != self._life:
+                raise Rejected("commit_to_an_earlier_life")
             for signed in commit.records:
                 record = open_record(signed, self._membership)
                 if record.interval < self.next_interval:
                     continue
                 # With no chain of its own yet, a host starts from any record that is signed.
-                if self._head and not record.follows(self._head):
+                if self._head and not record.follows(self._head[0]):
                     raise Rejected("record_off_the_chain")
-                newest = commit.newest and signed is commit.records[-1]
-                self._later(partial(self._keeper.follow, record, signed, newest, self.agents, self._down))
-                if newest and self.current:
-                    self._clock.hear(record.committed_at)
-                self._head, self._held_through, self._waiting_since = record, -1, self._world.now()
+                self._clock.hear(commit)
+                arrival = self._arrival(record, signed, commit.newest and signed is commit.records[-1])
+                self._later(partial(self._keeper.follow, arrival, self.agents, self._down))
+                self._head = record, signed
+                self._held_through, self._waiting_since = -1, self._world.now()
                 self._leave_pass()
-                self._early.clear()
         finally:
-            self._later(lambda: None, partial(self._acted, leader, self.next_interval))
+            self._acknowledge(leader)
 
-    def _acted(self, leader: Peer, next_interval: int, _: None) -> None:
-        self._world.send([leader], m.Acted(next_interval, self._world.wall(), self._stall_s))
+    def _arrival(self, record: Record, signed: m.SignedRecord, newest: bool) -> Arrival:
+        gate_at = self._timetable.gate_at(record.interval)
+        age_s = self._clock.read() - (record.gate_closed_at if gate_at is None else gate_at)
+        fresh_until = self._world.now() + self._timetable.fresh_for_s - age_s
+        superseded = gate_at is not None and self._overdue() > record.interval
+        return Arrival(record, signed, newest, fresh_until, superseded)
 
-    def _hold_if_overdue(self) -> None:
+    def _overdue(self) -> int:
+        """The newest interval whose record should have come by now."""
         allowed_s = self._timetable.deadline_s + _RECORD_SLACK_S
         overdue = self._timetable.interval_at(self._clock.read() - allowed_s)
         if overdue is None:
             overdue = self.next_interval - 1 + int((self._world.now() - self._waiting_since) // allowed_s)
         if self._timetable.intervals is not None:
             overdue = min(overdue, self._timetable.intervals - 1)
+        return overdue
+
+    def _hold_if_overdue(self) -> None:
+        overdue = self._overdue()
         # Just after a start, give the leader a moment to bring us up to date.
         settled = self._world.now() - self._waiting_since > _RECORD_SLACK_S
         if settled and overdue >= self.next_interval and overdue != self._held_through:

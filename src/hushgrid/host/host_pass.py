@@ -22,13 +22,15 @@ from hushgrid.consensus.secret_rounds import SecretRounds
 from hushgrid.consensus.settlement import Fact
 from hushgrid.consensus.testimony import Improper, Testimony
 from hushgrid.consensus.wiring import Wiring
-from hushgrid.host.neighbours import Neighbours
+from hushgrid.host.neighbours import LinkHistory, Neighbours
+from hushgrid.host.replies import Replies
 from hushgrid.market.bids import Bids
 from hushgrid.market.dispatch import row_setpoints_kw
 from hushgrid.market.ladder import Ladder
 from hushgrid.market.units import Flags, Index, Ints
 from hushgrid.wire import messages as m
 from hushgrid.wire.messages import pack, view
+from hushgrid.wire.patience import step_s
 from hushgrid.wire.world import Peer, Rejected, World
 
 _FIRST_OPEN_ROUND = SECRET_ROUNDS + 1
@@ -48,20 +50,23 @@ class HostPass:
         wiring: Wiring,
         frozen: Future[tuple[Bids, Index]],
         noted: Future[None],
-        dead_links: set[int],
+        links: LinkHistory,
     ) -> None:
         self.leader, self.announce, self.wiring = leader, announce, wiring
         self.alive = np.ones(len(wiring.agents), np.bool_)
         self._world, self._fleet, self._frozen, self._noted = world, fleet, frozen, noted
         self._columns = Columns.of(len(announce.probes), announce.fanout, fleet.agents)
-        self._neighbours = Neighbours(world, wiring, announce, dead_links)
+        outweighed_by = int(fleet.host_sizes.max()) - len(wiring.agents)
+        self._neighbours = Neighbours(
+            world, wiring, announce, links, step_s(outweighed_by, self._columns.open)
+        )
+        self._replies = Replies(announce, self._tell_leader)
         # Memory, not arithmetic, limits a busy machine. A piece stays in cache from its mask to its socket.
         size = max(1, _PIECE_BYTES // (8 * self._columns.secret))
         self._pieces = [(host, p, 2 * (p.stop - p.start) > size) for host, p in wiring.out.pieces(size)]
         self._pulse_s = announce.pulse_s
         self._began_at = self._polled_at = world.now()
         self._told_leader_at = -np.inf
-        self._owing = True
         self._stalled, self._rechecks = False, 0
         self._early: list[tuple[int, m.Shares]] = []
         self._secret: SecretRounds | None = None
@@ -91,7 +96,7 @@ class HostPass:
         if busy:
             return 0.0
         lingering = self._world.now() - self._told_leader_at < self.announce.patience_s
-        pulsed_at = min(self._neighbours.sent_at, self._told_leader_at if self._owing else np.inf)
+        pulsed_at = min(self._neighbours.sent_at, self._told_leader_at if self._replies.owing else np.inf)
         due_s = max(pulsed_at + self._pulse_s - self._world.now(), self._pulse_s / 10)
         return due_s if self._hearing or lingering else np.inf
 
@@ -109,21 +114,37 @@ class HostPass:
         elif len(self._early) < _MAX_EARLY_FRAMES_A_PIECE * (len(self._pieces) + len(self.wiring.into.links)):
             self._early.append((host, message))
 
-    def from_leader(self, message: m.Gone | m.RollCall | m.Recheck | m.Ask | m.Propose) -> None:
+    def from_leader(self, message: m.InPass) -> None:
         if not self.alive.any():
             return
         match message:
             case m.Gone():
                 self._neighbours.forget(message.hosts)
+            case m.Poll() if not self._replies.has(message.turn):
+                self._tell_leader(m.Progress(message.pass_id, message.turn, "missing"))
+            case m.Poll():
+                if not message.quiet:
+                    self._heartbeat()
+            case m.Repeat():
+                self._replies.repeat(message.turn)
             case m.RollCall():
                 self._check_roll(message)
-                self._roll, self._owing, self._told_leader_at = message, True, self._world.now()
+                self._roll, self._told_leader_at = message, self._world.now()
+                self._replies.owe(message)
             case m.Recheck():
                 self._stalled &= message.nonce != self._rechecks
             case m.Ask():
-                self._answer(message)
+                self._reply(message, self._answer(message))
+            case m.Inspect():
+                self._reply(message, self._statement())
             case m.Propose():
-                self._dispatch(message)
+                self._reply(message, self._dispatch(message))
+            case _:
+                raise Rejected("unexpected_message")
+
+    def _reply(self, request: m.Request, reply: m.Reply) -> None:
+        self._replies.owe(request)
+        self._replies.give(reply)
 
     def _play(self) -> Generator[bool, None, None]:
         while not self._frozen.done():
@@ -136,13 +157,14 @@ class HostPass:
             yield from self._send_secret_round(secret)
         self._neighbours.pulse()  # no secret frame says that it is the last, so say it twice
         yield from self._finish_phase()
+        too_slow = self._neighbours.end_secret_rounds()
         while not self._noted.done():
             yield False
         if self._noted.exception():
             return self._refuse("journal_failed")
         self._hearing = ("will", "open")
         heard = np.where(self.alive[self.wiring.into.seat], secret.heard.round, -1).astype(np.int8)
-        self._report(m.Present(self.announce.pass_id, pack(self.alive), pack(heard)))
+        self._replies.give(m.Present(self.announce.pass_id, pack(self.alive.copy()), pack(heard), too_slow))
         while self._roll is None:
             yield False
         yield from self._play_open_rounds(secret, self._roll)
@@ -200,11 +222,12 @@ class HostPass:
         self._testimony = Testimony(
             self.wiring, dict(zip(Fact, books, strict=True)), (self._counted_in, counted_out)
         )
-        weight = (rounds.mass[:, -1] * self.alive).astype(np.float32)
+        weight = (rounds.weights() * self.alive).astype(np.float32)
         sent = np.where(self.alive[out.seat], rounds.changed, -1).astype(np.int16)
         heard = np.where(self.alive[into.seat], rounds.heard.round, -1).astype(np.int16)
         held = self._will_held & self.alive[into.seat]
-        self._report(m.Report(self.announce.pass_id, *map(pack, (self.alive, weight, sent, heard, held))))
+        arrays = self.alive.copy(), weight, sent, heard, held
+        self._replies.give(m.Report(self.announce.pass_id, *map(pack, arrays)))
 
     def _start_open_rounds(self, wills: Ints, roll: m.RollCall, counted_out: Flags) -> OpenRounds:
         into, out, agents = self.wiring.into, self.wiring.out, len(self.alive)
@@ -227,7 +250,8 @@ class HostPass:
         while self._stalled:
             nonce = self._rechecks
             self._tell_leader(m.Recheck(self.announce.pass_id, nonce))
-            while self._stalled and nonce == self._rechecks:
+            again_at = self._world.now() + self._pulse_s  # it may be lost, and so may its echo
+            while self._stalled and nonce == self._rechecks and self._world.now() < again_at:
                 yield False
 
     def _finish_phase(self) -> Iterator[bool]:
@@ -266,7 +290,7 @@ class HostPass:
     def _check_roll(self, roll: m.RollCall) -> None:
         if self._roll or "secret" in self._hearing or self._secret is None:
             raise Rejected("second_roll_call" if self._roll else "early_roll_call")
-        if roll.homes < self._fleet.min_homes:
+        if roll.homes < self._fleet.fewest_homes:
             raise Rejected("too_few_homes")
         agents, out = len(self.alive), self.wiring.out
         view(roll.present, np.bool_, agents)
@@ -283,7 +307,7 @@ class HostPass:
         ):
             raise Rejected("impossible_roll_call")
 
-    def _answer(self, ask: m.Ask) -> None:
+    def _answer(self, ask: m.Ask) -> m.Answer:
         if self._testimony is None or len(ask.wanted) != len(Fact):
             raise Rejected("early_settlement")
         wanted = {fact: view(about, np.int32) for fact, about in zip(Fact, ask.wanted, strict=True)}
@@ -291,10 +315,15 @@ class HostPass:
             given, rows = self._testimony.answer(ask.step, view(ask.evicted, np.int32), wanted, self.alive)
         except Improper as error:
             raise Rejected(*error.args) from error
-        answer = m.Answer(self.announce.pass_id, ask.step, [*map(pack, given)], [*map(pack, rows)])
-        self._tell_leader(answer)
+        return m.Answer(self.announce.pass_id, ask.step, [*map(pack, given)], [*map(pack, rows)])
 
-    def _dispatch(self, propose: m.Propose) -> None:
+    def _statement(self) -> m.Statement:
+        if self._testimony is None:
+            raise Rejected("early_inspection")
+        books = self._testimony.public_columns(self._columns, self.alive)
+        return m.Statement(self.announce.pass_id, pack(self.alive.copy()), [*map(pack, books)])
+
+    def _dispatch(self, propose: m.Propose) -> m.Dispatch:
         """Only generators answer. Their setpoints are public, and a home's never is."""
         if self._testimony is None or not self.announce.exact:
             raise Rejected("early_proposal")
@@ -304,17 +333,19 @@ class HostPass:
         rows_kw = row_setpoints_kw(bids, propose.price_lo, propose.price_hi, propose.fill, self._fleet.limits)
         setpoints_kw = np.bincount(np.searchsorted(generators, bids.agent), rows_kw, len(generators))
         answer = dict(zip(generators.tolist(), map(float, setpoints_kw), strict=True))
-        self._tell_leader(m.Dispatch(self.announce.pass_id, answer))
+        return m.Dispatch(self.announce.pass_id, answer)
 
     def _pulse(self) -> None:
         now = self._world.now()
         if now - self._neighbours.sent_at >= self._pulse_s:
             self._neighbours.pulse()
-        stuck_on_disk = (
-            not self._noted.done() and now - self._began_at > _DISK_PATIENCES * self.announce.patience_s
-        )
-        if self._owing and not stuck_on_disk and now - self._told_leader_at >= self._pulse_s:
-            self._tell_leader(m.Pulse(self.announce.pass_id, self._neighbours.rounds_sent))
+        if self._replies.owing and now - self._told_leader_at >= self._pulse_s:
+            self._heartbeat()
+
+    def _heartbeat(self) -> None:
+        on_disk = not self._noted.done()
+        if not on_disk or self._world.now() - self._began_at <= _DISK_PATIENCES * self.announce.patience_s:
+            self._replies.heartbeat(on_disk, self._neighbours.waiting_for)
 
     def _note_stall(self) -> None:
         if "secret" not in self._hearing:  # the roll call may be out
@@ -322,15 +353,11 @@ class HostPass:
 
     def _tell_leader(self, message: m.Message) -> None:
         now = self._world.now()
-        if self._owing and now - self._told_leader_at > _PULSES_IN_A_STALL * self._pulse_s:
+        if self._replies.owing and now - self._told_leader_at > _PULSES_IN_A_STALL * self._pulse_s:
             self._note_stall()
         self._told_leader_at = now
         self._world.send([self.leader], message)
 
-    def _report(self, message: m.Present | m.Report) -> None:
-        self._owing = False
-        self._tell_leader(message)
-
-    def _refuse(self, reason: str) -> None:
+    def _refuse(self, reason: m.RefusalReason) -> None:
         self._tell_leader(m.Refusal(self.announce.pass_id, reason, self.announce.number))
         self.alive[:] = False

@@ -1,19 +1,27 @@
 """A host's disk: for each interval its frozen bids, the passes it joined, the record, and its setpoints."""
 
+import errno
 import os
 from pathlib import Path
 from typing import Literal, Protocol, get_args
 
+from hushgrid.host.journal_entry import Damaged, unwrap, wrap
 from hushgrid.wire.files import sync
 
 Kind = Literal["bids", "passes", "record", "setpoints"]
+SET_ASIDE_FOLDER = "set-aside"
+_UNREADABLE = (errno.EIO, errno.EISDIR, errno.EBADMSG)
 
 
 class Journal(Protocol):
     def save(self, kind: Kind, interval: int, data: bytes) -> None:
         """Durably and atomically replace an entry. Raises `OSError` if the disk can't."""
 
-    def load(self, kind: Kind, interval: int) -> bytes | None: ...
+    def load(self, kind: Kind, interval: int) -> bytes | None:
+        """Raises `Damaged` unless it is exactly what was saved."""
+
+    def set_aside(self, kind: Kind, interval: int) -> None:
+        """Take an entry out of the journal, but keep it for whoever looks into the damage."""
 
     def intervals(self, kind: Kind) -> list[int]:
         """Ascending."""
@@ -38,17 +46,27 @@ class FileJournal:
                 (folder / str(old)).unlink()
         draft = folder / "draft"
         with os.fdopen(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
-            file.write(data)
+            file.write(wrap(f"{kind}/{interval}", data))
             file.flush()
             os.fsync(file.fileno())
         draft.replace(folder / str(interval))
         sync(folder)
 
     def load(self, kind: Kind, interval: int) -> bytes | None:
+        name = f"{kind}/{interval}"
         try:
-            return (self._folder / kind / str(interval)).read_bytes()
+            return unwrap(name, (self._folder / name).read_bytes())
         except FileNotFoundError:
             return None
+        except OSError as error:
+            if error.errno not in _UNREADABLE:
+                raise
+            raise Damaged(f"{name} can't be read ({error.strerror})") from error
+
+    def set_aside(self, kind: Kind, interval: int) -> None:
+        folder = self._folder / SET_ASIDE_FOLDER
+        folder.mkdir(mode=0o700, exist_ok=True)
+        (self._folder / kind / str(interval)).replace(folder / f"{kind}-{interval}")
 
     def intervals(self, kind: Kind) -> list[int]:
         try:

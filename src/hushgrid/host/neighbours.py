@@ -2,10 +2,13 @@
 
 Every link carries something in every open round, so that its receiver need not guess. While a host waits, it
 sends pulses instead: a host that is held up then looks different from one that is gone, and one silence
-does not spread through the graph.
+does not spread through the graph. But pulses do not buy time without end: the waiting in each phase has a
+limit, and a neighbour that runs it out is no longer waited for. That never costs exactness. In the secret
+rounds its unheard edges are void, and in the open rounds the settlement collects what is left on them.
 """
 
 from collections.abc import Collection, Iterable
+from dataclasses import dataclass, field
 from typing import Literal
 
 import numpy as np
@@ -13,17 +16,32 @@ import numpy as np
 from hushgrid.consensus.wiring import Wiring
 from hushgrid.market.units import Flags, Index, Ints
 from hushgrid.wire.messages import Announce, Pulse, Shares, pack, view
+from hushgrid.wire.patience import SHORT_PATIENCE, STEPS_A_PHASE
 from hushgrid.wire.world import Peer, Rejected, World
 
 Phase = Literal["secret", "will", "open"]
 
 _PULSES_FOR_A_DEAD_LINK = 3
+_PULSES_A_ROUND = 2  # a lost frame is made good by the next pulse
+_OWN_TIME_FACTOR = 2  # a neighbour may be three times as slow as this host
+
+
+@dataclass
+class LinkHistory:
+    """Neighbours that have cost this host its patience, and get little of it in later passes."""
+
+    dead: set[int] = field(default_factory=set)
+    """Their link timed out, and has carried nothing since."""
+    slow: set[int] = field(default_factory=set)
+    """They ran the limit out, and have not since got through the secret rounds in time."""
 
 
 class Neighbours:
-    def __init__(self, world: World, wiring: Wiring, announce: Announce, dead: set[int]) -> None:
-        """`dead` outlives the pass: hosts whose link timed out, and has carried nothing since."""
-        self._dead = dead
+    def __init__(
+        self, world: World, wiring: Wiring, announce: Announce, history: LinkHistory, step_s: float
+    ) -> None:
+        """`step_s` is how much longer than this host the largest one may need for a step."""
+        self._history, self._step_s = history, step_s
         self._world, self._wiring, self._announce = world, wiring, announce
         off_roster = set(announce.off_roster)
         self._out = {host: edges for host, edges in wiring.out.links.items() if host not in off_roster}
@@ -31,6 +49,9 @@ class Neighbours:
         self._heard_at = dict.fromkeys(self._rounds_heard, world.now())
         self.rounds_sent = 0
         self.sent_at = world.now()
+        self.too_slow: list[int] = []
+        self._blocked_at: float | None = None
+        self._begin_phase()
 
     def send(self, phase: Phase, host: int, edges: Ints, totals: Ints) -> None:
         """Some of this round's messages on one link. `edges` are out-edges, ascending."""
@@ -70,23 +91,53 @@ class Neighbours:
             raise Rejected("unknown_edge")
         return edges + link.start, view(shares.totals, np.int64, len(edges), columns)
 
+    @property
+    def waiting_for(self) -> list[int]:
+        return [host for host, rounds in self._rounds_heard.items() if rounds < self.rounds_sent]
+
     def caught_up(self) -> bool:
         """Whether every link has delivered as many rounds as this host has sent, or has been given up on."""
-        announce, now = self._announce, self._world.now()
-        behind = [host for host, rounds in self._rounds_heard.items() if rounds < self.rounds_sent]
-        for host in behind:
-            patience_s = (
-                _PULSES_FOR_A_DEAD_LINK * announce.pulse_s if host in self._dead else announce.patience_s
-            )
-            if now - self._heard_at[host] <= patience_s:
-                return False
-            self._dead.add(host)
-            del self._rounds_heard[host]
-        return True
+        now = self._world.now()
+        if self._blocked_at is not None:
+            self._waited_s += now - self._blocked_at
+        for host in self.waiting_for:
+            if now - self._heard_at[host] > self._silence_allowed_s(host):
+                self._history.dead.add(host)
+                del self._rounds_heard[host]
+            elif self._waited_s > self._wait_allowed_s(host):
+                self.too_slow.append(host)
+                del self._rounds_heard[host]
+        self._blocked_at = now if self.waiting_for else None
+        return self._blocked_at is None
+
+    def end_secret_rounds(self) -> list[int]:
+        """The neighbours that were too slow. It is their own fault: nobody waits in these rounds."""
+        self._history.slow -= self._rounds_heard.keys()
+        self._history.slow.update(self.too_slow)
+        return list(self.too_slow)
 
     def excuse(self, seconds: float) -> None:
         """This host was not listening for so long, which is no neighbour's fault."""
         self._heard_at = {host: at + seconds for host, at in self._heard_at.items()}
+        if self._blocked_at is not None:
+            self._blocked_at = min(self._blocked_at + seconds, self._world.now())
+
+    def _silence_allowed_s(self, host: int) -> float:
+        dead = host in self._history.dead
+        return _PULSES_FOR_A_DEAD_LINK * self._announce.pulse_s if dead else self._announce.patience_s
+
+    def _wait_allowed_s(self, host: int) -> float:
+        rounds = self.rounds_sent - self._first_round
+        own_s = self._world.now() - self._phase_began_at - self._waited_s
+        patience_s = self._announce.patience_s * (SHORT_PATIENCE if host in self._history.slow else 1.0)
+        lost_s = _PULSES_A_ROUND * self._announce.pulse_s * (rounds if self._first_round else 1)
+        return patience_s + lost_s + _OWN_TIME_FACTOR * own_s + self._step_s * (STEPS_A_PHASE + rounds)
+
+    def _begin_phase(self) -> None:
+        self._phase_began_at = self._world.now()
+        self._first_round = self.rounds_sent
+        self._waited_s = 0.0
+        self._blocked_at = None
 
     def forget(self, hosts: Collection[int]) -> None:
         for host in hosts:
@@ -99,3 +150,4 @@ class Neighbours:
         self._out = {host: link for host, link in self._out.items() if counted_out[link].any()}
         self._rounds_heard = {h: n for h, n in self._rounds_heard.items() if counted_in[into[h]].any()}
         self._heard_at = dict.fromkeys(self._heard_at, self._world.now())
+        self._begin_phase()

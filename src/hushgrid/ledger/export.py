@@ -1,6 +1,6 @@
 """Records as JSON lines, CSV or Parquet, a few at a time, and back again from JSON lines.
 
-All three have the fields of `Record.to_json`. In CSV, `generators` and `left_out` are JSON in their cells.
+All three have the fields of `Record.to_json`. In CSV, the map and the lists are JSON in their cells.
 """
 
 import csv
@@ -14,7 +14,7 @@ import msgspec
 import numpy as np
 
 from hushgrid.ledger.chain import BrokenChain
-from hushgrid.ledger.record import Record, pack_agents
+from hushgrid.ledger.record import BadRecord, Record, pack_agents, parse_record
 
 _COLUMNS = {
     "interval": "int64",
@@ -35,17 +35,26 @@ _COLUMNS = {
     "pass_id": "uint64",
     "homes": "int64",
     "homes_enrolled": "int64",
+    "total_lo_kw": "double",
+    "total_hi_kw": "double",
+    "bound_kw": "double",
+    "not_acted": "list",
+    "version": "int64",
     "prev_hash": "string",
     "hash": "string",
 }
+_NESTED = [name for name, kind in _COLUMNS.items() if kind in ("map", "list")]
 _ROW_GROUP_RECORDS = 96
+
+_Agents = list[Annotated[int, msgspec.Meta(ge=0, lt=1 << 25)]]
 
 
 class _Derived(msgspec.Struct):
     """What a line has beyond the record's own fields."""
 
     hash: str
-    left_out: list[Annotated[int, msgspec.Meta(ge=0, lt=1 << 25)]]
+    left_out: _Agents
+    not_acted: _Agents = []
 
 
 def jsonl_lines(records: Iterable[Record]) -> Iterator[bytes]:
@@ -57,7 +66,7 @@ def csv_lines(records: Iterable[Record]) -> Iterator[bytes]:
     yield _csv_line(_COLUMNS)
     for record in records:
         row = record.to_json()
-        nested = {name: msgspec.json.encode(row[name]).decode() for name in ("generators", "left_out")}
+        nested = {name: msgspec.json.encode(row[name]).decode() for name in _NESTED}
         yield _csv_line(nested.get(name, row[name]) for name in _COLUMNS)
 
 
@@ -77,20 +86,18 @@ def from_jsonl(lines: Iterable[bytes]) -> Iterator[Record]:
     """Rebuilds each record's hashed bytes from its fields, and holds them against the line's `hash`."""
     for number, line in enumerate(lines, 1):
         try:
-            fields = msgspec.json.decode(line, type=dict[str, Any])
+            fields = {"version": 1} | msgspec.json.decode(line, type=dict[str, Any])
             derived = msgspec.convert(fields, _Derived)
             fields["packed_left_out"] = pack_agents(np.array(derived.left_out, np.int32))
-            record = msgspec.convert(fields, _ByName, str_keys=True)
-        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+            fields["packed_not_acted"] = pack_agents(np.array(derived.not_acted, np.int32))
+            claimed = msgspec.convert(fields, Record, str_keys=True)
+            record = parse_record(claimed.body)  # without any fields that its version does not hash
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, BadRecord) as error:
             raise BrokenChain(f"line {number} is not a record: {error}") from error
-        rebuilt = Record(**msgspec.structs.asdict(record))
-        if rebuilt.hash != derived.hash or rebuilt.left_out.tolist() != derived.left_out:
+        rebuilt = _Derived(record.hash, record.left_out.tolist(), record.not_acted.tolist())
+        if record != claimed or rebuilt != derived:
             raise BrokenChain(f"line {number}: record {record.interval} does not match its hash")
-        yield rebuilt
-
-
-class _ByName(Record, frozen=True, array_like=False):
-    """A record decoded from an object instead of an array."""
+        yield record
 
 
 def _csv_line(cells: Iterable[object]) -> bytes:

@@ -1,8 +1,11 @@
 """The one record of an interval, and the chain that records form.
 
-The hashed bytes, a record's `body`, are the MessagePack array of its fields in the order below. Its `hash`
-is their SHA-256 in hex. It holds no home's setpoint: each home derives its own from `price_lo`,
-`price_hi`, `fill` and its saved bid.
+The hashed bytes, a record's `body`, are a MessagePack array: its version, then the fields that `FIELDS` lists
+for that version. (Version 1 had no number.) Its `hash` is their SHA-256 in hex. A release may only add a
+version, so every older ledger stays readable, and one chain may hold several.
+
+A record holds no home's setpoint: each home derives its own from `price_lo`, `price_hi`, `fill` and its
+saved bid.
 """
 
 import hashlib
@@ -15,6 +18,16 @@ import numpy as np
 
 from hushgrid.market.units import Index
 
+VERSION = 2
+_FIRST_FIELDS = (
+    "interval", "status", "reason", "price", "homes_kw", "generators", "packed_left_out", "imbalance_kw",
+    "passes", "rounds", "gate_closed_at", "committed_at", "prev_hash", "price_lo", "price_hi", "fill",
+    "pass_id", "homes", "homes_enrolled",
+)  # fmt: skip
+FIELDS = {
+    1: _FIRST_FIELDS,
+    2: ("version", *_FIRST_FIELDS, "total_lo_kw", "total_hi_kw", "bound_kw", "packed_not_acted"),
+}
 _MAX_AGENTS = 1 << 25
 
 
@@ -26,12 +39,14 @@ class NewerRecord(BadRecord):
     """A record in a format from a later release. It is not damaged."""
 
 
-class Record(msgspec.Struct, frozen=True, array_like=True, dict=True, kw_only=True):
+class Record(msgspec.Struct, frozen=True, dict=True, kw_only=True):
+    version: int = VERSION
     interval: int
     status: Literal["fresh", "stale"]
     reason: str | None = None
     price: float | None = None
     homes_kw: float = 0.0
+    """The certified net power at `fill`, less the generators' setpoints."""
     generators: dict[int, float] = {}
     packed_left_out: bytes = b""
     """See `pack_agents`."""
@@ -53,10 +68,21 @@ class Record(msgspec.Struct, frozen=True, array_like=True, dict=True, kw_only=Tr
     homes: int = 0
     """How many took part."""
     homes_enrolled: int = 0
+    total_lo_kw: float | None = None
+    total_hi_kw: float | None = None
+    """The participants' net power at `price_lo` and at `price_hi`, as the consensus found it."""
+    bound_kw: float | None = None
+    """The certificate's bound on the error of each."""
+    packed_not_acted: bytes = b""
+    """Participants of the interval *before* that had not said that they acted on its record."""
+
+    def __post_init__(self) -> None:
+        if self.version not in FIELDS:
+            raise ValueError(f"this release reads records up to version {VERSION}, not {self.version}")
 
     @cached_property
     def body(self) -> bytes:
-        return msgspec.msgpack.encode(self)
+        return msgspec.msgpack.encode([getattr(self, name) for name in FIELDS[self.version]])
 
     @cached_property
     def hash(self) -> str:
@@ -64,10 +90,18 @@ class Record(msgspec.Struct, frozen=True, array_like=True, dict=True, kw_only=Tr
 
     @property
     def left_out(self) -> Index:
-        if not self.packed_left_out:
-            return np.empty(0, np.int32)
-        bitmap = zlib.decompressobj().decompress(self.packed_left_out, _MAX_AGENTS // 8)
-        return np.flatnonzero(np.unpackbits(np.frombuffer(bitmap, np.uint8)).view(np.bool_)).astype(np.int32)
+        return unpack_agents(self.packed_left_out)
+
+    @property
+    def not_acted(self) -> Index:
+        return unpack_agents(self.packed_not_acted)
+
+    @property
+    def net_kw(self) -> float | None:
+        """What the participants' setpoints add up to, by the certified totals. It should be zero."""
+        if self.total_lo_kw is None or self.total_hi_kw is None or self.fill is None:
+            return None
+        return self.total_lo_kw + self.fill * (self.total_hi_kw - self.total_lo_kw)
 
     def follows(self, previous: "Record | None") -> bool:
         if previous is None:
@@ -77,8 +111,9 @@ class Record(msgspec.Struct, frozen=True, array_like=True, dict=True, kw_only=Tr
     def to_json(self) -> dict[str, object]:
         """A line of `ledger.jsonl`."""
         fields = msgspec.structs.asdict(self)
-        del fields["packed_left_out"]
-        return fields | {"left_out": self.left_out.tolist(), "hash": self.hash}
+        del fields["packed_left_out"], fields["packed_not_acted"]
+        agents = {"left_out": self.left_out.tolist(), "not_acted": self.not_acted.tolist()}
+        return fields | agents | {"hash": self.hash}
 
 
 def pack_agents(agents: Index) -> bytes:
@@ -90,12 +125,38 @@ def pack_agents(agents: Index) -> bytes:
     return zlib.compress(np.packbits(bitmap).tobytes(), 6)
 
 
+def unpack_agents(packed: bytes) -> Index:
+    bitmap = np.frombuffer(_inflate(packed), np.uint8)
+    return np.flatnonzero(np.unpackbits(bitmap).view(np.bool_)).astype(np.int32)
+
+
 def parse_record(body: bytes) -> Record:
     try:
-        record = msgspec.msgpack.decode(body, type=Record)
-        zlib.decompressobj().decompress(record.packed_left_out, _MAX_AGENTS // 8)
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, zlib.error) as error:
+        values = msgspec.msgpack.decode(body, type=list)
+        version = _version_of(values)
+        record = msgspec.convert(
+            {"version": version, **dict(zip(FIELDS[version], values, strict=True))}, Record
+        )
+        _inflate(record.packed_left_out)
+        _inflate(record.packed_not_acted)
+    except (msgspec.DecodeError, ValueError, RecursionError, zlib.error) as error:
         raise BadRecord(str(error)) from error
     if record.body != body:
         raise BadRecord("the record is not in its canonical form")
     return record
+
+
+def _version_of(values: list[object]) -> int:
+    """A later version has more fields, which tells it from a damaged version number."""
+    match values:
+        case [int(), str(), *_]:
+            return 1
+        case [int(version), *_] if version in FIELDS:
+            return version
+        case [int(version), *_] if version > VERSION and len(values) > len(FIELDS[VERSION]):
+            raise NewerRecord(f"it is of version {version}, and this release reads up to {VERSION}: upgrade")
+    raise BadRecord("it has no version that exists")
+
+
+def _inflate(packed: bytes) -> bytes:
+    return zlib.decompressobj().decompress(packed, _MAX_AGENTS // 8)

@@ -21,3 +21,7 @@ def open_record(signed: SignedRecord, membership: Membership) -> Record:
 
 def _statement(record: Record) -> bytes:
     return b"hushgrid committed " + record.hash.encode()
+
+
+def by_revoked_key(signed: SignedRecord, membership: Membership) -> bool:
+    return False

@@ -43,6 +43,12 @@ class Bracket:
     price_lo: float
     price_hi: float
     fill: float
+    total_lo_kw: float
+    total_hi_kw: float
+
+    @property
+    def net_kw(self) -> float:
+        return self.total_lo_kw + self.fill * (self.total_hi_kw - self.total_lo_kw)
 
 
 @dataclass(frozen=True)
@@ -120,10 +126,11 @@ class Search:
             return Imbalance("shortage", float(totals_kw[-1]))
         if probes[0] < self._floor and totals_kw[0] < -bound_kw - resolution_kw:
             return Imbalance("surplus", float(totals_kw[0]))
-        balanced = probes[np.abs(totals_kw) <= bound_kw + resolution_kw]
+        balanced = np.flatnonzero(np.abs(totals_kw) <= bound_kw + resolution_kw)
         if len(balanced) and bound_kw <= resolution_kw:
-            price = float(balanced[np.argmin(np.abs(balanced - self._last_price))])
-            return Bracket(min(max(price, self._floor), self._cap), price, price, 0.0)
+            nearest = balanced[np.argmin(np.abs(probes[balanced] - self._last_price))]
+            price, total_kw = float(probes[nearest]), float(totals_kw[nearest])
+            return Bracket(min(max(price, self._floor), self._cap), price, price, 0.0, total_kw, total_kw)
         cells = np.array([to_cells(price) for price in probes.tolist()])
         if len(short) and len(long):
             self._shape = cells, totals_kw
@@ -185,4 +192,4 @@ class Search:
             return None
         fill = short_kw / (short_kw - long_kw)
         price = min(max(low + fill * (high - low), high - reach, self._floor), low + reach, self._cap)
-        return Bracket(price, low, high, fill)
+        return Bracket(price, low, high, fill, short_kw, long_kw)

@@ -1,6 +1,6 @@
 """What each device does in one interval."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Self
 
 import msgspec
@@ -41,6 +41,20 @@ class Setpoints:
 
     def select(self, rows: Flags) -> "Setpoints":
         return Setpoints(self.interval, self.hash, self.price, self.names, *(c[rows] for c in self._columns))
+
+    def remembering(self, older: "Setpoints | None") -> "Setpoints":
+        """With the older setpoints of agents that have none here. A missing bid must not erase them."""
+        if older is None:
+            return self
+        kept = older.select(~np.isin(older.agent, self.agent) & ~older.expired)
+        if not len(kept.agent):
+            return self
+        names = tuple(dict.fromkeys(self.names + kept.names))
+        codes = np.array([names.index(name) for name in kept.names], np.int32)
+        stale_for = kept.stale_for + np.int32(self.interval - kept.interval)
+        aged = replace(kept, device=codes[kept.device], stale_for=stale_for)
+        columns = (np.concatenate(pair) for pair in zip(self._columns, aged._columns, strict=True))
+        return Setpoints(self.interval, self.hash, self.price, names, *columns)
 
     @property
     def _columns(self) -> tuple[np.ndarray, ...]:

@@ -2,14 +2,20 @@
 
 Arrays travel as little-endian bytes. Their rows follow orders that both ends derive from the graph: a
 host's agents ascending, and its in-edges and out-edges by edge number. `view` checks an array's size.
+
+Any message may be lost, duplicated or late. So the leader repeats what it sends until it is answered, and
+every message says enough about its occasion to be recognised when it is out of date.
 """
 
-from typing import Annotated, Literal, TypeVar
+from typing import Annotated, Literal, NamedTuple, TypeVar
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+VERSION = 2
+"""Every frame starts with it. Nodes of different versions do not talk to each other."""
+MAX_PASSES = 1000
 MAX_PROBES = 8192
 MAX_ROUNDS = 30_000
 
@@ -27,6 +33,10 @@ class Malformed(Exception):
     """Bytes that are not a message, or an array of the wrong size."""
 
 
+class OtherVersion(Malformed):
+    """A frame from a node that runs another release."""
+
+
 class _Message(msgspec.Struct, frozen=True, tag=True, array_like=True):
     pass
 
@@ -37,27 +47,46 @@ class SignedRecord(msgspec.Struct, frozen=True, array_like=True):
     signature: bytes
 
 
-Records = Annotated[list[SignedRecord], msgspec.Meta(max_length=4096)]
+Records = Annotated[list[SignedRecord], msgspec.Meta(max_length=256)]
+
+
+class Acted(_Message, frozen=True):
+    """Where a host stands. It answers each `Commit` and `NewDirectory` with this, once it is dealt with."""
+
+    life: int
+    """Drawn afresh whenever the host reads its journal back, since it may then have gone back in time."""
+    uptime_s: Seconds
+    """Its monotonic clock, which also puts these messages in order."""
+    clock: Seconds
+    version: Count
+    next_interval: Count
+    """The first interval for which the host has no record."""
+    idle: bytes
+    """int32: its agents that did not move to a fresh setpoint on the newest record."""
+    stall_s: Seconds
+    """The longest that the host has lately been kept from running."""
+    damaged: Count
+    """How many files of its journal it has lately had to set aside."""
 
 
 class Summon(_Message, frozen=True):
     """A leader asks a host where it stands, and for any records that it holds from `records_from` on."""
 
     records_from: Count
+    nonce: int = 0
 
 
 class Hello(_Message, frozen=True):
-    version: Count
-    next_interval: Count
-    """The first interval for which the host has no record."""
+    nonce: int
+    """The summons' own."""
+    standing: Acted
     head_hash: str | None
     records: Records
     """Records that the ledger should have had."""
     pass_interval: Count
-    pass_number: Count
+    pass_number: Annotated[int, msgspec.Meta(ge=0, le=MAX_PASSES)]
     """The newest pass that the host has seen, or zero."""
     gate_closed_at: Seconds
-    clock: Seconds
     exact_roll: bytes = b""
     """bool by agent: who was present in that interval's latest exact pass, if the host remembers one."""
 
@@ -89,16 +118,50 @@ class Announce(_Message, frozen=True):
     """How often to show that a host which is waiting is still there."""
 
 
-class _InPass(_Message, frozen=True):
+class InPass(_Message, frozen=True):
     pass_id: int
 
 
-class Refusal(_InPass, frozen=True):
-    reason: Annotated[str, msgspec.Meta(max_length=64)]
+RefusalReason = Literal[
+    "replayed_announcement", "not_caught_up", "other_directory", "impossible_announcement",
+    "too_many_passes", "too_few_homes", "second_exact_total", "no_bids", "journal_failed", "left_the_pass",
+]  # fmt: skip
+
+
+class Refusal(InPass, frozen=True):
+    reason: RefusalReason
     pass_number: Count
 
 
-class Shares(_InPass, frozen=True):
+class Turn(NamedTuple):
+    """Names one of the leader's requests in a pass, and the reply to it."""
+
+    request: Literal["Announce", "RollCall", "Ask", "Inspect", "Propose"]
+    step: Count = 0
+
+
+class Poll(InPass, frozen=True):
+    """Asks for a `Progress`. A quiet one follows each request, and is answered only if that was lost."""
+
+    turn: Turn
+    quiet: bool
+
+
+class Progress(InPass, frozen=True):
+    """A host's heartbeat to the leader. One also follows each reply, so that a lost reply shows at once."""
+
+    turn: Turn
+    state: Literal["missing", "on_disk", "working", "answered"]
+    waiting_for: Hosts = []
+
+
+class Repeat(InPass, frozen=True):
+    """The reply was lost: send it again."""
+
+    turn: Turn
+
+
+class Shares(InPass, frozen=True):
     """One round's messages from the agents of one host to their neighbours on another."""
 
     phase: Literal["secret", "will", "open"]
@@ -110,26 +173,28 @@ class Shares(_InPass, frozen=True):
     """int64, a row for each of `edges`: the edge's running total, or its sender's will."""
 
 
-class Pulse(_InPass, frozen=True):
+class Pulse(InPass, frozen=True):
     """Still here, and has sent this many rounds."""
 
     rounds_sent: Round
 
 
-class Gone(_InPass, frozen=True):
+class Gone(InPass, frozen=True):
     """Wait no longer for these hosts."""
 
     hosts: Hosts
 
 
-class Present(_InPass, frozen=True):
+class Present(InPass, frozen=True):
     alive: memoryview
     """bool by agent."""
     heard: memoryview
     """int8 by in-edge: the newest secret round heard, or -1."""
+    too_slow: Hosts = []
+    """Neighbours that were still sending when the time for the secret rounds ran out."""
 
 
-class RollCall(_InPass, frozen=True):
+class RollCall(InPass, frozen=True):
     """One host's part of the roll call."""
 
     homes: Count
@@ -148,13 +213,13 @@ class RollCall(_InPass, frozen=True):
     """int16 by agent when gathering: the open round in which it first passes its mass on."""
 
 
-class Recheck(_InPass, frozen=True):
+class Recheck(InPass, frozen=True):
     """A host that has stalled asks whether its roll call still stands. The coordinator echoes it if so."""
 
     nonce: Count
 
 
-class Report(_InPass, frozen=True):
+class Report(InPass, frozen=True):
     """The open rounds are over, and the books are closed."""
 
     alive: memoryview
@@ -169,7 +234,7 @@ class Report(_InPass, frozen=True):
     """bool by in-edge: the sender's will is held."""
 
 
-class Ask(_InPass, frozen=True):
+class Ask(InPass, frozen=True):
     """One step of the settlement. Each array in `wanted` is int32: positions of agents or edges."""
 
     step: Count
@@ -179,7 +244,7 @@ class Ask(_InPass, frozen=True):
     """One for each `consensus.settlement.Fact`."""
 
 
-class Answer(_InPass, frozen=True):
+class Answer(InPass, frozen=True):
     step: Count
     given: Arrays
     """bool for each thing wanted."""
@@ -187,7 +252,18 @@ class Answer(_InPass, frozen=True):
     """int64, a row for each thing given."""
 
 
-class Propose(_InPass, frozen=True):
+class Inspect(InPass, frozen=True):
+    """The certificate has failed. Asks for every book's canaries and weight, which are public numbers."""
+
+
+class Statement(InPass, frozen=True):
+    alive: memoryview
+    """bool by agent."""
+    books: Arrays
+    """int64, for each `consensus.inspection.SHOWN` fact: a row for each agent or edge."""
+
+
+class Propose(InPass, frozen=True):
     """Asks a host's generators for their setpoints."""
 
     price_lo: Price
@@ -195,7 +271,7 @@ class Propose(_InPass, frozen=True):
     fill: Annotated[float, msgspec.Meta(ge=0, le=1)]
 
 
-class Dispatch(_InPass, frozen=True):
+class Dispatch(InPass, frozen=True):
     generators: Annotated[
         dict[Count, Annotated[float, msgspec.Meta(ge=-1e8, le=1e8)]], msgspec.Meta(max_length=1 << 17)
     ]
@@ -207,32 +283,40 @@ class Commit(_Message, frozen=True):
     records: Records
     newest: bool
     """The last of them is the ledger's head, so devices may act on it."""
-
-
-class Acted(_Message, frozen=True):
-    next_interval: Count
+    life: int
+    """Of the host, as it last said. To a host that has restarted since, `newest` means nothing."""
     clock: Seconds
-    stall_s: Seconds = 0.0
-    """The longest that the host has lately been kept from running."""
+    """The market's time when this was sent."""
+    uptime_s: Seconds
+    """The host's monotonic clock stood at least here by then. So the host can bound the time in transit."""
 
 
+Request = Announce | RollCall | Ask | Inspect | Propose
+Reply = Present | Report | Answer | Statement | Dispatch
 Message = (
-    Summon | Hello | NewDirectory | Announce | Refusal | Shares | Pulse | Gone | Present | RollCall
-    | Recheck | Report | Ask | Answer | Propose | Dispatch | Commit | Acted
+    Request | Reply | Summon | Hello | NewDirectory | Refusal | Poll | Progress | Repeat
+    | Shares | Pulse | Gone | Recheck | Commit | Acted
 )  # fmt: skip
 
+_PREFIX = msgspec.msgpack.encode((VERSION, None))[:-1]
 _encoder = msgspec.msgpack.Encoder()
-_decoder: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
+_decoder: msgspec.msgpack.Decoder[tuple[int, Message]] = msgspec.msgpack.Decoder(tuple[int, Message])
+
+
+def turn_of(request: Request) -> Turn:
+    return Turn(type(request).__name__, request.step if isinstance(request, Ask) else 0)  # type: ignore[arg-type]
 
 
 def encode(message: Message) -> bytes:
-    return _encoder.encode(message)
+    return _encoder.encode((VERSION, message))
 
 
 def decode(frame: bytes | bytearray | memoryview) -> Message:
     """Arrays in the result point into `frame`, so it must not be reused."""
+    if frame[: len(_PREFIX)] != _PREFIX:
+        raise OtherVersion(f"the frame is not of version {VERSION}")
     try:
-        return _decoder.decode(frame)
+        return _decoder.decode(frame)[1]
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise Malformed(str(error)) from error
 
@@ -241,7 +325,7 @@ def pack(array: NDArray[np.generic]) -> memoryview:
     return np.ascontiguousarray(array).reshape(-1).view(np.uint8).data
 
 
-def view(data: memoryview, kind: type[Scalar], *shape: int) -> NDArray[Scalar]:
+def view(data: memoryview | bytes, kind: type[Scalar], *shape: int) -> NDArray[Scalar]:
     """`data` as an array, of any length if no shape is given."""
     try:
         array = np.frombuffer(data, kind).reshape(shape or -1)

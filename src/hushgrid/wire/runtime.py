@@ -24,7 +24,7 @@ from hushgrid.wire.config import NodeConfig
 from hushgrid.wire.links import Links
 from hushgrid.wire.logs import log_to_stderr
 from hushgrid.wire.membership import FileMembership
-from hushgrid.wire.messages import Malformed, Message, decode, encode
+from hushgrid.wire.messages import Malformed, Message, OtherVersion, decode, encode
 from hushgrid.wire.names import parse_address, peer_name
 from hushgrid.wire.process import locked, take_port, tune_process
 from hushgrid.wire.world import Node, Peer, Rejected
@@ -165,6 +165,8 @@ class Runtime:
             return
         try:
             call(self._node)
+        except OtherVersion:
+            self.drop("other_version", peer)
         except Malformed:
             self.drop("malformed", peer)
         except Rejected as refusal:

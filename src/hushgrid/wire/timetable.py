@@ -14,6 +14,11 @@ class Timetable(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     intervals: int | None = None
     """Stop after this many."""
 
+    @property
+    def fresh_for_s(self) -> float:
+        """How long after its gate a record may be acted on: until its deadline and period are both over."""
+        return max(self.deadline_s, self.period_s or 0.0)
+
     def gate_at(self, interval: int) -> float | None:
         return None if self.period_s is None else self.first_gate_at + interval * self.period_s
 

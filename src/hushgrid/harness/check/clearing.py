@@ -26,8 +26,10 @@ def judge_fresh(
     terms: Terms, entry: Entry, taking_part: Flags, offers: Offers, conduct: Conduct, blame: Blame
 ) -> None:
     homes = int((taking_part & ~terms.generator).sum())
-    if homes < terms.min_homes:
-        blame.say(4, f"fresh with {homes} homes taking part, and min_homes is {terms.min_homes}")
+    if homes < terms.fewest_homes:
+        blame.say(
+            4, f"fresh with {homes} homes taking part; min_homes and min_share ask {terms.fewest_homes:g}"
+        )
     if entry.price is None or entry.price_lo is None or entry.price_hi is None or entry.fill is None:
         blame.say(2, "a fresh record lacks its price, price_lo, price_hi or fill")
         return
@@ -39,6 +41,7 @@ def judge_fresh(
         else offers.curves.most_kw(max(price, terms.price_floor))
         for price in (entry.price_lo, entry.price_hi)
     )
+    _judge_certified(entry, (from_kw, to_kw), taking_part, offers, blame)
     implied_kw = offers.by_device(from_kw + entry.fill * (to_kw - from_kw))
     scheduled = offers.made & taking_part[offers.agent]
     followed = scheduled & conduct.fresh
@@ -71,9 +74,27 @@ def judge_imbalance(terms: Terms, entry: Entry, taking_part: Flags, offers: Offe
 
 
 def could_clear(terms: Terms, agents: Flags, offers: Offers) -> bool:
-    if (agents & ~terms.generator).sum() < terms.min_homes:
+    if (agents & ~terms.generator).sum() < terms.fewest_homes:
         return False
     return not isinstance(solve(offers.curves_of(agents), terms.price_floor, terms.price_cap), Imbalance)
+
+
+def _judge_certified(
+    entry: Entry, rows_kw: tuple[Floats, Floats], taking_part: Flags, offers: Offers, blame: Blame
+) -> None:
+    """The record's two totals must be the participants' true ones, within its own bound."""
+    counted = taking_part[offers.row_agent]
+    for name, total_kw, row_kw in zip(
+        ("total_lo_kw", "total_hi_kw"), (entry.total_lo_kw, entry.total_hi_kw), rows_kw, strict=True
+    ):
+        true_kw = float(row_kw[counted].sum())
+        rounding_kw = BID_RESOLUTION_KW * int(taking_part.sum()) + float(offers.rounding_kw.max(initial=0.0))
+        if (
+            total_kw is None
+            or entry.bound_kw is None
+            or abs(total_kw - true_kw) > entry.bound_kw + rounding_kw
+        ):
+            blame.say(1, f"{name} is {total_kw} give or take {entry.bound_kw}, and the truth {true_kw:.10g}")
 
 
 def _judge_price(terms: Terms, price: float, taking_part: Flags, offers: Offers, blame: Blame) -> None:

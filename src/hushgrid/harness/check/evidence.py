@@ -1,5 +1,6 @@
 """What the judge is given, besides the bids and the records. Plain data."""
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Annotated, Self
@@ -29,13 +30,24 @@ class Terms:
     """Stale intervals in a row for which a device holds its setpoint."""
     clocks_jumped: bool = False
     """Times from different nodes, or from one, can't be compared. A `clock_jump` fault says the same."""
+    period_s: float | None = None
+    min_share: float = 0.0
+
+    @property
+    def fewest_homes(self) -> float:
+        return max(self.min_homes, round(self.min_share * int((~self.generator).sum()), 6))
+
+    @property
+    def fresh_for_s(self) -> float:
+        """After its gate: until a record's deadline and period are both over."""
+        return math.inf if self.deadline_s is None else max(self.deadline_s, self.period_s or 0.0)
 
 
 class Fault(msgspec.Struct, frozen=True):
     """A line of `faults.jsonl`. Any kind excuses its `agents` from taking part, from `interval` to `until`.
 
-    `slow_host` lasts the whole run unless it has an `until`. `disk_wipe` and `disk_rollback` also excuse
-    rows that are missing up to then. `clock_jump` turns the comparison of times off.
+    `slow_host` lasts the whole run unless it has an `until`. `disk_wipe`, `disk_rollback` and `disk_damage`
+    also excuse rows that are missing up to then. `clock_jump` turns the comparison of times off.
     """
 
     interval: Number

@@ -18,6 +18,7 @@ T = TypeVar("T")
 
 class _Summary(msgspec.Struct):
     deadline_s: float | None = None
+    period_s: float | None = None
 
 
 def check_run(scenario_folder: Path, run: Path) -> Verdict:
@@ -26,7 +27,15 @@ def check_run(scenario_folder: Path, run: Path) -> Verdict:
         raise BadInput(f"{run}: no such folder. Give the one that was passed to `hushgrid run --out`")
     settings, found = scenario.settings, Findings()
     market = settings.price_floor, settings.price_cap, settings.min_homes
-    terms = Terms(scenario.generator, settings.intervals, *market, _deadline_s(run / "summary.json", found))
+    summary = _summary(run / "summary.json", found)
+    terms = Terms(
+        scenario.generator,
+        settings.intervals,
+        *market,
+        summary.deadline_s,
+        period_s=summary.period_s,
+        min_share=settings.min_share,
+    )
     faults_file = run / "faults.jsonl"  # without it nobody has an excuse, which is the strict reading
     faults = list(_lines(faults_file, Fault, 5, found)) if faults_file.exists() else []
     records = _lines(run / "ledger.jsonl", dict[str, object], 3, found)
@@ -34,15 +43,15 @@ def check_run(scenario_folder: Path, run: Path) -> Verdict:
     return judge(terms, records, _in_order(scenario.each_interval()), _in_order(acts), faults, found)
 
 
-def _deadline_s(summary: Path, found: Findings) -> float | None:
+def _summary(summary: Path, found: Findings) -> _Summary:
     """A run that was cut short has no summary."""
     try:
-        return msgspec.json.decode(summary.read_bytes(), type=_Summary).deadline_s
+        return msgspec.json.decode(summary.read_bytes(), type=_Summary)
     except FileNotFoundError:
-        return None
+        return _Summary()
     except (OSError, msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         found.add(4, None, f"{summary} is damaged: {error}")
-        return None
+        return _Summary()
 
 
 def _lines(path: Path, kind: type[T], promise: int, found: Findings) -> Iterator[T]:

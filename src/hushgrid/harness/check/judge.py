@@ -78,10 +78,13 @@ class _Trial:
         up, healthy = self._excuses.stayed_up_and_healthy(interval)
         disk_lost = self._excuses.disk_lost(interval)[offers.agent]
 
-        _judge_rows(entry, taking_part, offers, conduct, disk_lost, blame)
+        ignored = _judge_rows(entry, taking_part, offers, conduct, disk_lost, blame)
         self._memory.judge_holding(offers, conduct, disk_lost, blame)
+        if terms.fresh_for_s == np.inf:
+            blame.devices(3, ignored, "a participant's device ignored its setpoint")
         if not terms.clocks_jumped:
             self._memory.judge_order(entry.committed_at, conduct, blame)
+            self._memory.judge_age(entry.gate_closed_at + terms.fresh_for_s, ignored, conduct, blame)
         if entry.status == "fresh":
             self._fresh += 1
             clearing.judge_fresh(terms, entry, taking_part, offers, conduct, blame)
@@ -120,10 +123,10 @@ class _Trial:
 
 def _judge_rows(
     entry: Entry, taking_part: Flags, offers: Offers, conduct: Conduct, disk_lost: Flags, blame: Blame
-) -> None:
-    """Exactly the scheduled devices have fresh rows."""
+) -> Flags:
+    """Only scheduled devices have fresh rows. Returns those that have a stale one, which needs an excuse."""
     scheduled = offers.made & taking_part[offers.agent] & (entry.status == "fresh")
     owed = scheduled & ~disk_lost
     blame.devices(3, owed & ~conduct.has_row, "a participant's device has no row")
-    blame.devices(3, owed & conduct.has_row & ~conduct.fresh, "a participant's device ignored its setpoint")
     blame.devices(4, conduct.fresh & ~scheduled, "a device that was not scheduled does not know it is stale")
+    return owed & conduct.has_row & ~conduct.fresh

@@ -12,6 +12,8 @@ import numpy as np
 from hushgrid.harness.check.devices import Blame, Conduct, Offers
 from hushgrid.market.units import Flags, Floats, Ints
 
+_CLOCK_ERROR_S = 0.05
+
 
 class Memory:
     """Arrays are by seat."""
@@ -25,6 +27,8 @@ class Memory:
         self._held_rows: Ints = np.empty(0, np.int64)
         self._confused: Flags = np.empty(0, np.bool_)
         self._acted_at: Floats = np.empty(0)
+        self._too_late_from: Floats = np.empty(0)
+        """It has called a record too late, so it can't have acted on anything before this time."""
 
     def make_room(self, before: Ints) -> None:
         if len(before):
@@ -34,6 +38,7 @@ class Memory:
             self._held_rows = np.insert(self._held_rows, before, 0)
             self._confused = np.insert(self._confused, before, False)
             self._acted_at = np.insert(self._acted_at, before, -np.inf)
+            self._too_late_from = np.insert(self._too_late_from, before, -np.inf)
 
     def judge_holding(self, offers: Offers, conduct: Conduct, disk_lost: Flags, blame: Blame) -> None:
         self._confused |= disk_lost
@@ -53,6 +58,18 @@ class Memory:
         blame.devices(3, early_s > 0, "a device acted before the record was committed", early_s=early_s)
         blame.devices(3, late_s > 0, "a device acted on an older record after this one", later_s=late_s)
         np.fmax(self._acted_at, conduct.acted_at, out=self._acted_at)
+
+    def judge_age(self, fresh_until: float, ignored: Flags, conduct: Conduct, blame: Blame) -> None:
+        """A participant follows its record if that comes in time, and only then."""
+        late_s = conduct.acted_at - fresh_until
+        blame.devices(
+            3, conduct.fresh & (late_s > 0), "a device took a record as fresh too late", late_s=late_s
+        )
+        if fresh_until < np.inf:
+            self._too_late_from[ignored] = fresh_until - _CLOCK_ERROR_S
+        early = conduct.acted_at < self._too_late_from
+        blame.devices(3, early, "a participant's device ignored its setpoint, which had come in time")
+        self._too_late_from[early] = -np.inf
 
     def _judge_held(self, seats: Ints, offers: Offers, conduct: Conduct, blame: Blame) -> None:
         least_kw, most_kw = (limit_kw[seats] for limit_kw in offers.limits_kw)

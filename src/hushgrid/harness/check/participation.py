@@ -13,7 +13,7 @@ from hushgrid.harness.check.evidence import Fault, Terms
 from hushgrid.harness.check.verdict import Findings
 from hushgrid.market.units import Flags, Index
 
-_DISK_LOSSES = ("disk_wipe", "disk_rollback")
+_DISK_LOSSES = ("disk_wipe", "disk_rollback", "disk_damage")
 _ONE_LEFT_OUT_IN = 200
 _TIMES_RUNNING = 3
 _TIMES_IN_ALL = 4

@@ -16,8 +16,9 @@ IMBALANCES = ("shortage", "surplus")
 
 
 class Entry(msgspec.Struct, frozen=True):
-    """A line of `ledger.jsonl`. All but the last field are hashed, in this order."""
+    """A line of `ledger.jsonl`. The fields up to `hash` are hashed, in this order."""
 
+    version: Literal[2]
     interval: int
     status: Literal["fresh", "stale"]
     reason: str | None
@@ -37,19 +38,27 @@ class Entry(msgspec.Struct, frozen=True):
     pass_id: int | None
     homes: int
     homes_enrolled: int
+    total_lo_kw: float | None
+    total_hi_kw: float | None
+    bound_kw: float | None
+    not_acted: list[Number]
     hash: str
 
 
 def hash_of(entry: Entry) -> str:
-    """SHA-256 of the fields as a MessagePack array, with `left_out` as a zlib-compressed bitmap."""
+    """SHA-256 of the fields as a MessagePack array, with lists of agents as zlib-compressed bitmaps."""
     fields = msgspec.structs.asdict(entry)
     del fields["hash"]
-    fields["left_out"] = b""
-    if entry.left_out:
-        bitmap = np.zeros(max(entry.left_out) + 1, np.bool_)
-        bitmap[entry.left_out] = True
-        fields["left_out"] = zlib.compress(np.packbits(bitmap).tobytes(), 6)
+    fields |= {"left_out": _packed(entry.left_out), "not_acted": _packed(entry.not_acted)}
     return hashlib.sha256(msgspec.msgpack.encode(list(fields.values()))).hexdigest()
+
+
+def _packed(agents: list[int]) -> bytes:
+    if not agents:
+        return b""
+    bitmap = np.zeros(max(agents) + 1, np.bool_)
+    bitmap[agents] = True
+    return zlib.compress(np.packbits(bitmap).tobytes(), 6)
 
 
 def judge_ledger(terms: Terms, lines: Iterable[Mapping[str, object]], found: Findings) -> dict[int, Entry]:
@@ -84,6 +93,8 @@ def _parse(line: Mapping[str, object], agents: int) -> Entry:
         raise ValueError("it holds a number that is not finite")
     if max(entry.left_out, default=-1) >= agents:
         raise ValueError(f"it leaves out agent {max(entry.left_out)}, which does not exist")
+    if max(entry.not_acted, default=-1) >= agents:
+        raise ValueError(f"it says that agent {max(entry.not_acted)} did not act, which does not exist")
     return entry
 
 
@@ -119,5 +130,7 @@ def _judge_stale(entry: Entry, previous: Entry | None, found: Findings) -> None:
         previous and bracket == (previous.price_lo, previous.price_hi, previous.fill)
     ):
         found.add(4, interval, "a stale record shows prices that were never committed")
+    if (entry.total_lo_kw, entry.total_hi_kw, entry.bound_kw) != (None, None, None):
+        found.add(4, interval, "a stale record shows totals that were never committed")
     if entry.reason not in IMBALANCES and (entry.left_out or entry.imbalance_kw is not None):
         found.add(4, interval, f"a record stale for {entry.reason!r} has a left_out or an imbalance_kw")

@@ -14,7 +14,14 @@ def audit(cluster: Cluster) -> list[str]:
     fleet, timetable = cluster.setup.fleet, cluster.setup.timetable
     market = fleet.price_floor, fleet.price_cap, fleet.min_homes
     verdict = judge(
-        Terms(fleet.generator, timetable.intervals or 0, *market, timetable.deadline_s),
+        Terms(
+            fleet.generator,
+            timetable.intervals or 0,
+            *market,
+            timetable.deadline_s,
+            period_s=timetable.period_s,
+            min_share=fleet.min_share,
+        ),
         records=[record.to_json() for record in cluster.ledger.records],
         bids_of=cluster.bids_of,
         acts_of=lambda interval: Acts.from_journals(cluster.setpoints(interval)),

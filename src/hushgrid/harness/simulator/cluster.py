@@ -10,7 +10,7 @@ import numpy as np
 from hushgrid.consensus.fleet import Fleet
 from hushgrid.coordinator.coordinator import Coordinator
 from hushgrid.coordinator.tuning import Tuning
-from hushgrid.harness.faults import Delayed, Faults, FaultyHost, Relay
+from hushgrid.harness.faults import Faults, FaultyCoordinator, FaultyHost, Relay
 from hushgrid.harness.simulator.machines import Killed, Network, Process
 from hushgrid.harness.simulator.stores import (
     Act,
@@ -94,7 +94,7 @@ class Cluster:
             self.network.after(down_s, partial(self._start, peer))
 
     def setpoints(self, interval: int) -> list[Setpoints]:
-        entries = (disk.entries.get(("setpoints", interval)) for disk in self.disks.values())
+        entries = (disk.read("setpoints", interval) for disk in self.disks.values())
         return [Setpoints.from_bytes(entry) for entry in entries if entry]
 
     def _start(self, peer: Peer) -> None:
@@ -128,9 +128,10 @@ class Cluster:
             self.ledger, process.now, partial(self.network.is_cut, process.peer, LEDGER), moment
         )
         membership = FixedMembership(setup.fleet, number)
-        return Delayed(
+        return FaultyCoordinator(
             _Momentous(world, moment),
             setup.faults,
+            number,
             lambda slow: Coordinator(slow, number, membership, setup.timetable, ledger, setup.tuning),
         )
 

@@ -9,6 +9,7 @@ import numpy as np
 
 from hushgrid.consensus.fleet import Fleet
 from hushgrid.host.journal import Kind
+from hushgrid.host.journal_entry import Damaged, unwrap, wrap
 from hushgrid.ledger.record import Record
 from hushgrid.ledger.store import Conflict, Unavailable
 from hushgrid.market.bids import Bids
@@ -30,6 +31,13 @@ class Disk:
     def sync(self, kind: Kind, interval: int) -> None:
         self.synced[kind, interval] = self.entries[kind, interval]
 
+    def read(self, kind: Kind, interval: int) -> bytes | None:
+        """None if it is missing or damaged."""
+        try:
+            return unwrap(f"{kind}/{interval}", self.entries[kind, interval])
+        except (KeyError, Damaged):
+            return None
+
     def become(self, entries: dict[tuple[Kind, int], bytes]) -> None:
         self.entries, self.synced = dict(entries), dict(entries)
 
@@ -44,12 +52,17 @@ class VirtualJournal:
         self.moment(f"before saving {kind}")
         if self.now() < self.disk.full_until:
             raise OSError(errno.ENOSPC, "no space left")
-        self.disk.entries[kind, interval] = data
+        self.disk.entries[kind, interval] = wrap(f"{kind}/{interval}", data)
         self.disk.sync(kind, interval)
         self.moment(f"after saving {kind}")
 
     def load(self, kind: Kind, interval: int) -> bytes | None:
-        return self.disk.entries.get((kind, interval))
+        entry = self.disk.entries.get((kind, interval))
+        return None if entry is None else unwrap(f"{kind}/{interval}", entry)
+
+    def set_aside(self, kind: Kind, interval: int) -> None:
+        del self.disk.entries[kind, interval]
+        self.disk.synced.pop((kind, interval), None)
 
     def intervals(self, kind: Kind) -> list[int]:
         return sorted(interval for held, interval in self.disk.entries if held == kind)

@@ -102,14 +102,12 @@ def _testimony(graph: Graph, entries: Sequence[Entry], columns: Columns) -> Test
     asks = {(host, ask.step): ask for host, ask in _at_coordinator(entries, m.Ask)}
     arrived = {(host, answer.step) for host, answer in _at_coordinator(entries, m.Answer)}
     labels, values = [np.empty((5, 0), np.int32)], [np.empty((0, columns.open), np.int64)]
-    for entry in entries:
-        if not (entry.sent and isinstance(answer := entry.message, m.Answer)):
-            continue
-        key = entry.node.number, answer.step
+    sent = ((e.node.number, e.message) for e in entries if e.sent and isinstance(e.message, m.Answer))
+    for key, answer in {(host, answer.step): answer for host, answer in sent}.items():  # some are sent again
         for fact in Fact:
             position = view(asks[key].wanted[fact], np.int32)[view(answer.given[fact], np.bool_)]
             if len(position):
-                about, holder = _subject(graph, entry.node.number, fact, position)
+                about, holder = _subject(graph, key[0], fact, position)
                 labels.append(np.stack(np.broadcast_arrays(holder, answer.step, fact, about, key in arrived)))
                 rows = view(answer.rows[fact], np.int64, len(about), -1)
                 values.append(np.zeros((len(about), columns.open), np.int64))
