@@ -7,6 +7,7 @@ nothing. A slow password hash would add nothing, because there is no dictionary 
 import hashlib
 import hmac
 import secrets
+import zlib
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Annotated, Any, Literal
@@ -19,11 +20,17 @@ Role = Literal["operator", "viewer", "metrics", "openadr"]
 """An operator may read everything. A viewer may not export or verify. The others reach one feed each."""
 
 
-class Token(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class Token(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     name: Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}\Z")]
     """Who holds it. For OpenADR this is the client id, and the token is the client secret."""
     role: Role
     sha256: Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}\Z")]
+    crc32: int | None = None
+    """Of the other three, so that a damaged entry is not taken for another token."""
+
+    def __post_init__(self) -> None:
+        if self.crc32 not in (None, _crc32(self.name, self.role, self.sha256)):
+            raise ValueError(f"the token {self.name} is damaged or edited; delete it, and make another")
 
 
 class HttpConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -77,7 +84,8 @@ def split_listen(listen: str) -> tuple[str, int]:
 def mint_token(name: str, role: Role) -> tuple[str, Token]:
     """A new secret to hand to its holder, and the entry to put in `HttpConfig.tokens`."""
     secret = "hg_" + secrets.token_urlsafe(32)
-    return secret, Token(name, role, _digest(secret))
+    digest = _digest(secret)
+    return secret, Token(name, role, digest, _crc32(name, role, digest))
 
 
 def find_token(tokens: Iterable[Token], secret: str) -> Token | None:
@@ -85,6 +93,10 @@ def find_token(tokens: Iterable[Token], secret: str) -> Token | None:
     digest = _digest(secret)
     matches = [token for token in tokens if hmac.compare_digest(token.sha256, digest)]
     return matches[0] if matches else None
+
+
+def _crc32(name: str, role: Role, sha256: str) -> int:
+    return zlib.crc32(f"{name} {role} {sha256}".encode(errors="replace"))
 
 
 def _digest(secret: str) -> str:
