@@ -33,8 +33,8 @@ def test_the_intervals_rows_are_read(tmp_path, parquet):
         ("7,ev,1,0,9,3", [7], "row 1: agent 7 is left out: price_lo is above price_hi"),
         ("7,ev,1e30,0,0,0", [7], "row 1: agent 7 is left out: its rows add up"),
         ("9,ev,1,0,0,0", [], "row 1: agent 9 is ignored"),
-        ("7.5,ev,1,0,0,0", [4, 7], "row 1: agent is '7.5'"),
-        ("7,ev,1,0", [4, 7], "row 1: it has 4 cells"),
+        ("7.5,ev,1,0,0,0", [], "row 1: agent is '7.5'"),
+        ("7,ev,1,0", [7], "row 1: agent 7 is left out: it has 4 cells"),
     ],
 )
 def test_a_bad_row_is_named_until_it_is_fixed(tmp_path, row, left_out, said):

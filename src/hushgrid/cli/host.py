@@ -25,7 +25,7 @@ def main(arguments: argparse.Namespace) -> int:
     def build(world: World, membership: Membership) -> Node:
         journal, equipment = (
             FileJournal(config.data_dir / "journal", config.keep_intervals),
-            _equipment(config),
+            _equipment(config, membership),
         )
         return Host(
             world, config.number, membership, config.timetable, journal, equipment, config.expire_after
@@ -35,9 +35,9 @@ def main(arguments: argparse.Namespace) -> int:
     return 0
 
 
-def _equipment(config: HostConfig) -> Equipment:
+def _equipment(config: HostConfig, membership: Membership) -> Equipment:
     if config.bids is not None and config.equipment is None:
-        return DropFolder(config.bids)
+        return DropFolder(config.bids, lambda: membership.fleet.rating_kw)
     if config.bids is not None or config.equipment is None:
         raise BadInput(f'{config.source}: set one of `bids` = "folder" and `equipment` = "module:factory"')
     try:

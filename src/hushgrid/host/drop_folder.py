@@ -1,56 +1,62 @@
 """`Equipment` for an aggregator's gateway: it leaves its bids in a folder, and finds setpoints there.
 
 The gateway replaces `bids.csv` or `bids.parquet` whole, by renaming. The file is read at gate closure. A
-bad row is passed on as it is, so that the host leaves out just that agent. If the file can't be used at all,
-every agent gets such a row. Either way `problems.txt` says what to fix. It can quote the file, so what it
-says is kept out of the log.
+bad row is passed on as an unsound one, so that the host leaves out just that agent. A row whose agent can't
+be told is ignored. If the file can't be used at all, every agent gets an unsound row. In each case
+`problems.txt` says what to fix. It can quote the file, so what it says is kept out of the log.
 """
 
 import contextlib
 import csv
 import io
 import logging
+from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
 
+from hushgrid.host.bid_table import NUMBERS, UNREADABLE, BidTable, read_table
 from hushgrid.market.bids import Bids
 from hushgrid.market.errors import BadInput
 from hushgrid.market.setpoints import Setpoints
-from hushgrid.market.units import MAX_AGENT_KW, Floats, Index
+from hushgrid.market.units import MAX_AGENT_KW, Flags, Floats, Index, Ints
 from hushgrid.wire.files import replace_file
 
 BID_FILES = ("bids.csv", "bids.parquet")
 SETPOINTS_FILE = "setpoints.csv"
 PROBLEMS_FILE = "problems.txt"
 
-_NUMBERS = ("p_max_kw", "p_min_kw", "price_lo", "price_hi")
-_REQUIRED = ("agent", "device", *_NUMBERS)
-_MAX_FILE_BYTES = 1 << 29
 _MAX_PROBLEMS = 100
-
-Columns = dict[str, np.ndarray]
+_NO_NUMBER = -1
 
 log = logging.getLogger(__name__)
 
 
 class DropFolder:
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, ratings: Callable[[], Floats | None] = lambda: None) -> None:
+        """`ratings` gives the fleet's `rating_kw`. The host enforces them, and this only says so."""
         try:
             folder.mkdir(mode=0o770, parents=True, exist_ok=True)
         except OSError as error:
             raise BadInput(f"{folder}: can't use it as the folder for bids: {error.strerror}") from error
         self._folder = folder
+        self._ratings = ratings
 
     def bids(self, interval: int, agents: Index) -> Bids:
         try:
             path = self._bid_file()
-            bids, rows = _bids_of(path, _read_columns(path), interval)
+            table = read_table(path)
+            rows = _rows_of(path, table, interval)
         except BadInput as error:
             self._report(interval, [str(error)])
             return Bids(("unknown",), agents, np.zeros_like(agents), *np.full((4, len(agents)), np.nan))
+        bids = _bids_of(table, rows)
+        faults = _row_faults(table, rows, bids)
+        bids.p_max_kw[np.any(list(faults.values()), axis=0)] = np.nan
         ours = np.isin(bids.agent, agents)
-        self._report(interval, [f"{path} row {rows[at]}: {what}" for at, what in _problems(bids, ours)])
+        problems = _left_out(bids, ours, faults, self._ratings()) + _ignored(table, rows, bids, ours)
+        first = sorted(problems)[:_MAX_PROBLEMS]
+        self._report(interval, [f"{path} row {rows[at]}: {what}" for at, what in first])
         return bids.select(ours)
 
     def act(self, setpoints: Setpoints) -> None:
@@ -99,59 +105,29 @@ class DropFolder:
                 path.unlink(missing_ok=True)
 
 
-def _read_columns(path: Path) -> Columns:
-    try:
-        if path.stat().st_size > _MAX_FILE_BYTES:
-            raise ValueError(f"it is over {_MAX_FILE_BYTES >> 20} MiB; leave past intervals out")
-        columns = _read_csv(path) if path.suffix == ".csv" else _read_parquet(path)
-    except (OSError, ValueError, csv.Error) as error:
-        raise BadInput(f"{path}: {error}") from error
-    if missing := [name for name in _REQUIRED if name not in columns]:
-        raise BadInput(f"{path}: column {missing[0]} is missing")
-    return columns
+def _rows_of(path: Path, table: BidTable, interval: int) -> Ints:
+    """The numbers of the rows that are the interval's, or may be."""
+    if "interval" not in table.columns:
+        return np.arange(len(table.columns["agent"]))
+    intervals = _whole_numbers(table.columns["interval"])
+    if interval not in intervals:
+        raise BadInput(f"{path}: it has no rows for interval {interval}")
+    intervals[list(table.broken)] = _NO_NUMBER
+    return np.flatnonzero(np.isin(intervals, (interval, _NO_NUMBER)))
 
 
-def _read_csv(path: Path) -> Columns:
-    with path.open(newline="", encoding="utf-8-sig") as file:
-        lines = (line for line in csv.reader(file, skipinitialspace=True) if line)
-        header, rows = next(lines, []), list(lines)
-    for number, row in enumerate(rows):
-        if len(row) != len(header):
-            raise BadInput(f"{path} row {number}: it has {len(row)} cells, and the header has {len(header)}")
-    return dict(zip(header, np.array(rows, object).reshape(len(rows), len(header)).T, strict=True))
-
-
-def _read_parquet(path: Path) -> Columns:
-    import pyarrow as pa  # slow to import and large, so only hosts that are given Parquet pay for it
-    import pyarrow.parquet as pq
-
-    try:
-        table = pq.ParquetFile(path).read(["interval", *_REQUIRED], use_threads=False)
-        return {name: table[name].to_numpy() for name in table.column_names}
-    except pa.ArrowException as error:
-        raise ValueError(f"not a readable Parquet file: {error}") from error
-
-
-def _bids_of(path: Path, columns: Columns, interval: int) -> tuple[Bids, np.ndarray]:
-    """The interval's rows, and their row numbers in the file, from 0."""
-    agent = _whole_numbers(path, columns, "agent")
-    rows = np.arange(len(agent))
-    if "interval" in columns:
-        rows = np.flatnonzero(_whole_numbers(path, columns, "interval") == interval)
-        if not len(rows):
-            raise BadInput(f"{path}: it has no rows for interval {interval}")
+def _bids_of(table: BidTable, rows: Ints) -> Bids:
+    columns = table.columns
     names: dict[str, int] = {}
     device = np.array([names.setdefault(str(name), len(names)) for name in columns["device"][rows]], np.int32)
-    return Bids(tuple(names), agent[rows], device, *(_floats(columns[name][rows]) for name in _NUMBERS)), rows
+    agent = _whole_numbers(columns["agent"][rows])
+    return Bids(tuple(names), agent, device, *(_floats(columns[name][rows]) for name in NUMBERS))
 
 
-def _whole_numbers(path: Path, columns: Columns, name: str) -> Index:
-    values = _floats(columns[name])
+def _whole_numbers(cells: np.ndarray) -> Index:
+    values = _floats(cells)
     sound = (values >= 0) & (values < 2**31) & (values == np.floor(values))
-    if not sound.all():
-        row = int(sound.argmin())
-        raise BadInput(f"{path} row {row}: {name} is '{columns[name][row]}', not a whole number from 0 up")
-    return values.astype(np.int32)
+    return np.where(sound, values, _NO_NUMBER).astype(np.int32)
 
 
 def _floats(cells: np.ndarray) -> Floats:
@@ -166,18 +142,47 @@ def _floats(cells: np.ndarray) -> Floats:
         return values
 
 
-def _problems(bids: Bids, ours: np.ndarray) -> list[tuple[int, str]]:
-    faults = {f"{name} is not a finite number": ~np.isfinite(getattr(bids, name)) for name in _NUMBERS}
+def _row_faults(table: BidTable, rows: Ints, bids: Bids) -> dict[str, Flags]:
+    """What can be wrong with a row by itself, and which of `bids` it is wrong with."""
+    faults = {f"{name} is not a finite number": ~np.isfinite(getattr(bids, name)) for name in NUMBERS}
     faults["p_min_kw is above p_max_kw"] = bids.p_min_kw > bids.p_max_kw
     faults["price_lo is above price_hi"] = bids.price_lo > bids.price_hi
+    unreadable = np.array([UNREADABLE in name for name in bids.names], np.bool_)
+    faults["device is not in UTF-8"] = unreadable[bids.device]
+    if "interval" in table.columns:
+        intervals = _whole_numbers(table.columns["interval"][rows])
+        faults["interval is not a whole number from 0 up"] = intervals == _NO_NUMBER
+    whole = ~np.isin(rows, list(table.broken))
+    faults = {what: bad & whole for what, bad in faults.items()}
+    for what in set(table.broken.values()):
+        faults[what] = np.isin(rows, [row for row, why in table.broken.items() if why == what])
+    return faults
+
+
+def _left_out(
+    bids: Bids, ours: Flags, faults: dict[str, Flags], rating_kw: Floats | None
+) -> list[tuple[int, str]]:
     explained = bids.agent[np.any(list(faults.values()), axis=0)]
-    too_large = np.isin(bids.agent, np.setdiff1d(bids.unsound_agents(), explained))
-    faults[f"its rows add up to over {MAX_AGENT_KW:g} kW"] = too_large
-    found = [
-        (at, f"agent {bids.agent[at]} is left out: {what}")
-        for what, bad in faults.items()
-        for at in np.flatnonzero(bad & ours)[:_MAX_PROBLEMS].tolist()
-    ]
-    strangers = np.flatnonzero(~ours)[:_MAX_PROBLEMS].tolist()
-    found += [(at, f"agent {bids.agent[at]} is ignored: it is not on this host") for at in strangers]
-    return sorted(found)[:_MAX_PROBLEMS]
+    too_large = np.isin(bids.agent, np.setdiff1d(bids.unsound_agents(rating_kw), explained))
+    found = [(at, what) for what, bad in faults.items() for at in _first(bad & ours)]
+    for at in _first(too_large & ours):
+        if rating_kw is not None and rating_kw[bids.agent[at]] < MAX_AGENT_KW:
+            found.append((at, f"its rows add up to over its rating of {rating_kw[bids.agent[at]]:g} kW"))
+        else:
+            found.append((at, f"its rows add up to over {MAX_AGENT_KW:g} kW"))
+    return [(at, f"agent {bids.agent[at]} is left out: {what}") for at, what in found]
+
+
+def _ignored(table: BidTable, rows: Ints, bids: Bids, ours: Flags) -> list[tuple[int, str]]:
+    found = []
+    for at in _first(~ours):
+        if bids.agent[at] == _NO_NUMBER:
+            cell = str(table.columns["agent"][rows[at]])
+            found.append((at, f"agent is {cell[:40]!r}, not a whole number from 0 up, so the row is ignored"))
+        else:
+            found.append((at, f"agent {bids.agent[at]} is ignored: it is not on this host"))
+    return found
+
+
+def _first(flags: Flags) -> list[int]:
+    return list(np.flatnonzero(flags)[:_MAX_PROBLEMS].tolist())

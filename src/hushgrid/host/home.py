@@ -9,7 +9,7 @@ from hushgrid.devices.adapters import Adapters
 from hushgrid.devices.household import Household
 from hushgrid.devices.prices import REMEMBERED, PriceMemory
 from hushgrid.host.home_config import HomeConfig
-from hushgrid.host.home_status import STATUS_FILE, HomeStatus, describe
+from hushgrid.host.home_status import STATUS_FILE, HomeStatus, describe, rating_problem
 from hushgrid.host.host import Host
 from hushgrid.host.journal import FileJournal
 from hushgrid.host.service import serve
@@ -33,7 +33,7 @@ def run_home(config: HomeConfig, show: Callable[[str], None]) -> bool:
         if (agents := len(membership.fleet.agents_of(host.number))) > 1:
             raise BadInput(f"{config.source}: `host` carries {agents} agents; enrol a host with just one")
         journal = FileJournal(host.data_dir / "journal", host.keep_intervals)
-        home = _Home(config, CountingWorld(world, host.peer), _remembered_prices(journal), show)
+        home = _Home(config, CountingWorld(world, host.peer), membership, _remembered_prices(journal), show)
         node = Host(home.world, host.number, membership, host.timetable, journal, home, host.expire_after)
         home.adapters.start()
         homes.append(home)
@@ -51,18 +51,27 @@ class _Home:
     """The household as `Equipment`, with an account of it kept for its owner."""
 
     def __init__(
-        self, config: HomeConfig, world: CountingWorld, prices: PriceMemory, show: Callable[[str], None]
+        self,
+        config: HomeConfig,
+        world: CountingWorld,
+        membership: Membership,
+        prices: PriceMemory,
+        show: Callable[[str], None],
     ) -> None:
         ports = {device.name: device.port for device in config.devices}
         self.world = world
         self.adapters = Adapters(config.mqtt, config.ocpp, config.devices, self._tick)
         self._household = Household(ports, config.host.timetable.period_s or _USUAL_PERIOD_S, prices)
         self._status_path, self._show = config.host.data_dir / STATUS_FILE, show
+        self._membership = membership
+        self._bid_problem: str | None = None
         self._saved = b""
         self._shown_interval: int | None = None
 
     def bids(self, interval: int, agents: Index) -> Bids:
-        return self._household.bids(interval, agents)
+        bids = self._household.bids(interval, agents)
+        self._bid_problem = rating_problem(bids, self._membership.fleet.rating_kw)
+        return bids
 
     def act(self, setpoints: Setpoints) -> None:
         self.world.close_interval()
@@ -74,7 +83,9 @@ class _Home:
 
     def _tick(self) -> bytes:
         self._household.tick()
-        status = HomeStatus(self._household.status(), self.world.traffic, self.adapters.broker_problem)
+        status = HomeStatus(
+            self._household.status(), self.world.traffic, self.adapters.broker_problem, self._bid_problem
+        )
         encoded = msgspec.json.encode(status)
         with contextlib.suppress(OSError):  # a full disk or a closed terminal must not stop the devices
             if encoded != self._saved:

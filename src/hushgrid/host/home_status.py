@@ -4,6 +4,8 @@ import msgspec
 
 from hushgrid.devices.household import DeviceStatus, HouseholdStatus
 from hushgrid.host.traffic import Traffic
+from hushgrid.market.bids import Bids
+from hushgrid.market.units import Floats
 
 STATUS_FILE = "home.json"
 
@@ -12,6 +14,18 @@ class HomeStatus(msgspec.Struct, frozen=True):
     household: HouseholdStatus
     traffic: Traffic
     broker_problem: str | None
+    bid_problem: str | None = None
+    """Why the whole home is left out of the market."""
+
+
+def rating_problem(bids: Bids, rating_kw: Floats | None) -> str | None:
+    """For one home's bids."""
+    if rating_kw is None or not len(bids.unsound_agents(rating_kw)):
+        return None
+    return (
+        f"its bid runs from {bids.p_min_kw.sum():+g} to {bids.p_max_kw.sum():+g} kW, beyond its rating of "
+        f"{rating_kw[bids.agent[0]]:g} kW; check the settings and readings, or ask for a higher one"
+    )
 
 
 def describe(status: HomeStatus) -> str:
@@ -21,6 +35,8 @@ def describe(status: HomeStatus) -> str:
         lines.append(f"  {name:<12} {setpoint:>12}   bid: {_describe_bid(device)}")
         if device.problem:
             lines.append(f"  {'':<12} PROBLEM: {device.problem}")
+    if status.bid_problem:
+        lines.append(f"  PROBLEM: this home is left out: {status.bid_problem}")
     if status.broker_problem:
         lines.append(f"  PROBLEM: no MQTT broker: {status.broker_problem}")
     sent = status.traffic.last

@@ -176,7 +176,7 @@ class Host:
         if not earlier:
             self._waiting_since, self._exact_roll = self._world.now(), b""
         wiring = self._wiring(fleet, tuple(announce.off_roster) if announce.standbys else ())
-        frozen = self._later(partial(self._keeper.freeze, announce.interval, wiring.agents))
+        frozen = self._later(partial(self._keeper.freeze, announce.interval, wiring.agents, fleet.rating_kw))
         noted = self._later(partial(self._keeper.note, self._passes))
         self.current = HostPass(self._world, leader, announce, fleet, wiring, frozen, noted, self._dead_links)
         self.lose(self._down)

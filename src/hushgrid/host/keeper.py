@@ -22,7 +22,7 @@ from hushgrid.ledger.record import Record, parse_record
 from hushgrid.market.bids import Bids, Limits
 from hushgrid.market.dispatch import Schedule, dispatch
 from hushgrid.market.setpoints import Setpoints
-from hushgrid.market.units import Index
+from hushgrid.market.units import Floats, Index
 from hushgrid.wire.messages import Announce, SignedRecord
 
 log = logging.getLogger(__name__)
@@ -63,11 +63,13 @@ class Keeper:
         passes = [self._passes(interval) for interval in self._journal.intervals("passes")[-1:]]
         return newest[-1] if newest else None, passes[0] if passes else []
 
-    def freeze(self, interval: int, agents: Index) -> tuple[Bids, Index]:
+    def freeze(self, interval: int, agents: Index, rating_kw: Floats | None) -> tuple[Bids, Index]:
         """The interval's bids, which never change once asked for, and the agents that bid nonsense."""
         bids = self._saved_bids(interval)
         if bids is None:
             bids = self._equipment.bids(interval, agents)
+            unsound = np.isin(bids.agent, bids.unsound_agents(rating_kw))
+            bids = replace(bids, p_max_kw=np.where(unsound, np.nan, bids.p_max_kw))
         self._frozen = interval, bids
         return self._sound(bids, agents)
 

@@ -17,6 +17,7 @@ import numpy as np
 from hushgrid.market.units import MAX_AGENT_KW, Flags, Floats, Index, Ints, to_units
 
 _CELLS_AT_ONCE = 1 << 16  # keeps the rows-by-probes temporaries in cache
+_ROUNDING_KW = 1e-6  # rows that add up to exactly a rating may come out a hair above it
 
 
 Limits = tuple[float, float]
@@ -69,13 +70,22 @@ class Bids:
     def select(self, rows: Flags) -> "Bids":
         return Bids(self.names, *(column[rows] for column in self._columns))
 
-    def unsound_agents(self) -> Index:
-        """Agents with a row that is not finite, is reversed, or adds up beyond the fixed-point range."""
+    def unsound_agents(self, rating_kw: Floats | None = None) -> Index:
+        """Agents with a row that is not finite or is reversed, or whose rows add up to too much.
+
+        Too much is beyond the fixed-point range, or beyond `rating_kw`, which is by agent number.
+        """
         sound = np.isfinite(self.price_lo) & np.isfinite(self.price_hi) & (self.price_lo <= self.price_hi)
         sound &= self.p_min_kw <= self.p_max_kw
         size_kw = np.where(sound, np.maximum(np.abs(self.p_max_kw), np.abs(self.p_min_kw)), np.inf)
         agents, seat = np.unique(self.agent, return_inverse=True)
-        return agents[np.bincount(seat, size_kw, len(agents)) > MAX_AGENT_KW]
+        unsound = np.bincount(seat, size_kw, len(agents)) > MAX_AGENT_KW
+        if rating_kw is not None:
+            drawn_kw = np.bincount(seat, self.p_max_kw, len(agents))
+            given_kw = -np.bincount(seat, self.p_min_kw, len(agents))
+            allowed_kw = rating_kw.take(agents, mode="clip")  # hosts ignore agents that are not enrolled
+            unsound |= np.maximum(drawn_kw, given_kw) > allowed_kw + _ROUNDING_KW
+        return agents[unsound]
 
     def power_kw(self, price: float, limits: Limits = NO_LIMITS) -> Floats:
         """Each row's power at one price."""
