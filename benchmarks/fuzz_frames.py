@@ -22,7 +22,7 @@ from msgspec import inspect
 from hushgrid.consensus.fleet import Fleet
 from hushgrid.ledger.record import BadRecord, Record, pack_agents, parse_record
 from hushgrid.wire import framing, messages
-from hushgrid.wire.directory import BadDirectory, Directory, decode_directory, encode_directory
+from hushgrid.wire.directory import BadDirectory, Directory, RecordKey, decode_directory, encode_directory
 
 HANG_S = 60
 FRAME_LIMIT_BYTES = 1 << 20
@@ -77,7 +77,9 @@ def valid_frames(rng):
     directories = []
     for links in (None, np.array([[0, 1], [1, 0]], np.int32)):
         fleet = Fleet(1, b"seed", -1.0, 9.0, 1, 2, agents % 2, agents > 37, agents != 3, agents // 9, links)
-        directories.append(encode_directory(Directory(fleet, ("a:1", "b:2"), ("c:3",), ((bytes(32),),))))
+        directories.append(
+            encode_directory(Directory(fleet, ("a:1", "b:2"), ("c:3",), ((RecordKey(bytes(32)),),)))
+        )
     return [sent, sent, records, directories]
 
 

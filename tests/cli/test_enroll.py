@@ -1,9 +1,11 @@
 import csv
 import json
+import math
 import shutil
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import psutil
 import pytest
@@ -11,8 +13,11 @@ import pytest
 from hushgrid.cli.main import main
 from hushgrid.coordinator.config import CoordinatorConfig
 from hushgrid.host.config import HostConfig
+from hushgrid.ledger.record import Record
+from hushgrid.ledger.signing import by_revoked_key, open_record, sign_record
 from hushgrid.wire.config import load_config
 from hushgrid.wire.membership import FileMembership
+from hushgrid.wire.world import Rejected
 from tests.support import eventually
 from tests.wire.support import free_addresses
 
@@ -91,7 +96,83 @@ def test_renewal_keeps_the_key_and_revocation_takes_every_certificate(grid, hush
     hushgrid("enroll grid renew coordinator-0 --new-key")
     third = node("coordinator-0")
     assert third.directory.revoked == {old.identity.credential.serial for old in (first, second)}
-    assert third.verify(0, b"old", first.sign(b"old")) and third.verify(0, b"new", third.sign(b"new"))
+    assert third.verify(0, 0, b"new", third.sign(b"new"))
+    assert not third.verify(0, 9, b"old", first.sign(b"old"))
+
+
+def test_a_revoked_key_signs_only_the_intervals_that_had_closed(hushgrid, node):
+    hushgrid(f"init grid --period-s 86400 --first-gate-at {time.time() - 9.5 * 86_400}")
+    old = node("coordinator-0")
+    hushgrid("enroll grid renew coordinator-0 --new-key")
+    records = [
+        Record(interval=n, status="stale", gate_closed_at=0.0, committed_at=0.0, prev_hash=None)
+        for n in range(12)
+    ]
+    signed = [sign_record(record, 0, old) for record in records]
+    assert not any(by_revoked_key(each, node("coordinator-0")) for each in signed)
+    for flags, first_refused in (("", 10), ("--compromised-since 4", 4), ("--compromised-since 11", 4)):
+        assert f"from interval {first_refused} on" in hushgrid(
+            f"enroll grid revoke coordinator-0 --superseded {flags}"
+        )
+        new = node("coordinator-0")
+        assert [open_record(each, new) for each in signed[:first_refused]] == records[:first_refused]
+        assert [by_revoked_key(each, new) for each in signed] == [n < first_refused for n in range(12)]
+        with pytest.raises(Rejected):
+            open_record(signed[first_refused], new)
+    assert open_record(sign_record(records[0], 0, new), new) == records[0]
+    assert not by_revoked_key(sign_record(records[0], 0, new), new)
+
+
+def test_with_no_period_a_revoked_key_signs_nothing(grid, hushgrid, tmp_path):
+    (tmp_path / "grid/authority/settings.toml").write_text('[timetable]\nperiod_s = "none"\n')
+    assert "from interval 0 on" in hushgrid("enroll grid revoke coordinator-0")
+
+
+def test_ratings_and_the_least_share_reach_the_nodes(hushgrid, node):
+    hushgrid("init grid --rating-kw 40 --min-homes 1")
+    hushgrid("enroll grid host --address a.example:7401 --homes 2 --generators 1")
+    hushgrid("enroll grid agents host-0 --homes 2 --generators 1 --rating-kw 9 --generator-rating-kw 5000")
+    assert node("coordinator-0").fleet.min_share == 0.5
+    hushgrid("enroll grid rate 1 --rating-kw 250")
+    hushgrid("enroll grid rate 4 --rating-kw none")
+    assert "needs 3 homes" in hushgrid("enroll grid rules --min-share 0.75")
+    fleet = node("coordinator-0").fleet
+    assert fleet.rating_kw.tolist() == [40, 250, math.inf, 9, math.inf, 5000] and fleet.min_share == 0.75
+
+
+@pytest.fixture
+def format_1(tmp_path):
+    """Made by commit fec1eb0. Its keys guard nothing, and no test looks at its certificates' dates.
+
+    Coordinator 0 got a new key, and the `replaced` one was revoked. So was coordinator 1's only key.
+    """
+    shutil.copytree(Path(__file__).with_name("format_1"), tmp_path, dirs_exist_ok=True)
+
+
+def test_a_deployment_in_format_1_is_continued_without_its_revoked_keys(format_1, hushgrid, node, tmp_path):
+    current, revoked = node("coordinator-0"), node("coordinator-1")
+    shutil.copytree(tmp_path / "replaced", tmp_path / "grid/nodes/coordinator-0", dirs_exist_ok=True)
+    by_replaced = node("coordinator-0").sign(b"record")
+    assert current.key_problem is None and "revoked" in revoked.key_problem
+    assert not current.verify(0, 0, b"record", by_replaced)
+
+    assert "now at version 6" in hushgrid("enroll grid list")
+    assert "version" not in hushgrid("enroll grid list")
+    hushgrid("enroll grid agents host-0 --homes 1")
+    host = node("host-0")
+    assert host.verify(0, 0, b"record", current.sign(b"record"))
+    assert not host.verify(0, 0, b"record", by_replaced)
+    assert not host.verify(1, 0, b"record", revoked.sign(b"record"))
+    assert host.fleet.seed == current.fleet.seed and host.fleet.min_share == 0
+    assert host.fleet.rating_kw.tolist() == [math.inf] * 4 + [100]
+
+
+def test_a_register_in_format_1_is_checked_against_the_certificates(format_1, hushgrid, tmp_path):
+    path = tmp_path / "grid/authority/register.json"
+    saved = json.loads(path.read_text())
+    saved["issued"][2]["serial"] ^= 1
+    path.write_text(json.dumps(saved))
+    assert "lacks host-0's certificate" in hushgrid("enroll grid revoke host-0", code=2)
 
 
 @pytest.mark.parametrize(
@@ -110,6 +191,9 @@ def test_renewal_keeps_the_key_and_revocation_takes_every_certificate(grid, hush
         ("enroll grid agents coordinator-0 --homes 1", "only hosts"),
         ("enroll grid retire 0 6", "agents 0-5"),
         ("enroll grid revoke host-2", "not enrolled"),
+        ("enroll grid revoke host-1 --compromised-since 3", "for a coordinator"),
+        ("enroll grid rules --min-share 1.5", "from 0 to 1"),
+        ("init other --min-share nan", "from 0 to 1"),
     ],
 )
 def test_a_refused_command_changes_nothing(grid, hushgrid, tmp_path, line, said):

@@ -6,7 +6,7 @@ import pytest
 
 from hushgrid.wire.authority import Authority
 from hushgrid.wire.config import Limits
-from hushgrid.wire.identity import read_certificate, read_key
+from hushgrid.wire.identity import Identity, read_certificate, read_key
 from hushgrid.wire.world import Peer
 from tests.wire.support import (
     COORDINATOR,
@@ -135,7 +135,9 @@ def test_a_coordinators_key_cannot_issue_a_certificate(net, tmp_path):
     with (forged / "node.crt").open("ab") as chain:
         chain.write((folder / "node.crt").read_bytes())
     host = net.start(HOST_1)
-    net.call_as(host, HOST_0, forged).send(HELLO)
+    forger = Identity(folder, COORDINATOR).dialling  # our own code would not load the forgery
+    forger.load_cert_chain(forged / "node.crt", forged / "node.key")
+    net.call_securely(host, forger).send(HELLO)
     assert net.until(lambda: host.dropped) == {"bad_certificate": 1}
     assert still_serves(net, host)
 

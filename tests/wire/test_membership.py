@@ -9,7 +9,7 @@ import pytest
 from hushgrid.consensus.fleet import Fleet
 from hushgrid.market.errors import BadInput
 from hushgrid.wire.authority import Authority
-from hushgrid.wire.directory import Directory, decode_directory, encode_directory, sign_directory
+from hushgrid.wire.directory import Directory, RecordKey, decode_directory, encode_directory, sign_directory
 from hushgrid.wire.membership import FileMembership
 from hushgrid.wire.world import Rejected
 from tests.wire.support import COORDINATOR, HOST_0, HOST_1, config_of, new_keys, next_version, provision_small
@@ -30,9 +30,10 @@ def test_two_million_agents_on_ten_thousand_hosts_fit_a_small_directory():
     fleet = Fleet(
         7, b"s", -1.0, 2.0, 100, 10_000, agents // 200, agents < 60, agents % 997 > 0, agents // 200, links
     )
+    fleet = dataclasses.replace(fleet, min_share=0.5, rating_kw=np.where(fleet.generator, np.inf, 100.0))
     addresses = tuple(f"10.0.{host // 256}.{host % 256}:7400" for host in range(10_000))
     data = encode_directory(
-        Directory(fleet, addresses, ("grid.example:1",), ((bytes(32),),), frozenset({2**62}))
+        Directory(fleet, addresses, ("grid.example:1",), ((RecordKey(bytes(32), 9),),), frozenset({2**62}))
     )
     assert len(data) < 500_000
     back = decode_directory(data)
@@ -40,6 +41,7 @@ def test_two_million_agents_on_ten_thousand_hosts_fit_a_small_directory():
         before, after = np.asarray(getattr(fleet, field.name)), np.asarray(getattr(back.fleet, field.name))
         assert np.array_equal(before, after) and before.dtype == after.dtype
     assert (back.hosts, back.revoked) == (addresses, {2**62})
+    assert back.record_keys == ((RecordKey(bytes(32), 9),),)
 
 
 def test_a_newer_directory_is_kept_and_never_rolled_back(made):
@@ -103,13 +105,25 @@ def test_records_verify_under_old_keys_and_only_for_their_signer(made):
     old = coordinator.sign(b"record")
     new_keys(config.keys, made, COORDINATOR)
     coordinator.refresh()
+    keys = (
+        *made.directory.record_keys[0],
+        RecordKey(coordinator.identity.key.public_key().public_bytes_raw()),
+    )
+    coordinator.adopt(newer(made, record_keys=(keys,)))
     new = coordinator.sign(b"record")
-    assert not host.verify(0, b"record", new)
-    keys = (*made.directory.record_keys[0], coordinator.identity.key.public_key().public_bytes_raw())
-    host.adopt(newer(made, record_keys=(keys,)))
-    assert host.verify(0, b"record", old) and host.verify(0, b"record", new)
-    assert not host.verify(0, b"other", old) and not host.verify(0, b"record", host.sign(b"record"))
-    assert not host.verify(1, b"record", old) and not host.verify(0, b"record", b"")
+    assert not host.verify(0, 7, b"record", new)
+    host.adopt(coordinator.signed)
+    assert host.verify(0, 7, b"record", old) and host.verify(0, 7, b"record", new)
+    assert not host.verify(0, 7, b"other", old) and not host.verify(0, 7, b"record", host.sign(b"record"))
+    assert not host.verify(1, 7, b"record", old) and not host.verify(0, 7, b"record", b"")
+
+
+def test_a_directory_from_a_later_release_is_not_taken_for_a_forgery(made, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr("hushgrid.wire.directory.FORMAT", 3)
+        signed = newer(made)
+    with pytest.raises(Rejected, match="newer_directory"):
+        FileMembership(config_of(made, HOST_0)).adopt(signed)
 
 
 def test_the_wrong_keys_are_named_at_start(made):

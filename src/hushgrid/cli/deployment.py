@@ -7,7 +7,10 @@
 A node's config is written once, so that edits to it survive.
 """
 
+import argparse
 import contextlib
+import math
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -20,7 +23,9 @@ from hushgrid.host.config import HostConfig
 from hushgrid.ledger.location import LedgerConfig
 from hushgrid.market.errors import BadInput
 from hushgrid.wire.config import DIRECTORY_FILE, NodeConfig, load_table, write_config, write_table
+from hushgrid.wire.directory import FORMAT, NO_INTERVAL
 from hushgrid.wire.files import replace_file
+from hushgrid.wire.identity import CERTIFICATE_FILE, read_issued
 from hushgrid.wire.names import peer_name
 from hushgrid.wire.process import locked
 from hushgrid.wire.provision import CONFIG_FILE, write_keys
@@ -28,17 +33,30 @@ from hushgrid.wire.register import REGISTER_FILE, Register
 from hushgrid.wire.timetable import Timetable
 from hushgrid.wire.world import Peer
 
+HOME_RATING_KW = 100.0
+
 _AUTHORITY_FOLDER = "authority"
+_NODES_FOLDER = "nodes"
 _SETTINGS_FILE = "settings.toml"
 _AGENTS_FILE = "agents.csv"
 _SQLITE = LedgerConfig(path=Path("data", "ledger.db"))
 
 
 class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """What every node's config must agree on."""
+    """What every node's config must agree on, and the rating that a new home gets."""
 
     timetable: Timetable = Timetable()
     etcd: LedgerConfig | None = None
+    home_rating_kw: float = HOME_RATING_KW
+
+
+def parse_rating(text: str) -> float:
+    """A rating on the command line, in kW. "none" is an infinite one."""
+    with contextlib.suppress(ValueError):
+        rating_kw = math.inf if text == "none" else float(text)
+        if rating_kw > 0:
+            return rating_kw
+    raise argparse.ArgumentTypeError(f'give a number of kW above 0, or "none", not {text!r}')
 
 
 class Deployment:
@@ -47,15 +65,15 @@ class Deployment:
     def __init__(self, folder: Path, register: Register, settings: Settings) -> None:
         self.folder = folder
         self.register = register
-        self._settings = settings
+        self.settings = settings
         self._new_keys: dict[Peer, tuple[x509.Certificate, Ed25519PrivateKey | None]] = {}
         self._touched: set[Peer] = set()
 
     def node_folder(self, peer: Peer) -> Path:
-        return self.folder / "nodes" / peer_name(peer)
+        return self.folder / _NODES_FOLDER / peer_name(peer)
 
     def add_coordinator(self, address: str) -> Peer:
-        if self._settings.etcd is None and self.register.directory.coordinators:
+        if self.settings.etcd is None and self.register.directory.coordinators:
             raise BadInput(
                 "a SQLite ledger serves one coordinator; for more, give `hushgrid init` --ledger etcd"
             )
@@ -69,6 +87,11 @@ class Deployment:
             key = private.public_key()
         self._new_keys[peer] = self.register.issue(peer, key, days), private
         self.touch(peer)
+
+    def last_closed_interval(self) -> int:
+        """With no period there is no telling, so it is taken that no gate has closed."""
+        interval = self.settings.timetable.interval_at(time.time())
+        return NO_INTERVAL if interval is None else max(interval, NO_INTERVAL)
 
     def touch(self, peer: Peer) -> None:
         """Have `save` bring this node's folder up to date. Coordinators' folders always are."""
@@ -90,7 +113,7 @@ class Deployment:
                 write_config(path, self._config(peer))
 
     def _config(self, peer: Peer) -> NodeConfig:
-        timetable, etcd = self._settings.timetable, self._settings.etcd
+        timetable, etcd = self.settings.timetable, self.settings.etcd
         if peer.role == "host":
             return HostConfig(number=peer.number, timetable=timetable, bids=Path("bids"))
         return CoordinatorConfig(number=peer.number, timetable=timetable, ledger=etcd or _SQLITE)
@@ -120,7 +143,11 @@ def opened(folder: Path) -> Iterator[Deployment]:
     if not (authority / REGISTER_FILE).exists():
         raise BadInput(f"{folder}: it holds no enrolment authority; create one with `hushgrid init`")
     with _writing(folder), locked(authority):
-        yield Deployment(folder, Register.load(authority), load_table(authority / _SETTINGS_FILE, Settings))
+        register = Register.load(authority)
+        if register.directory.format < FORMAT:
+            paths = (folder / _NODES_FOLDER).glob(f"*/{CERTIFICATE_FILE}")
+            register.upgrade(read_issued(path, register.authority.certificate) for path in paths)
+        yield Deployment(folder, register, load_table(authority / _SETTINGS_FILE, Settings))
 
 
 @contextlib.contextmanager

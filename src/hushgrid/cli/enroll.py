@@ -1,6 +1,7 @@
 """`hushgrid enroll`: everything that the enrolment authority does after `hushgrid init`."""
 
 import argparse
+import math
 import re
 import time
 from collections.abc import Callable
@@ -10,7 +11,7 @@ from pathlib import Path
 import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
-from hushgrid.cli.deployment import Deployment, opened
+from hushgrid.cli.deployment import Deployment, opened, parse_rating
 from hushgrid.market.errors import BadInput
 from hushgrid.market.units import Index
 from hushgrid.wire.authority import CERTIFICATE_DAYS, key_pem, request_pem, requested_key
@@ -40,6 +41,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     coordinator = action("coordinator", _add_coordinator, "add a coordinator")
     agents = action("agents", _add_agents, "add homes or generators to a host")
     retire = action("retire", _retire, "take agents out of the market")
+    rate = action("rate", _rate, "change the most that agents may bid, either way")
+    rules = action("rules", _change_rules, "change the least share of homes that a fresh interval needs")
     renew = action("renew", _renew, "issue a node a new certificate")
     revoke = action("revoke", _revoke, "cut off everyone who holds a node's certificates")
     move = action("move", _move, "change a node's address")
@@ -52,14 +55,27 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     for command in (host, agents):
         command.add_argument("--homes", type=int, default=0)
         command.add_argument("--generators", type=int, default=0)
+        command.add_argument("--rating-kw", type=parse_rating, help="each home's; default: as given to init")
+        command.add_argument(
+            "--generator-rating-kw", type=parse_rating, default=math.inf, help="default: none"
+        )
     for command in (host, coordinator, renew):
         command.add_argument("--days", type=float, default=CERTIFICATE_DAYS, help="default %(default)s")
         keys = command.add_mutually_exclusive_group()
         keys.add_argument("--csr", type=Path, metavar="FILE", help="the node's request; it keeps its own key")
         if command is renew:
             keys.add_argument("--new-key", action="store_true", help="otherwise its key stays the same")
-    retire.add_argument("agents", nargs="+", metavar="AGENTS", help="such as 17, 100-199 or host-3")
+    for command in (retire, rate):
+        command.add_argument("agents", nargs="+", metavar="AGENTS", help="such as 17, 100-199 or host-3")
+    rate.add_argument("--rating-kw", type=parse_rating, required=True, help='or "none"')
+    rules.add_argument("--min-share", type=float, required=True, help="from 0 to 1")
     revoke.add_argument("--superseded", action="store_true", help="spare the newest certificate")
+    revoke.add_argument(
+        "--compromised-since",
+        type=int,
+        metavar="INTERVAL",
+        help="the first that a coordinator's key may not sign; default: the next to close",
+    )
 
 
 def main(arguments: argparse.Namespace) -> int:
@@ -67,18 +83,17 @@ def main(arguments: argparse.Namespace) -> int:
         print(_request(arguments.folder))
         return 0
     with opened(arguments.folder) as deployment:
-        before = deployment.register.directory
-        if arguments.action == "list":
-            report = _listing(deployment.register)
-        else:
-            report = arguments.change(deployment, arguments)
+        register, listing = deployment.register, arguments.action == "list"
+        report = _listing(register) if listing else arguments.change(deployment, arguments)
+        changed = register.changed  # even by `list`, if it was in an older format
+        if changed or not listing:
             deployment.save()
-    print(report)
-    if deployment.register.directory is not before:
+    if changed:  # said first, because other nodes must know of a node or a key before they meet it
         print(
-            f"The directory is now at version {deployment.register.directory.fleet.version}. Copy "
+            f"The directory is now at version {register.directory.fleet.version}. First copy "
             f"{arguments.folder / DIRECTORY_FILE} over the coordinators' copies, and they will pass it on."
         )
+    print(report)
     return 0
 
 
@@ -98,11 +113,22 @@ def _add_agents(deployment: Deployment, arguments: argparse.Namespace) -> str:
 
 def _retire(deployment: Deployment, arguments: argparse.Namespace) -> str:
     register, fleet = deployment.register, deployment.register.directory.fleet
-    agents = np.unique(np.concatenate([_agents(register, text) for text in arguments.agents]))
+    agents = _named_agents(register, arguments.agents)
     register.retire(agents)
     for host in np.unique(fleet.host[agents]).tolist():
         deployment.touch(Peer("host", host))
     return f"Retired {np.count_nonzero(fleet.active[agents])} agents."
+
+
+def _rate(deployment: Deployment, arguments: argparse.Namespace) -> str:
+    agents = _named_agents(deployment.register, arguments.agents)
+    deployment.register.rate(agents, arguments.rating_kw)
+    return f"Changed the rating of {len(agents)} agents."
+
+
+def _change_rules(deployment: Deployment, arguments: argparse.Namespace) -> str:
+    deployment.register.require_share(arguments.min_share)
+    return f"A fresh interval now needs {deployment.register.directory.fleet.fewest_homes} homes."
 
 
 def _renew(deployment: Deployment, arguments: argparse.Namespace) -> str:
@@ -111,14 +137,31 @@ def _renew(deployment: Deployment, arguments: argparse.Namespace) -> str:
         key = Ed25519PublicKey.from_public_bytes(deployment.register.certificates(peer)[-1].key)
     deployment.certify(peer, key, arguments.days)
     files = f"{KEY_FILE} and {CERTIFICATE_FILE}" if arguments.new_key else CERTIFICATE_FILE
-    return f"Renewed. Copy {files} from {deployment.node_folder(peer)} to the node; it needs no restart."
+    return (
+        f"Renewed. Copy {files} from {deployment.node_folder(peer)} to the node; it needs no restart.\n"
+        f"Last, cancel its older certificates: hushgrid enroll {deployment.folder} revoke {arguments.node} "
+        "--superseded"
+    )
 
 
 def _revoke(deployment: Deployment, arguments: argparse.Namespace) -> str:
-    certificates = deployment.register.certificates(_peer(arguments.node))
+    peer, register = _peer(arguments.node), deployment.register
+    certificates = register.certificates(peer)
     chosen = certificates[:-1] if arguments.superseded else certificates
-    deployment.register.revoke(chosen)
-    return f"Revoked {len(chosen)} of the {len(certificates)} certificates of {arguments.node}."
+    last_interval = deployment.last_closed_interval()
+    if arguments.compromised_since is not None:
+        if peer.role != "coordinator" or arguments.compromised_since < 0:
+            raise BadInput("--compromised-since is for a coordinator, and takes an interval from 0 up")
+        last_interval = min(last_interval, arguments.compromised_since - 1)
+    register.revoke(chosen, last_interval)
+    lines = [f"Revoked {len(chosen)} of the {len(certificates)} certificates of {arguments.node}."]
+    if peer.role == "coordinator":
+        lines += [
+            f"Its key {number} may sign no record from interval {key.last_interval + 1} on."
+            for number, key in enumerate(register.directory.record_keys[peer.number], 1)
+            if key.last_interval is not None
+        ]
+    return "\n".join(lines)
 
 
 def _move(deployment: Deployment, arguments: argparse.Namespace) -> str:
@@ -154,6 +197,8 @@ def _enrol_agents(deployment: Deployment, peer: Peer, arguments: argparse.Namesp
     agents = deployment.register.add_agents(peer, arguments.homes, arguments.generators)
     deployment.touch(peer)
     roles = {"homes": agents[: arguments.homes], "generators": agents[arguments.homes :]}
+    deployment.register.rate(roles["homes"], arguments.rating_kw or deployment.settings.home_rating_kw)
+    deployment.register.rate(roles["generators"], arguments.generator_rating_kw)
     spans = [f"{role} {numbers[0]} to {numbers[-1]}" for role, numbers in roles.items() if numbers]
     return f"Enrolled {' and '.join(spans)} on {peer_name(peer)}."
 
@@ -176,6 +221,10 @@ def _peer(name: str) -> Peer:
         return parse_peer(name)
     except ValueError as error:
         raise BadInput(str(error)) from error
+
+
+def _named_agents(register: Register, texts: list[str]) -> Index:
+    return np.unique(np.concatenate([_agents(register, text) for text in texts]))
 
 
 def _agents(register: Register, text: str) -> Index:

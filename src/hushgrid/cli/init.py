@@ -6,7 +6,7 @@ import time
 from datetime import UTC, datetime
 from pathlib import Path
 
-from hushgrid.cli.deployment import Settings, creating
+from hushgrid.cli.deployment import HOME_RATING_KW, Settings, creating, parse_rating
 from hushgrid.ledger.location import LedgerConfig
 from hushgrid.market.errors import BadInput
 from hushgrid.wire.authority import CERTIFICATE_DAYS
@@ -26,6 +26,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--price-floor", type=float, default=-1000.0, help="per MWh (default -1000)")
     add("--price-cap", type=float, default=17500.0, help="per MWh (default 17500)")
     add("--min-homes", type=int, default=100, help="with fewer, an interval is refused (default 100)")
+    add("--min-share", type=float, default=0.5, help="likewise, as a share of all homes (default 0.5)")
+    add("--rating-kw", type=parse_rating, default=HOME_RATING_KW, help="a new home's (default %(default)g)")
     add("--period-s", type=float, default=300.0, help="from one gate closure to the next (default 300)")
     add("--deadline-s", type=float, help="from gate closure (default: four fifths of the period)")
     add("--first-gate-at", type=float, metavar="UNIX_S", help="default: the next whole period on the clock")
@@ -36,8 +38,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def main(arguments: argparse.Namespace) -> int:
-    settings = Settings(_timetable(arguments), _etcd(arguments))
-    register = Register.create(arguments.price_floor, arguments.price_cap, arguments.min_homes)
+    settings = Settings(_timetable(arguments), _etcd(arguments), arguments.rating_kw)
+    register = Register.create(
+        arguments.price_floor, arguments.price_cap, arguments.min_homes, arguments.min_share
+    )
     with creating(arguments.folder, register, settings) as deployment:
         coordinators = [
             deployment.add_coordinator(address) for address in arguments.coordinator or [_ADDRESS]

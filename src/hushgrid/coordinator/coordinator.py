@@ -58,6 +58,7 @@ class Coordinator:
         self._offered = False
         """Since a host last connected. With no hosts anywhere the lead goes round, and that is said once."""
         self._problem: str | None = None
+        self._key_problem: str | None = None
 
     def connected(self, peer: Peer) -> None:
         if peer.role == "host":
@@ -87,7 +88,7 @@ class Coordinator:
             current.receive(peer.number, message)
 
     def poll(self) -> float:
-        if self._standing_aside():
+        if self._lacks_a_key() or self._standing_aside():
             return _TICK_S
         self._contest_the_lead()
         if self.leader is None or self.leader.phase == "waiting":
@@ -113,13 +114,25 @@ class Coordinator:
             if agents
         ]
         if leader is None:
-            return Health(self._number, False, "following", self._problem, 0, hosts, {})
+            problem = self._key_problem or self._problem
+            return Health(self._number, False, "following", problem, 0, hosts, {})
         problem = leader.problem or self._problem
         if problem is None and (forked := leader.delivery.forked):
             problem = f"host {min(forked)} is on another chain; see the runbook, under 'A fork'"
         return Health(
             self._number, True, leader.phase, problem, leader.next_interval, hosts, leader.clearing_s
         )
+
+    def _lacks_a_key(self) -> bool:
+        """Hosts would act on none of its records, so it leaves the lead to the others."""
+        problem = self._membership.key_problem
+        if problem and not self._key_problem:
+            log.error("this coordinator can't lead: %s", problem)
+            self._step_down(problem)
+            self._world.submit(self._ledger.resign)
+            self._campaign = None
+        self._key_problem = problem
+        return problem is not None
 
     def _standing_aside(self) -> bool:
         now = self._world.now()

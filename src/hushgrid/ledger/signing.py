@@ -2,7 +2,7 @@
 
 from hushgrid.ledger.record import BadRecord, Record, parse_record
 from hushgrid.wire.messages import SignedRecord
-from hushgrid.wire.world import Membership, Rejected
+from hushgrid.wire.world import END_OF_TIME, Membership, Rejected
 
 
 def sign_record(record: Record, coordinator: int, membership: Membership) -> SignedRecord:
@@ -10,13 +10,28 @@ def sign_record(record: Record, coordinator: int, membership: Membership) -> Sig
 
 
 def open_record(signed: SignedRecord, membership: Membership) -> Record:
-    try:
-        record = parse_record(signed.body)
-    except BadRecord as error:
-        raise Rejected("malformed_record") from error
-    if not membership.verify(signed.signer, _statement(record), signed.signature):
+    """Raises `Rejected` unless a key signed it that the directory lets sign its interval."""
+    record = _parsed(signed)
+    if not membership.verify(signed.signer, record.interval, _statement(record), signed.signature):
         raise Rejected("unsigned_record")
     return record
+
+
+def by_revoked_key(signed: SignedRecord, membership: Membership) -> bool:
+    """Whether it opens, but only under a key that has since been revoked. A thief could have backdated it."""
+    record = _parsed(signed)
+
+    def valid_for(interval: int) -> bool:
+        return membership.verify(signed.signer, interval, _statement(record), signed.signature)
+
+    return not valid_for(END_OF_TIME) and valid_for(record.interval)
+
+
+def _parsed(signed: SignedRecord) -> Record:
+    try:
+        return parse_record(signed.body)
+    except BadRecord as error:
+        raise Rejected("malformed_record") from error
 
 
 def _statement(record: Record) -> bytes:

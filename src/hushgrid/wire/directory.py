@@ -3,12 +3,14 @@
 The enrolment authority signs it, so it can travel by any path. A signed directory is the Ed25519 signature
 followed by a MessagePack body, and nothing in the body is parsed before the signature has been checked.
 Arrays by agent travel as compressed differences, since agents are mostly enrolled in runs.
+
+A new format only ever adds fields at the end of the body, so every release can read which format it has.
 """
 
 import math
 import zlib
 from dataclasses import dataclass
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import msgspec
 import numpy as np
@@ -16,11 +18,15 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
 from hushgrid.consensus.fleet import Fleet
-from hushgrid.market.units import MAX_PRICE, Flags, Index
+from hushgrid.market.units import MAX_PRICE, Flags, Floats, Index
 from hushgrid.wire.messages import Count
 from hushgrid.wire.names import parse_address
 from hushgrid.wire.world import Peer
 
+FORMAT = 2
+"""Format 1 had no ratings, no least share of homes, and no last interval for a key."""
+NO_INTERVAL = -1
+"""The last interval of a key that may sign none."""
 MAX_AGENTS = 1 << 25
 _MAX_LINKS = 1 << 24
 _SIGNATURE_BYTES = 64
@@ -31,16 +37,33 @@ class BadDirectory(Exception):
     """Bytes that are not a directory signed by this deployment's authority."""
 
 
+class NewerDirectory(BadDirectory):
+    """A directory in a format from a later release. It is not damaged."""
+
+
+class RecordKey(NamedTuple):
+    """A coordinator's public key, and the intervals whose records it may sign."""
+
+    public: bytes
+    last_interval: int | None = None
+    """None until it is revoked. A current key may sign any interval: leaders sign old records again."""
+
+    def covers(self, interval: int) -> bool:
+        return self.last_interval is None or interval <= self.last_interval
+
+
 @dataclass(frozen=True, eq=False)
 class Directory:
     fleet: Fleet
     hosts: tuple[str, ...]
     coordinators: tuple[str, ...]
     """Addresses by number."""
-    record_keys: tuple[tuple[bytes, ...], ...]
-    """By coordinator: every public key that it has had, so that old records still verify."""
+    record_keys: tuple[tuple[RecordKey, ...], ...]
+    """By coordinator: every key that it has had, oldest first, so that old records still verify."""
     revoked: frozenset[int] = frozenset()
     """Serial numbers of certificates."""
+    format: int = FORMAT
+    """The one that it was read in. It is always written in the newest."""
 
     def __post_init__(self) -> None:
         _check_fleet(self.fleet)
@@ -72,6 +95,10 @@ class _Body(msgspec.Struct, array_like=True):
     coordinators: tuple[str, ...]
     record_keys: tuple[tuple[Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)], ...], ...]
     revoked: list[int]
+    format: int = 1
+    last_intervals: tuple[tuple[int | None, ...], ...] = ()
+    min_share: float = 0.0
+    rating_kw: bytes | None = None
 
 
 def sign_directory(directory: Directory, authority: Ed25519PrivateKey) -> bytes:
@@ -105,8 +132,12 @@ def encode_directory(directory: Directory) -> bytes:
         links=b"" if fleet.links is None else _pack(fleet.links),
         hosts=directory.hosts,
         coordinators=directory.coordinators,
-        record_keys=directory.record_keys,
+        record_keys=tuple(tuple(key.public for key in keys) for keys in directory.record_keys),
         revoked=sorted(directory.revoked),
+        format=FORMAT,
+        last_intervals=tuple(tuple(key.last_interval for key in keys) for keys in directory.record_keys),
+        min_share=float(fleet.min_share),
+        rating_kw=None if fleet.rating_kw is None else _pack_floats(fleet.rating_kw),
     )
     return msgspec.msgpack.encode(body)
 
@@ -114,6 +145,8 @@ def encode_directory(directory: Directory) -> bytes:
 def decode_directory(data: bytes) -> Directory:
     try:
         body = msgspec.msgpack.decode(data, type=_Body)
+        if body.format > FORMAT:
+            raise NewerDirectory(f"it is in format {body.format}, from a later release; upgrade hushgrid")
         fleet = Fleet(
             version=body.version,
             seed=body.seed,
@@ -128,10 +161,24 @@ def decode_directory(data: bytes) -> Directory:
             links=None
             if body.link_count is None
             else _unpack(body.links, 2 * body.link_count).reshape(-1, 2),
+            min_share=body.min_share,
+            rating_kw=None if body.rating_kw is None else _unpack_floats(body.rating_kw, body.agents),
         )
-        return Directory(fleet, body.hosts, body.coordinators, body.record_keys, frozenset(body.revoked))
+        keys = _record_keys(body)
+        return Directory(fleet, body.hosts, body.coordinators, keys, frozenset(body.revoked), body.format)
     except (msgspec.DecodeError, ValueError, RecursionError, zlib.error) as error:
         raise BadDirectory(str(error)) from error
+
+
+def _record_keys(body: _Body) -> tuple[tuple[RecordKey, ...], ...]:
+    last_intervals = body.last_intervals
+    if body.format == 1:  # it does not say whose certificates are revoked, so any replaced key may be
+        replaced = NO_INTERVAL if body.revoked else None
+        last_intervals = tuple((*(replaced for _ in keys[:-1]), None) for keys in body.record_keys)
+    return tuple(
+        tuple(RecordKey(*key) for key in zip(keys, lasts, strict=True))
+        for keys, lasts in zip(body.record_keys, last_intervals, strict=True)
+    )
 
 
 def _pack(array: Index | Flags) -> bytes:
@@ -144,10 +191,22 @@ def _unpack(data: bytes, size: int) -> Index:
     return np.cumsum(np.stack(list(planes), axis=1).view("<i4"), dtype=np.int32)
 
 
+def _pack_floats(array: Floats) -> bytes:
+    return zlib.compress(array.astype("<f8").tobytes(), 4)
+
+
+def _unpack_floats(data: bytes, size: int) -> Floats:
+    return np.frombuffer(zlib.decompressobj().decompress(data, 8 * size + 1), "<f8").reshape(size)
+
+
 def _check_fleet(fleet: Fleet) -> None:
     floor, cap = fleet.price_floor, fleet.price_cap
     if not (math.isfinite(floor) and math.isfinite(cap) and -MAX_PRICE <= floor < cap <= MAX_PRICE):
         raise ValueError(f"the price floor must be below the cap, and both within ±{MAX_PRICE:g}")
+    if not 0 <= fleet.min_share <= 1:
+        raise ValueError(f"the least share of homes must be from 0 to 1, not {fleet.min_share:g}")
+    if fleet.rating_kw is not None and not (fleet.rating_kw > 0).all():
+        raise ValueError("a rating must be above 0 kW")
     if fleet.agents > MAX_AGENTS:
         raise ValueError(f"a fleet can have {MAX_AGENTS} agents at most")
     for hosts in (fleet.host, fleet.links):

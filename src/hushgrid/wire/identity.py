@@ -9,10 +9,12 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from cryptography import x509
+from cryptography.exceptions import InternalError, InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
 from hushgrid.market.errors import BadInput
+from hushgrid.wire.authority import certificate_pem, key_pem
 from hushgrid.wire.names import parse_peer, peer_name
 from hushgrid.wire.world import Peer
 
@@ -30,30 +32,27 @@ class Credential(NamedTuple):
 
 
 class Identity:
-    def __init__(self, folder: Path, peer: Peer) -> None:
-        certificate = read_certificate(folder / CERTIFICATE_FILE)
-        authority = read_certificate(folder / AUTHORITY_FILE)
-        self.key = read_key(folder / KEY_FILE)
+    def __init__(self, folder: Path, peer: Peer, copy: Path | None = None) -> None:
+        """With a `copy` of some identity's `pem`, the key and the certificate come from that file."""
+        key_file = copy or folder / KEY_FILE
+        certificate_file = copy or folder / CERTIFICATE_FILE
+        authority = read_authority(folder)
+        certificate = read_issued(certificate_file, authority)
+        holder = holder_of(certificate)
+        if holder != peer_name(peer):
+            raise BadInput(f"{certificate_file}: it is {holder}'s, but the config is {peer_name(peer)}'s")
+        self.key = read_key_of(certificate, key_file)
         self.authority = public_key(authority)
         self.credential = Credential(
             peer, certificate.serial_number, certificate.not_valid_after_utc.timestamp()
         )
-        holder = certificate.subject.rfc4514_string().removeprefix("CN=")
-        if holder != peer_name(peer):
-            raise BadInput(
-                f"{folder / CERTIFICATE_FILE}: it is {holder}'s, but the config is {peer_name(peer)}'s"
-            )
-        if certificate.issuer != authority.subject:
-            raise BadInput(
-                f"{folder / CERTIFICATE_FILE}: it was not issued by the {AUTHORITY_FILE} beside it"
-            )
+        self.pem = key_pem(self.key) + certificate_pem(certificate)
+        files = certificate_file, key_file, folder / AUTHORITY_FILE
         try:
-            self.answering = _context(ssl.PROTOCOL_TLS_SERVER, folder)
-            self.dialling = _context(ssl.PROTOCOL_TLS_CLIENT, folder)
+            self.answering = _context(ssl.PROTOCOL_TLS_SERVER, *files)
+            self.dialling = _context(ssl.PROTOCOL_TLS_CLIENT, *files)
         except OSError as error:
-            raise BadInput(
-                f"{folder / KEY_FILE}: it is not the key of {CERTIFICATE_FILE}: {error}"
-            ) from error
+            raise BadInput(f"TLS can't use one of {', '.join(map(str, files))}: {error}") from error
         self.answering.num_tickets = 0
 
 
@@ -66,23 +65,51 @@ def read_credential(certificate: dict[str, Any]) -> Credential:
     )
 
 
+def read_authority(folder: Path) -> x509.Certificate:
+    return read_issued(folder / AUTHORITY_FILE, read_certificate(folder / AUTHORITY_FILE))
+
+
+def read_issued(path: Path, issuer: x509.Certificate) -> x509.Certificate:
+    """A certificate that `issuer` has signed. The signature shows any damage."""
+    certificate = read_certificate(path)
+    try:
+        certificate.verify_directly_issued_by(issuer)
+    except (ValueError, InvalidSignature, UnsupportedAlgorithm) as error:
+        raise BadInput(
+            f"{path}: it is damaged, or was not issued by this deployment's authority; copy it again"
+        ) from error
+    return certificate
+
+
 def read_certificate(path: Path) -> x509.Certificate:
     try:
         certificate = x509.load_pem_x509_certificate(path.read_bytes())
         public_key(certificate)
-    except (OSError, ValueError) as error:
+    except (OSError, ValueError, UnsupportedAlgorithm, x509.InvalidVersion) as error:
         raise BadInput(f"{path}: can't read a certificate from it: {error}") from error
     return certificate
+
+
+def read_key_of(certificate: x509.Certificate, path: Path) -> Ed25519PrivateKey:
+    """Any 32 bytes are a key, so only the certificate can show that it is damaged."""
+    key = read_key(path)
+    if key.public_key() != certificate.public_key():
+        raise BadInput(f"{path}: it is not the key of its certificate, or is damaged; copy both again")
+    return key
 
 
 def read_key(path: Path) -> Ed25519PrivateKey:
     try:
         key = load_pem_private_key(path.read_bytes(), None)
-    except (OSError, ValueError, TypeError) as error:
+    except (OSError, ValueError, TypeError, UnsupportedAlgorithm, InternalError) as error:
         raise BadInput(f"{path}: can't read a private key from it: {error}") from error
     if not isinstance(key, Ed25519PrivateKey):
         raise BadInput(f"{path}: it must be an Ed25519 key")
     return key
+
+
+def holder_of(certificate: x509.Certificate) -> str:
+    return certificate.subject.rfc4514_string().removeprefix("CN=")
 
 
 def public_key(certificate: x509.Certificate) -> Ed25519PublicKey:
@@ -92,7 +119,7 @@ def public_key(certificate: x509.Certificate) -> Ed25519PublicKey:
     return key
 
 
-def _context(protocol: int, folder: Path) -> ssl.SSLContext:
+def _context(protocol: int, certificate_file: Path, key_file: Path, authority_file: Path) -> ssl.SSLContext:
     context = ssl.SSLContext(protocol)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.check_hostname = False  # links check the node's name instead, whatever address it is at
@@ -102,6 +129,6 @@ def _context(protocol: int, folder: Path) -> ssl.SSLContext:
     # itself, because naming a curve would rule out its post-quantum exchange.
     if ssl.OPENSSL_VERSION_INFO < (3, 5):
         context.set_ecdh_curve("X25519")
-    context.load_cert_chain(folder / CERTIFICATE_FILE, folder / KEY_FILE)
-    context.load_verify_locations(folder / AUTHORITY_FILE)
+    context.load_cert_chain(certificate_file, key_file)
+    context.load_verify_locations(authority_file)
     return context

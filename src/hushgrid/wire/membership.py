@@ -2,6 +2,9 @@
 
 A node starts from the newer of the directory that it was given and the one kept on its own disk, and
 never goes back. If the disk is full the directory is adopted all the same, and saved when there is room.
+
+A coordinator's new key, its certificate and the directory that lists it may arrive in any order, with
+restarts in between. So it keeps a copy of the last key that the directory listed, and signs with that.
 """
 
 import logging
@@ -11,14 +14,16 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from hushgrid.consensus.fleet import Fleet
 from hushgrid.market.errors import BadInput
-from hushgrid.wire.config import NodeConfig
-from hushgrid.wire.directory import BadDirectory, open_directory
-from hushgrid.wire.files import Watch, replace_file
-from hushgrid.wire.identity import CERTIFICATE_FILE, KEY_FILE, Identity
+from hushgrid.wire.config import DIRECTORY_FILE, NodeConfig
+from hushgrid.wire.directory import FORMAT, BadDirectory, NewerDirectory, RecordKey, open_directory
+from hushgrid.wire.files import Watch
+from hushgrid.wire.identity import CERTIFICATE_FILE, KEY_FILE, Identity, read_authority
+from hushgrid.wire.kept_file import KeptFile
 from hushgrid.wire.names import peer_name
 from hushgrid.wire.world import Rejected
 
 KEPT_FILE = "adopted-directory.signed"
+_KEPT_KEY_FILE = "adopted.key"
 _CONTEXT = b"hushgrid record 1\0"  # the same key signs TLS handshakes, which never start like this
 
 log = logging.getLogger(__name__)
@@ -27,43 +32,62 @@ log = logging.getLogger(__name__)
 class FileMembership:
     def __init__(self, config: NodeConfig) -> None:
         self._config = config
-        self._kept = config.data_dir / KEPT_FILE
+        self._kept_directory = KeptFile(config.data_dir / KEPT_FILE)
+        self._kept_key = KeptFile(config.data_dir / _KEPT_KEY_FILE, private=True)
         self._directory_watch = Watch(config.directory)
         self._keys_watch = Watch(config.keys / KEY_FILE, config.keys / CERTIFICATE_FILE)
-        self.identity = Identity(config.keys, config.peer)
+        read_authority(config.keys)  # or its damage would be blamed on the kept key
+        self._signer = self._kept_key.load(lambda copy: Identity(config.keys, config.peer, copy))
+        self.identity = self._first_identity()
         try:
             self.signed = config.directory.read_bytes()
             self.directory = open_directory(self.signed, self.identity.authority)
         except (OSError, BadDirectory) as error:
             raise BadInput(f"{config.directory}: can't use it as the directory: {error}") from error
-        self._unsaved = False
-        self._resume()
+        self._kept_directory.load(lambda copy: self._switch(copy.read_bytes()))
         if self.directory.address(config.peer) is None:
             raise BadInput(f"{config.directory}: it does not list {peer_name(config.peer)}; get a newer one")
+        if self.directory.format < FORMAT and self.directory.revoked:
+            log.warning("the directory is too old to say which keys are revoked; get a newer one")
+        self._choose_signer()
 
     @property
     def fleet(self) -> Fleet:
         return self.directory.fleet
 
+    @property
+    def key_problem(self) -> str | None:
+        copy_keys = f"copy the newest {KEY_FILE} and {CERTIFICATE_FILE} to {self._config.keys}"
+        if self.identity.credential.serial in self.directory.revoked:
+            return f"its certificate is revoked; {copy_keys}"
+        if self._signer is None or not self._is_current(self._signer):
+            return (
+                "the directory lists none of its keys as current; "
+                f"copy the newest {DIRECTORY_FILE} to {self._config.directory}, and {copy_keys}"
+            )
+        return None
+
     def adopt(self, signed: bytes) -> None:
         if self._switch(signed):
             log.info("adopted a directory", extra={"fields": {"version": self.fleet.version}})
-            self._save()
+            self._kept_directory.save(signed)
+            self._choose_signer()
 
     def sign(self, data: bytes) -> bytes:
-        return self.identity.key.sign(_CONTEXT + data)
+        return (self._signer or self.identity).key.sign(_CONTEXT + data)
 
-    def verify(self, coordinator: int, data: bytes, signature: bytes) -> bool:
+    def verify(self, coordinator: int, interval: int, data: bytes, signature: bytes) -> bool:
         keys = self.directory.record_keys
         return 0 <= coordinator < len(keys) and any(
-            _signed_by(key, _CONTEXT + data, signature) for key in reversed(keys[coordinator])
+            key.covers(interval) and _signed_by(key.public, _CONTEXT + data, signature)
+            for key in reversed(keys[coordinator])
         )
 
     def refresh(self) -> None:
         """Pick up a directory or a certificate that has been put in place since the last call."""
+        self._kept_directory.retry()
+        self._kept_key.retry()
         try:
-            if self._unsaved:
-                self._save()
             if self._directory_watch.changed():
                 self.adopt(self._config.directory.read_bytes())
             if self._keys_watch.changed():
@@ -71,14 +95,39 @@ class FileMembership:
                 log.info(
                     "loaded a certificate", extra={"fields": {"serial": self.identity.credential.serial}}
                 )
+                self._choose_signer()
         except (OSError, Rejected, BadInput) as error:
             log.warning("ignored a new directory or certificate", extra={"fields": {"error": str(error)}})
+
+    def _first_identity(self) -> Identity:
+        try:
+            return Identity(self._config.keys, self._config.peer)
+        except BadInput as error:
+            if self._signer is None:
+                raise
+            log.error("going on with the previous key", extra={"fields": {"error": str(error)}})
+            return self._signer
+
+    def _choose_signer(self) -> None:
+        if self._config.role != "coordinator":
+            return
+        if not self._is_current(self.identity):
+            log.warning("the directory does not list %s as current, so it signs nothing yet", KEY_FILE)
+        elif self._signer is None or self._signer.pem != self.identity.pem:
+            self._signer = self.identity
+            self._kept_key.save(self.identity.pem)
+
+    def _is_current(self, identity: Identity) -> bool:
+        key = RecordKey(identity.key.public_key().public_bytes_raw())
+        return key in self.directory.record_keys[self._config.number]
 
     def _switch(self, signed: bytes) -> bool:
         if signed == self.signed:
             return False
         try:
             directory = open_directory(signed, self.identity.authority)
+        except NewerDirectory as error:
+            raise Rejected("newer_directory") from error
         except BadDirectory as error:
             raise Rejected("forged_directory") from error
         if directory.fleet.seed != self.fleet.seed:
@@ -87,24 +136,6 @@ class FileMembership:
             return False
         self.directory, self.signed = directory, signed
         return True
-
-    def _resume(self) -> None:
-        try:
-            self._switch(self._kept.read_bytes())
-        except FileNotFoundError:
-            pass
-        except (OSError, Rejected) as error:
-            log.warning("ignored the kept directory", extra={"fields": {"error": str(error)}})
-
-    def _save(self) -> None:
-        try:
-            replace_file(self._kept, self.signed)
-        except OSError as error:
-            if not self._unsaved:
-                log.warning("can't keep the directory yet", extra={"fields": {"error": str(error)}})
-            self._unsaved = True
-        else:
-            self._unsaved = False
 
 
 def _signed_by(key: bytes, data: bytes, signature: bytes) -> bool:

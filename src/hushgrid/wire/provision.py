@@ -18,7 +18,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from hushgrid.consensus.fleet import Fleet
 from hushgrid.wire.authority import Authority, certificate_pem, key_pem
 from hushgrid.wire.config import DIRECTORY_FILE, NodeConfig, write_config
-from hushgrid.wire.directory import Directory, sign_directory
+from hushgrid.wire.directory import Directory, RecordKey, sign_directory
 from hushgrid.wire.files import replace_file
 from hushgrid.wire.identity import AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE
 from hushgrid.wire.names import peer_name
@@ -64,7 +64,7 @@ def provision(folder: Path, fleet: Fleet, nodes: Sequence[tuple[str, NodeConfig]
         placed = msgspec.structs.replace(config, keys=Path(), directory=Path("..", DIRECTORY_FILE))
         write_config(home / CONFIG_FILE, placed, durable=False)
         if config.role == "coordinator":
-            record_keys.append((key.public_key().public_bytes_raw(),))
+            record_keys.append((RecordKey(key.public_key().public_bytes_raw()),))
     directory = Directory(
         fleet, tuple(addresses["host"]), tuple(addresses["coordinator"]), tuple(record_keys)
     )

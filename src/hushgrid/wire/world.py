@@ -13,6 +13,9 @@ from hushgrid.wire.messages import Message
 
 T = TypeVar("T")
 
+END_OF_TIME = 1 << 63
+"""An interval that never comes. Only a key that has not been revoked may sign it."""
+
 
 class Peer(NamedTuple):
     role: Literal["host", "coordinator"]
@@ -72,6 +75,11 @@ class Membership(Protocol):
     def adopt(self, signed: bytes) -> None:
         """Switch to this directory if it is newer, and keep it. Raises `Rejected` if it is not genuine."""
 
+    @property
+    def key_problem(self) -> str | None:
+        """Why hosts would not accept this coordinator or its signature, and what to do about it."""
+
     def sign(self, data: bytes) -> bytes: ...
 
-    def verify(self, coordinator: int, data: bytes, signature: bytes) -> bool: ...
+    def verify(self, coordinator: int, interval: int, data: bytes, signature: bytes) -> bool:
+        """Whether a key of that coordinator signed it, and the directory lets that key sign that interval."""

@@ -123,6 +123,7 @@ class FixedMembership:
     fleet: Fleet
     number: int
     signed: bytes = b""
+    key_problem: str | None = None
 
     def adopt(self, signed: bytes) -> None:
         """There is never a newer one."""
@@ -130,7 +131,7 @@ class FixedMembership:
     def sign(self, data: bytes) -> bytes:
         return _stamp(self.number, data)
 
-    def verify(self, coordinator: int, data: bytes, signature: bytes) -> bool:
+    def verify(self, coordinator: int, interval: int, data: bytes, signature: bytes) -> bool:
         return signature == _stamp(coordinator, data)
 
 
