@@ -1,0 +1,113 @@
+"""A deployment made by the commands, whose nodes each run from a copy of their folder, as in the field."""
+
+import contextlib
+import csv
+import io
+import json
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+from unittest import mock
+
+from hushgrid.cli.main import main
+from hushgrid.coordinator.config import CoordinatorConfig
+from hushgrid.host.config import HostConfig
+from hushgrid.wire.config import load_config
+from hushgrid.wire.membership import FileMembership
+from tests.support import eventually, free_port
+
+COORDINATOR = "coordinator-0"
+BID_HEADER = "agent,device,p_max_kw,p_min_kw,price_lo,price_hi"
+
+_BIDS = {"home": "base,2,2,0,0", "generator": "unit,0,-100,0,100"}
+
+
+def hushgrid(*words: object) -> tuple[int, str]:
+    """Runs a command in this process. Returns its exit code, and what it printed."""
+    printed = io.StringIO()
+    with (
+        mock.patch.object(sys, "argv", ["hushgrid", *map(str, words)]),
+        contextlib.redirect_stdout(printed),
+        contextlib.redirect_stderr(printed),
+    ):
+        return main(), printed.getvalue()
+
+
+def _rows(path: Path) -> list[dict[str, str]]:
+    return list(csv.DictReader(path.read_text().splitlines() if path.exists() else []))
+
+
+class Enrolled(contextlib.AbstractContextManager):
+    """Five homes a host, each drawing 2 kW. Agent 5, on host 0, is the generator."""
+
+    def __init__(self, folder: Path, hosts: int, *options: object) -> None:
+        self.grid = folder / "grid"
+        self._machines = folder / "machines"
+        self._running: dict[str, subprocess.Popen] = {}
+        hushgrid("init", self.grid, "--coordinator", f"127.0.0.1:{free_port()}", "--min-homes", 5, *options)
+        for number in range(hosts):
+            self.enroll(f"host --address 127.0.0.1:{free_port()} --homes 5 --generators {int(number == 0)}")
+        shutil.copytree(self.grid / "nodes", self._machines)
+        (self.machine(COORDINATOR) / "data").mkdir()
+        for host in self._machines.glob("host-*"):
+            bids = [f"{agent['agent']},{_BIDS[agent['role']]}" for agent in _rows(host / "agents.csv")]
+            (host / "bids").mkdir()
+            (host / "bids/bids.csv").write_text("\n".join([BID_HEADER, *bids, ""]))
+
+    def __exit__(self, *_: object) -> None:
+        for name in list(self._running):
+            self.stop(name)
+
+    def enroll(self, line: str) -> str:
+        code, printed = hushgrid("enroll", self.grid, *line.split())
+        assert code == 0, printed
+        return printed
+
+    def machine(self, name: str) -> Path:
+        return self._machines / name
+
+    def copy(self, file: str) -> None:
+        """From the authority to the coordinator's machine."""
+        shutil.copy(self.grid / "nodes" / COORDINATOR / file, self.machine(COORDINATOR))
+
+    def config(self, name: str):
+        kind = CoordinatorConfig if name == COORDINATOR else HostConfig
+        return load_config(self.machine(name) / "node.toml", kind)
+
+    def membership(self, name: str) -> FileMembership:
+        return FileMembership(self.config(name))
+
+    def start(self, *names: str) -> None:
+        """By default, every node."""
+        for name in names or [machine.name for machine in self._machines.iterdir()]:
+            self.run(name, name.split("-")[0], "node.toml")
+
+    def run(self, name: str, *words: str) -> None:
+        with (self.machine(name) / "log").open("a") as log:
+            command = [sys.executable, "-m", "hushgrid.cli", *words]
+            self._running[name] = subprocess.Popen(command, cwd=self.machine(name), stdout=log, stderr=log)
+
+    def stop(self, name: str) -> None:
+        with self._running.pop(name) as process:
+            process.kill()
+
+    def health(self) -> dict:
+        path = self.machine(COORDINATOR) / "data/health.json"
+        return json.loads(path.read_text())["health"] if path.exists() else {}
+
+    def generator(self) -> dict[str, str]:
+        """Its row in the newest setpoints, if it has one."""
+        rows = _rows(self.machine("host-0") / "bids/setpoints.csv")
+        return next((row for row in rows if row["agent"] == "5"), {})
+
+    def await_fresh(self, demand_kw: float) -> None:
+        """Until the generator meets this demand, in an interval that had not begun at the call."""
+        begun = int(self.generator().get("interval", -2)) + 1
+
+        def meets_it() -> bool:
+            row = self.generator()
+            fresh = row and int(row["interval"]) > begun and row["stale_for"] == "0"
+            return fresh and abs(float(row["setpoint_kw"]) + demand_kw) < 0.1
+
+        eventually(meets_it)

@@ -1,0 +1,75 @@
+"""S1: rotating a coordinator's key in the order that the command printed made the whole market stale."""
+
+from itertools import permutations
+
+import pytest
+
+from hushgrid.ledger.record import Record
+from hushgrid.ledger.signing import open_record, sign_record
+from tests.findings.enrolled import COORDINATOR, Enrolled
+from tests.support import eventually
+
+_FILES = ("directory.signed", "node.key", "node.crt")
+_RECORD = Record(interval=10**6, status="stale", gate_closed_at=0.0, committed_at=0.0, prev_hash=None)
+
+
+@pytest.mark.parametrize("restarts", [False, True], ids=["running", "restarted"])
+@pytest.mark.parametrize("order", list(permutations(_FILES)), ids=",".join)
+def test_hosts_accept_the_signature_at_every_step_of_any_order(tmp_path, order, restarts):
+    enrolled = Enrolled(tmp_path, 1)
+    coordinator, host = enrolled.membership(COORDINATOR), enrolled.membership("host-0")
+    for command, files in (("renew {} --new-key", order), ("revoke {} --superseded", _FILES[:1])):
+        enrolled.enroll(command.format(COORDINATOR))
+        for file in files:
+            enrolled.copy(file)
+            coordinator.refresh()
+            if restarts:
+                coordinator = enrolled.membership(COORDINATOR)
+            host.adopt(coordinator.signed)
+            assert open_record(sign_record(_RECORD, 0, coordinator), host) == _RECORD
+            assert coordinator.identity.credential.serial not in host.directory.revoked
+
+
+def test_a_running_market_is_fresh_after_each_step_of_a_rotation(tmp_path):
+    with Enrolled(tmp_path, 5, "--period-s", 2) as enrolled:
+
+        def copy(*files):
+            for file in files:
+                enrolled.copy(file)
+            enrolled.await_fresh(50)
+
+        enrolled.start()
+        enrolled.await_fresh(50)
+
+        printed = enrolled.enroll(f"renew {COORDINATOR} --new-key")
+        for file in sorted(_FILES, key=printed.index):
+            copy(file)
+        enrolled.enroll(f"revoke {COORDINATOR} --superseded")
+        copy("directory.signed")
+
+        enrolled.enroll(f"renew {COORDINATOR} --new-key")
+        for file in reversed(_FILES):
+            enrolled.stop(COORDINATOR)
+            enrolled.copy(file)
+            enrolled.start(COORDINATOR)
+            enrolled.await_fresh(50)
+
+        enrolled.enroll(f"renew {COORDINATOR} --new-key")
+        enrolled.enroll(f"revoke {COORDINATOR} --superseded")
+        enrolled.copy("directory.signed")
+        eventually(lambda: "node.key and node.crt" in str(enrolled.health()["problem"]))
+        assert not enrolled.health()["leading"]
+        copy("node.key", "node.crt")
+
+
+def test_a_coordinator_with_no_listed_key_does_not_lead_and_says_what_to_copy(tmp_path):
+    with Enrolled(tmp_path, 1) as enrolled:
+        enrolled.enroll(f"renew {COORDINATOR} --new-key")
+        enrolled.copy("node.key")
+        enrolled.copy("node.crt")
+        enrolled.start(COORDINATOR)
+        eventually(lambda: enrolled.health().get("leading") or enrolled.health().get("problem"))
+        assert not enrolled.health()["leading"]
+        assert "copy the newest directory.signed" in enrolled.health()["problem"]
+        enrolled.copy("directory.signed")
+        eventually(lambda: enrolled.health()["leading"])

@@ -1,0 +1,85 @@
+"""S6: one row with an extra cell dropped the whole host, and one home that bid 50 MW was believed."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from hushgrid.host.drop_folder import DropFolder
+from tests.findings.enrolled import BID_HEADER, Enrolled, hushgrid
+from tests.support import eventually, free_port
+
+_AGENTS = np.array([4, 7, 8], np.int32)
+
+
+def _assert_left_out(folder, left_out, said):
+    bids = DropFolder(folder).bids(3, _AGENTS)
+    assert bids.unsound_agents().tolist() == left_out
+    assert bids.p_max_kw[bids.agent != 7].tolist() == [1, 3]
+    (problem,) = (folder / "problems.txt").read_text().splitlines()
+    assert "row 1: " in problem and said in problem
+
+
+@pytest.mark.parametrize(
+    ("row", "left_out", "said"),
+    [
+        (b"7,ev,1,0,0,0,3,9", [7], "8 cells"),
+        (b"7,ev,1,0,0,0,0,3", [7], "8 cells"),
+        (b"7,ev,1,0,0,3", [7], "6 cells"),
+        (b'7,"ev,1,0,0,0,3', [7], "stray quote"),
+        (b'"7,ev,1,0,0,0,3', [7], "stray quote"),
+        (b"7,caf\xe9,1,0,0,0,3", [7], "UTF-8"),
+        (b"7,ev,1\xff,0,0,0,3", [7], "p_max_kw"),
+        (b"7,ev,1,0,0,0,soon", [7], "interval"),
+        (b"7," + b"e" * 200_000 + b",1,0,0,0,3", [7], "too long"),
+        (b"seven,ev,1,0,0,0,3", [], "agent is 'seven'"),
+        (b"-7,ev,1,0,0,0,3", [], "agent is '-7'"),
+        (b"\x00\xff", [], "the row is ignored"),
+    ],
+    ids=lambda value: repr(value)[:24],
+)
+def test_a_bad_row_costs_only_its_own_agent(tmp_path, row, left_out, said):
+    lines = [
+        f"{BID_HEADER},interval".encode(),
+        b"4,base,1,1,0,0,3",
+        row,
+        b'8,"a, b",3,3,0,0,3',
+        b"7,base,2,2,0,0,3",
+    ]
+    (tmp_path / "bids.csv").write_bytes(b"\r\n".join(lines))
+    _assert_left_out(tmp_path, left_out, said)
+
+
+@pytest.mark.parametrize(
+    ("agent", "device", "left_out", "said"), [(None, b"ev", [], "ignored"), (7, b"caf\xe9", [7], "UTF-8")]
+)
+def test_so_does_a_bad_row_of_parquet(tmp_path, agent, device, left_out, said):
+    columns = {name: [1.0, 2.0, 3.0] for name in BID_HEADER.split(",")}
+    columns |= {"agent": [4, agent, 8], "device": pa.array([b"base", device, b"base"]).view(pa.string())}
+    pq.write_table(pa.table(columns), tmp_path / "bids.parquet")
+    _assert_left_out(tmp_path, left_out, said)
+
+
+def test_homes_that_bid_beyond_their_rating_are_left_out_and_told(tmp_path):
+    with Enrolled(tmp_path, 6, "--period-s", 2) as enrolled:
+        gateway, home = enrolled.machine("host-1") / "bids", enrolled.machine("host-5")
+        with (gateway / "bids.csv").open("a") as bids:
+            bids.write("6,base,50000,50000,0,0\n")
+        enrolled.enroll("retire 27-30")
+        for machine in home.parent.iterdir():
+            (machine / "directory.signed").write_bytes((enrolled.grid / "directory.signed").read_bytes())
+        meter = "[devices.base]\nmax_kw = 500\nfallback_kw = 420"
+        (home / "home.toml").write_text(f'host = "node.toml"\n[mqtt]\nport = {free_port()}\n{meter}\n')
+        enrolled.start("coordinator-0", *(f"host-{number}" for number in range(5)))
+        enrolled.run("host-5", "home", "home.toml")
+
+        eventually((gateway / "setpoints.csv").exists)
+        assert (gateway / "problems.txt").exists()
+        enrolled.await_fresh(48)
+        assert (
+            "agent 6 is left out: its rows add up to over its rating of 100 kW"
+            in (gateway / "problems.txt").read_text()
+        )
+        eventually(
+            lambda: "beyond its rating of 100 kW" in hushgrid("home", home / "home.toml", "--status")[1]
+        )
