@@ -20,3 +20,25 @@ The directory's arrays are stored as compressed differences. For 2,000,000 agent
 scattered over hosts at random. Decoding takes 0.21 s and 0.18 s.
 
 Provisioning keys and configs took 0.8 s for 1,000 hosts and 8 s for 10,000, on one core of a busy machine.
+
+## A key signs only some intervals
+
+Revocation at first cut links and nothing else: every key that a coordinator had ever had still verified. But hosts
+carry signed records, and the leader heals the ledger from them. So a thief needed no link, only one host's journal
+(`tests/findings/test_w5_revoked_key.py`).
+
+Each key now has a last interval, set when its last certificate is revoked. It has no first, because a leader signs old
+records again for hosts that catch up. Forgetting revoked keys altogether is simpler, but after each routine rotation no
+host could heal the ledger with what it already holds. Where the time of a revocation is unknown (no period, or a
+register in format 1) the key signs nothing: too short a range costs a catch-up, and too long a one lets a forgery in.
+
+## Rotation in any order
+
+A rotation is three files, copied by hand. Of the six orders, each with and without restarts, eight failed: a key was used
+before the directory listed it, or a restart met a key beside the other key's certificate. Printing a better order
+could have mended only the first kind. So a coordinator keeps a copy of the last key that the directory listed, and all twelve
+pass (`tests/findings/test_s1_key_rotation.py`). The price is a second file that holds a private key.
+
+We expected the last step, revoking the old certificate, to be free. In 20 rotations in random order, on five hosts with a
+period of 1 s, 4 of 70 intervals were stale. Each time the generator's host dropped its link to the old certificate during a
+clearing, and was back within 10 ms. Hence the advice to revoke between clearings.
