@@ -385,6 +385,7 @@ class Leader:
         record = self.head
         self._idle_judged_from = self._world.now() + _ACTS_WITHIN_S
         self.phase = "delivering"
+        self.delivery.spread_directory()  # it may name the key that is about to sign
         next_overdue = self._until_gate_s(record.interval + 1) < -self._timetable.deadline_s
         self.delivery.broadcast(record, audience, newest=not next_overdue)
         fields = {"interval": record.interval, "status": record.status, "reason": record.reason}

@@ -105,6 +105,7 @@ def prepare(
         homes=int(fleet.homes.sum()),
         intervals=settings.intervals,
         deadline_s=options.deadline_s,
+        period_s=options.period_s,
     )
     run.plan.write_bytes(msgspec.json.encode(plan))
     return Prepared(provisioned, links)

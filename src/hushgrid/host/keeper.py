@@ -124,7 +124,7 @@ class Keeper:
         if frozen is None:
             if self._passes(interval):
                 raise OSError("the bids that went into an earlier pass are lost")
-            frozen = Frozen.of(interval, self._equipment.bids(interval, agents))
+            frozen = self._read_bids(interval, agents)
         self._frozen = frozen
         enrolled = np.isin(frozen.sound.agent, agents)
         return frozen.sound if enrolled.all() else frozen.sound.select(enrolled), frozen.unsound
@@ -155,7 +155,7 @@ class Keeper:
 
     def hold(self, interval: int, agents: Index) -> None:
         """No record came in time: the devices mark their last setpoint stale themselves."""
-        bids = Frozen.of(interval, self._equipment.bids(interval, agents)).sound
+        bids = self._read_bids(interval, agents).sound
         schedule = Schedule(interval, None, self._last.price if self._last else None)
         held = dispatch(bids, schedule, agents, self._last, self._limits, self._expire_after)
         self._equipment.act(replace(held, acted_at=np.full(len(held.agent), self._world.wall())))
@@ -210,7 +210,7 @@ class Keeper:
         if frozen := self._saved_bids(record.interval):
             return frozen.sound
         if arrival.newest:
-            return Frozen.of(record.interval, self._equipment.bids(record.interval, agents)).sound
+            return self._read_bids(record.interval, agents).sound
         return None
 
     def _dispatch(self, bids: Bids, record: Record, in_time: bool) -> Setpoints:
@@ -228,6 +228,14 @@ class Keeper:
         """Whether the journal holds the bids that went into the record's pass."""
         noted = any(announce.pass_id == record.pass_id for announce in self._passes(record.interval))
         return noted and self._saved_bids(record.interval) is not None
+
+    def _read_bids(self, interval: int, agents: Index) -> Frozen:
+        """A bid beyond its rating is made nonsense, so that it stays refused if the rating changes."""
+        bids = self._equipment.bids(interval, agents)
+        if (rating_kw := self._membership.fleet.rating_kw) is not None:
+            refused = np.isin(bids.agent, bids.unsound_agents(rating_kw))
+            bids = replace(bids, p_max_kw=np.where(refused, np.nan, bids.p_max_kw))
+        return Frozen.of(interval, bids)
 
     def _saved_bids(self, interval: int) -> Frozen | None:
         if self._frozen and self._frozen.interval == interval:
