@@ -69,6 +69,16 @@ def test_one_leads_until_it_leaves(config):
     assert contents(config) == records
 
 
+def test_any_coordinator_reads_the_last_notice_that_any_posted(config):
+    with closing(open_ledger(config, 0)) as leader, closing(open_ledger(config, 1)) as follower:
+        eventually(leader.lead)
+        assert follower.notice() == b""
+        for writer, reader, notice in ((leader, follower, b"first"), (follower, leader, b"second")):
+            eventually(lambda: writer.post(notice) or reader.notice() == notice)  # noqa: B023
+        assert leader.lead()
+    assert contents(config) == []
+
+
 def test_a_killed_leader_is_replaced_and_what_it_confirmed_is_there(config, tmp_path, pytestconfig):
     write_table(tmp_path / "ledger.toml", LedgerFile(config))
     command = [sys.executable, "-c", _LEADER, tmp_path / "ledger.toml"]

@@ -3,8 +3,7 @@
 Leading is for efficiency. Safety rests on the ledger's compare-and-swap: a leader that has been deposed and
 does not know it can disturb a pass, but can't commit, and so has nothing to sign.
 
-A leader that reaches the ledger but no host would refuse every interval while the others stood by. So it
-offers them the lead now and then, and carries on if none takes it.
+A leader that reaches clearly fewer agents than a follower does makes way for it: see `handover`.
 """
 
 import logging
@@ -17,8 +16,10 @@ from hushgrid.consensus.fleet import Fleet
 from hushgrid.consensus.graph import draw_edges
 from hushgrid.consensus.wiring import Graph
 from hushgrid.coordinator.coordinator_pass import Reply
+from hushgrid.coordinator.handover import Handover, HostsAreBack
 from hushgrid.coordinator.health import Health, HostHealth
 from hushgrid.coordinator.leader import Leader, StartOver
+from hushgrid.coordinator.reach import Reach
 from hushgrid.coordinator.tuning import Tuning
 from hushgrid.ledger.store import Ledger, Unavailable
 from hushgrid.wire import messages as m
@@ -30,9 +31,6 @@ log = logging.getLogger(__name__)
 _TICK_S = 0.05
 _CAMPAIGN_EVERY_S = 0.3
 _LEAD_UNCONFIRMED_S = 5.0
-_ALONE_S = 2.0
-_STAND_ASIDE_S = 1.0
-_OFFER_EVERY_S = 10.0
 
 
 class Coordinator:
@@ -50,19 +48,18 @@ class Coordinator:
         self._graphs = lru_cache(maxsize=3)(_graph)
         self._graphs(membership.fleet, ())
         self._connected: set[int] = set()
+        self._reach = Reach(world, membership, self._connected)
+        self._handover = Handover(world, number, ledger, self._reach)
         self._started_at = world.now()
         self.leader: Leader | None = None
-        self._campaign: Future[bool] | None = None
+        self._campaign: Future[tuple[bool, bytes]] | None = None
         self._campaigned_at = self._confirmed_at = -np.inf
-        self._offer_at = self._aside_until = -np.inf
-        self._offered = False
-        """Since a host last connected. With no hosts anywhere the lead goes round, and that is said once."""
         self._problem: str | None = None
 
     def connected(self, peer: Peer) -> None:
         if peer.role == "host":
             self._connected.add(peer.number)
-            self._offered = False
+            self._reach.heard(peer.number)
             if self.leader:
                 self.leader.summon([peer.number])
 
@@ -71,12 +68,18 @@ class Coordinator:
             self._connected.discard(peer.number)
             if self.leader:
                 self.leader.left(peer.number)
+                if not self._connected:
+                    log.warning("no host is connected")
 
     def receive(self, peer: Peer, message: m.Message) -> None:
-        if peer.role != "host" or not isinstance(message, Reply | m.Hello | m.Acted | m.NewDirectory):
+        if peer.role != "host" or not isinstance(
+            message, Reply | m.Hello | m.Acted | m.NewDirectory | m.Ping
+        ):
             raise Rejected("unexpected_message")
         if isinstance(message, m.NewDirectory):
             self._membership.adopt(message.signed)
+        elif isinstance(message, m.Ping):
+            self._reach.heard(peer.number)
         elif self.leader is None:
             return
         elif isinstance(message, m.Hello):
@@ -87,8 +90,7 @@ class Coordinator:
             current.receive(peer.number, message)
 
     def poll(self) -> float:
-        if self._standing_aside():
-            return _TICK_S
+        self._reach.tend()
         self._contest_the_lead()
         if self.leader is None or self.leader.phase == "waiting":
             self._graphs(self._membership.fleet, ())  # so that a new directory is ready before its first gate
@@ -99,6 +101,9 @@ class Coordinator:
             next(self.leader.steps)
         except StartOver:
             self._step_down("the ledger is not as this leader left it")
+            return _TICK_S
+        except HostsAreBack:
+            self._step_down("starting the interval again, because the hosts that it lost are back")
             return _TICK_S
         due_s = self.leader.wake_at - self._world.now()
         return min(_TICK_S, due_s) if due_s > 0 else _TICK_S
@@ -121,24 +126,12 @@ class Coordinator:
             self._number, True, leader.phase, problem, leader.next_interval, hosts, leader.clearing_s
         )
 
-    def _standing_aside(self) -> bool:
-        now = self._world.now()
-        if self._connected or self.leader is None or self.leader.head is None:
-            self._offer_at = now + _ALONE_S
-        elif now >= self._offer_at:
-            if not self._offered:
-                log.warning("no host is connected: offering the lead to the other coordinators")
-            self._world.submit(self._ledger.resign)
-            self._campaign, self._offered = None, True
-            self._aside_until, self._offer_at = now + _STAND_ASIDE_S, now + _OFFER_EVERY_S
-        return now < self._aside_until
-
     def _contest_the_lead(self) -> None:
         now = self._world.now()
         if self._campaign and self._campaign.done():
             campaign, self._campaign = self._campaign, None
             try:
-                self._settle_lead(campaign.result())
+                self._settle_lead(*campaign.result())
                 if self._problem:
                     log.info("the ledger is available again")
                 self._confirmed_at, self._problem = now, None
@@ -149,21 +142,34 @@ class Coordinator:
                 if now - self._confirmed_at > _LEAD_UNCONFIRMED_S:
                     self._step_down(self._problem)
         if self._campaign is None and now - self._campaigned_at >= _CAMPAIGN_EVERY_S:
-            self._campaign, self._campaigned_at = self._world.submit(self._ledger.lead), now
+            self._campaign = self._handover.campaign(leading=self.leader is not None)
+            self._campaigned_at = now
 
-    def _settle_lead(self, leading: bool) -> None:
+    def _settle_lead(self, leading: bool, notice: bytes) -> None:
+        self._handover.read(notice)
         if not leading:
             self._step_down("another coordinator leads")
+            self._handover.follow()
+        elif why := self._handover.lead():
+            self._step_down(why)
         elif self.leader is None:
-            log.log(logging.DEBUG if self._offered else logging.INFO, "leading")
-            setting = self._membership, self._timetable, self._ledger, self._tuning
+            log.info("leading")
             self.leader = Leader(
-                self._world, self._number, *setting, self._graphs, self._connected, self._started_at
+                self._world,
+                self._number,
+                self._membership,
+                self._timetable,
+                self._ledger,
+                self._tuning,
+                self._graphs,
+                self._connected,
+                self._started_at,
+                self._handover.clear,
             )
 
     def _step_down(self, why: str) -> None:
         if self.leader:
-            log.log(logging.DEBUG if self._offered else logging.WARNING, "no longer leading: %s", why)
+            log.warning("no longer leading: %s", why)
             self.leader.steps.close()
             self.leader = None
 

@@ -60,7 +60,9 @@ class Leader:
         graphs: Callable[[Fleet, tuple[int, ...]], Graph],
         connected: set[int],
         listening_since: float,
+        clear: Callable[[Clearing, float], Steps[Verdict]],
     ) -> None:
+        self._clear = clear
         self._world, self._membership, self._timetable = world, membership, timetable
         self._ledger, self._tuning, self._graphs, self._connected = ledger, tuning, graphs, connected
         self.delivery = Delivery(world, number, membership, ledger)
@@ -249,7 +251,7 @@ class Leader:
                 yield
 
     def _by_deadline(self, clearing: Clearing, deadline_at: float) -> Steps[Verdict]:
-        steps, self.wake_at = clearing.run(), deadline_at
+        steps, self.wake_at = self._clear(clearing, deadline_at), deadline_at
         clearing.hurry_at = deadline_at - 0.8 * self._timetable.deadline_s
         try:
             while self._world.now() < deadline_at:

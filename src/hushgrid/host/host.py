@@ -114,6 +114,8 @@ class Host:
                 self._later(
                     partial(self._keeper.records_from, message.records_from), partial(self._hello, peer)
                 )
+            case "coordinator", m.Ping():
+                self._world.send([peer], message)
             case "coordinator", m.NewDirectory():
                 self._membership.adopt(message.signed)
                 self._follow_directory()

@@ -6,6 +6,7 @@ Keys, under the configured prefix:
     head                            "<interval> <hash>" of the newest record
     leader                          "<coordinator> <lease>" of the leader; a rival replaces it once that
                                     lease is gone
+    notice                          what coordinators tell each other about who should lead
 
 An append is one transaction: if `leader` names my lease and `head` names my record's predecessor,
 write the record and move `head`. etcd judges both at the moment of commit, so a leader that was paused or
@@ -75,6 +76,7 @@ class EtcdLedger(EtcdReader):
         super().__init__(config, coordinator)
         self._coordinator = coordinator
         self._leader_key = encoded(f"{config.prefix}leader")
+        self._notice_key = encoded(f"{config.prefix}notice")
         self._lease: Lease | None = None
         self._absence: tuple[bytes, float] | None = None
         """The leader whose lease has been gone at every look, and since when."""
@@ -122,6 +124,13 @@ class EtcdLedger(EtcdReader):
             with suppress(Unavailable):
                 self._gateway.call("kv/txn", resign, within_s=1.0)
         self._drop_lease()
+
+    def post(self, notice: bytes) -> None:
+        with suppress(Unavailable):
+            self._gateway.call("kv/put", {"key": self._notice_key, "value": encoded(notice)}, within_s=1.0)
+
+    def notice(self) -> bytes:
+        return self._get(self._notice_key)
 
     def close(self) -> None:
         self.resign()

@@ -18,7 +18,7 @@ from pathlib import Path
 
 from hushgrid.ledger.record import BadRecord, Record, parse_record
 from hushgrid.ledger.store import Conflict, Unavailable
-from hushgrid.wire.files import sync
+from hushgrid.wire.files import replace_file, sync
 
 _SCHEMA = "CREATE TABLE IF NOT EXISTS records (interval INTEGER PRIMARY KEY, body BLOB NOT NULL)"
 _BUSY_TIMEOUT_S = 2.0
@@ -89,6 +89,7 @@ class SqliteLedger(SqliteReader):
     def __init__(self, path: Path) -> None:
         super().__init__(path)
         self._lock_path = Path(f"{path.resolve()}.lock")
+        self._notice_path = Path(f"{path.resolve()}.notice")
         self._lock: int | None = None
 
     def lead(self) -> bool:
@@ -111,6 +112,16 @@ class SqliteLedger(SqliteReader):
         if self._lock is not None:
             os.close(self._lock)
             self._lock = None
+
+    def post(self, notice: bytes) -> None:
+        with suppress(OSError):
+            replace_file(self._notice_path, notice, durable=False)
+
+    def notice(self) -> bytes:
+        try:
+            return self._notice_path.read_bytes()
+        except OSError:
+            return b""
 
     def append(self, record: Record) -> None:
         parse_record(record.body)  # a record that could not be read back would end the ledger

@@ -30,6 +30,12 @@ class Ledger(LedgerReader, Protocol):
     def resign(self) -> None:
         """Let another have the lead, if the caller has it. Never raises."""
 
+    def post(self, notice: bytes) -> None:
+        """Replace the one notice that coordinators share. It is no record, and may be lost. Never raises."""
+
+    def notice(self) -> bytes:
+        """The last notice posted. Empty if there is none."""
+
     def append(self, record: Record) -> None:
         """Durably add the next record, if the caller still leads: one atomic compare-and-swap.
 

@@ -216,9 +216,13 @@ class Acted(_Message, frozen=True):
     """The longest that the host has lately been kept from running."""
 
 
+class Ping(_Message, frozen=True):
+    """Any coordinator may send one at any time. The host sends it back."""
+
+
 Message = (
     Summon | Hello | NewDirectory | Announce | Refusal | Shares | Pulse | Gone | Present | RollCall
-    | Recheck | Report | Ask | Answer | Propose | Dispatch | Commit | Acted
+    | Recheck | Report | Ask | Answer | Propose | Dispatch | Commit | Acted | Ping
 )  # fmt: skip
 
 _encoder = msgspec.msgpack.Encoder()

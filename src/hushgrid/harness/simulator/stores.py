@@ -3,6 +3,7 @@
 import errno
 import hashlib
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -61,6 +62,7 @@ class SharedLedger:
     confirmed: list[Record] = field(default_factory=list)
     """Every append that ever succeeded, whatever became of it."""
     lease: tuple[object, float] = (None, 0.0)
+    notice: bytes = b""
     down_until: float = 0.0
     unsure_until: float = 0.0
     """Until then, appends happen but their answers are lost."""
@@ -85,6 +87,15 @@ class VirtualLedger:
     def resign(self) -> None:
         if self.shared.lease[0] is self:
             self.shared.lease = None, 0.0
+
+    def post(self, notice: bytes) -> None:
+        with suppress(Unavailable):
+            self._reach()
+            self.shared.notice = notice
+
+    def notice(self) -> bytes:
+        self._reach()
+        return self.shared.notice
 
     def head(self) -> Record | None:
         self._reach()
