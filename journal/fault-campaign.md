@@ -38,9 +38,8 @@ in no journal. It is the reason to log every call to the equipment. A host now h
 times in the records that it was waiting for.
 
 **A leader that no host could reach kept the lead.** It still reached the ledger, so it refused interval after
-interval while a healthy coordinator stood by. It now offers the lead every 10 s while it has no host. Doing the
-same when it has only a minority was considered and left: if those hosts really are dead, the lead would go
-round for ever, and each takeover waits for them. The runbook tells the operator to stop such a leader.
+interval while a healthy coordinator stood by. The first remedy covered only a leader with no host at all:
+[handing over](handing-over.md) has the present one.
 
 **Memory doubled in one step.** In the first run of 3,000 intervals the hosts went from 1,026 MB to 1,869 MB
 between two samples, and stayed there. It was no leak. A few intervals near 2,266 had needed ladders of up to
