@@ -4,19 +4,41 @@ What is not known is reported as not known: a coordinator that has fallen silent
 and a follower can't tell which are slow.
 """
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
+from typing import Literal
 
 import msgspec
 
 from hushgrid.console.records import Recent
-from hushgrid.console.views import ClusterHealth, CoordinatorState, Hosts, Problem, Summary, explain
-from hushgrid.coordinator.health import Health
+from hushgrid.console.views import (
+    ClusterHealth,
+    CoordinatorState,
+    Hosts,
+    Problem,
+    Summary,
+    explain,
+    power_text,
+)
+from hushgrid.coordinator.health import TOO_SLOW, Health
+from hushgrid.ledger.record import Record
 from hushgrid.wire.timetable import Timetable
 
 SILENT_AFTER_S = 10.0
 """A coordinator reports a few times a second."""
 GRACE_S = 10.0
 """How long after its deadline an interval's stale record may take to appear."""
+_MOST_NAMED = 8
+_COMPLAINTS = {
+    "silent": "fell silent",
+    "overdue": "kept sending heartbeats, but did not answer",
+    "slow_to_send": "was too slow in sending to its neighbours",
+    "bids_or_disk_hang": "hangs while reading its bids or writing its journal",
+    "cut_off": "can't reach its neighbours",
+    "refused": "refused to take part; its log says why",
+    "nonsense": "sent a reply that makes no sense",
+    "spoiled_the_total": "spoiled a total",
+    "disputed_a_sum": "disagrees with a neighbour about what passed between them",
+}
 
 
 class Report(msgspec.Struct, frozen=True):
@@ -36,7 +58,9 @@ def diagnose(
     finished = timetable.intervals is not None and recent.end >= timetable.intervals
     late_s = 0.0 if finished else now - _due_at(recent, timetable, watching_since)
     problems = list(_ledger_problems(recent, late_s))
+    problems += _schedule_problems(recent, live.health if live else None)
     problems += _coordinator_problems(live) if live else [_silence(report, now)]
+    problems.sort(key=lambda problem: problem.severity != "critical")
     return ClusterHealth(
         at=now,
         problems=problems,
@@ -79,6 +103,34 @@ def _ledger_problems(recent: Recent, late_s: float) -> Iterator[Problem]:
         yield Problem(code="stale", severity="critical", message=message)
 
 
+def _schedule_problems(recent: Recent, health: Health | None) -> Iterator[Problem]:
+    """Only the leader knows who has acted on the newest record. Everyone can read it of the one before."""
+    head = recent.head
+    if head is None:
+        return
+    if not head.balances:
+        message = (
+            f"By its own totals, the schedule of interval {head.interval} is out of balance by "
+            f"{power_text(head.net_kw or 0.0)}. The coordinator's software is faulty."
+        )
+        yield Problem(code="out_of_balance", severity="critical", message=message)
+    if health and health.next_interval == recent.end and health.idle_generators:
+        yield _not_acting(head, health.idle_generators, "critical")
+    elif len(recent.records) > 1:
+        before = recent.records[-2]
+        if idle := sorted(before.generators.keys() & set(head.not_acted.tolist())):
+            yield _not_acting(before, idle, "warning")
+
+
+def _not_acting(record: Record, generators: list[int], severity: Literal["critical", "warning"]) -> Problem:
+    scheduled_kw = abs(sum(record.generators.get(agent, 0.0) for agent in generators))
+    message = (
+        f"Generators did not confirm their setpoints for interval {record.interval}: {_some(generators)}. "
+        f"They were scheduled for {power_text(scheduled_kw)} in all."
+    )
+    return Problem(code="generators_not_acting", severity=severity, message=message)
+
+
 def _silence(report: Report | None, now: float) -> Problem:
     since = f"for {_duration(abs(now - report.at))}" if report else "yet"
     message = f"This coordinator has not reported {since}. It is stopped or stuck, or its disk is full."
@@ -92,7 +144,27 @@ def _coordinator_problems(report: Report) -> Iterator[Problem]:
     if gone := _hosts_that_are("gone", report):
         yield Problem(code="hosts_gone", severity="warning", message=f"Not connected: {gone}.")
     if report.health.leading and (slow := _hosts_that_are("slow", report)):
-        yield Problem(code="hosts_slow", severity="warning", message=f"Too slow to take part: {slow}.")
+        named = _complaints(report.health, TOO_SLOW)
+        yield Problem(code="hosts_slow", severity="warning", message=f"Too slow to take part: {slow}.{named}")
+    if named := _complaints(report.health, _COMPLAINTS.keys() - TOO_SLOW):
+        agents = f" Agents left out for it: {_some(report.health.guilty)}." if report.health.guilty else ""
+        yield Problem(code="hosts_misbehaving", severity="warning", message=(named + agents).strip())
+    if damaged := [host.host for host in report.health.hosts if host.damaged]:
+        message = (
+            f"These hosts have set damaged files aside in the last day, and caught up: {_some(damaged)}."
+        )
+        yield Problem(code="host_disks_damaged", severity="warning", message=message)
+
+
+def _complaints(health: Health, kinds: Collection[str]) -> str:
+    hosts = [
+        (host.host, host.complaint) for host in health.hosts if host.complaint and host.complaint in kinds
+    ]
+    return "".join(f" Host {host} {_COMPLAINTS[complaint]}." for host, complaint in hosts[:_MOST_NAMED])
+
+
+def _some(numbers: list[int]) -> str:
+    return ", ".join(map(str, numbers[:_MOST_NAMED])) + (" and more" if len(numbers) > _MOST_NAMED else "")
 
 
 def _hosts_that_are(state: str, report: Report) -> str | None:

@@ -19,12 +19,16 @@ ProblemCode = Literal[
     "coordinator_blocked",
     "hosts_gone",
     "hosts_slow",
+    "hosts_misbehaving",
+    "host_disks_damaged",
+    "generators_not_acting",
+    "out_of_balance",
 ]
 
 _WHY_STALE = {
     "deadline": "No answer could be shown right before the deadline.",
     "no_certificate": "No pass produced an answer that could be shown right.",
-    "too_few_homes": "Too few homes took part to keep each one's usage hidden.",
+    "too_few_homes": "Too few homes took part to keep each one's usage hidden, or to speak for the fleet.",
     "too_little_cover": "Some homes had too few live neighbours to stay hidden, and may not be left out.",
     "shortage": "Demand exceeds supply even at the price cap",
     "surplus": "Supply exceeds demand even at the price floor",
@@ -48,6 +52,10 @@ class Summary(View):
     generators_kw: float
     imbalance_kw: float | None
     """Positive in a shortage, negative in a surplus."""
+    net_kw: float | None
+    """What all the setpoints add up to, by the certified totals. Null in a stale interval, like the next."""
+    bound_kw: float | None
+    """The certificate's bound on the error of that."""
     homes: int | None
     """How many took part. Null in a stale interval, like the next two."""
     homes_left_out: int | None
@@ -78,6 +86,8 @@ class Summary(View):
             homes_kw=record.homes_kw,
             generators_kw=sum(record.generators.values()),
             imbalance_kw=record.imbalance_kw,
+            net_kw=record.net_kw,
+            bound_kw=record.bound_kw,
             homes=None if left_out is None else record.homes,
             homes_left_out=left_out,
             unscheduled_kw=(left_out or 0) * record.homes_kw / record.homes if estimable else None,
@@ -98,6 +108,8 @@ class Schedule(Summary):
 
     generators: dict[int, float]
     left_out: list[int]
+    not_acted: list[int]
+    """Participants of the interval before this one that had not said that they acted on its record."""
     warnings: list[ProblemCode]
     """On the current schedule: reasons to doubt that it is still the one in force."""
 
@@ -107,6 +119,7 @@ class Schedule(Summary):
             **dict(Summary.of(record, clearing_s)),
             generators=record.generators,
             left_out=record.left_out.tolist(),
+            not_acted=record.not_acted.tolist(),
             warnings=warnings,
         )
 

@@ -78,6 +78,8 @@ class Clearing:
         self.suspects = Suspects(fleet)
         self._complaints: dict[int, Complaint] = {}
         self._renumbered_for: set[int] = set()
+        self._welcomed_back: set[int] = set()
+        self._reset_before: set[int] = set()
         self.passes, self._rounds = gate.passes_before, 0
         self.hurry_at = np.inf
         """When there is no more time for gossip."""
@@ -113,8 +115,11 @@ class Clearing:
             if verdict:
                 return verdict
             self._rounds, self.current = self.rounds, None
-            self.dropped |= current.gone & self._ready()  # one that restarts is welcome back
+            self.dropped |= current.exchange.given_up & self._ready()
             self._complaints |= current.exchange.gone
+            reset = current.gone - current.exchange.given_up
+            self.dropped |= reset & self._reset_before & self._ready()  # one that restarts is welcome back
+            self._reset_before |= reset
             for host, number in self._seen_later_passes(current).items():
                 self.passes = max(self.passes, min(number, current.announce.number + self._tuning.max_passes))
                 self.dropped.discard(host)
@@ -231,6 +236,8 @@ class Clearing:
         resolution_kw = min(0.5 * participants.sum() / UNITS_PER_KW, allowed_kw / 2)  # each agent rounds
         found = self._search.totalled(ladder, totals.at_probes_kw, totals.bound_kw, resolution_kw)
         if isinstance(found, Imbalance):
+            if self._generators_are_back(current):
+                return None
             return Verdict(found.reason, imbalance_kw=found.imbalance_kw, participants=participants)
         if found is None:
             if (np.abs(totals.at_probes_kw) <= totals.bound_kw).any():
@@ -240,6 +247,15 @@ class Clearing:
         if generators is None:
             return None
         return Verdict(None, found, None, participants, generators, current.announce.pass_id, totals.bound_kw)
+
+    def _generators_are_back(self, current: CoordinatorPass) -> bool:
+        """A shortage is not certain if a generator only missed the pass, as when its link was reset."""
+        fleet = self._fleet
+        missed = self._available() - (current.roster - current.gone)
+        back = missed - self.dropped - current.exchange.given_up - self._welcomed_back
+        back = {host for host in back if fleet.host_sizes[host] > fleet.host_homes[host]}
+        self._welcomed_back |= back
+        return bool(back)
 
     def _certified(self, totals: Totals, allowed_kw: float) -> bool:
         if totals.bound_kw > allowed_kw:

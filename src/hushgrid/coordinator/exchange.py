@@ -60,6 +60,11 @@ class Exchange:
         self._on_disk: set[int] = set()
         self._accusations: Counter[int] = Counter()
 
+    @property
+    def given_up(self) -> set[int]:
+        """Those that are gone although their link is up."""
+        return {host for host, complaint in self.gone.items() if complaint != "disconnected"}
+
     def collect(
         self,
         requests: Mapping[int, m.Request],

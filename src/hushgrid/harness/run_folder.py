@@ -25,6 +25,7 @@ class Plan(msgspec.Struct, frozen=True):
     homes: int
     intervals: int
     deadline_s: float | None = None
+    period_s: float | None = None
 
 
 @dataclass(frozen=True)

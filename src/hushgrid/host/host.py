@@ -115,6 +115,8 @@ class Host:
             case "coordinator", m.Summon():
                 records = partial(self._keeper.records_from, message.records_from)
                 self._later(records, partial(self._hello, peer, message.nonce))
+            case "coordinator", m.Ping():
+                self._world.send([peer], message)
             case "coordinator", m.NewDirectory():
                 self._membership.adopt(message.signed)
                 self._follow_directory()

@@ -16,7 +16,7 @@ from typing import Literal
 import msgspec
 import numpy as np
 
-from hushgrid.market.units import Index
+from hushgrid.market.units import UNITS_PER_KW, Index, balance_tolerance_kw
 
 VERSION = 2
 _FIRST_FIELDS = (
@@ -102,6 +102,13 @@ class Record(msgspec.Struct, frozen=True, dict=True, kw_only=True):
         if self.total_lo_kw is None or self.total_hi_kw is None or self.fill is None:
             return None
         return self.total_lo_kw + self.fill * (self.total_hi_kw - self.total_lo_kw)
+
+    @property
+    def balances(self) -> bool:
+        """False if its own totals show that supply does not meet demand. Generation stands in for demand."""
+        supply_kw = -sum(min(0.0, kw) for kw in self.generators.values())
+        rounding_kw = (self.homes + len(self.generators)) / UNITS_PER_KW
+        return abs(self.net_kw or 0.0) <= balance_tolerance_kw(supply_kw) + rounding_kw
 
     def follows(self, previous: "Record | None") -> bool:
         if previous is None:

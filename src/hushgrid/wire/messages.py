@@ -73,7 +73,7 @@ class Summon(_Message, frozen=True):
     """A leader asks a host where it stands, and for any records that it holds from `records_from` on."""
 
     records_from: Count
-    nonce: int = 0
+    nonce: int
 
 
 class Hello(_Message, frozen=True):
@@ -291,11 +291,15 @@ class Commit(_Message, frozen=True):
     """The host's monotonic clock stood at least here by then. So the host can bound the time in transit."""
 
 
+class Ping(_Message, frozen=True):
+    """Any coordinator may send one at any time. The host sends it back."""
+
+
 Request = Announce | RollCall | Ask | Inspect | Propose
 Reply = Present | Report | Answer | Statement | Dispatch
 Message = (
     Request | Reply | Summon | Hello | NewDirectory | Refusal | Poll | Progress | Repeat
-    | Shares | Pulse | Gone | Recheck | Commit | Acted
+    | Shares | Pulse | Gone | Recheck | Commit | Acted | Ping
 )  # fmt: skip
 
 _PREFIX = msgspec.msgpack.encode((VERSION, None))[:-1]

@@ -4,6 +4,7 @@ Faults strike at the nodes' own steps (a message sent, an entry saved, a record 
 moments that matter. The last interval is left in peace, and must then get a real answer.
 """
 
+import dataclasses
 import random
 from collections.abc import Callable
 from functools import partial
@@ -11,11 +12,14 @@ from typing import Any
 from unittest.mock import patch
 
 import numpy as np
+from msgspec.structs import replace
 
 from hushgrid.consensus.certificate import GATHERING_CANARIES, Columns, Totals, certify
 from hushgrid.coordinator.tuning import Tuning
+from hushgrid.harness.damage import damaged
 from hushgrid.harness.faults import Faults
 from hushgrid.harness.markets import nasty_market
+from hushgrid.harness.misdeeds import MISDEEDS, Misdeed, misbehaving
 from hushgrid.harness.simulator.audit import audit
 from hushgrid.harness.simulator.cluster import LEDGER, Cluster, Setup, make_fleet
 from hushgrid.harness.simulator.machines import EPOCH
@@ -24,6 +28,8 @@ from hushgrid.wire.world import Peer
 
 _INTERVALS = 5
 _LONGEST_S = 14.0
+_OUTAGE_S = 70.0  # several periods, and deadlines
+_HOSTS_TO_OUTVOTE_ONE = 4
 _AFTERMATH_S = 10.0  # for dead links to be noticed
 _RARE_MOMENTS = ("appending", "acting", "saving", "Commit", "Propose", "Ask", "Answer", "RollCall")
 
@@ -51,6 +57,16 @@ def draw_setup(seed: int) -> Setup:
         slow_hosts=int(hosts > 3 and draw.random() < 0.3),
         slow_delay_ms=draw.choice([400, 2000]),
     )
+    more = random.Random(
+        f"control faults {seed}"
+    )  # a draw of its own, so that older seeds keep their stories
+    faults = replace(
+        faults,
+        control_loss=more.choice([0, 0.01, 0.05, 0.1]),
+        control_duplicate=more.choice([0, 0.1]),
+        late=more.choice([0, 0.001, 0.02]),
+        late_ms=more.choice([300, 3000, 30_000]),
+    )
     paced = Timetable(20.0, EPOCH + 3, 15.0, _INTERVALS)
     return Setup(
         make_fleet(generator, host, market.price_floor, market.price_cap, seed, cohort=cohort, links=links),
@@ -62,6 +78,15 @@ def draw_setup(seed: int) -> Setup:
     )
 
 
+def draw_liar(seed: int, setup: Setup) -> tuple[Peer, Misdeed] | None:
+    """One time in four, a host with no generator misbehaves all through the run."""
+    draw, fleet = random.Random(f"liar {seed}"), setup.fleet
+    hosts = np.flatnonzero(fleet.host_sizes == fleet.host_homes).tolist()
+    if fleet.hosts < _HOSTS_TO_OUTVOTE_ONE or fleet.links is not None or not hosts or draw.random() > 0.25:
+        return None
+    return Peer("host", draw.choice(hosts)), draw.choice(MISDEEDS)
+
+
 class Nemesis:
     def __init__(self, cluster: Cluster, seed: int) -> None:
         self._cluster, self._draw = cluster, random.Random(f"nemesis {seed}")
@@ -70,6 +95,7 @@ class Nemesis:
         self._snapshots = {peer: dict(disk.entries) for peer, disk in cluster.disks.items()}
         self.quiet_from = 0.0
         self.struck: list[str] = []
+        self._more = random.Random(f"more strikes {seed}")
         cluster.on_moment = self._moment
 
     def _moment(self, peer: Peer, name: str) -> None:
@@ -86,6 +112,13 @@ class Nemesis:
             self._left -= 1
             seconds = self._draw.choice([0.3, 1.5, 4.0, _LONGEST_S])
             strike = self._draw.choice(self._strikes(peer))
+            if self._more.random() < 0.2:
+                strike = self._damage_disk if peer.role == "host" else self._lose_quorum
+                if "appending" in name or "Commit" in name:
+                    strike, seconds = (
+                        self._more.choice([self._lose_quorum, self._pause, self._partition]),
+                        _OUTAGE_S,
+                    )
             self.struck.append(
                 f"{now:.3f} s: {strike.__name__[1:]} {peer.role} {peer.number} for {seconds} s, {name}"
             )
@@ -167,6 +200,16 @@ class Nemesis:
         self._cluster.kill(peer, seconds)
         self._cluster.disks[peer].become(self._snapshots[peer])
 
+    def _damage_disk(self, peer: Peer, seconds: float) -> None:
+        """Flip a bit in a few of the newest entries, or cut them short."""
+        self._excuse([peer], "disk_damage", seconds)
+        self._cluster.kill(peer, seconds)
+        entries = dict(self._cluster.disks[peer].entries)
+        newest = sorted(entries, key=lambda key: key[1])[-6:]
+        for key in self._more.sample(newest, min(len(newest), self._more.randint(1, 3))):
+            entries[key] = damaged(entries[key], self._more)
+        self._cluster.disks[peer].become(entries)
+
     def _fill_disk(self, peer: Peer, seconds: float) -> None:
         self._excuse([peer], "disk_full", seconds)
         self._cluster.disks[peer].full_until = self._cluster.network.now + seconds
@@ -201,16 +244,22 @@ def _watched_certify(inexact: list[str], columns: Columns, *arguments: Any) -> T
 
 def play(seed: int) -> tuple[Cluster, list[str], list[str]]:
     """The finished cluster, the faults that struck it, and every promise that it broke."""
-    cluster = Cluster(draw_setup(seed), seed)
+    setup = draw_setup(seed)
+    liar = draw_liar(seed, setup)
+    cluster = Cluster(dataclasses.replace(setup, wrap=misbehaving(*liar)) if liar else setup, seed)
     nemesis = Nemesis(cluster, seed)
+    if liar:
+        agents = setup.fleet.agents_of(liar[0].number).tolist()
+        cluster.notes.append({"interval": 0, "until": _INTERVALS, "kind": "misbehaving", "agents": agents})
     inexact: list[str] = []
     with patch("hushgrid.coordinator.coordinator_pass.certify", partial(_watched_certify, inexact)):
         cluster.run(limit_s=600.0)
-    findings = audit(cluster) + inexact
+    findings = audit(cluster) + ([] if liar else inexact)
     if any(record.reason == "no_certificate" for record in cluster.ledger.records):
         findings.append("an interval used up its passes without a certificate")
     for record in cluster.ledger.records:
         in_peace = not nemesis.struck or record.gate_closed_at - EPOCH > nemesis.quiet_from
         if in_peace and record.reason == "deadline" and not cluster.setup.faults.slow_hosts:
             findings.append(f"interval {record.interval}: missed its deadline after the faults had stopped")
-    return cluster, nemesis.struck, findings
+    told = [f"0.000 s: {liar[1]} host {liar[0].number} all through the run"] if liar else []
+    return cluster, told + nemesis.struck, findings
