@@ -76,7 +76,8 @@ class Inspection:
 
     def _unbalanced(self, inputs: Ints) -> Flags:
         counted = np.flatnonzero(self._roll.counted >= 0).astype(np.int32)
-        held = np.column_stack([inputs, np.full(len(inputs), self._columns.weight_unit)])
+        held = np.full((len(inputs), self.width(Fact.MASS)), self._columns.weight_unit)
+        held[:, :-1] = inputs
         for fact in SHOWN[1:]:
             flow = np.zeros((len(counted), held.shape[1]), np.int64)
             flow[:, : self.width(fact)] = self._books[fact][counted]

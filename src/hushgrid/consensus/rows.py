@@ -19,6 +19,7 @@ except ImportError:
 
 def add_rows(target: Ints, index: Index, rows: Ints) -> None:
     """`target[index] += rows`, where `index` may repeat."""
+    assert target.flags.c_contiguous  # or the flat view below would be a copy
     width = target.shape[1]
     cells = index.astype(np.int64)[:, None] * width + np.arange(width)
     np.add.at(target.reshape(-1), cells.reshape(-1), rows.reshape(-1))

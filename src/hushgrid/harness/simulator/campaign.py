@@ -119,6 +119,8 @@ class Nemesis:
                         self._more.choice([self._lose_quorum, self._pause, self._partition]),
                         _OUTAGE_S,
                     )
+            elif name == "before appending" and self._more.random() < 0.2:
+                strike = self._expire_lease
             self.struck.append(
                 f"{now:.3f} s: {strike.__name__[1:]} {peer.role} {peer.number} for {seconds} s, {name}"
             )
@@ -216,6 +218,9 @@ class Nemesis:
 
     def _lose_quorum(self, _: Peer, seconds: float) -> None:
         self._cluster.ledger.down_until = self._cluster.network.now + seconds
+
+    def _expire_lease(self, _: Peer, seconds: float) -> None:
+        self._cluster.ledger.lease = None, self._cluster.network.now + seconds
 
     def _lose_answers(self, _: Peer, seconds: float) -> None:
         self._cluster.ledger.unsure_until = self._cluster.network.now + seconds

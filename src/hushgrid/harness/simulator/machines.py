@@ -15,7 +15,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, TypeVar
 
-from hushgrid.wire.messages import Message, decode, encode
+from hushgrid.wire.messages import Malformed, Message, decode, encode
 from hushgrid.wire.world import Node, Peer, Rejected, World
 
 T = TypeVar("T")
@@ -198,6 +198,8 @@ class Process:
                 self.node.receive(peer, decode(frame))
             except Rejected as rejection:
                 self._network.dropped[str(rejection)] += 1
+            except Malformed:
+                self._network.dropped["malformed"] += 1
 
     def link(self, peer: Peer, link: _Link) -> None:
         if peer in self.linked:
