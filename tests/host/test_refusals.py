@@ -1,72 +1,13 @@
 """A real host, stopped in mid-pass, is asked for things that would strip its devices' cover."""
 
-from typing import TypeVar
-
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from hushgrid.consensus.settlement import Fact
-from hushgrid.harness.recipe import PRICE_CAP, PRICE_FLOOR, Recipe, sample_bids
-from hushgrid.harness.simulator.cluster import Cluster, Setup, make_fleet
 from hushgrid.harness.transcripts.decoding import graph_of
-from hushgrid.harness.transcripts.recorder import Entry, Recorder
 from hushgrid.wire import messages as m
-from hushgrid.wire.timetable import Timetable
-from hushgrid.wire.world import Peer, Rejected
-
-Kind = TypeVar("Kind", bound=m.Message)
-
-HOST, LEADER = Peer("host", 0), Peer("coordinator", 0)
-HOMES, MIN_HOMES = 78, 60
-
-
-class Stopped:
-    """A small cluster, played until its first host has sent or received a message of some kind."""
-
-    def __init__(self, at: type[m.Message]) -> None:
-        agents, self.entries = np.arange(HOMES + 2), list[Entry]()
-        self.fleet = make_fleet(agents >= HOMES, agents % 8, PRICE_FLOOR, PRICE_CAP, min_homes=MIN_HOMES)
-        bids = list(sample_bids(Recipe(HOMES, 2, intervals=1)))
-        setup = Setup(
-            self.fleet,
-            bids.__getitem__,
-            Timetable(None, intervals=1),
-            wrap=lambda name, world, build: Recorder(name, self.entries.append, world, build),
-        )
-        self.cluster = Cluster(setup, seed=1)
-        self.cluster.network.run_until(lambda: bool(self.all(at)), 60)
-
-    def play_on_to_the_exact_roll_call(self) -> None:
-        def there() -> bool:
-            return self.all(m.Announce)[-1].exact and len(self.all(m.Present)) == len(self.all(m.Announce))
-
-        self.cluster.network.run_until(there, 60)
-
-    def all(self, kind: type[Kind]) -> list[Kind]:
-        return [e.message for e in self.entries if e.node == HOST and isinstance(e.message, kind)]
-
-    def tell(self, message: m.Message) -> None:
-        self.cluster.network.processes[HOST].node.receive(LEADER, message)
-
-    def refuses(self, message: m.Message, reason: str) -> None:
-        logged = len(self.entries)
-        with pytest.raises(Rejected, match=f"^{reason}$"):
-            self.tell(message)
-        assert all(isinstance(e.message, m.Refusal) for e in self.entries[logged:] if e.sent)
-
-    def restart(self) -> None:
-        self.cluster.kill(LEADER, down_s=100)
-        self.cluster.kill(HOST, down_s=0.1, power_loss=True)
-        self.cluster.network.run_until(lambda: HOST in self.cluster.network.processes, 60)
-
-    def ask(self, step: int, evicted: list[int], wanted: dict[Fact, list[int]]) -> m.Ask:
-        arrays = [m.pack(np.array(wanted.get(fact, []), np.int32)) for fact in Fact]
-        return m.Ask(self.all(m.Announce)[-1].pass_id, step, m.pack(np.array(evicted, np.int32)), arrays)
-
-    def next_announcement(self, **changes: object) -> m.Announce:
-        last = self.all(m.Announce)[-1]
-        return replace(last, **{"number": last.number + 1, "pass_id": last.pass_id + 1} | changes)
+from tests.host.support import MIN_HOMES, Stopped
 
 
 def test_a_second_roll_call() -> None:
