@@ -1,0 +1,180 @@
+"""One pass in memory, with a method for each step in docs/protocol.md.
+
+All agents share one host, so an agent's number is its local index, and an edge has one number everywhere.
+"""
+
+from collections.abc import Collection, Iterable, Mapping
+
+import numpy as np
+from hypothesis import settings
+from hypothesis import strategies as st
+
+from hushgrid.consensus.certificate import Columns, Totals, canaries, certify
+from hushgrid.consensus.graph import Edges, draw_edges
+from hushgrid.consensus.masks import SECRET_ROUNDS, Masks
+from hushgrid.consensus.open_rounds import Gather, Gossip, OpenRounds, gossip_rounds
+from hushgrid.consensus.roll_call import Roll, call_roll
+from hushgrid.consensus.secret_rounds import SecretRounds
+from hushgrid.consensus.settlement import Fact, Reports, Settlement
+from hushgrid.consensus.testimony import Testimony
+from hushgrid.consensus.wiring import Graph, Wiring
+from hushgrid.harness.simulator.cluster import make_fleet
+from hushgrid.market.units import UNITS_PER_KW, Flags, Floats, Index, Ints
+
+AGENTS, PROBES, PASS_ID = 24, 3, 7
+
+examples = settings(max_examples=100, deadline=None, derandomize=True)
+seeds = st.integers(0, 2**32)
+losses = st.sampled_from([0.0, 0.05, 0.3, 0.7])
+some_agents = st.sets(st.integers(0, AGENTS - 1), max_size=AGENTS // 3)
+
+
+def masks_for(seed: int) -> Masks:
+    return Masks(seed.to_bytes(16))
+
+
+class Pass:
+    """`loss` is the share of messages between agents that are lost. `pairs` imposes the edges."""
+
+    def __init__(
+        self,
+        seed: int = 0,
+        *,
+        agents: int = AGENTS,
+        loss: float = 0.0,
+        fanout: int = 0,
+        pairs: Iterable[tuple[int, int]] | None = None,
+    ) -> None:
+        self.loss = loss
+        self._draw = np.random.default_rng(seed)
+        self._fanout = fanout
+        fleet = make_fleet(np.zeros(agents, bool), np.zeros(agents, int), 0.0, 1.0, seed)
+        edges = draw_edges(fleet) if pairs is None else _edges_between(pairs)
+        self.graph = Graph(fleet, edges)
+        self.wiring = Wiring(fleet, edges, 0)
+        self.columns = Columns.of(PROBES, fanout, agents)
+        power = self._draw.integers(-10 * UNITS_PER_KW, 10 * UNITS_PER_KW, (agents, PROBES + 1))
+        self.inputs = np.hstack([power, canaries(PASS_ID, self.wiring.agents, self.columns.canaries)])
+        self.secret = SecretRounds(self.wiring, self.inputs.copy(), masks_for(seed))
+        self.secret_messages: list[Ints] = []
+        self.alive = np.ones(agents, bool)
+        self.handed_in: dict[Fact, set[int]] = {fact: set() for fact in Fact}
+
+    def edges_of(self, agent: int) -> Index:
+        return np.concatenate([self.graph.out_of.of(agent), self.graph.into.of(agent)])
+
+    def crash(self, agents: Collection[int]) -> None:
+        self.alive[list(agents)] = False
+
+    def secret_rounds(self, lost: Mapping[int, Collection[int]] = {}) -> None:
+        """`lost` names edges that lose their message, by round."""
+        for round_number in range(SECRET_ROUNDS):
+            self.secret.begin()
+            self.secret_messages.append(self.secret.push(slice(0, len(self.graph))))
+            edges = self._arriving(lost.get(round_number, ()))
+            self.secret.hear(round_number, edges, self.secret_messages[-1][edges])
+
+    def roll_call(self) -> Roll:
+        self.roll = call_roll(self.graph, self.alive.copy(), self.secret.heard.round.astype(np.int8), PASS_ID)
+        self.counted = self.roll.counted >= 0
+        self.alive &= self.roll.present
+        self.masked_inputs, self.secret_sent = self.secret.close(self.roll.counted, self.roll.counted)
+        return self.roll
+
+    def send_masked_inputs(self, lost: Collection[int] = ()) -> None:
+        self._held = np.zeros(len(self.graph), bool)
+        self._held[self._arriving(lost)] = True
+        self._held &= self.counted
+
+    def open_rounds(self, crashes: Mapping[int, int] = {}, rounds: int | None = None) -> None:
+        """`crashes` gives the round before which an agent crashes."""
+        deepest = int(self.roll.depth.max())
+        if self._fanout:
+            weights, enough = Gossip(self._fanout, self.counted), gossip_rounds(self._fanout, exact=True)
+        else:
+            weights, enough = Gather(self.roll.route, deepest - self.roll.depth), deepest
+        weight = np.full(len(self.alive), self.columns.weight_unit)
+        self.open = OpenRounds(self.wiring, np.column_stack([self.masked_inputs, weight]), weights)
+        for round_number in range(enough if rounds is None else rounds):
+            self.crash([agent for agent, when in crashes.items() if when == round_number])
+            sending = self.open.push(round_number, self.alive)
+            edges = self._arriving(lost=np.flatnonzero(~(sending & self._held)))
+            self.open.hear(round_number, edges, self.open.sent[edges])
+        self.crash(crashes)
+
+    def recover(self, crashes: Mapping[int, int] = {}) -> Settlement:
+        """`crashes` gives the step before which an agent crashes."""
+        recovery = self.coordinator()
+        devices = self.devices()
+        self.requests: list[dict[Fact, Index]] = []
+        while any(map(len, (wanted := recovery.questions()).values())):
+            step = len(self.requests)
+            self.requests.append(wanted)
+            self.crash([agent for agent, when in crashes.items() if when == step])
+            evicted = np.flatnonzero(recovery.evicted)
+            for fact, given, rows in zip(
+                Fact, *devices.answer(step, evicted, wanted, self.alive), strict=True
+            ):
+                recovery.hand_in(fact, wanted[fact][given], rows)
+                recovery.unanswered(fact, wanted[fact])
+                self.handed_in[fact].update(wanted[fact][given].tolist())
+            assert step < len(self.graph), "the recovery does not end"
+        self.recovery = recovery
+        return recovery
+
+    def coordinator(self) -> Settlement:
+        """The coordinator's side of the recovery."""
+        return Settlement(self.graph, self.roll, self._reports(), self.columns, gossip=self._fanout > 0)
+
+    def devices(self) -> Testimony:
+        """The devices' side of the recovery."""
+        facts = {
+            Fact.MASS: self.open.mass,
+            Fact.OPEN_SENT: self.open.sent,
+            Fact.SECRET_SENT: self.secret_sent,
+            Fact.OPEN_HEARD: self.open.heard.total,
+            Fact.SECRET_HEARD: self.secret.heard.total,
+            Fact.WILL: self.masked_inputs[self.graph.src] * self._held[:, None],
+        }
+        return Testimony(self.wiring, facts, (self.counted, self.counted))
+
+    def certify(self) -> Totals:
+        participants = np.flatnonzero(self.recovery.participants)
+        return certify(self.columns, PASS_ID, participants, *self.recovery.sums())
+
+    def true_totals_kw(self, agents: Flags) -> Floats:
+        return self.inputs[agents, :PROBES].sum(axis=0) / UNITS_PER_KW
+
+    def _arriving(self, lost: Collection[int]) -> Index:
+        arriving = self.alive[self.graph.src] & self.alive[self.graph.dst]
+        arriving &= self._draw.random(len(self.graph)) >= self.loss
+        arriving[list(lost)] = False
+        return np.flatnonzero(arriving).astype(np.int32)
+
+    def _reports(self) -> Reports:
+        sender_alive, receiver_alive = self.alive[self.graph.src], self.alive[self.graph.dst]
+        return Reports(
+            alive=self.alive.copy(),
+            weight=(self.open.mass[:, -1] * self.alive).astype(np.float32),
+            sent=np.where(sender_alive, self.open.changed, -1),
+            heard=np.where(receiver_alive, self.open.heard.round, -1),
+            wills=self._held & receiver_alive,
+        )
+
+
+def after_the_roll_call(seed: int = 0, absent: Collection[int] = (), **options) -> Pass:
+    """The `absent` crash after the secret rounds."""
+    run = Pass(seed, **options)
+    run.secret_rounds()
+    run.crash(absent)
+    run.roll_call()
+    return run
+
+
+def ring(*agents: int) -> list[tuple[int, int]]:
+    return list(zip(agents, [*agents[1:], agents[0]], strict=True))
+
+
+def _edges_between(pairs: Iterable[tuple[int, int]]) -> Edges:
+    src, dst = np.array(list(pairs), np.int32).reshape(-1, 2).T
+    return Edges(src, dst, np.zeros_like(src))
