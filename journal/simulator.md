@@ -30,12 +30,14 @@ None was a wrong price, or a lost or forked record. Most of these seeds are now 
 
 | bug | seeds that caught it |
 |---|---|
-| sign before commit | 112 |
-| skip the fsync | 49 |
-| drop a correction | 35 |
-| skip the fencing | 1 |
+| `drop-a-correction` | 151 |
+| `sign-before-commit` | 107 |
+| `answer-before-saving` the bids | 62 |
+| `ignore-the-fencing` | 0 |
 
-Two lessons. A deposed leader rarely gets as far as appending, so fencing has an aimed test too. And a dropped correction was caught only when *every* retry failed, so a rare error in the
+Each patches the product. Two of the first four patched the simulator's own disk and ledger, and so said nothing about the real ones: see [testing the defences](defences.md).
+
+Two lessons. A deposed leader rarely gets as far as appending, so fencing has an aimed test. And a dropped correction was at first caught by only 35 seeds, those in which *every* retry failed, so a rare error in the
 books could have hidden behind retries. Now any gathered pass that is not exact is a finding by itself. In 10,000 seeds there was none.
 
 ## What it can't find

@@ -73,26 +73,43 @@ def test_seeds_that_once_failed(seed):
     assert play(seed)[2] == []
 
 
-def test_a_leader_that_wakes_up_deposed_commits_nothing_unless_the_fencing_is_skipped():
+def test_a_leader_that_wakes_up_deposed_tries_to_append_and_commits_nothing():
+    cluster, paused, appended_at = cluster_for(MARKET, hosts=3, coordinators=3), [], []
+
+    def pause_once(peer, name):
+        if name == "sending Propose" and not paused:
+            paused.append(peer)
+            cluster.network.processes[peer].pause(8.0)
+        if name.endswith("appending") and peer in paused:
+            appended_at.append(name)
+
+    cluster.on_moment = pause_once
+    cluster.run()
+    cluster.network.run_until(lambda: False, 20.0)
+    assert appended_at == ["before appending"]
+    assert audit(cluster) == []
+
+
+def test_a_leader_that_is_deposed_as_it_appends_sends_nothing_unless_it_ignores_the_fencing():
     def findings():
-        cluster, paused = cluster_for(MARKET, hosts=3, coordinators=3), []
+        cluster, rival = cluster_for(MARKET, hosts=3, coordinators=3), object()
 
-        def pause_once(peer, name):
-            if name == "sending Propose" and not paused:
-                paused.append(cluster.network.processes[peer].pause(8.0))
+        def depose_once(_peer, name):
+            if name == "before appending":
+                cluster.ledger.lease = rival, cluster.network.now + 1.0
+                cluster.on_moment = lambda *_: None
 
-        cluster.on_moment = pause_once
-        cluster.run()
-        cluster.network.run_until(lambda: False, 20.0)
+        cluster.on_moment = depose_once
+        cluster.run(limit_s=60.0)
         return audit(cluster)
 
     assert findings() == []
-    with BUGS["skip-the-fencing"]():
-        assert findings()
+    with BUGS["ignore-the-fencing"]():
+        assert any("acted on a record that was not committed" in finding for finding in findings())
 
 
 @pytest.mark.parametrize(
-    "bug", [bug for bug in BUGS if bug != "skip-the-fencing"]
+    "bug", [bug for bug in BUGS if bug != "ignore-the-fencing"]
 )  # which is rarely met by chance
 def test_a_planted_bug_is_caught(bug):
     with BUGS[bug]():

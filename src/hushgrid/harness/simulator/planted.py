@@ -1,16 +1,21 @@
-"""Bugs planted on purpose, to show that the simulator catches them. Each patches code only while in use."""
+"""Bugs planted on purpose, to show that the simulator catches them.
+
+Each patches the product, and only while in use. A bug in the simulator's own disk or ledger would prove
+nothing about the code that is shipped.
+"""
 
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, suppress
 from typing import Any
 from unittest.mock import patch
+from weakref import WeakKeyDictionary
 
 import numpy as np
 
 from hushgrid.consensus.certificate import Totals, certify
 from hushgrid.consensus.settlement import Fact, Settlement
-from hushgrid.coordinator.leader import Leader
-from hushgrid.harness.simulator.stores import Disk, VirtualLedger
+from hushgrid.coordinator.leader import Leader, StartOver
+from hushgrid.host.keeper import Keeper
 from hushgrid.ledger.record import Record
 
 
@@ -24,12 +29,32 @@ def _sign_before_commit() -> AbstractContextManager[object]:
     return patch.object(Leader, "_append", hasty)
 
 
-def _skip_the_fsync() -> AbstractContextManager[object]:
-    return patch.object(Disk, "sync", lambda *_: None)
+def _answer_before_saving() -> AbstractContextManager[object]:
+    """A host answers the roll call at once, and saves its bids only when the record comes."""
+    note, follow = Keeper.note, Keeper.follow
+    unsaved: WeakKeyDictionary[Keeper, tuple[Any, ...]] = WeakKeyDictionary()
+
+    def put_off(keeper: Keeper, *arguments: Any) -> None:
+        unsaved[keeper] = arguments
+
+    def save_and_follow(keeper: Keeper, *arguments: Any) -> Any:
+        if keeper in unsaved:
+            note(keeper, *unsaved.pop(keeper))
+        return follow(keeper, *arguments)
+
+    return patch.multiple(Keeper, note=put_off, follow=save_and_follow)
 
 
-def _skip_the_fencing() -> AbstractContextManager[object]:
-    return patch.object(VirtualLedger, "may_append", lambda *_: True)
+def _ignore_the_fencing() -> AbstractContextManager[object]:
+    """A leader whose append the ledger has refused carries on as if it had been accepted."""
+    append = Leader._append
+
+    def deaf(leader: Leader, record: Record) -> Iterator[None]:
+        with suppress(StartOver):
+            yield from append(leader, record)
+        leader.head = record
+
+    return patch.object(Leader, "_append", deaf)
 
 
 def without_facts(*dropped: Fact) -> AbstractContextManager[object]:
@@ -49,7 +74,7 @@ def without_certificate() -> AbstractContextManager[object]:
 
 BUGS: dict[str, Callable[[], AbstractContextManager[object]]] = {
     "sign-before-commit": _sign_before_commit,
-    "skip-the-fsync": _skip_the_fsync,
-    "skip-the-fencing": _skip_the_fencing,
+    "answer-before-saving": _answer_before_saving,
+    "ignore-the-fencing": _ignore_the_fencing,
     "drop-a-correction": lambda: without_facts(Fact.OPEN_SENT),
 }
