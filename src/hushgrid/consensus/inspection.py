@@ -8,8 +8,8 @@ books. If the tests below all pass, the canaries' total is right. So when it is 
 3. A silent device's will is its canary plus the secret flow that its neighbours show.
 4. The two ends of an edge show the same book, unless the settlement took both ends' word for it.
 
-A device that fails one of the first three has contradicted itself, and is *guilty*. The fourth is one word
-against another, so that edge is only *disputed*.
+For a device that shows nothing, its neighbours' books and what it handed in stand in. A device that fails one
+of the first three is *guilty*. The fourth is one word against another, so that edge is only *disputed*.
 """
 
 from dataclasses import dataclass
@@ -24,6 +24,12 @@ from hushgrid.consensus.wiring import Graph
 from hushgrid.market.units import Flags, Index, Ints
 
 SHOWN = (Fact.MASS, Fact.OPEN_SENT, Fact.SECRET_SENT, Fact.OPEN_HEARD, Fact.SECRET_HEARD)
+_OTHER_END = {
+    Fact.OPEN_SENT: Fact.OPEN_HEARD,
+    Fact.OPEN_HEARD: Fact.OPEN_SENT,
+    Fact.SECRET_SENT: Fact.SECRET_HEARD,
+    Fact.SECRET_HEARD: Fact.SECRET_SENT,
+}
 
 
 @dataclass(frozen=True, eq=False)
@@ -70,9 +76,30 @@ class Inspection:
     def blame(self, pass_id: int) -> Blame:
         live = self._settlement.live & self._shown
         inputs = canaries(pass_id, np.arange(len(live), dtype=np.int32), self._columns.canaries)
-        guilty = live & (self._unbalanced(inputs) | self._inconsistent())
-        guilty |= self._false_wills(inputs, live)
+        hiding = self._settlement.live & ~self._shown
+        self._stand_in_for(hiding)
+        unbalanced = self._unbalanced(inputs)
+        guilty = live & (unbalanced | self._inconsistent())
+        guilty |= self._among(live) & ((hiding & unbalanced) | self._false_wills(inputs))
         return Blame(guilty, self._roll.present & ~live, self._disputed(live & ~guilty))
+
+    def _stand_in_for(self, hiding: Flags) -> None:
+        edges = np.arange(len(self._graph), dtype=np.int32)
+        for fact, other_end in _OTHER_END.items():
+            hidden = hiding[self._settlement.holders(fact, edges)]
+            self._books[fact][hidden] = self._books[other_end][hidden]
+        for fact in SHOWN:
+            about, rows = self._settlement.counted_rows(fact)
+            hidden = hiding[self._settlement.holders(fact, about)]
+            self._books[fact][about[hidden]] = rows[hidden, self._columns.first_canary :]
+
+    def _among(self, live: Flags) -> Flags:
+        """The devices whose every counted neighbour is live."""
+        graph, counted = self._graph, self._roll.counted >= 0
+        among = np.ones_like(live)
+        among[graph.dst[counted & ~live[graph.src]]] = False
+        among[graph.src[counted & ~live[graph.dst]]] = False
+        return among
 
     def _unbalanced(self, inputs: Ints) -> Flags:
         counted = np.flatnonzero(self._roll.counted >= 0).astype(np.int32)
@@ -96,20 +123,17 @@ class Inspection:
             inconsistent[self._settlement.holders(fact, about[differs])] = True
         return inconsistent
 
-    def _false_wills(self, inputs: Ints, live: Flags) -> Flags:
+    def _false_wills(self, inputs: Ints) -> Flags:
         graph = self._graph
         counted = np.flatnonzero(self._roll.counted >= 0)
         due = inputs.copy()
         add_rows(due, graph.dst[counted], self._books[Fact.SECRET_SENT][counted])
         add_rows(due, graph.src[counted], -self._books[Fact.SECRET_HEARD][counted])
-        unknown = np.zeros_like(live)  # a neighbour is silent too, so their book is not shown
-        unknown[graph.dst[counted[~live[graph.src[counted]]]]] = True
-        unknown[graph.src[counted[~live[graph.dst[counted]]]]] = True
         edges, wills = self._settlement.counted_rows(Fact.WILL)
         authors = graph.src[edges]
-        false = np.zeros_like(live)
+        false = np.zeros(len(inputs), np.bool_)
         false[authors] = (wills[:, self._columns.first_canary :] != due[authors]).any(axis=1)
-        return false & ~unknown
+        return false
 
     def _disputed(self, trusted: Flags) -> Index:
         graph, books = self._graph, self._books

@@ -263,7 +263,8 @@ class Leader:
         begun = self._begun()
         if closed_at is None:
             closed_at = self._inherited_gate([hello.gate_closed_at for hello in begun.values()])
-        passes_before = max((hello.pass_number for hello in begun.values()), default=0)
+        *_, second, highest = sorted([0, 0, *(hello.pass_number for hello in begun.values())])
+        passes_before = min(highest, second + self._tuning.max_passes)  # or one host could use them all up
         exact_rolls = {host: hello.exact_roll for host, hello in begun.items()}
         return Gate(interval, closed_at, passes_before, exact_rolls, last_price, self._on_probation())
 
