@@ -35,6 +35,16 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The ledger has lost or changed a record that was committed.
+      - alert: HushgridLedgerDamaged
+        expr: max by (job) (hushgrid_problem{code="ledger_damaged"}) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The ledger holds a damaged record, and has no intact copy to mend it from. Restore a backup.
+      - alert: HushgridLedgerReplica
+        expr: max by (job) (hushgrid_problem{code="ledger_replica"}) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: A copy of the ledger was set aside as damaged, or a member can't catch up. The console says which.
       - alert: HushgridNoLeader
         expr: count by (job) (up{job=~"hushgrid.*"}) unless on (job) (hushgrid_leading == 1)
         for: 1m

@@ -83,6 +83,34 @@ tests:
             exp_annotations:
               summary: The ledger has lost or changed a record that was committed.
 
+  - name: a damaged ledger
+    interval: 1m
+    input_series:
+      - series: 'hushgrid_problem{job="hushgrid", instance="a", code="ledger_damaged"}'
+        values: 0 1
+    alert_rule_test:
+      - {eval_time: 0m, alertname: HushgridLedgerDamaged}
+      - eval_time: 1m
+        alertname: HushgridLedgerDamaged
+        exp_alerts:
+          - exp_labels: {severity: critical, job: hushgrid}
+            exp_annotations:
+              summary: The ledger holds a damaged record, and has no intact copy to mend it from. Restore a backup.
+
+  - name: a copy that was set aside
+    interval: 1m
+    input_series:
+      - series: 'hushgrid_problem{job="hushgrid", instance="a", code="ledger_replica"}'
+        values: 0 1
+    alert_rule_test:
+      - {eval_time: 0m, alertname: HushgridLedgerReplica}
+      - eval_time: 1m
+        alertname: HushgridLedgerReplica
+        exp_alerts:
+          - exp_labels: {severity: warning, job: hushgrid}
+            exp_annotations:
+              summary: A copy of the ledger was set aside as damaged, or a member can't catch up. The console says which.
+
   - name: no leader, even when every console is down
     interval: 1m
     input_series:

@@ -21,6 +21,7 @@ from hushgrid.wire.config import load_config
 _TOKEN_VARIABLE = "HUSHGRID_TOKEN"
 _TIMEOUT_S = 10.0
 _MOST_NAMED = 12
+_LOOK_FOR_DAMAGE_S = 3.0
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -42,6 +43,7 @@ def main(arguments: argparse.Namespace) -> int:
 def _read(path: Path) -> ClusterHealth:
     board = Board(load_config(path, CoordinatorConfig))
     board.records.poll()
+    board.damage.look(_LOOK_FOR_DAMAGE_S)
     board.poll_health()
     board.reader.close()
     return board.health

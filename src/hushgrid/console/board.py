@@ -1,7 +1,7 @@
-"""All that the console knows, kept current by two threads, so that a request only reads memory.
+"""All that the console knows, kept current by three threads, so that a request only reads memory.
 
-One thread follows the ledger and the other the coordinator's report, because either can stall alone. Each
-replaces its attributes whole, so readers need no lock.
+One follows the ledger, one scrubs it, and one follows the coordinator's report, because each can stall alone.
+Each replaces its attributes whole, so readers need no lock.
 """
 
 import logging
@@ -12,6 +12,7 @@ from contextlib import suppress
 
 import msgspec
 
+from hushgrid.console.damage import Damage
 from hushgrid.console.diagnosis import Report, diagnose
 from hushgrid.console.records import RECENT_RECORDS, Records
 from hushgrid.console.views import ClusterHealth
@@ -28,6 +29,7 @@ class Board:
         self.reader = open_reader(config.ledger)
         self.timetable = config.timetable
         self.records = Records(self.reader)
+        self.damage = Damage(self.reader)
         self.clearing_s: dict[int, float] = {}
         """For the recent intervals that this coordinator led."""
         self._report_file = config.data_dir / HEALTH_FILE
@@ -36,7 +38,7 @@ class Board:
         self.health = self._diagnose(self._started_at)
 
     def start(self) -> None:
-        for poll in (self.records.poll, self._poll_and_log):
+        for poll in (self.records.poll, self.damage.poll, self._poll_and_log):
             threading.Thread(target=_repeat, args=(poll,), daemon=True).start()
 
     def poll_health(self) -> None:
@@ -51,7 +53,7 @@ class Board:
         self.health = self._diagnose(now)
 
     def _diagnose(self, now: float) -> ClusterHealth:
-        return diagnose(self.records.recent, self._report, self.timetable, now, self._started_at)
+        return diagnose(self.records.recent, self.damage, self._report, self.timetable, now, self._started_at)
 
     def _poll_and_log(self) -> None:
         before = {problem.code for problem in self.health.problems}

@@ -8,6 +8,7 @@ from collections.abc import Iterator
 
 import msgspec
 
+from hushgrid.console.damage import Damage
 from hushgrid.console.records import Recent
 from hushgrid.console.views import ClusterHealth, CoordinatorState, Hosts, Problem, Summary, explain
 from hushgrid.coordinator.health import Health
@@ -28,15 +29,21 @@ class Report(msgspec.Struct, frozen=True):
 
 
 def diagnose(
-    recent: Recent, report: Report | None, timetable: Timetable, now: float, watching_since: float
+    recent: Recent,
+    damage: Damage,
+    report: Report | None,
+    timetable: Timetable,
+    now: float,
+    watching_since: float,
 ) -> ClusterHealth:
     head = recent.head
     clearing_s = report.health.clearing_s.get(head.interval) if report and head else None
     live = report if report and abs(now - report.at) <= SILENT_AFTER_S else None
     finished = timetable.intervals is not None and recent.end >= timetable.intervals
     late_s = 0.0 if finished else now - _due_at(recent, timetable, watching_since)
-    problems = list(_ledger_problems(recent, late_s))
+    problems = [*_damage_problems(damage), *_ledger_problems(recent, late_s)]
     problems += _coordinator_problems(live) if live else [_silence(report, now)]
+    problems.sort(key=lambda problem: problem.severity != "critical")
     return ClusterHealth(
         at=now,
         problems=problems,
@@ -54,6 +61,16 @@ def _due_at(recent: Recent, timetable: Timetable, watching_since: float) -> floa
     if gate_at is None:
         gate_at = recent.head.committed_at if recent.head else watching_since
     return gate_at + timetable.deadline_s
+
+
+def _damage_problems(damage: Damage) -> Iterator[Problem]:
+    if damage.found:
+        yield Problem(
+            code="ledger_damaged", severity="critical", message=f"The ledger is damaged: {damage.found}"
+        )
+    if damage.reports:
+        message = f"A copy of the ledger needs attention: {'; '.join(damage.reports)}"
+        yield Problem(code="ledger_replica", severity="warning", message=message)
 
 
 def _ledger_problems(recent: Recent, late_s: float) -> Iterator[Problem]:

@@ -13,6 +13,8 @@ from hushgrid.ledger.record import Record
 ProblemCode = Literal[
     "ledger_unreachable",
     "ledger_diverged",
+    "ledger_damaged",
+    "ledger_replica",
     "overdue",
     "stale",
     "coordinator_silent",

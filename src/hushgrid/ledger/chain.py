@@ -7,7 +7,7 @@ newest record, shows that its end has not been cut off or rewritten.
 from collections.abc import Iterable, Iterator
 
 from hushgrid.ledger.record import Record
-from hushgrid.ledger.store import LedgerReader
+from hushgrid.ledger.store import Damaged, LedgerReader
 
 _PAGE_RECORDS = 256
 
@@ -18,7 +18,10 @@ class BrokenChain(Exception):
 
 def walk(reader: LedgerReader) -> Iterator[Record]:
     """Every record up to the present head, checked, in bounded memory. Appends may go on meanwhile."""
-    return linked(_pages(reader))
+    try:
+        yield from linked(_pages(reader))
+    except Damaged as error:
+        raise BrokenChain(str(error)) from error
 
 
 def linked(records: Iterable[Record]) -> Iterator[Record]:

@@ -7,61 +7,93 @@ Keys, under the configured prefix:
     leader                          "<coordinator> <lease>" of the leader; a rival replaces it once that
                                     lease is gone
 
+Outside every prefix, `hushgrid-reports/<member>` holds what a member wants an operator to see.
+
 An append is one transaction: if `leader` names my lease and `head` names my record's predecessor,
 write the record and move `head`. etcd judges both at the moment of commit, so a leader that was paused or
-deposed commits nothing, however late its request arrives. All reads are linearizable.
+deposed commits nothing, however late its request arrives. All reads are linearizable, and checked: if one
+member's answer is damaged, the next is asked.
 """
 
 import base64
 import time
+from collections.abc import Callable, Sequence
 from contextlib import suppress
-from typing import Any
+from functools import partial
+from typing import Any, TypeVar
+
+import httpx
 
 from hushgrid.ledger.gateway import Gateway, client_context, encoded, http_client
 from hushgrid.ledger.lease import GRACE_S, Lease, exists
 from hushgrid.ledger.location import LedgerConfig
-from hushgrid.ledger.record import BadRecord, Record, parse_record
-from hushgrid.ledger.store import Conflict, Unavailable
+from hushgrid.ledger.record import Record, parse_record
+from hushgrid.ledger.store import Conflict, Damaged, Unavailable
+from hushgrid.ledger.stored import EMPTY, Fetch, Head, read_checked, read_newest
 
+T = TypeVar("T")
+
+REPORTS = "hushgrid-reports/"
 _PAGE_RECORDS = 64
 _END_INTERVAL = 10**12 - 1
 
 
+def connect(config: LedgerConfig) -> httpx.Client:
+    return http_client(client_context(config.ca_file, config.cert_file, config.key_file))
+
+
 class EtcdReader:
-    def __init__(self, config: LedgerConfig, first_endpoint: int = 0) -> None:
-        self._client = http_client(client_context(config.ca_file, config.cert_file, config.key_file))
-        self._gateway = Gateway(self._client, config.endpoints, first_endpoint)
-        self._prefix = config.prefix
-        self._head_key = encoded(f"{config.prefix}head")
+    def __init__(
+        self, client: httpx.Client, endpoints: Sequence[str], prefix: str, first_endpoint: int = 0
+    ) -> None:
+        self._client = client
+        self._gateway = Gateway(client, endpoints, first_endpoint)
+        self._members = len(endpoints)
+        self._prefix = prefix
+        self._head_key = encoded(f"{prefix}head")
         self._newest: Record | None = None
 
     def head(self) -> Record | None:
-        mark, newest = self._get(self._head_key), self._newest
-        if not mark:
-            return None
-        if newest is None or _mark(newest.interval, newest.hash) != mark:
-            interval = mark.partition(b" ")[0]
-            records = self.read(int(interval), 1) if interval.isdigit() else []
-            if not records or _mark(records[0].interval, records[0].hash) != mark:
-                raise Unavailable(f"etcd: {self._prefix}head names a record that is missing or altered")
-            newest = self._newest = records[0]
-        return newest
+        return self._from_an_intact_member(self._read_newest)
 
     def read(self, first: int, limit: int) -> list[Record]:
-        records: list[Record] = []
-        first = max(first, 0)
-        end = min(first + limit, _END_INTERVAL)
-        for start in range(first, end, _PAGE_RECORDS):
-            stop = min(start + _PAGE_RECORDS, end)
-            request = {"key": self._record_key(start), "range_end": self._record_key(stop)}
-            page = self._gateway.call("kv/range", request).get("kvs", [])
-            records += map(_parsed, page)
-            if len(page) < stop - start:
-                break
-        return records
+        return self._from_an_intact_member(partial(read_checked, first=first, limit=limit))
+
+    def reports(self) -> list[str]:
+        request = {"key": encoded(REPORTS), "range_end": encoded(f"{REPORTS}~")}
+        found = self._gateway.call("kv/range", request).get("kvs", [])
+        return [report for one in found for report in _value(one).decode(errors="replace").splitlines()]
 
     def close(self) -> None:
         self._client.close()
+
+    def _from_an_intact_member(self, read: Callable[[Head, Fetch], T]) -> T:
+        for _ in range(self._members):
+            answer = self._gateway.call("kv/range", {"key": self._head_key})
+            try:
+                return read(_head(_only(answer)), partial(self._fetch, answer["header"]["revision"]))
+            except Damaged as error:
+                damage = error
+                self._gateway.pass_over()
+        raise Damaged(f"etcd, under {self._prefix}: {damage}")
+
+    def _read_newest(self, head: Head, fetch: Fetch) -> Record | None:
+        newest = self._newest
+        if newest is None or head != (newest.interval, newest.hash):
+            newest = self._newest = read_newest(head, fetch)
+        return newest
+
+    def _fetch(self, revision: str, first: int, end: int) -> list[bytes]:
+        bodies: list[bytes] = []
+        end = min(end, _END_INTERVAL)
+        for start in range(first, end, _PAGE_RECORDS):
+            stop = min(start + _PAGE_RECORDS, end)
+            keys = {"key": self._record_key(start), "range_end": self._record_key(stop)}
+            page = self._gateway.call("kv/range", keys | {"revision": revision}).get("kvs", [])
+            bodies += map(_value, page)
+            if len(page) < stop - start:
+                break
+        return bodies
 
     def _get(self, key: str) -> bytes:
         return _only(self._gateway.call("kv/range", {"key": key}))
@@ -72,7 +104,7 @@ class EtcdReader:
 
 class EtcdLedger(EtcdReader):
     def __init__(self, config: LedgerConfig, coordinator: int) -> None:
-        super().__init__(config, coordinator)
+        super().__init__(connect(config), config.endpoints, config.prefix, coordinator)
         self._coordinator = coordinator
         self._leader_key = encoded(f"{config.prefix}leader")
         self._lease: Lease | None = None
@@ -166,6 +198,15 @@ def _mark(interval: int, record_hash: str | None) -> bytes:
     return f"{interval} {record_hash}".encode()
 
 
+def _head(mark: bytes) -> Head:
+    if not mark:
+        return EMPTY
+    interval, _, record_hash = mark.partition(b" ")
+    if not interval.isdigit():
+        raise Damaged("the key `head` is damaged")
+    return Head(int(interval), record_hash.decode(errors="replace"))
+
+
 def _only(answer: Any) -> bytes:
     """The value in the answer to a read of one key. Empty if there is none."""
     return _value(answer.get("kvs", [{}])[0])
@@ -177,10 +218,3 @@ def _read_back(answer: Any) -> bytes:
 
 def _value(found: Any) -> bytes:
     return base64.b64decode(found.get("value", ""))
-
-
-def _parsed(found: Any) -> Record:
-    try:
-        return parse_record(_value(found))
-    except BadRecord as error:
-        raise Unavailable(f"etcd: {base64.b64decode(found['key'])!r} is damaged: {error}") from error

@@ -83,6 +83,10 @@ class Gateway:
             attempt_s *= 2
             time.sleep(_PAUSE_BETWEEN_LAPS_S)
 
+    def pass_over(self) -> None:
+        """Asks another member next time."""
+        self._preferred = (self._preferred + 1) % len(self._endpoints)
+
     def _post(self, url: str, body: bytes, timeout_s: float) -> Any:
         response = self._client.post(url, content=body, timeout=timeout_s)
         answer = msgspec.json.decode(response.content, type=dict) if response.content[:1] == b"{" else None

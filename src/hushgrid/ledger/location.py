@@ -9,7 +9,7 @@ from typing import Literal
 
 import msgspec
 
-from hushgrid.ledger.store import Ledger, LedgerReader
+from hushgrid.ledger.store import Ledger, ReportingReader
 
 
 class LedgerConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -55,12 +55,12 @@ def open_ledger(config: LedgerConfig, coordinator: int) -> Ledger:
     return SqliteLedger(Path(config.path))
 
 
-def open_reader(config: LedgerConfig) -> LedgerReader:
+def open_reader(config: LedgerConfig) -> ReportingReader:
     """Safe to share between threads. It creates nothing: a file that is not there yet is `Unavailable`."""
     if config.kind == "etcd":
-        from hushgrid.ledger.etcd import EtcdReader
+        from hushgrid.ledger.etcd import EtcdReader, connect
 
-        return EtcdReader(config)
+        return EtcdReader(connect(config), config.endpoints, config.prefix)
     from hushgrid.ledger.sqlite import SqliteReader
 
     return SqliteReader(Path(config.path))

@@ -6,21 +6,36 @@
 - Readers open the file read-only, see a snapshot, and never make the writer wait.
 - After any error the connection is dropped and the next call opens a new one, so a disk that was full
   needs no restart. The same happens when the file is replaced: writes to an unlinked file would be lost.
+- SQLite keeps no checksums. So each row holds its record's hash, and the head is read from an index of those:
+  a second copy, which also shows when rows have dropped off the table's end.
 """
 
 import fcntl
+import glob
+import logging
 import os
 import sqlite3
 import threading
-from collections.abc import Iterable, Iterator
+import time
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import closing, contextmanager, suppress
+from functools import partial
 from pathlib import Path
+from typing import TypeVar
 
-from hushgrid.ledger.record import BadRecord, Record, parse_record
-from hushgrid.ledger.store import Conflict, Unavailable
+from hushgrid.ledger.record import Record, parse_record
+from hushgrid.ledger.store import Conflict, Damaged, Unavailable
+from hushgrid.ledger.stored import EMPTY, Fetch, Head, read_checked, read_newest
 from hushgrid.wire.files import sync
 
-_SCHEMA = "CREATE TABLE IF NOT EXISTS records (interval INTEGER PRIMARY KEY, body BLOB NOT NULL)"
+log = logging.getLogger(__name__)
+
+T = TypeVar("T")
+
+_INSERT = "INSERT INTO records VALUES (?, ?, ?)"
+_DAMAGE_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
+_SET_ASIDE = ".damaged-"
+_REMEDY = "Stop the coordinators, move the file aside, and restore a backup; hosts supply the newer records"
 _BUSY_TIMEOUT_S = 2.0
 _LAST_INTERVAL = (1 << 63) - 1
 
@@ -33,26 +48,22 @@ class SqliteReader:
         self._inode: int | None = None
 
     def head(self) -> Record | None:
-        records = self._select("ORDER BY interval DESC LIMIT 1")
-        return records[0] if records else None
+        return self._checked(read_newest)
 
     def read(self, first: int, limit: int) -> list[Record]:
-        bounds = (min(max(bound, 0), _LAST_INTERVAL) for bound in (first, limit))
-        return self._select("WHERE interval >= ? ORDER BY interval LIMIT ?", *bounds)
+        return self._checked(partial(read_checked, first=first, limit=limit))
+
+    def reports(self) -> list[str]:
+        copies = sorted(self._path.parent.glob(f"{glob.escape(self._path.name)}{_SET_ASIDE}*[0-9]"))
+        return [f"a damaged ledger was set aside as {copy}" for copy in copies]
 
     def close(self) -> None:
         self._disconnect()
 
-    def _select(self, clause: str, *parameters: int) -> list[Record]:
-        with self._database() as database:
-            rows = database.execute(f"SELECT interval, body FROM records {clause}", parameters).fetchall()
-        records = []
-        for interval, body in rows:
-            try:
-                records.append(parse_record(body))
-            except (BadRecord, TypeError) as error:
-                raise Unavailable(f"{self._path}: record {interval} is damaged: {error}") from error
-        return records
+    def _checked(self, read: Callable[[Head, Fetch], T]) -> T:
+        with self._database() as database, database:
+            database.execute("BEGIN")
+            return read(_head(database), partial(_fetch, database))
 
     @contextmanager
     def _database(self) -> Iterator[sqlite3.Connection]:
@@ -68,8 +79,10 @@ class SqliteReader:
                     with suppress(FileNotFoundError):
                         sync(Path(f"{self._path.resolve()}-wal"))
                 yield self._connection
-            except (sqlite3.Error, OSError) as error:
+            except (sqlite3.Error, OSError, UnicodeDecodeError, Damaged) as error:
                 self._disconnect()
+                if _is_damage(error):
+                    raise Damaged(f"{self._path} is damaged: {error}. {_REMEDY}") from error
                 raise Unavailable(f"{self._path}: {error}") from error
 
     def _connect(self) -> sqlite3.Connection:
@@ -90,6 +103,14 @@ class SqliteLedger(SqliteReader):
         super().__init__(path)
         self._lock_path = Path(f"{path.resolve()}.lock")
         self._lock: int | None = None
+
+    def head(self) -> Record | None:
+        try:
+            return super().head()
+        except Damaged:
+            if not (self._leads() and self._give_up_newest()):
+                raise
+        return super().head()
 
     def lead(self) -> bool:
         if self._leads():
@@ -116,18 +137,33 @@ class SqliteLedger(SqliteReader):
         parse_record(record.body)  # a record that could not be read back would end the ledger
         if not self._leads():
             raise Conflict("this coordinator does not lead")
-        with self._database() as database, database:
-            database.execute("BEGIN IMMEDIATE")
-            head = self.head()
-            if head is not None and head.hash == record.hash:
-                return
-            if not record.follows(head):
-                raise Conflict(f"record {record.interval} does not follow the head")
-            database.execute("INSERT INTO records VALUES (?, ?)", (record.interval, record.body))
+        head = self.head()
+        if head is not None and head.hash == record.hash:
+            return
+        if not record.follows(head):
+            raise Conflict(f"record {record.interval} does not follow the head")
+        with self._database() as database:
+            database.execute(_INSERT, _row(record))
 
     def close(self) -> None:
         super().close()
         self.resign()
+
+    def _give_up_newest(self) -> bool:
+        """Only if its own bytes are damaged, so nothing intact is lost. A host gives it back."""
+        with self._database() as database:
+            head = _head(database)
+            query = "SELECT CAST(body AS BLOB) FROM records NOT INDEXED WHERE interval >= ? AND hash = ?"
+            rows = database.execute(query, head).fetchall()
+            if len(rows) != 1 or head.names(rows[0][0] or b""):
+                return False
+            copy = Path(f"{self._path}{_SET_ASIDE}{head.interval}-{time.time_ns()}")
+            with closing(_open(copy, "rwc")) as aside:
+                database.backup(aside)
+            sync(copy.parent)
+            database.execute("DELETE FROM records WHERE interval = ?", (head.interval,))
+        log.error("record %d is damaged; the ledger as it was is set aside as %s", head.interval, copy)
+        return True
 
     def _leads(self) -> bool:
         """A lock on a file that has been deleted keeps nobody out."""
@@ -140,7 +176,9 @@ class SqliteLedger(SqliteReader):
     def _prepare(self, connection: sqlite3.Connection) -> None:
         connection.execute("PRAGMA journal_mode = WAL").fetchall()
         connection.execute("PRAGMA synchronous = FULL")
-        connection.execute(_SCHEMA)
+        # SQLite drops a damaged log without a word, so a record does not stay in the log alone.
+        connection.execute("PRAGMA wal_autocheckpoint = 1").fetchall()
+        _update_schema(connection)
         for folder in self._path.parents[:2]:  # the file's name, and its folder's, may both be new
             with suppress(PermissionError):
                 sync(folder)
@@ -150,11 +188,61 @@ def write_database(path: Path, records: Iterable[Record]) -> None:
     """A new ledger file in one go, with no log beside it. The caller syncs it, or discards it on failure."""
     try:
         with closing(_open(path, "rwc")) as database:
-            database.executescript(f"PRAGMA journal_mode = OFF; {_SCHEMA}; BEGIN")
-            database.executemany("INSERT INTO records VALUES (?, ?)", ((r.interval, r.body) for r in records))
+            database.execute("PRAGMA journal_mode = OFF").fetchall()
+            _update_schema(database)
+            database.execute("BEGIN")
+            database.executemany(_INSERT, map(_row, records))
             database.execute("COMMIT")
     except sqlite3.Error as error:
         raise Unavailable(f"{path}: {error}") from error
+
+
+def _update_schema(database: sqlite3.Connection) -> None:
+    """Version 0 had no hashes. Its newest record gets one; the chain covers the others."""
+    if _has_hashes(database):
+        return
+    with database:
+        database.execute("BEGIN IMMEDIATE")
+        if _has_hashes(database):  # another coordinator was quicker
+            return
+        database.execute(
+            "CREATE TABLE IF NOT EXISTS records (interval INTEGER PRIMARY KEY, body BLOB NOT NULL)"
+        )
+        newest = read_newest(_head(database), partial(_fetch, database))
+        database.execute("ALTER TABLE records ADD COLUMN hash TEXT")
+        if newest is not None:
+            database.execute("UPDATE records SET hash = ? WHERE interval = ?", (newest.hash, newest.interval))
+        database.execute("CREATE INDEX heads ON records (interval, hash)")
+        database.execute("PRAGMA user_version = 1")
+
+
+def _has_hashes(database: sqlite3.Connection) -> bool:
+    return bool(database.execute("PRAGMA user_version").fetchone()[0])
+
+
+def _head(database: sqlite3.Connection) -> Head:
+    source = "hash FROM records INDEXED BY heads" if _has_hashes(database) else "NULL FROM records"
+    rows = database.execute(f"SELECT interval, {source} ORDER BY interval DESC LIMIT 1").fetchall()
+    head = Head(*rows[0]) if rows else EMPTY
+    if not isinstance(head.interval, int) or not isinstance(head.hash, str | None):
+        raise Damaged("its index of hashes is altered")
+    return head
+
+
+def _fetch(database: sqlite3.Connection, first: int, end: int) -> list[bytes]:
+    query = "SELECT CAST(body AS BLOB) FROM records NOT INDEXED WHERE interval >= ? ORDER BY interval LIMIT ?"
+    bounds = [min(bound, _LAST_INTERVAL) for bound in (first, end - first)]
+    return [body or b"" for (body,) in database.execute(query, bounds).fetchall()]
+
+
+def _row(record: Record) -> tuple[int, bytes, str]:
+    return record.interval, record.body, record.hash
+
+
+def _is_damage(error: Exception) -> bool:
+    """A `UnicodeDecodeError` comes from SQLite's complaint about a damaged schema, which quotes it."""
+    code = getattr(error, "sqlite_errorcode", 0) & 0xFF
+    return code in _DAMAGE_CODES or isinstance(error, Damaged | UnicodeDecodeError)
 
 
 def _open(path: Path, mode: str) -> sqlite3.Connection:

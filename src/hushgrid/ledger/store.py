@@ -9,6 +9,14 @@ class Unavailable(Exception):
     """The ledger did not answer, or can't write. An append may or may not have happened."""
 
 
+class Damaged(Unavailable):
+    """What the store handed back is not what was written."""
+
+
+class NeedsUpgrade(Unavailable):
+    """A later release has written to the ledger. Nothing is damaged."""
+
+
 class Conflict(Exception):
     """An append was refused: the caller no longer leads, or the record does not follow the head."""
 
@@ -21,6 +29,11 @@ class LedgerReader(Protocol):
         """Up to `limit` records from interval `first` on."""
 
     def close(self) -> None: ...
+
+
+class ReportingReader(LedgerReader, Protocol):
+    def reports(self) -> list[str]:
+        """What the store wants an operator to see, such as a damaged copy that it has set aside."""
 
 
 class Ledger(LedgerReader, Protocol):

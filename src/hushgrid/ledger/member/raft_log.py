@@ -7,6 +7,7 @@ acknowledged writes. `commit_all` writes the note first, as a new Raft leader wi
 A log is a series of files of frames. A frame is a 64-bit little-endian word (7 bytes of length, and a top
 byte that counts the padding), then a protobuf record (1: type, 2: checksum, 3: data), padded to 8 bytes.
 The checksum is CRC-32C over all the data so far. The log ends at the first frame that fails it.
+A write that a crash tore leaves just that frame, or a gap of zeros. If more follows, the log is damaged.
 """
 
 import os
@@ -18,6 +19,7 @@ import google_crc32c
 
 _ENTRY, _STATE, _CHECKSUM, _SNAPSHOT = 2, 3, 4, 5
 _WORD = 8
+_SECTOR = 512
 
 
 @dataclass
@@ -29,20 +31,18 @@ class RaftLog:
     """With `offset` and `checksum`: where the next frame would go."""
     offset: int = 0
     checksum: int = 0
+    damaged: bool = False
+    """It goes on beyond `last`, but can't be read."""
 
 
 def read_log(etcd_dir: Path) -> RaftLog:
     """A folder without a log gives an empty one. A log that can't be read raises `OSError`."""
     log = RaftLog()
     for file in _files(etcd_dir):
-        for kind, checksum, data, end in _frames(file.read_bytes()):
-            if kind == _CHECKSUM and log.file is None:  # the files before this one have been purged
-                log.checksum = checksum
-            if checksum != _extended(log.checksum, data):
-                return log
-            log.file, log.offset, log.checksum = file, end, checksum
-            if kind in (_ENTRY, _STATE, _SNAPSHOT):
-                _note(log, kind, _fields(data)[0])
+        content = file.read_bytes()
+        if rest := content[_read_file(log, file, content) :].rstrip(b"\0"):
+            log.damaged = not _is_torn(rest)
+            break
     return log
 
 
@@ -64,6 +64,30 @@ def commit_all(etcd_dir: Path, term: int) -> None:
         out.write(word.to_bytes(_WORD, "little") + record + bytes(padding))
         out.flush()
         os.fsync(out.fileno())
+
+
+def _read_file(log: RaftLog, file: Path, content: bytes) -> int:
+    """Returns where the intact frames end."""
+    intact = 0
+    for kind, checksum, data, end in _frames(content):
+        if kind == _CHECKSUM and log.file is None:  # the files before this one have been purged
+            log.checksum = checksum
+        if checksum != _extended(log.checksum, data):
+            break
+        if kind in (_ENTRY, _STATE, _SNAPSHOT):
+            try:
+                _note(log, kind, _fields(data)[0])
+            except (IndexError, ValueError):  # the checksum does not cover the type
+                break
+        log.file, log.offset, log.checksum = file, end, checksum
+        intact = end
+    return intact
+
+
+def _is_torn(rest: bytes) -> bool:
+    length = int.from_bytes(rest[:3], "little")  # etcd writes no frame that needs the other bytes
+    one_frame = len(rest) < _WORD + length + _WORD  # with its padding
+    return one_frame or bytes(_SECTOR) in rest or rest.startswith(bytes(_WORD))
 
 
 def _note(log: RaftLog, kind: int, numbers: dict[int, int]) -> None:

@@ -14,6 +14,10 @@ An invitation names one *wait*, and a member begins a new wait whenever it may h
 and the member that accepts have both been out of any cluster since a moment when all three waited. The third
 alone can commit nothing. So no record is missed, and two founders can't both come to serve.
 
+Nothing is copied unverified. A founder invites only once its own replica is verified, and holds every record
+that any member is known to have held. If it fails that, it is *damaged*, and the next in rank founds. That
+loses nothing while the two other disks are intact, as every confirmed record is on one of them.
+
 Stopping etcd is always safe. A member stops when that is the only way to let a founding begin.
 """
 
@@ -22,16 +26,24 @@ from typing import Literal
 
 import msgspec
 
+from hushgrid.ledger.member.replica import Heads
+
 
 class Status(msgspec.Struct, frozen=True, kw_only=True):
     number: int
     peer_urls: list[str]
-    state: Literal["starting", "waiting", "running", "serving"]
-    """Running: etcd is up or on its way. Serving: clients can reach it, and it has a quorum."""
+    state: Literal["starting", "waiting", "running", "verifying", "serving"]
+    """Running: etcd is up or on its way. Verifying: it has a quorum, and reads its new copy through.
+
+    Serving: clients can reach it, it has a quorum, and its copy is verified."""
     wait: str = ""
     last: tuple[int, int] = (0, 0)
     """While it waits: the term and index at which its most complete log ends."""
     term: int = 0
+    heads: Heads = {}
+    """The newest records that it has verified on its disk."""
+    damage: str | None = None
+    """Why its disk may not be copied."""
     failures: int = 0
     """Starts of etcd since it last served."""
     invites: str | None = None
@@ -56,13 +68,31 @@ def invitee(me: Status, others: Others, again: Others) -> Status | None:
     waiting = [other for other in others if other is not None and other.state == "waiting"]
     if len(waiting) < len(others) or others != again:
         return None
-    ranked = sorted([me, *waiting], key=lambda one: (one.last, -one.failures, -one.number), reverse=True)
-    return min(waiting, key=lambda one: (one.failures, one.number)) if ranked[0] is me else None
+    if founder([me, *waiting]) is not me:
+        return None
+    return min(waiting, key=lambda one: (one.failures, one.number))
+
+
+def founder(members: Sequence[Status]) -> Status | None:
+    """The most complete of the intact members. None if a confirmed record may be only on damaged disks."""
+    intact = [one for one in members if one.damage is None]
+    best = max(intact, key=lambda one: (one.last, -one.failures, -one.number), default=None)
+    if len(intact) == len(members):
+        return best
+    written = [one for one in intact if one.last > (0, 0)]
+    reach = max(one.last for one in members)
+    return best if len(written) == len(members) - 1 or any(one.last == reach for one in written) else None
+
+
+def stuck(me: Status, others: Others) -> bool:
+    """All wait, and none may found."""
+    waiting = [other for other in others if other is not None and other.state == "waiting"]
+    return len(waiting) == len(others) and founder([me, *waiting]) is None
 
 
 def adrift(me: Status, others: Others) -> bool:
-    """All are within reach and none serves. If that lasts, only a founding will end it."""
-    return all(one is not None and one.state != "serving" for one in (me, *others))
+    """All are within reach and none has a quorum. If that lasts, only a founding will end it."""
+    return all(one is not None and one.state not in ("verifying", "serving") for one in (me, *others))
 
 
 def deserted(me: Status, others: Others) -> bool:
