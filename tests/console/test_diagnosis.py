@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from hushgrid.console.board import Board
+from hushgrid.ledger import scrub
 from hushgrid.wire.timetable import Timetable
 from tests.console.support import Site
 
@@ -84,3 +85,22 @@ def test_a_rollback_is_reported_until_the_same_record_is_back(site: Site, healed
         site.ledger.append(lost)
     site.commit(2, price=1.0)
     assert problems(site, board) == ([] if healed else ["ledger_diverged"])
+
+
+def test_the_scrub_reports_an_old_damaged_record_until_it_is_mended(site: Site, monkeypatch) -> None:
+    monkeypatch.setattr(scrub, "_STEP_EVERY_S", 0.0)
+    monkeypatch.setattr(scrub, "_REST_S", 0.0)
+    old = site.commit(3)
+    site.commit(300)
+    board = site.board()
+
+    def scrubbed_with(body: bytes) -> list[str]:
+        with closing(sqlite3.connect(site.ledger_file)) as database, database:
+            database.execute("UPDATE records SET body = ? WHERE interval = 2", (body,))
+        for _ in range(10):
+            board.damage.poll()
+        return problems(site, board)
+
+    assert scrubbed_with(old.body[:-1]) == ["ledger_damaged"]
+    assert 'hushgrid_problem{code="ledger_damaged"} 1.0' in site.client(board).get("/metrics").text
+    assert scrubbed_with(old.body) == []

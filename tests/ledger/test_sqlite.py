@@ -7,9 +7,10 @@ from contextlib import closing
 
 import pytest
 
+from hushgrid.ledger.location import LedgerConfig
 from hushgrid.ledger.sqlite import SqliteLedger, SqliteReader
-from hushgrid.ledger.store import Conflict, Unavailable
-from tests.ledger.support import chain, commit
+from hushgrid.ledger.store import Conflict, Damaged, Unavailable
+from tests.ledger.support import chain, commit, fill
 
 
 def test_a_reader_creates_nothing_and_waits_for_the_file(tmp_path):
@@ -77,3 +78,25 @@ def test_sqlite_needs_neither_httpx_nor_pyarrow():
         "open_ledger(LedgerConfig(), 0); sys.exit(bool({'httpx', 'pyarrow'} & set(sys.modules)))"
     )
     subprocess.run([sys.executable, "-c", program], check=True)
+
+
+def test_a_file_from_before_hashes_were_kept_is_read_and_continued(tmp_path):
+    path, records = tmp_path / "ledger.db", chain(4)
+    with closing(sqlite3.connect(path)) as database, database:
+        database.execute("CREATE TABLE records (interval INTEGER PRIMARY KEY, body BLOB NOT NULL)")
+        database.executemany("INSERT INTO records VALUES (?, ?)", [(r.interval, r.body) for r in records[:3]])
+    with closing(SqliteReader(path)) as reader, closing(SqliteLedger(path)) as ledger:
+        assert reader.read(0, 9) == records[:3]
+        commit(ledger, records[3])
+        assert reader.read(0, 9) == records
+
+
+def test_a_truncated_file_is_left_alone_and_the_error_says_what_to_do(tmp_path):
+    path = tmp_path / "ledger.db"
+    fill(LedgerConfig(path=path), chain(60))
+    truncated = path.read_bytes()[:-4096]
+    path.write_bytes(truncated)
+    with closing(SqliteLedger(path)) as ledger, pytest.raises(Damaged, match="restore a backup"):
+        ledger.lead()
+        ledger.head()
+    assert path.read_bytes() == truncated

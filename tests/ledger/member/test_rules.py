@@ -50,3 +50,19 @@ def test_a_member_without_quorum_runs_on_while_another_may_yet_return():
     assert rules.deserted(me, [member(1), member(2)])
     assert not rules.adrift(me, [member(1), None])
     assert not rules.adrift(me, [member(1), member(2, "serving")])
+
+
+def test_a_damaged_member_is_passed_over_only_if_that_loses_no_record():
+    damaged = member(0, last=(4, 9), damage="a flipped bit")
+    assert founders(damaged, member(1, last=(4, 7)), member(2, last=(4, 8))) == [2]
+    assert founders(damaged, member(1, last=(4, 9)), member(2)) == [1]
+    assert founders(damaged, replace(damaged, number=1), member(2, last=(4, 9))) == [2]
+    assert founders(damaged, replace(damaged, number=1), member(2, last=(4, 8))) == []
+    assert founders(damaged, member(1, last=(4, 8)), member(2)) == []
+
+
+def test_an_unreadable_log_is_not_a_first_start():
+    damaged = member(0, damage="a flipped bit")
+    assert founders(damaged, member(1), member(2)) == []
+    assert rules.stuck(damaged, [member(1), member(2)])
+    assert not rules.stuck(damaged, [member(1), None])

@@ -6,10 +6,11 @@ from contextlib import closing
 import pytest
 
 from hushgrid.ledger.location import open_ledger, open_reader
+from hushgrid.ledger.member.disk import Disk
 from hushgrid.ledger.member.process import PROGRAM_VARIABLE, find_etcd
 from hushgrid.ledger.store import Unavailable
 from hushgrid.market.errors import BadInput
-from tests.ledger.support import ALL, chain, commit, contents, fill
+from tests.ledger.support import ALL, chain, commit, contents, eventually, fill
 
 
 def assert_refuses(cluster):
@@ -72,3 +73,26 @@ def test_a_missing_etcd_says_what_to_install(monkeypatch):
     monkeypatch.setenv(PROGRAM_VARIABLE, "/no/such/etcd")
     with pytest.raises(BadInput, match="etcd-server"):
         find_etcd()
+
+
+def test_a_member_keeps_records_that_the_others_have_lost(cluster):
+    records = chain(4)
+    fill(cluster.ledger, records[:2])
+    cluster.kill(*ALL)
+    old = [cluster.copy_disk(number) for number in ALL]
+    cluster.heal()
+    fill(cluster.ledger, records[2:])
+    eventually(lambda: Disk(cluster.disks[2]).heads().get(cluster.ledger.prefix) == (3, records[3].hash))
+    cluster.kill(*ALL)
+    complete = cluster.copy_disk(2)
+    for number in ALL:
+        cluster.swap_disk(number, old[number])
+    cluster.heal()
+    cluster.kill(2)
+    cluster.swap_disk(2, complete)
+    cluster.start(2)
+    with closing(open_reader(cluster.ledger)) as reader:
+        eventually(lambda: "member 2 keeps its disk" in str(reader.reports()))
+        assert 2 not in cluster.etcd.serving()
+        fill(cluster.ledger, records[2:])  # as a restore would
+        eventually(lambda: not reader.reports())

@@ -1,0 +1,47 @@
+import hashlib
+
+import pytest
+
+from hushgrid.ledger import stored
+from hushgrid.ledger.record import NewerRecord, parse_record
+from hushgrid.ledger.store import Damaged, NeedsUpgrade
+from hushgrid.ledger.stored import Head, read_checked
+from tests.ledger.support import chain
+
+BODIES = [record.body for record in chain(3)]
+NEWER = b"from a later release"
+
+
+def read(written, found, first):
+    head = Head(len(written) - 1, hashlib.sha256(written[-1]).hexdigest())
+    return read_checked(head, lambda start, end: found[start:end], first, 1)
+
+
+@pytest.mark.parametrize("interval", range(3))
+def test_a_record_read_alone_is_checked_in_every_bit(interval):
+    for bit in range(8 * len(BODIES[interval])):
+        flipped = bytearray(BODIES[interval])
+        flipped[bit // 8] ^= 1 << bit % 8
+        with pytest.raises(Damaged):
+            read(BODIES, [*BODIES[:interval], bytes(flipped), *BODIES[interval + 1 :]], interval)
+
+
+def test_the_head_and_the_records_must_end_together():
+    with pytest.raises(Damaged, match="record 2 is missing"):
+        read(BODIES, BODIES[:2], 1)
+    with pytest.raises(Damaged, match="record 2 is not the newest"):
+        read(BODIES[:2], BODIES, 1)
+
+
+def test_a_later_format_is_believed_only_if_it_was_written(monkeypatch):
+    def parse(body):
+        if body == NEWER:
+            raise NewerRecord
+        return parse_record(body)
+
+    monkeypatch.setattr(stored, "parse_record", parse)
+    found = [*BODIES[:2], NEWER]
+    with pytest.raises(NeedsUpgrade, match="upgrade"):
+        read(found, found, 2)
+    with pytest.raises(Damaged):
+        read(BODIES, found, 2)
