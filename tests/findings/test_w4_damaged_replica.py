@@ -1,6 +1,8 @@
 """W4: one flipped bit in one copy of the ledger spread to the others, or was read as another record."""
 
 import json
+import os
+import re
 import sqlite3
 import struct
 from contextlib import closing
@@ -14,7 +16,7 @@ from hushgrid.ledger.member.disk import Disk
 from hushgrid.ledger.record import Record
 from hushgrid.ledger.store import Unavailable
 from tests.console.support import Site, command
-from tests.ledger.support import ALL, Cluster, chain, contents, eventually, fill
+from tests.ledger.support import ALL, Cluster, chain, commit, contents, eventually, fill
 
 RECORDS = chain(2100)
 """Enough for etcd to take a snapshot. From then on a new member copies the database, and not the log."""
@@ -44,6 +46,10 @@ def database(disk: Path) -> Path:
     return Disk(disk).most_complete().folder / "member" / "snap" / "db"
 
 
+def first_in_rank(cluster: Cluster) -> int:
+    return max(ALL, key=lambda number: Disk(cluster.disks[number]).most_complete().log.last)
+
+
 def held_by(cluster: Cluster, number: int) -> LedgerConfig:
     return replace(cluster.ledger, endpoints=(cluster.ledger.endpoints[number],))
 
@@ -51,7 +57,7 @@ def held_by(cluster: Cluster, number: int) -> LedgerConfig:
 def test_a_flipped_bit_does_not_spread_when_all_members_restart(cluster):
     fill(cluster.ledger, RECORDS)
     cluster.kill(*ALL)
-    founder = max(ALL, key=lambda number: Disk(cluster.disks[number]).most_complete().log.last)
+    founder = first_in_rank(cluster)
     assert flip_a_bit_of_the_price(database(cluster.disks[founder]), RECORDS[1000])
     cluster.heal()
     for number in ALL:
@@ -64,14 +70,44 @@ def test_a_flipped_bit_does_not_spread_when_all_members_restart(cluster):
 
 def test_a_running_member_finds_its_newest_record_damaged_reports_it_and_catches_up(cluster):
     records = RECORDS[:5]
-    fill(cluster.ledger, records)
     file = database(cluster.disks[0])
-    eventually(lambda: records[-1].body in file.read_bytes())
-    flip_a_bit_of_the_price(file, records[-1])
+    with closing(open_ledger(cluster.ledger, 0)) as ledger:  # still open, or a write could undo the flip
+        for record in records:
+            commit(ledger, record)
+        eventually(lambda: records[-1].body in file.read_bytes())
+        flip_a_bit_of_the_price(file, records[-1])
     assert contents(cluster.ledger) == records  # though member 0 is asked first
     with closing(open_reader(cluster.ledger)) as reader:
         eventually(lambda: "member 0 set a damaged replica aside" in str(reader.reports()))
     assert contents(held_by(cluster, 0)) == records
+
+
+def test_a_flipped_bit_in_the_leaders_name_does_not_confirm_a_record_on_one_member_alone(cluster):
+    records = RECORDS[:2]
+    file = database(cluster.disks[0])
+    with closing(open_ledger(cluster.ledger, 0)) as ledger:
+        commit(ledger, records[0])
+        eventually(lambda: records[0].body in file.read_bytes())
+        claim = ledger._claim(ledger._lease)
+        with file.open("r+b") as out:
+            for found in re.finditer(claim, out.read()):
+                out.seek(found.end() - 1)
+                out.write(bytes([claim[-1] ^ 1]))
+        with closing(open_ledger(cluster.ledger, 0)) as restarted:
+            ledger._drop_lease()
+            commit(restarted, records[1])
+    for number in (1, 2):
+        assert contents(held_by(cluster, number)) == records
+
+
+def test_a_truncated_database_is_set_aside(cluster):
+    fill(cluster.ledger, RECORDS[:50])
+    cluster.kill(*ALL)
+    founder = first_in_rank(cluster)
+    os.truncate(database(cluster.disks[founder]), 3 * 4096)
+    cluster.heal()
+    assert contents(cluster.ledger) == RECORDS[:50]
+    assert any(cluster.disks[founder].glob("damaged-*"))
 
 
 def test_a_damaged_disk_that_holds_the_only_copy_is_kept_and_no_new_ledger_begins(cluster, capfd):

@@ -52,6 +52,7 @@ class EtcdReader:
         self._prefix = prefix
         self._head_key = encoded(f"{prefix}head")
         self._newest: Record | None = None
+        self._agreed: dict[str, bytes] = {}
 
     def head(self) -> Record | None:
         return self._from_an_intact_member(self._read_newest)
@@ -96,7 +97,20 @@ class EtcdReader:
         return bodies
 
     def _get(self, key: str) -> bytes:
-        return _only(self._gateway.call("kv/range", {"key": key}))
+        """A new value is believed once two members in a row give it.
+
+        Each member judges a transaction for itself. One that compared with a damaged value would succeed on
+        the damaged member alone, which would then confirm records that the others do not hold.
+        """
+        before = self._agreed.get(key)
+        for _ in range(2 * self._members):
+            value = _only(self._gateway.call("kv/range", {"key": key}))
+            if value == before:
+                self._agreed[key] = value
+                return value
+            before = value
+            self._gateway.pass_over()
+        raise Damaged(f"etcd: the members disagree about {base64.b64decode(key)!r}")
 
     def _record_key(self, interval: int) -> str:
         return encoded(f"{self._prefix}records/{interval:012d}")

@@ -13,6 +13,8 @@ from hushgrid.ledger.member.config import MEMBER_NAME, MemberConfig
 from hushgrid.market.errors import BadInput
 
 PROGRAM_VARIABLE = "HUSHGRID_ETCD"
+CRASHED = 2
+"""The exit code of a Go program after a panic or a fault, which is how etcd meets a broken database."""
 _HANDOVER_S = 2.0
 
 

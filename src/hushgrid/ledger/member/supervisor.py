@@ -17,7 +17,7 @@ from hushgrid.ledger.gateway import Gateway, client_context, encoded, http_clien
 from hushgrid.ledger.member import rules
 from hushgrid.ledger.member.config import MemberConfig
 from hushgrid.ledger.member.disk import Disk, Life
-from hushgrid.ledger.member.process import find_etcd, member_name, start_etcd, stop_etcd
+from hushgrid.ledger.member.process import CRASHED, find_etcd, member_name, start_etcd, stop_etcd
 from hushgrid.ledger.member.raft_log import RaftLog, commit_all
 from hushgrid.ledger.member.replica import Replica
 from hushgrid.ledger.member.rules import Others, Status
@@ -52,7 +52,7 @@ class Supervisor:
         self._unheard: dict[int, str] = {}
         self._said = ""
         self._life: Path | None = None
-        """The one that etcd last ran on, or would found on."""
+        """What to set aside if it is damaged. Never a copy that is not verified yet: those could pile up."""
         self._founding = False
         self._verified = False
         self._reported: str | None = None
@@ -112,7 +112,7 @@ class Supervisor:
         return self._status
 
     def _found_damage(self, damage: str) -> None:
-        log.error("this member's replica is damaged, and will be set aside: %s", damage)
+        log.error("this member's replica is damaged: %s", damage)
         self._status = replace(self._status, damage=damage)
 
     def _verify_sources(self, sponsor: Status, others: Others) -> None:
@@ -135,6 +135,7 @@ class Supervisor:
             log.warning("the damaged replica is set aside as %s", self._disk.set_aside(self._life))
             life = self._disk.most_complete()
         self._status = replace(self._status, damage=None)
+        self._life = None
         folder = self._disk.begin_life(keep=life)
         urls, gateway = self._config.peer_urls, Gateway(self._client, [sponsor.client_url])
         mine = [urls[self._config.number]]
@@ -217,6 +218,7 @@ class Supervisor:
         if not self._verified:
             self._status = replace(self._status, state="verifying")
             last(self._walk_own_replica(folder))
+            self._life = folder
             self._verified = True
         self._status = replace(self._status, state="serving", failures=0)
         self._patience_s = _PATIENCE_S
@@ -258,7 +260,6 @@ class Supervisor:
 
     def _start(self, folder: Path, flags: Sequence[str], port: int | None = None) -> None:
         config, port = self._config, port or self._config.address.client_port
-        self._life = folder
         self._founding = port == config.address.founding_port
         self._verified = False
         self._reported = None
@@ -268,6 +269,8 @@ class Supervisor:
     def _stop(self) -> None:
         if self._etcd is not None:
             stop_etcd(self._etcd, hand_over=any(one and one.state == "serving" for one in self._others()))
+            if self._etcd.returncode == CRASHED and self._life is not None:
+                self._found_damage("etcd crashed on it")
             self._etcd = None
 
     def _out_of_patience(self, since: float) -> bool:
