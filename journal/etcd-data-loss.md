@@ -55,3 +55,5 @@ Those are SIGKILLs. A real power cut also drops the page cache, which this campa
 
 Every restart copies the whole ledger (times in [docs/ledger.md](../docs/ledger.md)). And while one member is away,
 a restart of a second stops the ledger until the first is back or replaced, where plain etcd would carry on.
+
+A disk that is altered, and not lost or old, has [a page of its own](ledger-damage.md).

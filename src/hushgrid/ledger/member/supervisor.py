@@ -102,9 +102,8 @@ class Supervisor:
             self._life = life.folder if life else None
             if raft_log.damaged:
                 self._found_damage("etcd's log is altered")
-        if (
-            self._status.damage is None or not self._founding
-        ):  # a founding lengthens the log, and adds no record
+        # A failed founding has lengthened the log and added no record, so the rank from before it stands.
+        if self._status.damage is None or not self._founding:
             self._status = replace(self._status, last=raft_log.last)
         wait = secrets.token_hex(16)
         heads = self._disk.heads()
