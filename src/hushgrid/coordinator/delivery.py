@@ -9,7 +9,6 @@ All hosts are looked at once for each new record or directory. In between, only 
 """
 
 import statistics
-from collections import deque
 from collections.abc import Iterable
 from concurrent.futures import Future
 from dataclasses import dataclass, field
@@ -27,7 +26,7 @@ from hushgrid.wire.world import Membership, Peer, World
 _BATCH = 64
 _HISTORY_FOR_AN_EMPTY_HOST = 288
 _CLOCK_SLACK_S = 10.0
-_UPTIMES_KEPT = 3  # a message may be slow but never early, so the latest of a few readings is the best
+_CLOCK_DRIFT = 1e-3
 
 
 @dataclass(eq=False)
@@ -42,7 +41,14 @@ class Standing:
     acted: int
     records_again: Resend = field(default_factory=Resend)
     directory_again: Resend = field(default_factory=Resend)
-    uptime_offsets_s: deque[float] = field(default_factory=lambda: deque(maxlen=_UPTIMES_KEPT))
+    uptime_reading: tuple[float, float] | None = None
+    """Its monotonic clock and ours. A message may be slow but never early, so the quickest is kept."""
+
+    def uptime_at(self, now: float) -> float:
+        """What the host's monotonic clock has at least reached."""
+        assert self.uptime_reading
+        theirs, ours = self.uptime_reading
+        return theirs + (now - ours) * (1 - _CLOCK_DRIFT)
 
 
 class Delivery:
@@ -149,9 +155,12 @@ class Delivery:
         return (own, True) if abs(own - voted) <= _CLOCK_SLACK_S else (voted, False)
 
     def _note(self, host: int, said: m.Acted) -> None:
-        self.hosts[host].said = self._last_words[host] = said
-        self.hosts[host].uptime_offsets_s.append(said.uptime_s - self._world.now())
-        self._clock_offsets_s[host] = said.clock - self._world.now()
+        standing, now = self.hosts[host], self._world.now()
+        standing.said = self._last_words[host] = said
+        if standing.uptime_reading is None or said.uptime_s > standing.uptime_at(now):
+            standing.uptime_reading = said.uptime_s, now
+        in_transit_s = standing.uptime_at(now) - said.uptime_s
+        self._clock_offsets_s[host] = said.clock + in_transit_s - now
 
     def _send_batch(self, head: Record | None, records: list[Record], audience: dict[int, Standing]) -> None:
         if not (head and records):
@@ -176,7 +185,7 @@ class Delivery:
         clock = self.clock()[0]
         for host, signed in batches:
             standing = self.hosts[host]
-            uptime_s = now + max(standing.uptime_offsets_s)
+            uptime_s = standing.uptime_at(now)
             self._world.send(
                 [Peer("host", host)], m.Commit(signed, newest, standing.said.life, clock, uptime_s)
             )

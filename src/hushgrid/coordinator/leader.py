@@ -11,7 +11,7 @@
 import logging
 from collections.abc import Callable, Collection, Iterable
 from functools import lru_cache, partial
-from typing import Literal, TypeVar
+from typing import Literal, NamedTuple, TypeVar
 
 import numpy as np
 from msgspec.structs import replace
@@ -43,12 +43,19 @@ _REDIAL_S = 10.0  # after a power loss, hosts take up to this long to notice tha
 _PAUSE_S = 3.0
 _SUMMON_EVERY_S = 3.0
 _SUMMON_EVERY_S_A_HOST = 1e-3
+_PROMPT_HELLO_S = 8.0
 _TIMES_KEPT = 288
 _GUILTY_NAMED = 100
 _ACTS_WITHIN_S = 2.0
 _KEEPS_OTHERS_WAITING = ("overdue", "slow_to_send", "bids_or_disk_hang")
 _CLOCK_VOTE_S_A_HOST = 1e-4  # between two votes
 _SILENCE_S_A_HOST = 1e-3  # at least: hosts pulse ten times in `silence_s`, and one thread hears them all
+
+
+class _Summons(NamedTuple):
+    message: m.Summon
+    first_sent_at: float
+    resend: Resend
 
 
 class StartOver(Exception):
@@ -88,7 +95,7 @@ class Leader:
         self._left_at: dict[int, float] = {}
         self._newest_begun = -1
         self._lost_records = LostRecords(membership)
-        self._summonses: dict[int, tuple[m.Summon, Resend]] = {}
+        self._summonses: dict[int, _Summons] = {}
         """Those that are not answered yet."""
         self._greeted: set[int] = set()
         self._greeted_at = world.now()
@@ -115,14 +122,16 @@ class Leader:
     def summon(self, hosts: list[int]) -> None:
         if self._summoned_at is not None:
             summons = m.Summon(self.next_interval, int.from_bytes(self._world.entropy(8)) >> 1)
-            self._summonses |= {host: (summons, Resend()) for host in hosts}
+            self._summonses |= {host: _Summons(summons, self._world.now(), Resend()) for host in hosts}
             self._send_summonses(hosts)
 
     def hello(self, host: int, hello: m.Hello) -> None:
-        if host not in self._summonses or hello.nonce != self._summonses[host][0].nonce:
+        if host not in self._summonses or hello.nonce != self._summonses[host].message.nonce:
             return  # a duplicate, or the answer to an earlier summons
-        del self._summonses[host]
         self._lost_records.offer(host, hello.records)
+        if self._world.now() - self._summonses.pop(host).first_sent_at > _PROMPT_HELLO_S:
+            self.summon([host])  # its reading of the clock may be that old
+            return
         if host not in self._greeted:
             self._greeted.add(host)
             self._greeted_at = self._world.now()
@@ -169,7 +178,7 @@ class Leader:
 
     def _send_summonses(self, hosts: Iterable[int]) -> None:
         for host in hosts:
-            summons, resend = self._summonses[host]
+            summons, _, resend = self._summonses[host]
             if self._world.now() >= resend.due_at:
                 resend.sent(self._world.now())
                 self._world.send([Peer("host", host)], summons)
