@@ -13,6 +13,7 @@ from starlette.requests import Request
 from starlette.responses import HTMLResponse, RedirectResponse, Response
 from starlette.types import ASGIApp, Receive, Scope, Send
 
+from hushgrid.console.connections import identify
 from hushgrid.console.replies import refusal
 from hushgrid.console.settings import Role, Token, find_token, mint_token
 
@@ -109,6 +110,7 @@ class Gate:
         if linked is not None:
             return self._sign_in(request, linked.strip())
         request.state.token = token
+        identify(request.scope, token.name)
         return None
 
     def _presented(self, request: Request) -> str:

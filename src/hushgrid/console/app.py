@@ -99,6 +99,8 @@ def _with_headers(app: ASGIApp) -> ASGIApp:
                 headers = MutableHeaders(scope=message)
                 for name, value in _HEADERS.items():
                     headers.setdefault(name, value)
+                if "token" not in scope.get("state", {}):  # or it could queue requests, and read no answer
+                    headers["Connection"] = "close"
             await send(message)
 
         await app(scope, receive, add_headers)

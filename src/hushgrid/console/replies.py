@@ -11,6 +11,7 @@ from starlette.exceptions import HTTPException
 from starlette.responses import Response, StreamingResponse
 from starlette.types import Message, Receive, Scope, Send
 
+from hushgrid.console.connections import protected
 from hushgrid.console.views import Refusal
 
 _ANSWERS_KEPT = 32
@@ -82,5 +83,6 @@ class LongResponse(StreamingResponse):
 
         with slot, suppress(TimeoutError):
             slot.enter_context(self._slots.take())
+            slot.enter_context(protected(scope))
             async with asyncio.timeout(_LONGEST_S):
                 await super().__call__(scope, receive, send_and_free)

@@ -14,14 +14,16 @@ import uvicorn
 from hushgrid.console.access import Keyring
 from hushgrid.console.app import build_app
 from hushgrid.console.board import POLL_S, Board
+from hushgrid.console.connections import Server
 from hushgrid.console.settings import HttpConfig, parse_http, split_listen
 from hushgrid.coordinator.config import CoordinatorConfig
 from hushgrid.market.errors import BadInput
 from hushgrid.wire.config import load_config
 from hushgrid.wire.files import Watch
 from hushgrid.wire.logs import log_to_stderr
+from hushgrid.wire.process import allow_open_files
 
-_MAX_CONNECTIONS = 512
+_BACKLOG = 4096
 
 _log = logging.getLogger(__name__)
 
@@ -32,6 +34,7 @@ def serve(path: Path) -> None:
     http = parse_http(config.http, path)
     log_to_stderr(f"console-{config.number}", config.log_level)
     cert_file, key_file = _tls_files(http, path)
+    allow_open_files()
     listener = _listen(http, path)
     threading.excepthook = _crash
     board, keyring = Board(config), Keyring(http.tokens)
@@ -42,7 +45,6 @@ def serve(path: Path) -> None:
         build_app(board, keyring, http),
         ssl_certfile=cert_file,
         ssl_keyfile=key_file,
-        limit_concurrency=_MAX_CONNECTIONS,
         timeout_graceful_shutdown=1,
         lifespan="off",
         ws="none",
@@ -51,14 +53,14 @@ def serve(path: Path) -> None:
         log_config=None,
         log_level="error",
     )
-    uvicorn.Server(settings).run([listener])
+    Server(settings, listener).run()
 
 
 def _listen(http: HttpConfig, path: Path) -> socket.socket:
     host, port = split_listen(http.listen)
     try:
         listener = socket.create_server(
-            (host, port), family=socket.AF_INET6 if ":" in host else socket.AF_INET
+            (host, port), family=socket.AF_INET6 if ":" in host else socket.AF_INET, backlog=_BACKLOG
         )
     except OSError as error:
         raise BadInput(f"{path}: [http] can't listen on {http.listen}: {error.strerror}") from error
