@@ -109,6 +109,12 @@ class Home:
             self.host.receive(peer, message)
         self.worker.due[self] = None
 
+    def used(self, peer, cpu_s):
+        pass
+
+    def is_cut_off(self, peer):
+        return False
+
     def poll(self):
         if self.sends_left <= 0:
             self.sends_left = np.inf

@@ -90,7 +90,7 @@ class Echo:
     def connected(self, *_):
         pass
 
-    disconnected = drop = connected
+    disconnected = drop = used = is_cut_off = connected
 
 
 def run_hosts(made, numbers, ready):

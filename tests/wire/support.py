@@ -74,6 +74,7 @@ class End:
 
     def __init__(self, loop, config):
         self.frames, self.events, self.dropped = [], [], Counter()
+        self.used_s, self.cut_off = Counter(), set()
         self.membership = FileMembership(config)
         self.address = parse_address(config.listen or self.membership.directory.address(config.peer))
         self._listener = tcp.listen(*self.address)
@@ -91,6 +92,12 @@ class End:
 
     def drop(self, reason, peer):
         self.dropped[reason] += 1
+
+    def used(self, peer, cpu_s):
+        self.used_s[peer] += cpu_s
+
+    def is_cut_off(self, peer):
+        return peer in self.cut_off
 
     def close(self):
         if self.open:

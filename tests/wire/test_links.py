@@ -220,3 +220,29 @@ def test_a_flood_of_callers_is_bounded_and_spares_other_addresses(net):
     with pytest.raises(BlockingIOError):
         patient.recv(1)
     assert still_serves(net, host)
+
+
+def test_a_handshake_is_charged_to_its_caller_though_it_sends_nothing(net):
+    coordinator = net.start(COORDINATOR)
+    net.call_as(coordinator, HOST_0)
+    assert net.until(lambda: +coordinator.used_s).keys() == {HOST_0}
+
+
+def test_a_host_that_is_cut_off_is_refused_and_others_at_its_address_are_not(net):
+    host, outcast = net.start(HOST_1), net.start(HOST_0)
+    host.cut_off.add(HOST_0)
+    host.links.send(HOST_0, b"unsent")
+    net.until(lambda: outcast.links.send(HOST_1, b"unheard") or host.dropped["cut_off"] >= 3)
+    assert still_serves(net, host)
+    assert not outcast.frames
+
+
+def test_costly_frames_do_not_hold_up_other_links(net):
+    host = net.start(HOST_1)
+    costly, other = net.call_as(host, HOST_0), net.call_as(host, HOST_2)
+    net.until(lambda: len(host.links._answered) == 2)
+    host.frame = lambda peer, _: (host.frames.append(peer), time.sleep(0.02))
+    costly.send(HELLO * 200)
+    other.send(HELLO)
+    net.until(lambda: HOST_2 in host.frames)
+    assert len(host.frames) < 100

@@ -17,6 +17,7 @@ SILENT_AFTER_S = 10.0
 """A coordinator reports a few times a second."""
 GRACE_S = 10.0
 """How long after its deadline an interval's stale record may take to appear."""
+_MOST_NAMED = 12
 
 
 class Report(msgspec.Struct, frozen=True):
@@ -25,6 +26,7 @@ class Report(msgspec.Struct, frozen=True):
     at: float
     health: Health
     dropped: dict[str, int]
+    cut_off: dict[int, str] = {}
 
 
 def diagnose(
@@ -89,10 +91,19 @@ def _coordinator_problems(report: Report) -> Iterator[Problem]:
     if report.health.problem:
         message = f"This coordinator can't work: {report.health.problem}"
         yield Problem(code="coordinator_blocked", severity="critical", message=message)
+    if report.cut_off:
+        yield Problem(code="hosts_cut_off", severity="warning", message=_name_the_cut_off(report.cut_off))
     if gone := _hosts_that_are("gone", report):
         yield Problem(code="hosts_gone", severity="warning", message=f"Not connected: {gone}.")
     if report.health.leading and (slow := _hosts_that_are("slow", report)):
         yield Problem(code="hosts_slow", severity="warning", message=f"Too slow to take part: {slow}.")
+
+
+def _name_the_cut_off(cut_off: dict[int, str]) -> str:
+    named = [f"host {host} was cut off: {offence}" for host, offence in sorted(cut_off.items())]
+    if len(named) > _MOST_NAMED:
+        named[_MOST_NAMED:] = [f"and {len(named) - _MOST_NAMED:,} more"]
+    return f"Over budget: {'; '.join(named)}."
 
 
 def _hosts_that_are(state: str, report: Report) -> str | None:
@@ -116,6 +127,7 @@ def _state(report: Report) -> CoordinatorState:
         phase=health.phase,
         hosts=hosts,
         dropped=report.dropped,
+        cut_off=report.cut_off,
     )
 
 

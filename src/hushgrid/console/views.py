@@ -17,6 +17,7 @@ ProblemCode = Literal[
     "stale",
     "coordinator_silent",
     "coordinator_blocked",
+    "hosts_cut_off",
     "hosts_gone",
     "hosts_slow",
 ]
@@ -142,6 +143,8 @@ class CoordinatorState(View):
     hosts: Hosts
     dropped: dict[str, int]
     """Messages dropped since the coordinator started, by reason."""
+    cut_off: dict[int, str]
+    """Hosts that this coordinator refuses for now, and what for."""
 
 
 class ClusterHealth(View):

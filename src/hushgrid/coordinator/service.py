@@ -46,6 +46,11 @@ def serve(config: CoordinatorConfig, wrap: Wrap | None = None) -> None:
 
 
 def _write_health(config: CoordinatorConfig, runtime: Runtime, coordinator: Coordinator) -> None:
-    report = {"at": time.time(), "health": coordinator.health(), "dropped": dict(runtime.dropped)}
+    report = {
+        "at": time.time(),
+        "health": coordinator.health(),
+        "dropped": dict(runtime.dropped),
+        "cut_off": runtime.cut_off(),
+    }
     with contextlib.suppress(OSError):  # on a full disk, readers see the file grow old
         replace_file(config.data_dir / HEALTH_FILE, msgspec.json.encode(report), durable=False)

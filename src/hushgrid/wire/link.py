@@ -4,8 +4,9 @@
 
 In TLS 1.3 the caller finishes its handshake before it has been judged, so the answering end sends one
 empty frame, the welcome, and only then is the link up for both. The node's logic holds this thread for
-long steps, so `send` writes to the socket at once, and a read takes all that is there. TLS runs on memory
-buffers, so that one system call carries many records. `send` never calls back into the owner.
+long steps, so `send` writes to the socket at once, and a read takes all that it can in one short turn.
+TLS runs on memory buffers, so that one system call carries many records. `send` never calls back into the
+owner.
 """
 
 import asyncio
@@ -21,8 +22,7 @@ from hushgrid.wire.world import Peer, Rejected
 
 BULK_CHUNK_BYTES = 1 << 18
 _CHUNK_BYTES = 1 << 15  # a link's buffers never shrink, and a coordinator has thousands of links
-_CHUNKS_A_TURN = 128
-_FRAMES_A_TURN = 4096
+_TURN_S = 0.01
 _PIECE_OVERHEAD_BYTES = 256  # so that a queue of tiny frames is bounded too
 _CERTIFICATE_EXPIRED = 10  # OpenSSL's X509_V_ERR_CERT_HAS_EXPIRED
 
@@ -36,6 +36,9 @@ class Owner(Protocol):
     def link_up(self, link: "Link") -> None: ...
 
     def link_frame(self, link: "Link", frame: memoryview) -> None: ...
+
+    def link_used(self, link: "Link", cpu_s: float) -> None:
+        """What a turn of reading cost, with the handling of its frames. The first includes the handshake."""
 
     def link_closed(self, link: "Link", reason: str | None) -> None:
         """`reason` is a counter's label if the link was dropped for a fault, not just lost."""
@@ -63,6 +66,7 @@ class Link:
         self._blocked = False
         self._broken = False
         self._turn_booked = False
+        self._unreported_cpu_s = 0.0
 
     @property
     def peer(self) -> Peer:
@@ -108,6 +112,14 @@ class Link:
         self.close(reason)
 
     def _readable(self) -> None:
+        began_s = time.thread_time()
+        self._take_turn()
+        self._unreported_cpu_s += time.thread_time() - began_s
+        if self.credential is not None:
+            self._owner.link_used(self, self._unreported_cpu_s)
+            self._unreported_cpu_s = 0.0
+
+    def _take_turn(self) -> None:
         try:
             if not self._read() and not self._turn_booked:
                 # Not left to the selector, which reports a socket that has failed only once.
@@ -130,13 +142,13 @@ class Link:
     def _read(self) -> bool:
         """False if there is more, but it is other links' turn."""
         assert self._tcp is not None
-        frames_left = _FRAMES_A_TURN
-        for _ in range(_CHUNKS_A_TURN):
+        turn_ends_at = time.monotonic() + _TURN_S
+        while True:
             if self.credential is None and not self.closed:
                 self._shake_hands()
             if self.credential is not None:
-                frames_left -= self._deliver(frames_left)
-            if self.closed or not frames_left:
+                self._deliver(turn_ends_at)
+            if self.closed or time.monotonic() > turn_ends_at:
                 return self.closed
             try:
                 size = self._tcp.recv_into(self._scratch, self.chunk_bytes)
@@ -145,7 +157,6 @@ class Link:
             if not size:
                 raise ConnectionResetError
             self._sealed_in.write(self._scratch[:size])
-        return False
 
     def _shake_hands(self) -> None:
         try:
@@ -168,10 +179,10 @@ class Link:
         self.up = True
         self._owner.link_up(self)
 
-    def _deliver(self, most: int) -> int:
-        """Hand over the frames in what has been received, and return how many."""
-        deframer, tls, delivered = self.deframer, self._tls, 0
-        while delivered < most and not self.closed and (self._sealed_in.pending or tls.pending()):
+    def _deliver(self, turn_ends_at: float) -> None:
+        """Hand over the frames in what has been received, until the turn ends."""
+        deframer, tls = self.deframer, self._tls
+        while not self.closed and (self._sealed_in.pending or tls.pending()):
             try:
                 size: int = tls.read(len(deframer.room), deframer.room)  # type: ignore[assignment]
             except ssl.SSLWantReadError:
@@ -181,12 +192,12 @@ class Link:
             frame = deframer.filled(size)
             if frame is None:
                 continue
-            delivered += 1
             if self.up:
                 self._owner.link_frame(self, frame)
             else:
                 self._come_up()
-        return delivered
+            if time.monotonic() > turn_ends_at:
+                break
 
     def _write(self) -> None:
         """Until everything is sent or the socket is full."""

@@ -41,6 +41,11 @@ class Events(Protocol):
 
     def drop(self, reason: str, peer: Peer | None) -> None: ...
 
+    def used(self, peer: Peer, cpu_s: float) -> None:
+        """The thread spent so long on what came from this peer."""
+
+    def is_cut_off(self, peer: Peer) -> bool: ...
+
 
 class Links:
     def __init__(
@@ -87,6 +92,11 @@ class Links:
         for peer in self._prepared:
             self._dial(peer)
 
+    def hang_up(self, peer: Peer) -> None:
+        for links in (self._dialled, self._answered):
+            if peer in links:
+                links[peer].close()
+
     def frame_limit_bytes(self, peer: Peer) -> int:
         """The same at both ends."""
         fleet = self._membership.fleet
@@ -121,6 +131,9 @@ class Links:
             raise Rejected("wrong_peer")
         if (reason := self._objection(credential)) is not None:
             raise Rejected(reason)
+        if link.dialled is None and self._events.is_cut_off(peer):
+            self._door.slow_down(link)
+            raise Rejected("cut_off")
         link.deframer.limit_bytes = self.frame_limit_bytes(peer)
         if peer.role == self._config.role:
             link.chunk_bytes = BULK_CHUNK_BYTES
@@ -142,6 +155,9 @@ class Links:
             link.close("wrong_way")
         else:
             self._events.frame(link.peer, frame)
+
+    def link_used(self, link: Link, cpu_s: float) -> None:
+        self._events.used(link.peer, cpu_s)
 
     def link_closed(self, link: Link, reason: str | None) -> None:
         if link.dialled is not None:
@@ -182,11 +198,11 @@ class Links:
                 self._dial(Peer("coordinator", number))
 
     def _dial(self, peer: Peer) -> Link | None:
-        """The link to `peer`, new if there is none. None if the peer is not enrolled."""
+        """The link to `peer`, new if there is none. None if the peer is not enrolled, or is cut off."""
         if peer in self._dialled:
             return self._dialled[peer]
         address = self._membership.directory.address(peer)
-        if address is None or self._closing:
+        if address is None or self._closing or self._events.is_cut_off(peer):
             return None
         if peer in self._retries:
             self._retries.pop(peer).cancel()

@@ -3,6 +3,7 @@
 The sockets are read between any two polls, and again if that took long or the process was paused, so a
 node never takes a peer for silent whose message is already waiting. Nothing that a peer sends can stop
 the node. An exception from `poll` is our own bug, and ends the process for its supervisor to restart.
+What each host costs is charged to its budget, and one that overspends is cut off.
 """
 
 import asyncio
@@ -20,6 +21,7 @@ from typing import Self, TypeVar
 import uvloop
 
 from hushgrid.wire import memory, tcp
+from hushgrid.wire.budget import RUBBISH_FINE_S, Budgets, Offence
 from hushgrid.wire.config import NodeConfig
 from hushgrid.wire.links import Links
 from hushgrid.wire.logs import log_to_stderr
@@ -49,6 +51,7 @@ class Runtime:
     def __init__(self, config: NodeConfig) -> None:
         self.dropped: Counter[str] = Counter()
         self._config = config
+        self._budgets = Budgets()
         self._node: Node | None = None
         self._looped_back: deque[bytes] = deque()
         self._timer: asyncio.TimerHandle | None = None
@@ -107,6 +110,10 @@ class Runtime:
 
         self._loop.call_soon(repeat)
 
+    def cut_off(self) -> dict[int, Offence]:
+        """The hosts that are cut off now, and what for."""
+        return self._budgets.cut_off(self.now())
+
     # The node's side.
 
     def now(self) -> float:
@@ -119,6 +126,7 @@ class Runtime:
         return os.urandom(size)
 
     def send(self, peers: Iterable[Peer], message: Message) -> None:
+        began_s = time.thread_time()
         frame, me = encode(message), self._config.peer
         for peer in peers:
             if peer != me:
@@ -128,6 +136,8 @@ class Runtime:
                 self._wake()
             else:
                 self.drop("queue_full", me)
+        if me.role == "host":
+            self._budgets.sent(time.thread_time() - began_s)
 
     def prepare(self, peers: Iterable[Peer]) -> None:
         self._links.prepare(peers)
@@ -160,6 +170,20 @@ class Runtime:
             level = logging.WARNING if error is None else logging.ERROR
             log.log(level, "dropped", exc_info=error, extra={"fields": fields})
 
+    def used(self, peer: Peer, cpu_s: float) -> None:
+        self._charge(peer, cpu_s, "flooding")
+
+    def is_cut_off(self, peer: Peer) -> bool:
+        return peer.role == "host" and self._budgets.is_cut_off(peer.number, self.now())
+
+    def _charge(self, peer: Peer, cpu_s: float, offence: Offence) -> None:
+        if peer.role != "host" or peer == self._config.peer:  # a host can't do without its coordinators
+            return
+        if cut := self._budgets.charge(peer.number, cpu_s, offence, self.membership.fleet, self.now()):
+            fields = {"peer": peer_name(peer), "reason": cut.offence, "for_s": cut.for_s}
+            log.warning("cut off a host", extra={"fields": fields})
+            self._links.hang_up(peer)
+
     def _tell(self, peer: Peer, call: Callable[[Node], None]) -> None:
         if self._node is None or self._failed:
             return
@@ -167,6 +191,7 @@ class Runtime:
             call(self._node)
         except Malformed:
             self.drop("malformed", peer)
+            self._charge(peer, RUBBISH_FINE_S, "sending rubbish")
         except Rejected as refusal:
             self.drop(str(refusal), peer)
         except Exception as error:

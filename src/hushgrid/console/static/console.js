@@ -18,11 +18,15 @@ async function get(path, patienceMs = PATIENCE_MS) {
   return body;
 }
 
+function deservesAlarm(problem) {
+  return problem.severity === "critical" || problem.code === "hosts_cut_off"; // the hosts' panel shows the rest
+}
+
 function showAlarms(problems) {
   const key = JSON.stringify(problems);
   if (key === alarmed) return; // a screen reader announces every change
   alarmed = key;
-  const title = (problem) => problem.code.replace("_", " ");
+  const title = (problem) => problem.code.replaceAll("_", " ");
   const alarm = (problem) => element("p", "alarm", element("b", "", title(problem)), problem.message);
   byId("alarms").replaceChildren(...problems.map(alarm));
   document.title = problems.length ? `${title(problems[0]).toUpperCase()} · hushgrid` : "hushgrid";
@@ -102,7 +106,7 @@ async function poll() {
   try {
     const health = await get("health");
     heardAt = Date.now() / 1000;
-    showAlarms(health.problems.filter((problem) => problem.severity === "critical"));
+    showAlarms(health.problems.filter(deservesAlarm));
     showState(health);
     showCoordinator(health.coordinator);
     if (health.newest) {

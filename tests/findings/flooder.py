@@ -1,0 +1,63 @@
+"""`python -m tests.findings.flooder CONFIG KIND ROLE...`: a home with valid keys floods every node of a role.
+
+It dials again whenever it is refused, and never reads beyond the welcome.
+"""
+
+import contextlib
+import socket
+import sys
+import threading
+import time
+from pathlib import Path
+
+from hushgrid.host.config import HostConfig
+from hushgrid.wire import framing
+from hushgrid.wire import messages as m
+from hushgrid.wire.config import load_config
+from hushgrid.wire.membership import FileMembership
+from hushgrid.wire.names import parse_address
+from hushgrid.wire.world import Peer
+
+
+def framed(frame: bytes) -> bytes:
+    return b"".join(framing.pieces(frame))
+
+
+def ammunition(kind: str) -> bytes:
+    if kind == "tiny":
+        return framed(m.encode(m.Pulse(0, 0))) * 10_000
+    if kind == "huge":
+        return framed(m.encode(m.Shares(0, "secret", 0, memoryview(b""), memoryview(bytes(60 << 20)))))
+    if kind == "rubbish":
+        return framed(b"\xc1 not a message") * 10_000
+    if kind == "costly":  # a signature has to be checked before each can be refused
+        return framed(m.encode(m.NewDirectory(bytes(range(32)) + bytes(68)))) * 10_000
+    assert kind == "reconnect"
+    return b""
+
+
+def flood(membership: FileMembership, victim: Peer, data: bytes) -> None:
+    address = parse_address(membership.directory.address(victim))
+    while True:
+        try:
+            connection = socket.create_connection(address)
+        except OSError:
+            time.sleep(0.1)
+            continue
+        with contextlib.suppress(OSError), membership.identity.dialling.wrap_socket(connection) as link:
+            welcomed = link.recv(framing.HEADER_BYTES)
+            while welcomed and data:
+                link.sendall(data)
+
+
+def main(path: str, kind: str, *roles: str) -> None:
+    config = load_config(Path(path), HostConfig)
+    config.data_dir.mkdir(parents=True, exist_ok=True)
+    membership, data = FileMembership(config), ammunition(kind)
+    counts = {"host": membership.fleet.hosts, "coordinator": len(membership.directory.coordinators)}
+    for victim in {Peer(role, number) for role in roles for number in range(counts[role])} - {config.peer}:
+        threading.Thread(target=flood, args=(membership, victim, data)).start()
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])
