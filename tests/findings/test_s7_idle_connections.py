@@ -66,7 +66,7 @@ def crowd(address: tuple[str, int], opening: bytes) -> Iterator[None]:
 
 
 @pytest.mark.parametrize("kind", openings(""))
-def test_a_crowd_keeps_nobody_out_and_ends_no_stream(tmp_path: Path, kind: str) -> None:
+def test_a_crowd_keeps_nobody_out_and_ends_no_stream(tmp_path: Path, kind: str, capfd) -> None:
     secure = kind == "half a handshake"
     site = Site(tmp_path, **({"cert_file": "tls.crt", "key_file": "tls.key"} if secure else {}))
     site.commit()
@@ -86,3 +86,4 @@ def test_a_crowd_keeps_nobody_out_and_ends_no_stream(tmp_path: Path, kind: str) 
         with crowd(split_listen(site.http.listen), openings(secret)[kind]):
             assert eventually(status, 60) == 200
             assert site.commit().hash == next(records)["hash"]
+    assert "Traceback" not in capfd.readouterr().err

@@ -11,6 +11,7 @@ from fastapi.exceptions import RequestValidationError
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, generate_latest
 from starlette.datastructures import MutableHeaders
 from starlette.exceptions import HTTPException
+from starlette.requests import ClientDisconnect
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from hushgrid.console import api, audit, openadr, page, stream
@@ -60,7 +61,7 @@ def build_app(board: Board, keyring: Keyring, http: HttpConfig) -> ASGIApp:
     async def prometheus_metrics() -> Response:
         return Response(generate_latest(metrics), media_type=CONTENT_TYPE_PLAIN_0_0_4)
 
-    for kind in (HTTPException, RequestValidationError, Unavailable):
+    for kind in (HTTPException, RequestValidationError, ClientDisconnect, Unavailable):
         app.add_exception_handler(kind, _refuse)
     _describe_access(app.openapi())
     # Browsers share cookies between ports, and several coordinators may share a machine.
@@ -73,6 +74,8 @@ async def _refuse(request: Request, error: Exception) -> Response:
     if isinstance(error, RequestValidationError):
         detail = "; ".join(f"{wrong['loc'][-1]}: {wrong['msg']}" for wrong in error.errors())
         return refusal(400, detail)
+    if isinstance(error, ClientDisconnect):  # nobody reads this, but a traceback for each could fill the log
+        return refusal(400, "The request was cut short.")
     return refusal(424, f"The ledger can't be read: {error}")
 
 
