@@ -70,3 +70,23 @@ at worst. Most of those homes were the same ones each time, so this is closer to
 Only one export runs at a time. The slot was first freed when the response object finished, which is a moment
 after the client has the last byte. A test failed once on a busy machine; of 500 exports in a row from one
 client, 152 were then refused. Freeing the slot just before the last message brought that to none.
+
+## Idle connections
+
+600 idle connections kept the console at 503 for ever: uvicorn counts them against `limit_concurrency`, and has
+no timeout for a request that never ends. A timeout would not do, since the crowd can dial again at once. So no
+newcomer is refused, and an old connection without a token makes room (`console/connections.py`). Uvicorn shows
+no connection until its TLS handshake is over, so the console does its own accepting.
+
+With 1,300 connections from the client's own address, each opened again at once, on a machine with a load of 34:
+
+| the crowd | of 10 requests, answered | slowest | the console's memory |
+|---|---|---|---|
+| idle | 10 | 0.21 s | 79 MB |
+| unfinished headers | 10 | 0.01 s | 73 MB |
+| unfinished body | 10 | 0.71 s | 104 MB |
+| 100 requests queued on each | 10 | 1.11 s | 97 MB |
+| one request with a token, then idle | 10 | 1.32 s | 95 MB |
+| unfinished TLS handshake | 10 | 0.04 s | 131 MB |
+
+I had not foreseen that each unfinished body would log a traceback as it was closed. It is now a plain 400.
