@@ -5,7 +5,8 @@ An enrolled home has valid keys, so the links let it in. What can it do to the o
 ## Before and after
 
 312 agents on seven hosts, a gate every 2 s and a deadline of 10 s. After the first interval, one home's host
-is replaced by `tests/findings/flooder.py`, aimed at the coordinator or at all six other hosts, for up to 19 s.
+is replaced by `tests/findings/flooder.py` (with other payloads for the `Hello` and the silent rows), aimed at the
+coordinator or at all six other hosts, for up to 19 s.
 Single runs over loopback, on a shared 32-core machine with a load of 3 to 34. CPU is the busiest victim's.
 
 | the home sends | to | fresh of 9, before | CPU | fresh of 9, after | CPU |
@@ -59,3 +60,16 @@ The highest debt on any node, as a share of the limit, sampled to within a third
 | 50,000 homes on hosts that differ a thousandfold, standard faults | 0.3% |
 | 5,000 homes on 16 hosts, all on one core, standard faults | 0.2% |
 
+## What it costs
+
+A charge takes 1.4 µs in a tight loop, so I expected to see nothing. But with a charge for every turn, five pairs
+of `benchmarks.clearing 50k` all took more CPU than before, by 3 to 21%, under a load that varied from 16 to 57.
+The clock was not the cause: the monotonic one cost about the same as the thread's. A link now reports only once
+it has used 2 ms. Four pairs of runs, side by side on the same 16 cores, with 25,000 homes and standard faults:
+
+| | CPU for each home and interval, ms | median clearing time, s |
+|---|---|---|
+| without budgets | 0.205, 0.209, 0.202, 0.235 | 0.84, 0.90, 0.86, 0.95 |
+| with | 0.212, 0.212, 0.215, 0.239 | 0.86, 0.86, 0.94, 0.98 |
+
+That is about 3% of CPU. The difference in clearing time is within the spread between runs.

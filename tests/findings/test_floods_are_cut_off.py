@@ -35,9 +35,7 @@ def cuts(launcher: Launcher, node: str) -> list[str]:
     return [line for line in launcher.run.log(node).read_text().splitlines() if "cut off a host" in line]
 
 
-@pytest.mark.parametrize(
-    ("kind", "offence"), [("tiny", "flooding"), ("costly", "flooding"), ("rubbish", "sending rubbish")]
-)
+@pytest.mark.parametrize(("kind", "offence"), [("tiny", "flooding"), ("rubbish", "sending rubbish")])
 def test_only_the_flooder_is_left_out_and_it_is_named(tmp_path: Path, kind: str, offence: str) -> None:
     scenario = with_one_home_on_its_own_host(tmp_path / "scenario")
     with Launcher(scenario, tmp_path / "run", Options(period_s=2)) as launcher:

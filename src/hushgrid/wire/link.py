@@ -23,6 +23,7 @@ from hushgrid.wire.world import Peer, Rejected
 BULK_CHUNK_BYTES = 1 << 18
 _CHUNK_BYTES = 1 << 15  # a link's buffers never shrink, and a coordinator has thousands of links
 _TURN_S = 0.01
+_REPORT_EVERY_CPU_S = 0.002  # most turns are far shorter, and not worth a report each
 _PIECE_OVERHEAD_BYTES = 256  # so that a queue of tiny frames is bounded too
 _CERTIFICATE_EXPIRED = 10  # OpenSSL's X509_V_ERR_CERT_HAS_EXPIRED
 
@@ -38,7 +39,7 @@ class Owner(Protocol):
     def link_frame(self, link: "Link", frame: memoryview) -> None: ...
 
     def link_used(self, link: "Link", cpu_s: float) -> None:
-        """What a turn of reading cost, with the handling of its frames. The first includes the handshake."""
+        """What the handshake, or reading and handling frames, has cost since the last call."""
 
     def link_closed(self, link: "Link", reason: str | None) -> None:
         """`reason` is a counter's label if the link was dropped for a fault, not just lost."""
@@ -112,10 +113,11 @@ class Link:
         self.close(reason)
 
     def _readable(self) -> None:
+        was_up = self.up
         began_s = time.thread_time()
         self._take_turn()
         self._unreported_cpu_s += time.thread_time() - began_s
-        if self.credential is not None:
+        if self.credential is not None and (self._unreported_cpu_s > _REPORT_EVERY_CPU_S or not was_up):
             self._owner.link_used(self, self._unreported_cpu_s)
             self._unreported_cpu_s = 0.0
 
