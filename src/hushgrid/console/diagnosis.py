@@ -34,7 +34,7 @@ _COMPLAINTS = {
     "overdue": "kept sending heartbeats, but did not answer",
     "slow_to_send": "was too slow in sending to its neighbours",
     "bids_or_disk_hang": "hangs while reading its bids or writing its journal",
-    "cut_off": "can't reach its neighbours",
+    "isolated": "can't reach its neighbours",
     "refused": "refused to take part; its log says why",
     "nonsense": "sent a reply that makes no sense",
     "spoiled_the_total": "spoiled a total",
@@ -48,6 +48,7 @@ class Report(msgspec.Struct, frozen=True):
     at: float
     health: Health
     dropped: dict[str, int]
+    cut_off: dict[int, str] = {}
 
 
 def diagnose(
@@ -157,6 +158,8 @@ def _coordinator_problems(report: Report) -> Iterator[Problem]:
     if report.health.problem:
         message = f"This coordinator can't work: {report.health.problem}"
         yield Problem(code="coordinator_blocked", severity="critical", message=message)
+    if report.cut_off:
+        yield Problem(code="hosts_cut_off", severity="warning", message=_name_the_cut_off(report.cut_off))
     if gone := _hosts_that_are("gone", report):
         yield Problem(code="hosts_gone", severity="warning", message=f"Not connected: {gone}.")
     if report.health.leading and (slow := _hosts_that_are("slow", report)):
@@ -183,6 +186,13 @@ def _some(numbers: list[int]) -> str:
     return ", ".join(map(str, numbers[:_MOST_NAMED])) + (" and more" if len(numbers) > _MOST_NAMED else "")
 
 
+def _name_the_cut_off(cut_off: dict[int, str]) -> str:
+    named = [f"host {host} was cut off: {offence}" for host, offence in sorted(cut_off.items())]
+    if len(named) > _MOST_NAMED:
+        named[_MOST_NAMED:] = [f"and {len(named) - _MOST_NAMED:,} more"]
+    return f"Over budget: {'; '.join(named)}."
+
+
 def _hosts_that_are(state: str, report: Report) -> str | None:
     hosts = [host for host in report.health.hosts if host.state == state]
     agents = sum(host.agents for host in hosts)
@@ -204,6 +214,7 @@ def _state(report: Report) -> CoordinatorState:
         phase=health.phase,
         hosts=hosts,
         dropped=report.dropped,
+        cut_off=report.cut_off,
     )
 
 

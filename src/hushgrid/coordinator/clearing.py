@@ -97,7 +97,7 @@ class Clearing:
     @property
     def complaints(self) -> dict[int, Complaint]:
         """Against the hosts that lost their place, or whose agents did."""
-        dropped = {host: self._complaints.get(host, "cut_off") for host in self.dropped}
+        dropped = {host: self._complaints.get(host, "isolated") for host in self.dropped}
         return dropped | (self.current.exchange.gone if self.current else {}) | self.suspects.complaints
 
     def run(self) -> Steps[Verdict]:

@@ -10,14 +10,14 @@ Complaint = Literal[
     "overdue",
     "slow_to_send",
     "bids_or_disk_hang",
-    "cut_off",
+    "isolated",
     "refused",
     "nonsense",
     "spoiled_the_total",
     "disputed_a_sum",
 ]
 """Why a host, or some of its agents, lost their place in an interval."""
-TOO_SLOW: tuple[Complaint, ...] = ("silent", "overdue", "slow_to_send", "bids_or_disk_hang", "cut_off")
+TOO_SLOW: tuple[Complaint, ...] = ("silent", "overdue", "slow_to_send", "bids_or_disk_hang", "isolated")
 
 
 class HostHealth(msgspec.Struct, frozen=True):

@@ -7,6 +7,7 @@ Any message may be lost, duplicated or late. So the leader repeats what it sends
 every message says enough about its occasion to be recognised when it is out of date.
 """
 
+import re
 from typing import Annotated, Literal, NamedTuple, TypeVar
 
 import msgspec
@@ -303,6 +304,7 @@ Message = (
 )  # fmt: skip
 
 _PREFIX = msgspec.msgpack.encode((VERSION, None))[:-1]
+_ANY_VERSION = re.compile(rb"\x92[\x00-\x7f]|[\x91-\x9f][\xa4-\xac][A-Z]")  # version 1 began with a name
 _encoder = msgspec.msgpack.Encoder()
 _decoder: msgspec.msgpack.Decoder[tuple[int, Message]] = msgspec.msgpack.Decoder(tuple[int, Message])
 
@@ -318,7 +320,7 @@ def encode(message: Message) -> bytes:
 def decode(frame: bytes | bytearray | memoryview) -> Message:
     """Arrays in the result point into `frame`, so it must not be reused."""
     if frame[: len(_PREFIX)] != _PREFIX:
-        raise OtherVersion(f"the frame is not of version {VERSION}")
+        raise (OtherVersion if _ANY_VERSION.match(frame) else Malformed)(f"it is not of version {VERSION}")
     try:
         return _decoder.decode(frame)[1]
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
