@@ -90,6 +90,7 @@ class Site:
 
     def report(self, age_s: float = 0, hosts: int = 8, states: dict | None = None, **fields: Any) -> None:
         listed = [HostHealth(host, 625, (states or {}).get(host, "up")) for host in range(hosts)]
+        listed = fields.pop("listed", listed)
         usual = {"leading": True, "phase": "waiting", "problem": None, "next_interval": 0, "clearing_s": {}}
         health = Health(coordinator=0, hosts=listed, **usual | fields)
         self._report = {"health": health, "dropped": {"malformed": 3}}

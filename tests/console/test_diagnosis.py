@@ -5,10 +5,13 @@ import time
 from contextlib import closing
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 from hushgrid.console.board import Board
+from hushgrid.coordinator.health import HostHealth
 from hushgrid.ledger import scrub
+from hushgrid.ledger.record import pack_agents
 from hushgrid.wire.timetable import Timetable
 from tests.console.support import Site
 
@@ -104,3 +107,36 @@ def test_the_scrub_reports_an_old_damaged_record_until_it_is_mended(site: Site, 
     assert scrubbed_with(old.body[:-1]) == ["ledger_damaged"]
     assert 'hushgrid_problem{code="ledger_damaged"} 1.0' in site.client(board).get("/metrics").text
     assert scrubbed_with(old.body) == []
+
+
+def test_a_generator_that_did_not_act_raises_an_alarm_and_the_next_record_keeps_it(site: Site) -> None:
+    generator = min(site.commit().generators)
+    board = site.board()
+    site.report(next_interval=1, idle_generators=[generator])
+    assert problems(site, board) == ["generators_not_acting"]
+    assert board.health.problems[0].severity == "critical"
+    site.commit(packed_not_acted=pack_agents(np.array([generator])))
+    site.report(leading=False, phase="following")
+    assert problems(site, board) == ["generators_not_acting"]
+    assert f"interval 0: {generator}." in board.health.problems[0].message
+    site.commit()
+    assert problems(site, board) == []
+
+
+def test_a_record_whose_own_totals_do_not_balance_raises_an_alarm(site: Site) -> None:
+    board = site.board()
+    site.commit(total_lo_kw=4000.0, total_hi_kw=-4000.0, fill=0.5)
+    assert problems(site, board) == []
+    site.commit(total_lo_kw=4000.0, total_hi_kw=-4000.0, fill=0.15)
+    assert problems(site, board) == ["out_of_balance"]
+    assert "2.8 MW" in board.health.problems[0].message
+
+
+def test_hosts_are_named_with_what_they_did(site: Site) -> None:
+    site.commit()
+    board = site.board()
+    site.report(
+        guilty=[17], listed=[HostHealth(3, 1, "up", "spoiled_the_total"), HostHealth(4, 1, "up", damaged=2)]
+    )
+    assert problems(site, board) == ["hosts_misbehaving", "host_disks_damaged"]
+    assert board.health.problems[0].message == "Host 3 spoiled a total. Agents left out for it: 17."

@@ -121,6 +121,7 @@ class Exchange:
                 raise
             self._watch.heard(host, self._world.now(), done=True)
             self._awaited.pop(host, None)
+            self._on_disk.discard(host)
 
     def lose(self, host: int, complaint: Complaint) -> None:
         if host in self._roster and host not in self.gone:

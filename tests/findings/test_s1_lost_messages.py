@@ -1,0 +1,33 @@
+"""S1: one lost message between a host and its leader stranded the host, or cost it the interval."""
+
+import pytest
+
+from hushgrid.harness.faults import Faults
+from hushgrid.harness.simulator.audit import audit
+from hushgrid.wire.world import Peer
+from tests.findings.simulated import LEADER, outcomes, sending_through, steady
+from tests.simulator.support import cluster_for
+
+HOST = Peer("host", 0)
+TO_THE_HOST = ["Summon", "Announce", "RollCall", "Ask", "Propose", "Commit"]
+TO_THE_LEADER = ["Hello", "Present", "Report", "Answer", "Dispatch", "Acted"]
+
+
+@pytest.mark.parametrize("times", [1, 3])
+@pytest.mark.parametrize("kind", TO_THE_HOST + TO_THE_LEADER)
+def test_a_message_that_is_lost_costs_nobody_its_place(kind, times):
+    sender, receiver = (LEADER, HOST) if kind in TO_THE_HOST else (HOST, LEADER)
+    lost = []
+
+    def send(world, peer, message):
+        if peer == receiver and type(message).__name__ == kind and len(lost) < times:
+            lost.append(message)
+        else:
+            world.send([peer], message)
+
+    faults = Faults(seed=1, loss=0.2)  # so that the recovery has something to ask of every host
+    cluster = cluster_for(steady(200, 3), faults=faults, wrap=sending_through(sender, send))
+    cluster.run(limit_s=9)
+    assert outcomes(cluster) == [("fresh", set())] * 3
+    assert audit(cluster) == []
+    assert len(lost) == times

@@ -1,0 +1,66 @@
+"""W3: a host believed whatever its journal held."""
+
+import struct
+
+import pytest
+
+from hushgrid.harness.simulator.audit import audit
+from hushgrid.harness.simulator.machines import EPOCH
+from hushgrid.host.journal import FileJournal
+from hushgrid.wire.timetable import Timetable
+from tests.findings.simulated import health, once_at, outcomes, play_until, steady
+from tests.simulator.support import cluster_for
+
+
+def flipped(data: bytes, at: int, bit: int = 0) -> bytes:
+    return data[:at] + bytes([data[at] ^ 1 << bit]) + data[at + 1 :]
+
+
+def damage(cluster, key, spoil) -> None:
+    host, disk = cluster.hosts[0], cluster.disks[cluster.hosts[0]]
+    cluster.kill(host, down_s=0.5)
+    disk.become(disk.entries | {key: spoil(disk.entries[key])})
+    agents = cluster.setup.fleet.agents_of(0).tolist()
+    cluster.notes.append({"interval": key[1], "kind": "disk_rollback", "agents": agents})
+
+
+def test_a_flipped_bit_in_the_saved_bids_gives_no_setpoint_rather_than_a_wrong_one():
+    market = steady(10, 2)
+    cluster = cluster_for(market, timetable=Timetable(20.0, EPOCH + 1, 10.0, 2))
+    bids = market.bids(0)
+    least_kw = struct.pack("<d", bids.p_min_kw[bids.agent == 0][0])
+
+    def halve_or_double(entry: bytes) -> bytes:
+        return flipped(entry, entry.index(least_kw) + 6, bit=4)
+
+    once_at(cluster, "before appending", 0, lambda: damage(cluster, ("bids", 0), halve_or_double))
+    cluster.run()
+    assert audit(cluster) == []
+    assert {act.setpoints.interval for act in cluster.acts if act.host == 0 and len(act.setpoints.agent)} == {
+        1
+    }
+
+
+@pytest.mark.parametrize("kind", ["passes", "record", "setpoints"])
+@pytest.mark.parametrize(
+    "spoil", [lambda e: e[: len(e) // 2], lambda e: flipped(e, len(e) - 80)], ids=["cut", "flip"]
+)
+def test_a_damaged_entry_is_set_aside_and_reported_and_the_host_catches_up(kind, spoil):
+    cluster = cluster_for(steady(10, 3), timetable=Timetable(20.0, EPOCH + 1, 10.0, 3))
+    play_until(cluster, 25)
+    damage(cluster, (kind, 1), spoil)
+    cluster.run(limit_s=100)
+    assert outcomes(cluster) == [("fresh", set())] * 3
+    assert audit(cluster) == []
+    assert [getattr(host, "damaged", None) for host in health(cluster).hosts] == [1, 0, 0, 0]
+
+
+def test_no_flipped_bit_or_lost_end_of_a_real_file_is_believed(tmp_path):
+    journal, path = FileJournal(tmp_path, None), tmp_path / "bids" / "7"
+    journal.save("bids", 7, b"the bids")
+    whole = path.read_bytes()
+    flips = [flipped(whole, at, bit) for at in range(len(whole)) for bit in range(8)]
+    for spoiled in flips + [whole[:at] for at in range(len(whole))]:
+        path.write_bytes(spoiled)
+        with pytest.raises(Exception, match="bids/7"):
+            journal.load("bids", 7)

@@ -1,0 +1,48 @@
+"""W7: the ledger balanced by definition. W8: nothing said that a generator had never been told."""
+
+from dataclasses import replace
+
+import pytest
+
+from hushgrid.harness.simulator.machines import EPOCH
+from hushgrid.market.ladder import Search
+from hushgrid.wire.timetable import Timetable
+from tests.findings.simulated import health, once_at, play_until, steady
+from tests.simulator.support import cluster_for
+
+
+def test_a_dispatch_that_is_out_of_balance_shows_in_the_ledger(monkeypatch):
+    totalled = Search.totalled
+
+    def with_a_wrong_fill(*arguments):
+        found = totalled(*arguments)
+        return found and replace(found, fill=float(found.fill < 0.5))
+
+    monkeypatch.setattr(Search, "totalled", with_a_wrong_fill)
+    cluster = cluster_for(steady(40, 1))
+    cluster.run()
+    (record,) = cluster.ledger.records
+    true_net_kw = sum(float(setpoints.setpoint_kw.sum()) for setpoints in cluster.setpoints(0))
+    assert abs(true_net_kw) > 0.01
+    assert record.homes_kw + sum(record.generators.values()) == pytest.approx(true_net_kw, abs=1e-4)
+
+
+def test_a_generator_whose_host_dies_at_the_commit_is_named_at_once_and_in_the_next_record():
+    cluster = cluster_for(steady(12, 2), timetable=Timetable(20.0, EPOCH + 1, 10.0, 2))
+    once_at(cluster, "before appending", 0, lambda: cluster.kill(cluster.hosts[0], down_s=30))
+    play_until(cluster, 5)
+    assert 0 in cluster.ledger.records[0].generators
+    assert getattr(health(cluster), "idle_generators", None) == [0]
+    cluster.run()
+    assert cluster.ledger.records[1].to_json()["not_acted"] == cluster.setup.fleet.agents_of(0).tolist()
+
+
+def test_nobody_is_named_when_all_have_acted():
+    cluster = cluster_for(steady(12, 2), timetable=Timetable(20.0, EPOCH + 1, 10.0, 2))
+    play_until(cluster, 5)
+    cluster.kill(cluster.hosts[0], down_s=1)
+    cluster.kill(cluster.coordinators[0], down_s=1)
+    play_until(cluster, 19)
+    assert getattr(health(cluster), "idle_generators", None) == []
+    cluster.run()
+    assert cluster.ledger.records[1].to_json()["not_acted"] == []
