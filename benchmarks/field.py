@@ -190,7 +190,7 @@ def run_worker(ready, results, *setting):
     worker.loop.call_soon(worker.turn)
     worker.loop.call_soon(worker.tick)
     worker.loop.run_forever()
-    entries = (entry for home in worker.homes.values() for entry in home.disk.entries.items())
+    entries = ((key, home.disk.read(*key)) for home in worker.homes.values() for key in home.disk.entries)
     journals = [(interval, data) for (kind, interval), data in entries if kind == "setpoints"]
     results.put((worker.traffic, worker.faults, journals))
 

@@ -20,7 +20,7 @@ import numpy as np
 from msgspec import inspect
 
 from hushgrid.consensus.fleet import Fleet
-from hushgrid.ledger.record import BadRecord, Record, pack_agents, parse_record
+from hushgrid.ledger.record import FIELDS, BadRecord, Record, pack_agents, parse_record
 from hushgrid.wire import framing, messages
 from hushgrid.wire.directory import BadDirectory, Directory, RecordKey, decode_directory, encode_directory
 
@@ -41,7 +41,10 @@ ODD_BYTES = [
 def example(kind, rng):
     """A valid value of a `msgspec.inspect` type, so that new messages are covered by themselves."""
     match kind:
-        case inspect.StructType():
+        case inspect.StructType() if kind.cls is Record:
+            fields = {field.name: example(field.type, rng) for field in kind.fields}
+            return Record(**fields | {"version": rng.choice([*FIELDS]), "packed_not_acted": b""})
+        case inspect.StructType() | inspect.NamedTupleType():
             return kind.cls(**{field.name: example(field.type, rng) for field in kind.fields})
         case inspect.UnionType():
             return example(rng.choice(kind.types), rng)

@@ -22,6 +22,7 @@ from hushgrid.harness.run_folder import RunFolder
 from hushgrid.harness.scenario import load_scenario
 from hushgrid.harness.summary import Summary, write_summary
 from hushgrid.harness.supervisor import Death, Pause, Program
+from hushgrid.host.journal import FileJournal
 from hushgrid.ledger.record import Record, parse_record
 from hushgrid.market.errors import BadInput
 from hushgrid.market.setpoints import Setpoints
@@ -98,9 +99,8 @@ def _restore(run: RunFolder, layout: Layout, index: int, lives: Sequence[Parcel]
             with (run.root / name).open("ab") as file:
                 file.write(data)
         for data in parcel.setpoints if machine.host is not None else []:
-            path = run.journal(machine.host) / "setpoints" / str(Setpoints.from_bytes(data).interval)
-            path.parent.mkdir(parents=True, exist_ok=True)
-            path.write_bytes(data)
+            journal = FileJournal(run.journal(machine.host), None)
+            journal.save("setpoints", Setpoints.from_bytes(data).interval, data)
     replaced = [Death(name, parcel.packed_at, -9) for parcel in lives[:-1] for name in machine.names]
     return replaced + [death for parcel in lives for death in parcel.deaths]
 

@@ -24,9 +24,9 @@ def test_a_heavy_pass_is_not_lost_to_one_slow_step(
         Watch(np.full(32, 600, np.int32), columns, hosts, Patience(1.0, frozenset()), 0.0),
         set(),
     )
-    watch.expect(hosts, 0.0)
+    watch.expect(hosts, 0.0, patience_s=2.0, rounds=3)
     for now in np.arange(0.0, silent_from_s + silent_s, 0.05).tolist():
         for host in hosts[1:] if now > silent_from_s else hosts:
             watch.heard(host, now, done=False)
-        given_up.update(watch.give_up(now))
+        given_up.update(host for host, _ in watch.give_up(now))
     assert given_up == lost

@@ -1,21 +1,26 @@
 """W5: a record signed with a revoked key, offered by a host, was appended to the ledger or stopped it."""
 
 import contextlib
+import os
 import time
 from concurrent.futures import Future
 from unittest import mock
 
+import msgspec
 import pytest
 
 from hushgrid.coordinator.coordinator import Coordinator
+from hushgrid.host.host import Host
+from hushgrid.host.journal import FileJournal
 from hushgrid.ledger.location import open_ledger
-from hushgrid.ledger.record import Record
+from hushgrid.ledger.record import Record, parse_record
 from hushgrid.ledger.signing import sign_record
-from hushgrid.wire.messages import Hello
+from hushgrid.market.bids import Bids
 from hushgrid.wire.world import Peer, Rejected
 from tests.findings.enrolled import COORDINATOR, Enrolled
 
 _HOST = Peer("host", 0)
+_LEADER = Peer("coordinator", 0)
 _DAY_S = 86_400
 
 
@@ -39,28 +44,40 @@ def test_a_record_signed_with_a_revoked_key_neither_reaches_the_ledger_nor_stops
     for file in ("directory.signed", "node.key", "node.crt"):
         enrolled.copy(file)
 
+    assert _after_meeting(enrolled, [genuine], [forged], tmp_path) == (genuine, "waiting", None)
+
+
+def _after_meeting(enrolled, in_the_ledger, in_the_journal, folder):
+    """The ledger's head and the leader's state, once it has met one real host that holds these records."""
     config, membership = enrolled.config(COORDINATOR), enrolled.membership(COORDINATOR)
-    world = mock.Mock(now=time.monotonic, wall=time.time, submit=_at_once)
+    journal, post = FileJournal(folder / "journal", None), []
+    for signed in in_the_journal:
+        journal.save("record", parse_record(signed.body).interval, msgspec.msgpack.encode(signed))
+
+    def world_of(sender):
+        def send(peers, message):
+            post.extend((sender, peer, message) for peer in peers)
+
+        return mock.Mock(now=time.monotonic, wall=time.time, entropy=os.urandom, submit=_at_once, send=send)
+
     with contextlib.closing(open_ledger(config.ledger, 0)) as ledger:
         ledger.lead()
-        ledger.append(genuine)
-        coordinator = Coordinator(world, 0, membership, config.timetable, ledger, config.tuning)
-        coordinator.connected(_HOST)
-        for offered in ([forged], [], []):
-            for _ in range(10):
-                coordinator.poll()
-            hello = Hello(
-                version=membership.fleet.version,
-                next_interval=1,
-                head_hash=genuine.hash,
-                records=offered,
-                pass_interval=0,
-                pass_number=0,
-                gate_closed_at=0.0,
-                clock=time.time(),
-                exact_roll=b"",
-            )
-            with contextlib.suppress(Rejected):
-                coordinator.receive(_HOST, hello)
-        assert ledger.head() == genuine
-        assert (coordinator.health().phase, coordinator.health().problem) == ("waiting", None)
+        for record in in_the_ledger:
+            ledger.append(record)
+        leader = Coordinator(world_of(_LEADER), 0, membership, config.timetable, ledger, config.tuning)
+        # The host has been altered, or has yet to hear of the revocation: it believes any signature.
+        gullible = mock.Mock(fleet=membership.fleet, **{"verify.return_value": True})
+        equipment = mock.Mock(**{"bids.return_value": Bids.from_rows([])})
+        nodes = {
+            _LEADER: leader,
+            _HOST: Host(world_of(_HOST), 0, gullible, config.timetable, journal, equipment),
+        }
+        leader.connected(_HOST)
+        for _ in range(30):
+            for node in nodes.values():
+                node.poll()
+            while post:
+                sender, receiver, message = post.pop(0)
+                with contextlib.suppress(Rejected):
+                    nodes[receiver].receive(sender, message)
+        return ledger.head(), leader.health().phase, leader.health().problem

@@ -38,8 +38,9 @@ def write_market(folder: Path, market: Market, **settings) -> Path:
 
 def with_hash(line: dict) -> dict:
     """Hashes a line of the ledger as the product does, which the judge must agree with."""
-    fields = {name: value for name, value in line.items() if name not in ("hash", "left_out")}
+    fields = {name: value for name, value in line.items() if name not in ("hash", "left_out", "not_acted")}
     fields["generators"] = {int(agent): kw for agent, kw in line["generators"].items()}
+    fields["packed_not_acted"] = pack_agents(np.array(line["not_acted"], np.int32))
     return Record(**fields, packed_left_out=pack_agents(np.array(line["left_out"], np.int32))).to_json()
 
 
@@ -139,6 +140,7 @@ def _commit(run: Run, interval: int, absent: list[int], late: bool) -> dict:
         fields = {"status": "fresh", "price": answer.middle, "generators": generators}
         fields |= {"homes_kw": sum(agent_kw) - sum(generators.values()), "fill": fill}
         fields |= {"price_lo": low, "price_hi": high}
+        fields |= {"total_lo_kw": float(from_kw.sum()), "total_hi_kw": float(to_kw.sum()), "bound_kw": 0.0}
     times = {"gate_closed_at": 1000.0 + 300 * interval, "committed_at": 1002.0 + 301 * interval}
     packed = pack_agents(np.array(absent, np.int32))
     record = Record(

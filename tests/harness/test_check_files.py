@@ -47,7 +47,9 @@ def test_a_broken_promise_exits_1_and_is_named(run, scenario, tmp_path):
 
 @pytest.mark.parametrize(("deadline_s", "broken"), [(240.0, {}), (0.001, {4: 6})])
 def test_fresh_records_are_held_to_the_deadline_in_the_summary(run, scenario, tmp_path, deadline_s, broken):
-    (run.write(tmp_path / "run") / "summary.json").write_text(json.dumps({"deadline_s": deadline_s}))
+    (run.write(tmp_path / "run") / "summary.json").write_text(
+        json.dumps({"deadline_s": deadline_s, "period_s": 300.0})
+    )
     assert check_run(scenario, tmp_path / "run").broken == broken
 
 

@@ -153,6 +153,8 @@ def test_every_field_of_a_record_is_under_its_hash(run):
         "reason": "x",
         "generators": {},
         "left_out": [2],
+        "not_acted": [2],
+        "version": 1,
         "prev_hash": "x",
         "hash": "x",
     }
@@ -246,9 +248,26 @@ def test_a_setpoint_expires_after_twelve_stale_intervals_no_sooner_and_no_later(
 
 
 def test_too_few_homes_and_a_missed_deadline_must_be_refused(run):
-    assert_clean(run, min_homes=3, deadline_s=8.0)
-    assert_breaks(run, 4, ABSENT, "min_homes is 4", min_homes=4)
+    assert_clean(run, min_homes=3, deadline_s=8.0, period_s=300.0)
+    assert_breaks(run, 3, AGAIN, "as fresh too late", deadline_s=8.0)
+    assert_breaks(run, 4, ABSENT, "min_share", min_share=1.0)
+    assert_breaks(run, 4, ABSENT, "min_homes and min_share ask 4", min_homes=4)
     assert_breaks(run, 4, AGAIN, "deadline", deadline_s=7.9)
+
+
+def test_a_participant_may_hold_only_if_its_record_came_too_late():
+    run = without({}, intervals=2)
+    row = run.row(1, 400, "base")
+    row["stale"] = True
+    assert_breaks(run, 3, 1, "ignored its setpoint", deadline_s=240.0, period_s=300.0)
+    row["acted_at"] = run.records[1]["gate_closed_at"] + 301
+    assert_clean(run, deadline_s=240.0, period_s=300.0)
+
+
+def test_the_certified_totals_must_be_the_true_ones(run):
+    run.records[SLOPE]["total_lo_kw"] += 0.01
+    run.rechain()
+    assert_breaks(run, 1, SLOPE, "total_lo_kw")
 
 
 def without(left_out: dict[int, list[int]], intervals: int = 1) -> Run:

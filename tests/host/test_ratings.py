@@ -31,6 +31,8 @@ def test_a_rating_limits_net_power_either_way(rows_kw, unsound):
 @pytest.mark.parametrize(("first_kw", "later_kw", "unsound"), [(10, 1, []), (1, 10, [1])])
 def test_the_verdict_is_fixed_when_the_bid_is_frozen(tmp_path, first_kw, later_kw, unsound):
     equipment = mock.Mock(**{"bids.return_value": bids_of((5, 0))})
-    keeper = Keeper(FileJournal(tmp_path, None), equipment, lambda: 0.0, (-10, 100), 12)
+    membership = mock.Mock(**{"fleet.limits": (-10, 100)})
+    keeper = Keeper(FileJournal(tmp_path, None), equipment, mock.Mock(), membership, 12)
     for rating_kw in (first_kw, later_kw):
-        assert keeper.freeze(0, np.array([1], np.int32), np.full(2, rating_kw))[1].tolist() == unsound
+        membership.fleet.rating_kw = np.full(2, rating_kw)
+        assert keeper.freeze(0, np.array([1], np.int32))[1].tolist() == unsound

@@ -1,6 +1,6 @@
 """`python -m tests.wire.puppet CONFIG`: a real host process whose node obeys orders and prints what it sees.
 
-An order is the `reason` of a `Refusal`.
+An order is the bytes of a `NewDirectory`.
 """
 
 import logging
@@ -15,7 +15,7 @@ import numpy as np
 from hushgrid.host.config import HostConfig
 from hushgrid.host.service import serve
 from hushgrid.wire.config import load_config
-from hushgrid.wire.messages import Refusal, view
+from hushgrid.wire.messages import NewDirectory, view
 from hushgrid.wire.world import Peer, Rejected
 
 
@@ -28,7 +28,7 @@ class Puppet:
         self.world, self.mode, self.work, self.heard = world, None, None, 0
 
     def receive(self, peer, message):
-        order = message.reason
+        order = message.signed.decode()
         self.heard += 1
         logging.getLogger("hushgrid.puppet").info("heard", extra={"fields": {"order": order}})
         if order == "reject":
@@ -38,7 +38,7 @@ class Puppet:
         elif order == "raise":
             raise KeyError(order)
         elif order == "loop":
-            self.world.send([Peer("host", 0)], Refusal(0, "looped", 0))
+            self.world.send([Peer("host", 0)], NewDirectory(b"looped"))
         elif order == "work":
             self.work = self.world.submit(lambda: threading.current_thread() is threading.main_thread())
         elif order in ("spin", "fail", "pause"):

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from hushgrid.wire.messages import Refusal, encode
+from hushgrid.wire.messages import NewDirectory, encode
 from tests.wire.support import COORDINATOR, HOST_0, Network
 
 ROOT = Path(__file__).parents[2]
@@ -30,7 +30,7 @@ class Show:
 
     def order(self, *orders):
         for order in orders:
-            self.coordinator.links.send(HOST_0, encode(Refusal(0, order, 0)))
+            self.coordinator.links.send(HOST_0, encode(NewDirectory(order.encode())))
 
     def says(self, line):
         return self.net.until(lambda: line in (self._folder / "out").read_text().splitlines())

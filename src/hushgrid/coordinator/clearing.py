@@ -5,7 +5,7 @@ out of the rest of the interval, and gets a fresh chance in the next.
 """
 
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Set
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -56,7 +56,7 @@ class Gate:
     """Run by an earlier leader."""
     exact_rolls: dict[int, bytes]
     last_price: float | None
-    on_probation: frozenset[int]
+    on_probation: Set[int]
 
 
 class Clearing:

@@ -20,7 +20,7 @@ from hushgrid.consensus.fleet import Fleet
 from hushgrid.consensus.wiring import Graph
 from hushgrid.coordinator.clearing import Clearing, Gate, Verdict
 from hushgrid.coordinator.coordinator_pass import CoordinatorPass
-from hushgrid.coordinator.delivery import Delivery, Standing
+from hushgrid.coordinator.delivery import Delivery
 from hushgrid.coordinator.exchange import Steps
 from hushgrid.coordinator.health import Complaint
 from hushgrid.coordinator.lost_records import LostRecords
@@ -101,6 +101,9 @@ class Leader:
         self._greeted_at = world.now()
         """When a host last answered for the first time since all were summoned."""
         self._has_cleared = False
+        self._woke_at = -np.inf
+        self._on_probation: set[int] = set()
+        """Shared with the clearing, since a host's word that it runs freely may come after the gate."""
         self._idle_judged_from = -np.inf
         self.steps = self._lead()
 
@@ -148,6 +151,8 @@ class Leader:
         standing = self.delivery.hosts.get(host)
         if standing and standing.said.life == acted.life:
             self.delivery.acted(host, acted)
+            if host in self._on_probation and not self._likely_to_stall(host):
+                self._on_probation.discard(host)
         elif host not in self._summonses:
             self.summon([host])
 
@@ -163,7 +168,7 @@ class Leader:
     def tend(self) -> None:
         """Keep hosts up to date, whatever else is going on."""
         if self._world.now() - self._polled_at > _PAUSE_S:  # no host could dial us meanwhile
-            self._awake_since = self._world.now()
+            self._awake_since = self._woke_at = self._world.now()
         self._polled_at = self._world.now()
         if self._world.now() - self._tended_at < _RETRY_S / 4:
             return
@@ -262,6 +267,7 @@ class Leader:
         closed_at = self._timetable.gate_at(interval)
         if closed_at is not None:
             yield from self._until(closed_at)
+            yield from _while_any(self._may_be_dialling, lambda: _carrying(self._membership.fleet))
         else:
             yield from self._await_absent_hosts()
         # Hosts that are a few records behind are a moment from being ready.
@@ -275,24 +281,23 @@ class Leader:
         *_, second, highest = sorted([0, 0, *(hello.pass_number for hello in begun.values())])
         passes_before = min(highest, second + self._tuning.max_passes)  # or one host could use them all up
         exact_rolls = {host: hello.exact_roll for host, hello in begun.items()}
-        return Gate(interval, closed_at, passes_before, exact_rolls, last_price, self._on_probation())
+        self._on_probation = {host for host in self.complaints if self._likely_to_stall(host)}
+        return Gate(interval, closed_at, passes_before, exact_rolls, last_price, self._on_probation)
+
+    def _may_be_dialling(self, host: int) -> bool:
+        return self._world.now() < self._woke_at + self._tuning.takeover_s and host not in self.delivery.hosts
 
     def _inherited_gate(self, claims: list[float]) -> float:
         """The second earliest of the hosts' claims and the present, so that no one host can date it back."""
         times = sorted([*(at for at in claims if at < self.delivery.clock()[0]), self.delivery.clock()[0]])
         return times[min(1, len(times) - 1, len(_carrying(self._membership.fleet)) - 1)]
 
-    def _on_probation(self) -> frozenset[int]:
-        def still_stalls(standing: Standing) -> bool:
-            return standing.acted < standing.told or Patience.is_stall(
-                standing.said.stall_s, self._tuning.silence_s
-            )
-
-        return frozenset(
-            host
-            for host, complaint in self.complaints.items()
-            if host in self.delivery.hosts
-            and (complaint in _KEEPS_OTHERS_WAITING or still_stalls(self.delivery.hosts[host]))
+    def _likely_to_stall(self, host: int) -> bool:
+        standing = self.delivery.hosts.get(host)
+        return standing is not None and (
+            self.complaints.get(host) in _KEEPS_OTHERS_WAITING
+            or standing.acted < standing.told
+            or Patience.is_stall(standing.said.stall_s, self._tuning.silence_s)
         )
 
     def _begun(self) -> dict[int, m.Hello]:

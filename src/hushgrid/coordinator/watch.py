@@ -14,7 +14,7 @@ on last time, and has not since said that it runs freely, is *on probation*: it 
 takes part if it keeps up, but is allowed no lateness beyond the crowd's.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Set
 from dataclasses import dataclass
 
 import numpy as np
@@ -34,7 +34,8 @@ _LONGEST_SILENCE = 10  # times the usual, when most hosts fall silent at once
 @dataclass(frozen=True)
 class Patience:
     silence_s: float
-    on_probation: frozenset[int]
+    on_probation: Set[int]
+    """It may shrink at any time."""
 
     @staticmethod
     def is_stall(seconds: float, silence_s: float) -> bool:
@@ -47,16 +48,13 @@ class Watch:
     ) -> None:
         self._roster, self._silence_s = np.array(sorted(roster), np.int64), patience.silence_s
         self._normal_s = _NORMAL_SHARE * patience.silence_s + step_s(1, columns) * sizes
-        self._allowed_s = np.full(len(sizes), (1 - _NORMAL_SHARE) * patience.silence_s)
-        self._allowed_s[list(patience.on_probation)] = 0.0
-        self._allowed_s += step_s(int(sizes.sum()), max(0, columns - _WIDE_PASS))
-        self._patience_share = np.ones(len(sizes))
-        self._patience_share[list(patience.on_probation)] = SHORT_PATIENCE / _OVERDUE_FACTOR
+        self._on_probation = patience.on_probation
+        self._wide_s = step_s(int(sizes.sum()), max(0, columns - _WIDE_PASS))
         self._step_s = step_s(sizes[self._roster].max() - np.median(sizes[self._roster]), columns)
         self._sizes, self._columns = sizes, columns
         self._asked_at, self._half_in_at = now, np.inf
         self._until_half = 0
-        self._limit_s = np.zeros(len(sizes))
+        self._patience_s = self._work_s = 0.0
         self._heard_at = np.full(len(sizes), now)
         self._lateness_s = np.zeros(len(sizes))
         self._owing = np.zeros(len(sizes), np.bool_)
@@ -70,7 +68,7 @@ class Watch:
         work_s = self._step_s * (STEPS_A_PHASE + rounds)
         if len(hosts) == 1:  # there is no crowd to show how long the work takes
             work_s = step_s(int(self._sizes.max()), self._columns) * (STEPS_A_PHASE + rounds)
-        self._limit_s = _OVERDUE_FACTOR * (patience_s * self._patience_share + work_s)
+        self._patience_s, self._work_s = patience_s, work_s
 
     def heard(self, host: int, now: float, done: bool) -> None:
         self._wake(now)
@@ -83,13 +81,18 @@ class Watch:
 
     def give_up(self, now: float) -> list[tuple[int, Complaint]]:
         self._wake(now)
+        suspected = np.zeros_like(self._owing)
+        suspected[list(self._on_probation)] = True
+        patience_s = self._patience_s * np.where(suspected, SHORT_PATIENCE, _OVERDUE_FACTOR)
         crowd_took_s = self._half_in_at - self._asked_at
-        overdue = self._owing & (now > self._half_in_at + _OVERDUE_FACTOR * crowd_took_s + self._limit_s)
+        overdue_at = self._half_in_at + patience_s + _OVERDUE_FACTOR * (crowd_took_s + self._work_s)
+        overdue = self._owing & (now > overdue_at)
+        allowed_s = np.where(suspected, 0.0, (1 - _NORMAL_SHARE) * self._silence_s) + self._wide_s
         silent_s = np.maximum(0, now - self._heard_at - self._normal_s) * self._owing
         lateness_s, third = self._lateness_s + silent_s, (len(self._roster) - 1) // 3
         crowd_s = np.partition(lateness_s[self._roster], third)[third]
         grace_s = _LONG_PASS_SHARE * max(0.0, now - self._long_at)
-        stands_out = lateness_s > self._allowed_s + grace_s + _CROWD_FACTOR * crowd_s
+        stands_out = lateness_s > allowed_s + grace_s + _CROWD_FACTOR * crowd_s
         lost = self._owing & (stands_out | (silent_s > _LONGEST_SILENCE * self._silence_s))
         return [
             (host, "silent" if lost[host] else "overdue") for host in np.flatnonzero(lost | overdue).tolist()

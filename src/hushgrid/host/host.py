@@ -60,6 +60,7 @@ class Host:
         self._head: tuple[Record, m.SignedRecord] | None = None
         self._take_head(signed)
         self._clock = MarketClock(world)
+        self._last_commit: m.Commit | None = None
         self.current: HostPass | None = None
         self._exact_roll = b""
         self._links = LinkHistory()
@@ -291,6 +292,9 @@ class Host:
         self.current = None
 
     def _follow(self, leader: Peer, commit: m.Commit) -> None:
+        if commit == self._last_commit:
+            return  # the second copy
+        self._last_commit = commit
         try:
             if commit.life != self._life:
                 raise Rejected("commit_to_an_earlier_life")

@@ -18,7 +18,7 @@ IMBALANCES = ("shortage", "surplus")
 class Entry(msgspec.Struct, frozen=True):
     """A line of `ledger.jsonl`. The fields up to `hash` are hashed, in this order."""
 
-    version: Literal[2]
+    version: int
     interval: int
     status: Literal["fresh", "stale"]
     reason: str | None

@@ -22,9 +22,9 @@ from hushgrid.ledger.record import Record
 def _sign_before_commit() -> AbstractContextManager[object]:
     append = Leader._append
 
-    def hasty(leader: Leader, record: Record) -> Iterator[None]:
+    def hasty(leader: Leader, record: Record, *instead: Any) -> Iterator[None]:
         leader.delivery.broadcast(record, dict(leader.delivery.hosts), newest=True)
-        yield from append(leader, record)
+        yield from append(leader, record, *instead)
 
     return patch.object(Leader, "_append", hasty)
 
@@ -49,9 +49,9 @@ def _ignore_the_fencing() -> AbstractContextManager[object]:
     """A leader whose append the ledger has refused carries on as if it had been accepted."""
     append = Leader._append
 
-    def deaf(leader: Leader, record: Record) -> Iterator[None]:
+    def deaf(leader: Leader, record: Record, *instead: Any) -> Iterator[None]:
         with suppress(StartOver):
-            yield from append(leader, record)
+            yield from append(leader, record, *instead)
         leader.head = record
 
     return patch.object(Leader, "_append", deaf)
