@@ -45,6 +45,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A copy of the ledger was set aside as damaged, or a member can't catch up. The console says which.
+      - alert: HushgridScheduleNotFollowed
+        expr: max by (job, code) (hushgrid_problem{code=~"generators_not_acting|out_of_balance"}) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: A scheduled generator has not confirmed its setpoint, or the schedule does not balance. The console says which.
+      - alert: HushgridHostNeedsAttention
+        expr: max by (job, code) (hushgrid_problem{code=~"hosts_misbehaving|hosts_cut_off|host_disks_damaged"}) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: A host misbehaves, or its disk is damaged. The console names it.
       - alert: HushgridNoLeader
         expr: count by (job) (up{job=~"hushgrid.*"}) unless on (job) (hushgrid_leading == 1)
         for: 1m
