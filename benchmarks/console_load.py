@@ -22,10 +22,10 @@ from urllib.parse import urlsplit
 
 import numpy as np
 
-from hushgrid.harness.generate import STANDARD_FAULTS, Recipe, generate
-from hushgrid.harness.launcher import Launcher
-from hushgrid.harness.prepare import Options
-from hushgrid.harness.scenario import Scenario, load_scenario
+from hushgrid_testbed.cluster.launcher import Launcher
+from hushgrid_testbed.cluster.prepare import Options
+from hushgrid_testbed.scenario.generate import STANDARD_FAULTS, Recipe, generate
+from hushgrid_testbed.scenario.scenario import Scenario, load_scenario
 
 CLIENTS = 100
 PATHS = ("/api/health", "/api/schedule", "/api/history")

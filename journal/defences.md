@@ -12,12 +12,12 @@ Each defence has an aimed test, which sees only messages or files, so that it ou
 
 | defence | test |
 |---|---|
-| the record's signature | `tests/host/test_records.py`, and with real keys `tests/ledger/test_signing.py` |
-| the host's chain | `tests/host/test_records.py` |
-| the journal's `fsync` | `tests/host/test_power_loss.py` |
-| scouting noise | `tests/host/test_scouting.py` |
-| two edges of cover; each check of the roll call | `tests/host/test_roll_call.py` |
-| the recheck after a stall; no open rounds without a masked input; withholding an evicted neighbour's | `tests/host/test_evictions.py` |
+| the record's signature | `tests/protocol/device/test_records.py`, and with real keys `tests/protocol/test_signing.py` |
+| the host's chain | `tests/protocol/device/test_records.py` |
+| the journal's `fsync` | `tests/services/test_power_loss.py` |
+| scouting noise | `tests/protocol/device/test_scouting.py` |
+| two edges of cover; each check of the roll call | `tests/protocol/device/test_roll_call.py` |
+| the recheck after a stall; no open rounds without a masked input; withholding an evicted neighbour's | `tests/protocol/device/test_evictions.py` |
 
 Masks, the roll call, dropout recovery and the certificate have unit tests in `tests/consensus/`, on a pass in memory.
 

@@ -3,7 +3,7 @@
 ## The problem
 
 Raft's promise rests on each member remembering what it acknowledged. Machines get replaced and snapshots get
-restored, and an old disk looks like any other. `python -m benchmarks.etcd_data_loss` writes 50 records, of
+restored, and an old disk looks like any other. `python -m benchmarks.ledger.etcd_data_loss` writes 50 records, of
 which one member misses 40. The other two go down, and one of them returns with a bad disk. Six tries each, on
 etcd 3.4.23:
 
@@ -28,7 +28,7 @@ Only the last was built; the others fell on paper.
 - **After a power cut, start all three on their disks.** Any two elect a leader, and they may be the wrong two.
 - **Remove and re-add if the others have a quorum. Otherwise wait for all three, and found the cluster again on
   the most complete log.** The supervisors only read each other's status. They vote on nothing: either Raft
-  decides, or all three are present. The argument is at the top of `ledger/member/rules.py`.
+  decides, or all three are present. The argument is at the top of `hushgrid_etcd/rules.py`.
 
 ## Details that decide it
 
@@ -44,7 +44,7 @@ Only the last was built; the others fell on paper.
 
 ## Evidence
 
-`python -m benchmarks.etcd_campaign` aims bursts of faults at rejoins and foundings, under two competing writers.
+`python -m benchmarks.ledger.etcd_campaign` aims bursts of faults at rejoins and foundings, under two competing writers.
 Eight seeds: 865 kills, 253 pauses, 65 wiped disks and 87 rolled-back disks. None of 25,047
 records was lost or forked. The cluster always healed by itself: within 9 s on a lightly loaded machine and 15 s on an
 overloaded one. A member on a full disk dropped out, and was serving 3 s after there was space.

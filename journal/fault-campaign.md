@@ -45,7 +45,7 @@ interval while a healthy coordinator stood by. The first remedy covered only a l
 between two samples, and stayed there. It was no leak. A few intervals near 2,266 had needed ladders of up to
 644 probes, and nodes keep what they free, for speed. They now trim the heap when it is over its usual size.
 In a second run they stayed between 904 and 979 MB. Whether that run met as long a ladder was not looked at:
-`tests/wire/test_memory.py` is what shows the trim.
+`tests/system/test_memory.py` is what shows the trim.
 
 **A fork was invisible.** The message for it was set only if the host had exactly as many records as the
 ledger, and the wait for the next gate cleared it. A forked host that was behind showed as merely slow, for

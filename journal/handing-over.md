@@ -16,7 +16,7 @@ coordinators have no links to each other.
 | hosts tell the leader whom else they reach | the hosts that matter are those that it can't hear, and this says nothing of who reaches the ledger |
 | every coordinator posts its number of links | TCP takes 8 s to notice a silent cut. The fresh record was committed after 1 s |
 | every coordinator pings every host all the time | steady traffic to every home, for a rare fault |
-| **the leader posts its reach, and a follower that seems better checks and offers** | chosen: `coordinator/handover.py` |
+| **the leader posts its reach, and a follower that seems better checks and offers** | chosen: `protocol/coordinator/handover.py` |
 
 The notice is one key in etcd, or one file beside a SQLite ledger. It is written only when the leader's reach changes
 by more than 5%. It needs no lease: an offer lapses 3 s after a reader first sees it.

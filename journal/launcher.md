@@ -29,7 +29,7 @@ could not know that those hosts were dead.
 
 The launcher is every node's parent, so the kernel tells it of each death, stop and continue. It now lists them for the
 intervals that they touched. A host that dies of its own error gets no such line, so a bug can't excuse itself. A wiped disk is
-recognised by a mark that the harness leaves on it, and not by missing journal entries, which would also have excused real data
+recognised by a mark that the testbed leaves on it, and not by missing journal entries, which would also have excused real data
 loss. A rolled-back disk looks like any other, so whoever rolls one back has to say so.
 
 ## Start-up time

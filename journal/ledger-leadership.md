@@ -17,7 +17,7 @@ that the woken member finds every lease overdue, and has them revoked before it 
 The key is no longer attached to the lease; it names it. The fence compares the key alone, so only a rival can
 depose a leader. The renewing thread takes a revoked lease out again, and a rival waits 0.6 s for that to happen.
 
-`python -m benchmarks.etcd_leadership 12`, on an overloaded machine; the second version with a rival campaigning:
+`python -m benchmarks.ledger.etcd_leadership 12`, on an overloaded machine; the second version with a rival campaigning:
 
 | | first | second | longest gap between appends, second |
 |---|---|---|---|

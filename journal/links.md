@@ -29,7 +29,7 @@ choose it through `OPENSSL_CONF`, so links keep the default. Kernel TLS was not 
 inside the `cryptography` wheel sealed at 3.7 GB/s against 2.1, but using it means writing a record layer of
 our own, and we don't.
 
-The product's links, with encoding and decoding (`benchmarks/link_throughput.py`, idle machine):
+The product's links, with encoding and decoding (`benchmarks/transport/link_throughput.py`, idle machine):
 
 | frame | 100 B | 5 kB | 20 kB | 500 kB | 4 MB |
 |---|---|---|---|---|---|
@@ -54,7 +54,7 @@ matters, so links to a coordinator use 32 kB: OpenSSL's memory buffers never shr
 
 ## Many links
 
-`benchmarks/many_links.py` has every host dial at once, as after a coordinator's restart. The first run took
+`benchmarks/transport/many_links.py` has every host dial at once, as after a coordinator's restart. The first run took
 4.9 ms of the coordinator's CPU for each handshake: 52 s for 10,000 hosts. I suspected certificate parsing. The
 profile showed generic elliptic-curve arithmetic instead: this system's OpenSSL config prefers P-384. One end of
 a handshake, in memory: 4.3 ms with that default, 1.3 with P-256, 1.2 with X25519. Links now ask for X25519.
@@ -84,7 +84,7 @@ all packets dropped by nftables while a host sent ten frames a second:
 
 ## Hostile bytes
 
-`benchmarks/fuzz_frames.py` gives each frame to the framing and to the decoders of messages, records and
+`benchmarks/transport/fuzz_frames.py` gives each frame to the framing and to the decoders of messages, records and
 directories. Its first 20,000 frames found one fault: a record with a corrupt `left_out` bitmap parsed, and
 raised later when the bitmap was read. `parse_record` now refuses it. Then 1,000,000 frames (seed 0) ran in 52 s and 43 MB
 with no crash or hang; 56,765 passed as messages, 24,092 as records and 14,050 as directories.

@@ -4,8 +4,8 @@ A mask hides a home only if it dwarfs the home, and the total is usable only onc
 edge is up to 2⁵² units, or 450 GW. At 50,000 homes the total must be right to about 80 kW. This entry measures what it takes to
 get from the one to the other.
 
-All but one table come from the real `consensus` code played in lock-step (`benchmarks/lock_step.py`) on the fleets that
-`hushgrid scenario` makes, at the `baseline` tag. `python -m benchmarks.masking STUDY` prints each; the study is named above its
+All but one table come from the real `consensus` code played in lock-step (`benchmarks/transport/lock_step.py`) on the fleets that
+`hushgrid scenario` makes, at the `baseline` tag. `python -m benchmarks.privacy.masking STUDY` prints each; the study is named above its
 table. Rounds are open rounds, and a pass has four more. A cell is one run unless it says otherwise.
 
 ## Gossip removes about a bit of mask a round

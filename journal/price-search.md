@@ -9,7 +9,7 @@ Two exact totals over almost the same homes give away the difference. And every 
 
 We rejected trying an exact ladder around the last price first. It would save a pass on calm days, but every miss would be a second exact total. So
 the search always scouts, with noise that never cancels, until one exact ladder can cover four standard deviations of that noise and the
-drift from further crashes. `benchmarks/ladder.py` plays a day of searches without the cluster; two intervals in three there are price jumps. In its
+drift from further crashes. `benchmarks/clearing/ladder.py` plays a day of searches without the cluster; two intervals in three there are price jumps. In its
 thousands of searches at each size, none needed a second exact pass.
 
 ## What we tried

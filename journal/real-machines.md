@@ -45,5 +45,5 @@ stopped listing that machine we ran it again. But it lists only peers that were 
 cut off, so the second run broke the promise in the same way. Replacing the machine first would have been right.
 Both runs are in the table.
 
-**The harness should not wait for ever.** A coordinator's machine that never hears from 90% of the hosts waits until
+**The testbed should not wait for ever.** A coordinator's machine that never hears from 90% of the hosts waits until
 its timeout, and the next run's ledger can't be founded without it. That idled the whole cluster for nearly two minutes.

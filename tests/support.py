@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable
 from typing import TypeVar
 
-from hushgrid.harness.ports import Ports
+from hushgrid_testbed.cluster.ports import Ports
 
 T = TypeVar("T")
 

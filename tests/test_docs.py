@@ -1,13 +1,12 @@
 """The pages point only at things that exist: files, headings, commands and their flags."""
 
 import argparse
-import importlib
 import re
 from pathlib import Path
 
 import pytest
 
-from hushgrid.cli.main import COMMANDS
+from hushgrid.cli.main import COMMANDS, module_of
 
 ROOT = Path(__file__).parents[1]
 PAGES = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *ROOT.glob("journal/*.md")])
@@ -44,7 +43,7 @@ def test_quoted_commands_and_their_flags_exist(page):
     ):
         assert name in COMMANDS
         parser = argparse.ArgumentParser()
-        importlib.import_module(f"hushgrid.cli.{name}").add_arguments(parser)
+        module_of(name).add_arguments(parser)
         assert set(re.findall(r"(?<!\S)--[a-z][a-z-]*", rest)) <= flags(parser), f"hushgrid {name}{rest}"
 
 

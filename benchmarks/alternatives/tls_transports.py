@@ -2,8 +2,8 @@
 
     python benchmarks/alternatives/tls_transports.py
 
-The product's own link is measured by benchmarks/link_throughput.py. To compare ciphers, run this with
-OPENSSL_CONF naming a file that sets `Ciphersuites = TLS_AES_128_GCM_SHA256`.
+The product's own link is measured by benchmarks/transport/link_throughput.py. To compare ciphers, run this
+with OPENSSL_CONF naming a file that sets `Ciphersuites = TLS_AES_128_GCM_SHA256`.
 """
 
 import asyncio
@@ -16,10 +16,10 @@ from pathlib import Path
 import uvloop
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from hushgrid.wire.authority import Authority
-from hushgrid.wire.identity import Identity
-from hushgrid.wire.provision import write_keys
-from hushgrid.wire.world import Peer
+from hushgrid.fleet.authority import Authority
+from hushgrid.fleet.identity import Identity
+from hushgrid.fleet.key_files import write_keys
+from hushgrid.fleet.names import Peer
 
 TOTAL_BYTES = 600_000_000
 CHUNK_BYTES = 1 << 18

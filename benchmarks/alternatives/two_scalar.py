@@ -20,15 +20,16 @@ from functools import partial
 
 import numpy as np
 
-from hushgrid.consensus.fleet import Fleet
-from hushgrid.consensus.graph import draw_edges
-from hushgrid.consensus.wiring import Wiring
-from hushgrid.harness.faults import Faults, _LossyWire
-from hushgrid.harness.simulator.machines import Network, Process
+from hushgrid.fleet.fleet import Fleet
+from hushgrid.fleet.graph import draw_edges
+from hushgrid.fleet.names import Peer
+from hushgrid.fleet.wiring import Wiring
 from hushgrid.market.bids import Bids
 from hushgrid.market.units import Floats, Index
-from hushgrid.wire.messages import Message, Pulse, Shares, pack, view
-from hushgrid.wire.world import Peer, World
+from hushgrid.protocol.messages import Message, Pulse, Shares, pack, view
+from hushgrid.protocol.world import World
+from hushgrid_testbed.faults.injection import Faults, _LossyWire
+from hushgrid_testbed.simulator.machines import Network, Process
 
 _PRICE_MASK = 10.0
 _CRASHES_WITHIN = 0.5  # of the rounds, which leaves the rest to recover in

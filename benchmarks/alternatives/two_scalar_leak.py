@@ -12,12 +12,12 @@ from dataclasses import dataclass
 import numpy as np
 
 from benchmarks.alternatives.two_scalar import Method, play
-from benchmarks.lock_step import Case, LockStep, optimum_of
-from hushgrid.consensus.fleet import Fleet
-from hushgrid.consensus.graph import Edges, draw_edges
-from hushgrid.harness.faults import Faults
+from benchmarks.transport.lock_step import Case, LockStep, optimum_of
+from hushgrid.fleet.fleet import Fleet
+from hushgrid.fleet.graph import Edges, draw_edges
 from hushgrid.market.bids import Bids
 from hushgrid.market.units import UNITS_PER_KW, Flags, Floats
+from hushgrid_testbed.faults.injection import Faults
 
 SURROUNDING = (
     "summed flows: all neighbours but one, and one of its listeners",

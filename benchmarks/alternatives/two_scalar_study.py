@@ -18,15 +18,15 @@ import numpy as np
 
 from benchmarks.alternatives import two_scalar_leak as leak
 from benchmarks.alternatives.two_scalar import Method, TwoScalarHost, play
-from benchmarks.lock_step import Case, optimum_of, sample_market
-from benchmarks.masking import Table, show
-from hushgrid.consensus.fleet import Fleet
-from hushgrid.coordinator.tuning import Tuning
-from hushgrid.harness.faults import Faults
-from hushgrid.harness.simulator.cluster import Cluster, Setup
+from benchmarks.privacy.masking import Table, show
+from benchmarks.transport.lock_step import Case, optimum_of, sample_market
+from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.bids import Bids
+from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import Flags, Floats, price_tolerance
-from hushgrid.wire.timetable import Timetable
+from hushgrid.protocol.coordinator.tuning import Tuning
+from hushgrid_testbed.faults.injection import Faults
+from hushgrid_testbed.simulator.cluster import Cluster, Setup
 
 HOSTS, SEEDS = 12, range(5)
 MASKS_KW = {"no masks": 0.0, "1 MW masks": 1000.0}

@@ -19,20 +19,20 @@ import numpy as np
 from benchmarks.closed_loop.day import PRICE_CAP, PRICE_FLOOR, Day
 from benchmarks.closed_loop.outcome import Outcome
 from benchmarks.closed_loop.street import Street, Trace, add_up
-from hushgrid.consensus.fleet import Fleet
-from hushgrid.coordinator.config import CoordinatorConfig
-from hushgrid.coordinator.tuning import Tuning
-from hushgrid.harness import tether
-from hushgrid.harness.ports import Ports
-from hushgrid.host.config import HostConfig
+from hushgrid.fleet.fleet import Fleet
+from hushgrid.fleet.names import peer_name
 from hushgrid.ledger.location import LedgerConfig, open_reader
-from hushgrid.ledger.record import Record
 from hushgrid.market.setpoints import Setpoints
-from hushgrid.wire.config import NodeConfig
-from hushgrid.wire.files import replace_file
-from hushgrid.wire.names import peer_name
-from hushgrid.wire.provision import CONFIG_FILE, provision
-from hushgrid.wire.timetable import Timetable
+from hushgrid.market.timetable import Timetable
+from hushgrid.protocol.coordinator.tuning import Tuning
+from hushgrid.protocol.record import Record
+from hushgrid.services.coordinator.config import CoordinatorConfig
+from hushgrid.services.host.config import HostConfig
+from hushgrid.system.files import replace_file
+from hushgrid.transport.config import CONFIG_FILE, NodeConfig
+from hushgrid_testbed.cluster import tether
+from hushgrid_testbed.cluster.ports import Ports
+from hushgrid_testbed.cluster.provision import provision
 
 _ROOT = Path(__file__).parents[2]
 _SETUP_FILE, _READY_FILE, _TRACE_FILE = "setup.json", "ready", "trace.json"

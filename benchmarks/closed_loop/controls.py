@@ -5,10 +5,10 @@ import numpy as np
 from benchmarks.closed_loop.day import PRICE_CAP, PRICE_FLOOR, Day
 from benchmarks.closed_loop.outcome import Outcome
 from benchmarks.closed_loop.street import Street, fresh_setpoints
-from hushgrid.devices.model import Outlook, Segment, fixed, limits_kw, to_bids
-from hushgrid.market.central import Curves, Optimum, dispatch_kw, solve
+from hushgrid.devices.models.model import Outlook, Segment, fixed, limits_kw, to_bids
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.units import Floats, Index
+from hushgrid_testbed.check.central import Curves, Optimum, dispatch_kw, solve
 
 _THERMOSTAT_GAIN = 1.0  # full power for each degree below the middle of the band
 

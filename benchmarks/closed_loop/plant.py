@@ -12,13 +12,13 @@ from typing import Protocol
 import numpy as np
 
 from benchmarks.closed_loop.day import Day, outdoor_c, sunshine, usual_load_kw
-from hushgrid.devices.base_load import BaseLoad
-from hushgrid.devices.battery import Battery
-from hushgrid.devices.car import Car
-from hushgrid.devices.generator import Band, CostCurve, Generator
-from hushgrid.devices.heat_pump import HeatPump
-from hushgrid.devices.model import Model, Reading
-from hushgrid.devices.solar import Solar
+from hushgrid.devices.models.base_load import BaseLoad
+from hushgrid.devices.models.battery import Battery
+from hushgrid.devices.models.car import Car
+from hushgrid.devices.models.generator import Band, CostCurve, Generator
+from hushgrid.devices.models.heat_pump import HeatPump
+from hushgrid.devices.models.model import Model, Reading
+from hushgrid.devices.models.solar import Solar
 from hushgrid.market.units import Floats, Index
 
 Breaches = dict[str, Floats]

@@ -7,8 +7,8 @@ import numpy as np
 
 from benchmarks.closed_loop.day import Day
 from benchmarks.closed_loop.plant import Appliances, Batteries, Cars, Houses, Plant, Roofs, Stations
-from hushgrid.devices.model import Outlook, Segment, limits_kw, to_bids
-from hushgrid.devices.prices import PriceMemory
+from hushgrid.devices.models.model import Outlook, Segment, limits_kw, to_bids
+from hushgrid.devices.models.prices import PriceMemory
 from hushgrid.market.bids import Bids
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.units import Floats, Index

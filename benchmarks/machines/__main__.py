@@ -14,14 +14,14 @@ from pathlib import Path
 import msgspec
 
 from benchmarks.machines.layout import Kills, Layout, place
-from hushgrid.market.errors import BadInput
+from hushgrid.system.errors import BadInput
 
 
 def provision(given: argparse.Namespace) -> int:
     from benchmarks.machines.provision import provision
-    from hushgrid.coordinator.tuning import Tuning
-    from hushgrid.harness.generate import STANDARD_FAULTS, Recipe
-    from hushgrid.harness.prepare import Options
+    from hushgrid.protocol.coordinator.tuning import Tuning
+    from hushgrid_testbed.cluster.prepare import Options
+    from hushgrid_testbed.scenario.generate import STANDARD_FAULTS, Recipe
 
     machines = place(given.addresses.read_text().split(), given.ledger_apart)
     hosts, kills = sum(machine.host is not None for machine in machines), None
@@ -66,7 +66,7 @@ def pack(given: argparse.Namespace) -> int:
 
 def assemble(given: argparse.Namespace) -> int:
     from benchmarks.machines.assemble import assemble
-    from hushgrid.harness.supervisor import Pause
+    from hushgrid_testbed.cluster.supervisor import Pause
 
     cuts = [
         Pause(name, float(at), float(until)) for names, at, until in given.cut for name in names.split(",")

@@ -16,16 +16,16 @@ import numpy as np
 
 from benchmarks.machines.layout import Layout, read_layout
 from benchmarks.machines.parcel import SUFFIX, Parcel, unpack
-from hushgrid.harness.gather import gather
-from hushgrid.harness.outages import Outages
-from hushgrid.harness.run_folder import RunFolder
-from hushgrid.harness.scenario import load_scenario
-from hushgrid.harness.summary import Summary, write_summary
-from hushgrid.harness.supervisor import Death, Pause, Program
-from hushgrid.host.journal import FileJournal
-from hushgrid.ledger.record import Record, parse_record
-from hushgrid.market.errors import BadInput
 from hushgrid.market.setpoints import Setpoints
+from hushgrid.protocol.record import Record, parse_record
+from hushgrid.services.host.journal import FileJournal
+from hushgrid.system.errors import BadInput
+from hushgrid_testbed.cluster.gather import gather
+from hushgrid_testbed.cluster.outages import Outages
+from hushgrid_testbed.cluster.run_folder import RunFolder
+from hushgrid_testbed.cluster.summary import Summary, write_summary
+from hushgrid_testbed.cluster.supervisor import Death, Pause, Program
+from hushgrid_testbed.scenario.scenario import load_scenario
 
 
 def assemble(folder: Path, sources: Sequence[Path], cuts: Sequence[Pause]) -> tuple[Summary, dict[str, Any]]:

@@ -14,7 +14,7 @@ from pathlib import Path
 
 from benchmarks.machines.layout import CLOCK_PORT, COORDINATORS, Layout
 from benchmarks.machines.logbook import append
-from hushgrid.wire.tcp import default_listen
+from hushgrid.system.tcp import default_listen
 
 Reading = tuple[int, float, float, float]
 """The coordinator, this machine's time, how far the coordinator is ahead of it, and the round trip."""

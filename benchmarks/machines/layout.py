@@ -4,7 +4,7 @@ from pathlib import Path
 
 import msgspec
 
-from hushgrid.harness.recipe import Recipe
+from hushgrid_testbed.scenario.recipe import Recipe
 
 COORDINATORS = 3
 CLOCK_PORT, COORDINATOR_PORT, HOST_PORT, LEDGER_PORT = range(4)

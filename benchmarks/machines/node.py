@@ -8,19 +8,20 @@ from pathlib import Path
 
 from benchmarks.machines.layout import read_layout
 from benchmarks.machines.logbook import Logbook, append
-from hushgrid.coordinator import service as coordinator_service
-from hushgrid.coordinator.config import CoordinatorConfig
-from hushgrid.harness.faults import FaultyHost, Relay
-from hushgrid.harness.feed import Feed
-from hushgrid.harness.run_folder import RunFolder
-from hushgrid.harness.stage import ProcessStage, note_start
-from hushgrid.host import service as host_service
-from hushgrid.host.config import HostConfig
-from hushgrid.host.journal import FileJournal
+from hushgrid.fleet.names import Peer
 from hushgrid.market.setpoints import Setpoints
-from hushgrid.wire import messages as m
-from hushgrid.wire.config import load_config
-from hushgrid.wire.world import Membership, Node, Peer, World
+from hushgrid.protocol import messages as m
+from hushgrid.protocol.world import Membership, Node, World
+from hushgrid.services.coordinator import service as coordinator_service
+from hushgrid.services.coordinator.config import CoordinatorConfig
+from hushgrid.services.host import service as host_service
+from hushgrid.services.host.config import HostConfig
+from hushgrid.services.host.journal import FileJournal
+from hushgrid.transport.config import load_config
+from hushgrid_testbed.cluster.feed import Feed
+from hushgrid_testbed.cluster.run_folder import RunFolder
+from hushgrid_testbed.cluster.stage import ProcessStage, note_start
+from hushgrid_testbed.faults.injection import FaultyHost, Relay
 
 
 class _WitnessedFeed(Feed):

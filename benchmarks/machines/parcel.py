@@ -15,11 +15,11 @@ import numpy as np
 from benchmarks.machines.clocks import ahead_s
 from benchmarks.machines.layout import read_layout
 from benchmarks.machines.logbook import Logbook, entries
-from hushgrid.harness.run_folder import RunFolder
-from hushgrid.harness.supervisor import Death
-from hushgrid.host.journal import FileJournal
 from hushgrid.market.setpoints import Setpoints
-from hushgrid.wire.messages import SignedRecord
+from hushgrid.protocol.messages import SignedRecord
+from hushgrid.services.host.journal import FileJournal
+from hushgrid_testbed.cluster.run_folder import RunFolder
+from hushgrid_testbed.cluster.supervisor import Death
 
 SUFFIX = ".parcel"
 _LOG_TAIL_BYTES = {"host": 4000, "coordinator": 100_000, "ledger": 30_000}
@@ -40,7 +40,7 @@ class Parcel(msgspec.Struct, kw_only=True):
     deaths: list[Death]
     struck_at: float | None
     files: dict[str, bytes]
-    """Logs and the harness's notes, by their paths in a run's folder."""
+    """Logs and the testbed's notes, by their paths in a run's folder."""
     setpoints: list[bytes] = []
     acts: list[Act] = []
     clock_offset_s: float = 0.0

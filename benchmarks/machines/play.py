@@ -20,18 +20,19 @@ import numpy as np
 from benchmarks.machines import clocks
 from benchmarks.machines.layout import FILE, Layout, read_layout
 from benchmarks.machines.logbook import Logbook, append, entries
-from hushgrid.coordinator.config import HEALTH_FILE
-from hushgrid.harness.feed import write_feeds
-from hushgrid.harness.recipe import sample_bids
-from hushgrid.harness.run_folder import RunFolder
-from hushgrid.harness.supervisor import Program, Supervisor
-from hushgrid.host.config import HostConfig
-from hushgrid.host.journal import FileJournal
 from hushgrid.ledger.location import LedgerFile, open_reader
-from hushgrid.ledger.record import Record
-from hushgrid.ledger.store import LedgerReader, Unavailable
-from hushgrid.wire.config import load_config, load_table
-from hushgrid.wire.membership import FileMembership
+from hushgrid.protocol.ledger import LedgerReader, Unavailable
+from hushgrid.protocol.record import Record
+from hushgrid.services.coordinator.config import HEALTH_FILE
+from hushgrid.services.host.config import HostConfig
+from hushgrid.services.host.journal import FileJournal
+from hushgrid.system.config import load_table
+from hushgrid.transport.config import load_config
+from hushgrid.transport.membership import FileMembership
+from hushgrid_testbed.cluster.feed import write_feeds
+from hushgrid_testbed.cluster.run_folder import RunFolder
+from hushgrid_testbed.cluster.supervisor import Program, Supervisor
+from hushgrid_testbed.scenario.recipe import sample_bids
 
 _TICK_S, _VICTIM_TICK_S, _LEDGER_EVERY_S = 0.2, 0.01, 0.5
 _LAST_HOST_S = 30.0

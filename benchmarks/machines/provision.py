@@ -10,16 +10,16 @@ from pathlib import Path
 import msgspec
 
 from benchmarks.machines import layout as at
-from hushgrid.harness.folders import new_folder
-from hushgrid.harness.generate import generate
-from hushgrid.harness.prepare import Options, prepare, release
-from hushgrid.harness.run_folder import RunFolder
-from hushgrid.harness.scenario import load_scenario
+from hushgrid.fleet.names import Peer
 from hushgrid.ledger.location import LedgerConfig
-from hushgrid.ledger.member.config import Address
-from hushgrid.ledger.member.provision import provision as provision_members
-from hushgrid.wire.process import allow_open_files
-from hushgrid.wire.world import Peer
+from hushgrid.system.process import allow_open_files
+from hushgrid_etcd.config import Address
+from hushgrid_etcd.provision import provision as provision_members
+from hushgrid_testbed.cluster.folders import new_folder
+from hushgrid_testbed.cluster.prepare import Options, prepare, release
+from hushgrid_testbed.cluster.run_folder import RunFolder
+from hushgrid_testbed.scenario.generate import generate
+from hushgrid_testbed.scenario.scenario import load_scenario
 
 
 def provision(folder: Path, kit: Path, layout: at.Layout, options: Options, first_gate_in_s: float) -> None:

@@ -8,10 +8,10 @@ import pytest
 from benchmarks.alternatives import two_scalar_leak as leak
 from benchmarks.alternatives.two_scalar import Method
 from benchmarks.alternatives.two_scalar_study import HOSTS, Market, by_two_scalar
-from benchmarks.lock_step import Case, optimum_of
-from benchmarks.masking import certified_after
+from benchmarks.privacy.masking import certified_after
+from benchmarks.transport.lock_step import Case, optimum_of
 from hushgrid.consensus.open_rounds import gossip_rounds
-from hushgrid.harness.faults import Faults
+from hushgrid_testbed.faults.injection import Faults
 
 MARKET = Market(homes=240, seed=0)
 MASKED = Method(0.7, 1.1 * optimum_of(MARKET.build()[1]).middle, rounds=400, mask_kw=1000.0)

@@ -11,15 +11,15 @@ import psutil
 import pytest
 
 from hushgrid.cli.main import main
-from hushgrid.coordinator.config import CoordinatorConfig
-from hushgrid.host.config import HostConfig
-from hushgrid.ledger.record import Record
-from hushgrid.ledger.signing import by_revoked_key, open_record, sign_record
-from hushgrid.wire.config import load_config
-from hushgrid.wire.membership import FileMembership
-from hushgrid.wire.world import Rejected
+from hushgrid.protocol.record import Record
+from hushgrid.protocol.signing import by_revoked_key, open_record, sign_record
+from hushgrid.services.coordinator.config import CoordinatorConfig
+from hushgrid.services.host.config import HostConfig
+from hushgrid.system.errors import Rejected
+from hushgrid.transport.config import load_config
+from hushgrid.transport.membership import FileMembership
 from tests.support import eventually
-from tests.wire.support import free_addresses
+from tests.transport.support import free_addresses
 
 
 @pytest.fixture

@@ -10,16 +10,16 @@ from hypothesis import settings
 from hypothesis import strategies as st
 
 from hushgrid.consensus.certificate import Columns, Totals, canaries, certify
-from hushgrid.consensus.graph import Edges, draw_edges
 from hushgrid.consensus.masks import SECRET_ROUNDS, Masks
 from hushgrid.consensus.open_rounds import Gather, Gossip, OpenRounds, gossip_rounds
+from hushgrid.consensus.recovery import Fact, Reports, Settlement
+from hushgrid.consensus.recovery_reply import Testimony
 from hushgrid.consensus.roll_call import Roll, call_roll
 from hushgrid.consensus.secret_rounds import SecretRounds
-from hushgrid.consensus.settlement import Fact, Reports, Settlement
-from hushgrid.consensus.testimony import Testimony
-from hushgrid.consensus.wiring import Graph, Wiring
-from hushgrid.harness.simulator.cluster import make_fleet
+from hushgrid.fleet.graph import Edges, draw_edges
+from hushgrid.fleet.wiring import Graph, Wiring
 from hushgrid.market.units import UNITS_PER_KW, Flags, Floats, Index, Ints
+from hushgrid_testbed.simulator.cluster import make_fleet
 
 AGENTS, PROBES, PASS_ID = 24, 3, 7
 

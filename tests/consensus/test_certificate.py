@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 from scipy import stats
 
 from hushgrid.consensus.certificate import Columns, canaries, certify
-from hushgrid.consensus.settlement import Fact
+from hushgrid.consensus.recovery import Fact
 from hushgrid.market.units import MAX_AGENT_KW, MAX_FLEET_KW, UNITS_PER_KW, balance_tolerance_kw
 from tests.consensus.support import AGENTS, PASS_ID, PROBES, after_the_roll_call, examples, seeds
 

@@ -5,8 +5,8 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from hushgrid.consensus.graph import LAYERS
 from hushgrid.consensus.masks import SECRET_ROUNDS, scouting_spread_kw
+from hushgrid.fleet.graph import LAYERS
 from hushgrid.market.units import MAX_AGENT_KW, UNITS_PER_KW
 from tests.consensus.support import (
     PROBES,

@@ -5,8 +5,8 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from hushgrid.consensus.settlement import Fact
-from hushgrid.consensus.testimony import Improper
+from hushgrid.consensus.recovery import Fact
+from hushgrid.consensus.recovery_reply import Improper
 from tests.consensus.support import AGENTS, after_the_roll_call, examples, losses, ring, seeds, some_agents
 
 SECRET = Fact.SECRET_SENT, Fact.SECRET_HEARD

@@ -21,13 +21,13 @@ from hushgrid.console.access import Keyring
 from hushgrid.console.app import build_app
 from hushgrid.console.board import Board
 from hushgrid.console.settings import HttpConfig, Role, mint_token
-from hushgrid.coordinator.config import HEALTH_FILE, CoordinatorConfig
-from hushgrid.coordinator.health import Health, HostHealth
 from hushgrid.ledger.location import LedgerConfig, open_ledger
-from hushgrid.ledger.record import Record, pack_agents
-from hushgrid.wire.config import load_config, write_config
-from hushgrid.wire.files import replace_file
-from hushgrid.wire.timetable import Timetable
+from hushgrid.market.timetable import Timetable
+from hushgrid.protocol.coordinator.health import Health, HostHealth
+from hushgrid.protocol.record import Record, pack_agents
+from hushgrid.services.coordinator.config import HEALTH_FILE, CoordinatorConfig
+from hushgrid.system.files import replace_file
+from hushgrid.transport.config import load_config, write_config
 from tests.support import eventually, free_port
 
 HOMES, LEFT_OUT, GENERATORS = 5000, 100, 60

@@ -9,10 +9,10 @@ import numpy as np
 import pytest
 
 from hushgrid.console.board import Board
-from hushgrid.coordinator.health import HostHealth
 from hushgrid.ledger import scrub
-from hushgrid.ledger.record import pack_agents
-from hushgrid.wire.timetable import Timetable
+from hushgrid.market.timetable import Timetable
+from hushgrid.protocol.coordinator.health import HostHealth
+from hushgrid.protocol.record import pack_agents
 from tests.console.support import Site
 
 

@@ -8,7 +8,7 @@ import pytest
 from openadr3 import OpenADRClient
 from openadr3.auth import fetch_token
 
-from hushgrid.wire.timetable import Timetable
+from hushgrid.market.timetable import Timetable
 from tests.console.support import Site
 from tests.support import eventually
 

@@ -9,14 +9,14 @@ import httpx
 import numpy as np
 import pyarrow.parquet as pq
 
-from hushgrid.harness.launcher import Launcher
-from hushgrid.harness.markets import Market
-from hushgrid.harness.prepare import Options
-from hushgrid.harness.scenario import load_scenario
 from hushgrid.market.bids import Row
+from hushgrid_testbed.cluster.launcher import Launcher
+from hushgrid_testbed.cluster.prepare import Options
+from hushgrid_testbed.scenario.markets import Market
+from hushgrid_testbed.scenario.scenario import load_scenario
 from tests.console.support import answers
-from tests.harness.correct_run import write_market
 from tests.support import eventually, free_port
+from tests.testbed.check.correct_run import write_market
 
 HOMES, INTERVALS = 40, 3
 GENERATOR = HOMES

@@ -22,7 +22,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from hushgrid.console.server import serve
 from hushgrid.console.settings import split_listen
 from hushgrid.console.stream import MAX_STREAMS
-from hushgrid.market.errors import BadInput
+from hushgrid.system.errors import BadInput
 from tests.console.support import Site, answers, bearer, command
 from tests.support import eventually
 

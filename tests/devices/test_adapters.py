@@ -14,13 +14,13 @@ from websockets import InvalidStatus
 from websockets.headers import build_authorization_basic
 from websockets.sync.client import connect
 
-from hushgrid.devices import central_system, charger
-from hushgrid.devices.adapters import Adapters
-from hushgrid.devices.charging_session import ChargingSession
-from hushgrid.devices.port import Command, DeviceProblem
-from hushgrid.devices.settings import MqttConfig, OcppConfig, parse_device
-from hushgrid.harness.ports import Ports
-from hushgrid.market.errors import BadInput
+from hushgrid.devices.adapters import central_system, charger
+from hushgrid.devices.adapters.adapters import Adapters
+from hushgrid.devices.adapters.charging_session import ChargingSession
+from hushgrid.devices.adapters.port import Command, DeviceProblem
+from hushgrid.devices.adapters.settings import MqttConfig, OcppConfig, parse_device
+from hushgrid.system.errors import BadInput
+from hushgrid_testbed.cluster.ports import Ports
 from tests.devices.support import MqttPeer, Wallbox, mosquitto
 from tests.support import eventually
 

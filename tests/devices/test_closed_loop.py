@@ -7,9 +7,9 @@ from benchmarks.closed_loop.cluster import play_on_cluster, read_records
 from benchmarks.closed_loop.controls import PostedPrice, Uncoordinated, play_centrally
 from benchmarks.closed_loop.day import PRICE_CAP, PRICE_FLOOR, Day
 from benchmarks.closed_loop.street import GENERATORS, HOME_DEVICES, Street, fresh_setpoints
-from hushgrid.harness.check.clearing import BID_RESOLUTION_KW, price_tolerance
-from hushgrid.market.central import Curves, solve
 from hushgrid.market.dispatch import row_setpoints_kw
+from hushgrid_testbed.check.central import Curves, solve
+from hushgrid_testbed.check.clearing import BID_RESOLUTION_KW, price_tolerance
 
 
 def test_a_day_on_real_processes_keeps_every_limit_and_matches_the_central_solver(tmp_path):

@@ -3,12 +3,12 @@ import math
 import numpy as np
 import pytest
 
-from hushgrid.devices.base_load import BaseLoad
-from hushgrid.devices.battery import Battery
+from hushgrid.devices.adapters.port import Port
 from hushgrid.devices.household import GRACE_S, Household
-from hushgrid.devices.model import Segment
-from hushgrid.devices.port import Port
-from hushgrid.devices.prices import PriceMemory
+from hushgrid.devices.models.base_load import BaseLoad
+from hushgrid.devices.models.battery import Battery
+from hushgrid.devices.models.model import Segment
+from hushgrid.devices.models.prices import PriceMemory
 from hushgrid.market.setpoints import Setpoints
 
 AGENT = np.array([7], np.int32)

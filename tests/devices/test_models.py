@@ -6,12 +6,12 @@ import pytest
 
 from benchmarks.closed_loop.day import Day
 from benchmarks.closed_loop.street import Street
-from hushgrid.devices.battery import Battery
-from hushgrid.devices.car import Car
-from hushgrid.devices.generator import Band, CostCurve, Generator
-from hushgrid.devices.heat_pump import HeatPump
-from hushgrid.devices.model import Outlook, limits_kw, to_bids
-from hushgrid.market.central import Curves, dispatch_kw, solve
+from hushgrid.devices.models.battery import Battery
+from hushgrid.devices.models.car import Car
+from hushgrid.devices.models.generator import Band, CostCurve, Generator
+from hushgrid.devices.models.heat_pump import HeatPump
+from hushgrid.devices.models.model import Outlook, limits_kw, to_bids
+from hushgrid_testbed.check.central import Curves, dispatch_kw, solve
 
 OUTLOOK = Outlook(interval_h=1 / 12, usual_price=100.0, spread=80.0)
 DAY = Day(homes=400, generators=12)

@@ -11,10 +11,10 @@ from pathlib import Path
 from unittest import mock
 
 from hushgrid.cli.main import main
-from hushgrid.coordinator.config import CoordinatorConfig
-from hushgrid.host.config import HostConfig
-from hushgrid.wire.config import load_config
-from hushgrid.wire.membership import FileMembership
+from hushgrid.services.coordinator.config import CoordinatorConfig
+from hushgrid.services.host.config import HostConfig
+from hushgrid.transport.config import load_config
+from hushgrid.transport.membership import FileMembership
 from tests.support import eventually, free_port
 
 COORDINATOR = "coordinator-0"

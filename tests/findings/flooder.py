@@ -10,13 +10,13 @@ import threading
 import time
 from pathlib import Path
 
-from hushgrid.host.config import HostConfig
-from hushgrid.wire import framing
-from hushgrid.wire import messages as m
-from hushgrid.wire.config import load_config
-from hushgrid.wire.membership import FileMembership
-from hushgrid.wire.names import parse_address
-from hushgrid.wire.world import Peer
+from hushgrid.fleet.names import Peer
+from hushgrid.protocol import messages as m
+from hushgrid.services.host.config import HostConfig
+from hushgrid.system.addresses import parse_address
+from hushgrid.transport import framing
+from hushgrid.transport.config import load_config
+from hushgrid.transport.membership import FileMembership
 
 
 def framed(frame: bytes) -> bytes:

@@ -2,10 +2,10 @@
 
 from collections.abc import Callable
 
-from hushgrid.harness.faults import Relay
-from hushgrid.harness.markets import HARD_MARKETS, Market, one_after_another
-from hushgrid.harness.simulator.cluster import Cluster
-from hushgrid.wire.world import Peer
+from hushgrid.fleet.names import Peer
+from hushgrid_testbed.faults.injection import Relay
+from hushgrid_testbed.scenario.markets import HARD_MARKETS, Market, one_after_another
+from hushgrid_testbed.simulator.cluster import Cluster
 
 LEADER = Peer("coordinator", 0)
 

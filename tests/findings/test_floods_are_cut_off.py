@@ -8,12 +8,12 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from hushgrid.harness.generate import Recipe, generate
-from hushgrid.harness.launcher import Launcher
-from hushgrid.harness.prepare import Options
-from hushgrid.harness.scenario import Scenario, load_scenario
-from tests.harness.runs import hushgrid
+from hushgrid_testbed.cluster.launcher import Launcher
+from hushgrid_testbed.cluster.prepare import Options
+from hushgrid_testbed.scenario.generate import Recipe, generate
+from hushgrid_testbed.scenario.scenario import Scenario, load_scenario
 from tests.support import eventually
+from tests.testbed.cluster.runs import hushgrid
 
 ROOT = Path(__file__).parents[2]
 HOME, ITS_HOST, NAME = 0, 4, "host-4"

@@ -4,8 +4,8 @@ from itertools import permutations
 
 import pytest
 
-from hushgrid.ledger.record import Record
-from hushgrid.ledger.signing import open_record, sign_record
+from hushgrid.protocol.record import Record
+from hushgrid.protocol.signing import open_record, sign_record
 from tests.findings.enrolled import COORDINATOR, Enrolled
 from tests.support import eventually
 

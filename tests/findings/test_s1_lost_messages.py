@@ -2,11 +2,11 @@
 
 import pytest
 
-from hushgrid.harness.faults import Faults
-from hushgrid.harness.simulator.audit import audit
-from hushgrid.wire.world import Peer
+from hushgrid.fleet.names import Peer
+from hushgrid_testbed.faults.injection import Faults
+from hushgrid_testbed.simulator.audit import audit
 from tests.findings.simulated import LEADER, outcomes, sending_through, steady
-from tests.simulator.support import cluster_for
+from tests.protocol.simulated.support import cluster_for
 
 HOST = Peer("host", 0)
 TO_THE_HOST = ["Summon", "Announce", "RollCall", "Ask", "Propose", "Commit"]

@@ -6,13 +6,13 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from hushgrid.harness.faults import Relay
-from hushgrid.harness.simulator.machines import EPOCH
-from hushgrid.wire import messages as m
-from hushgrid.wire.timetable import Timetable
-from hushgrid.wire.world import Peer
+from hushgrid.fleet.names import Peer
+from hushgrid.market.timetable import Timetable
+from hushgrid.protocol import messages as m
+from hushgrid_testbed.faults.injection import Relay
+from hushgrid_testbed.simulator.machines import EPOCH
 from tests.findings.simulated import LEADER, clearing_s, health, outcomes, sending_through, steady
-from tests.simulator.support import cluster_for
+from tests.protocol.simulated.support import cluster_for
 
 BAD = Peer("host", 9)
 INTERVALS = 3

@@ -5,16 +5,16 @@ from pathlib import Path
 
 import pytest
 
-from hushgrid.harness.chaos.storms import LEADER, Blow, of_role
-from hushgrid.harness.markets import HARD_MARKETS, one_after_another
-from hushgrid.harness.prepare import Options
-from hushgrid.harness.simulator.audit import audit
-from hushgrid.harness.simulator.cluster import LEDGER, Cluster
-from hushgrid.harness.simulator.machines import EPOCH
-from hushgrid.wire.timetable import Timetable
-from hushgrid.wire.world import Peer
-from tests.harness.chaos.support import small_campaign
-from tests.simulator.support import cluster_for
+from hushgrid.fleet.names import Peer
+from hushgrid.market.timetable import Timetable
+from hushgrid_testbed.chaos.storms import LEADER, Blow, of_role
+from hushgrid_testbed.cluster.prepare import Options
+from hushgrid_testbed.scenario.markets import HARD_MARKETS, one_after_another
+from hushgrid_testbed.simulator.audit import audit
+from hushgrid_testbed.simulator.cluster import LEDGER, Cluster
+from hushgrid_testbed.simulator.machines import EPOCH
+from tests.protocol.simulated.support import cluster_for
+from tests.testbed.chaos.support import small_campaign
 
 HOSTS, INTERVALS, PERIOD_S, FOR_EVER_S = 12, 4, 40.0, 1e6
 MARKET = one_after_another([HARD_MARKETS["zero_price"](117)] * INTERVALS)

@@ -5,7 +5,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from hushgrid.host.drop_folder import DropFolder
+from hushgrid.services.host.file_gateway import DropFolder
 from tests.findings.enrolled import BID_HEADER, Enrolled, hushgrid
 from tests.support import eventually, free_port
 

@@ -11,7 +11,7 @@ import httpx
 import pytest
 
 from hushgrid.console.settings import split_listen
-from hushgrid.wire.process import allow_open_files
+from hushgrid.system.process import allow_open_files
 from tests.console.support import Site, bearer
 from tests.console.test_server import records_in, write_certificate
 from tests.support import PATIENCE_S, eventually

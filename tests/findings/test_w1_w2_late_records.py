@@ -3,13 +3,13 @@
 import numpy as np
 import pytest
 
-from hushgrid.harness.simulator.audit import audit
-from hushgrid.harness.simulator.machines import EPOCH
-from hushgrid.harness.simulator.stores import VirtualEquipment
-from hushgrid.wire import messages as m
-from hushgrid.wire.timetable import Timetable
+from hushgrid.market.timetable import Timetable
+from hushgrid.protocol import messages as m
+from hushgrid_testbed.simulator.audit import audit
+from hushgrid_testbed.simulator.machines import EPOCH
+from hushgrid_testbed.simulator.stores import VirtualEquipment
 from tests.findings.simulated import LEADER, once_at, play_until, sending_through, steady
-from tests.simulator.support import cluster_for
+from tests.protocol.simulated.support import cluster_for
 
 PERIOD_S = 10.0
 

@@ -4,12 +4,12 @@ import struct
 
 import pytest
 
-from hushgrid.harness.simulator.audit import audit
-from hushgrid.harness.simulator.machines import EPOCH
-from hushgrid.host.journal import FileJournal
-from hushgrid.wire.timetable import Timetable
+from hushgrid.market.timetable import Timetable
+from hushgrid.services.host.journal import FileJournal
+from hushgrid_testbed.simulator.audit import audit
+from hushgrid_testbed.simulator.machines import EPOCH
 from tests.findings.simulated import health, once_at, outcomes, play_until, steady
-from tests.simulator.support import cluster_for
+from tests.protocol.simulated.support import cluster_for
 
 
 def flipped(data: bytes, at: int, bit: int = 0) -> bytes:

@@ -5,10 +5,10 @@ import re
 
 import pytest
 
-from hushgrid.market.errors import BadInput
-from hushgrid.wire.identity import Identity
-from hushgrid.wire.register import Register
-from hushgrid.wire.world import Peer
+from hushgrid.fleet.identity import Identity
+from hushgrid.fleet.names import Peer
+from hushgrid.fleet.register import Register
+from hushgrid.system.errors import BadInput
 from tests.findings.enrolled import COORDINATOR, Enrolled, hushgrid
 
 _HOST = Peer("host", 0)

@@ -12,9 +12,9 @@ import pytest
 from msgspec.structs import replace
 
 from hushgrid.ledger.location import LedgerConfig, open_ledger, open_reader
-from hushgrid.ledger.member.disk import Disk
-from hushgrid.ledger.record import Record
-from hushgrid.ledger.store import Unavailable
+from hushgrid.protocol.ledger import Unavailable
+from hushgrid.protocol.record import Record
+from hushgrid_etcd.disk import Disk
 from tests.console.support import Site, command
 from tests.ledger.support import ALL, Cluster, chain, commit, contents, eventually, fill
 

@@ -9,14 +9,15 @@ from unittest import mock
 import msgspec
 import pytest
 
-from hushgrid.coordinator.coordinator import Coordinator
-from hushgrid.host.host import Host
-from hushgrid.host.journal import FileJournal
+from hushgrid.fleet.names import Peer
 from hushgrid.ledger.location import open_ledger
-from hushgrid.ledger.record import Record, parse_record
-from hushgrid.ledger.signing import sign_record
 from hushgrid.market.bids import Bids
-from hushgrid.wire.world import Peer, Rejected
+from hushgrid.protocol.record import Record, parse_record
+from hushgrid.protocol.signing import sign_record
+from hushgrid.services.coordinator.coordinator import Coordinator
+from hushgrid.services.host.host import Host
+from hushgrid.services.host.journal import FileJournal
+from hushgrid.system.errors import Rejected
 from tests.findings.enrolled import COORDINATOR, Enrolled
 
 _HOST = Peer("host", 0)

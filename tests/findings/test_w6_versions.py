@@ -10,16 +10,16 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from hushgrid.harness.simulator.machines import EPOCH
 from hushgrid.ledger.chain import linked
 from hushgrid.ledger.export import from_jsonl, jsonl_lines
-from hushgrid.ledger.record import BadRecord, parse_record
 from hushgrid.ledger.source import records_at
 from hushgrid.ledger.sqlite import SqliteLedger
-from hushgrid.wire import messages as m
-from hushgrid.wire.timetable import Timetable
+from hushgrid.market.timetable import Timetable
+from hushgrid.protocol import messages as m
+from hushgrid.protocol.record import BadRecord, parse_record
+from hushgrid_testbed.simulator.machines import EPOCH
 from tests.findings.simulated import steady
-from tests.simulator.support import cluster_for
+from tests.protocol.simulated.support import cluster_for
 
 DATA = Path(__file__).with_name("data")
 

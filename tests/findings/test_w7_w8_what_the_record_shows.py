@@ -4,11 +4,11 @@ from dataclasses import replace
 
 import pytest
 
-from hushgrid.harness.simulator.machines import EPOCH
 from hushgrid.market.ladder import Search
-from hushgrid.wire.timetable import Timetable
+from hushgrid.market.timetable import Timetable
+from hushgrid_testbed.simulator.machines import EPOCH
 from tests.findings.simulated import health, once_at, play_until, steady
-from tests.simulator.support import cluster_for
+from tests.protocol.simulated.support import cluster_for
 
 
 def test_a_dispatch_that_is_out_of_balance_shows_in_the_ledger(monkeypatch):

@@ -11,13 +11,13 @@ from pathlib import Path
 
 import numpy as np
 
-from hushgrid.harness.etcd import MEMBERS, provision_etcd
 from hushgrid.ledger.chain import walk
 from hushgrid.ledger.gateway import Gateway, client_context, http_client
 from hushgrid.ledger.location import LedgerConfig, open_ledger, open_reader
-from hushgrid.ledger.member.disk import Disk
-from hushgrid.ledger.record import Record, pack_agents
-from hushgrid.ledger.store import Conflict, Ledger, Unavailable
+from hushgrid.protocol.ledger import Conflict, Ledger, Unavailable
+from hushgrid.protocol.record import Record, pack_agents
+from hushgrid_etcd.disk import Disk
+from hushgrid_testbed.cluster.etcd import MEMBERS, provision_etcd
 from tests.support import free_port
 
 ALL = tuple(range(MEMBERS))

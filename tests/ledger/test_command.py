@@ -12,8 +12,8 @@ import pytest
 from hushgrid.cli.main import main
 from hushgrid.ledger import backup
 from hushgrid.ledger.location import LedgerConfig, LedgerFile, open_ledger
-from hushgrid.ledger.member.config import MemberConfig
-from hushgrid.wire.config import load_table, write_table
+from hushgrid.system.config import load_table, write_table
+from hushgrid_etcd.config import MemberConfig
 from tests.ledger.support import chain, contents, eventually, fill
 
 RECORDS = chain(12)

@@ -10,9 +10,9 @@ from msgspec.structs import replace
 from hushgrid.ledger import etcd, lease
 from hushgrid.ledger.gateway import Gateway, client_context, http_client
 from hushgrid.ledger.location import LedgerConfig, open_ledger, open_reader
-from hushgrid.ledger.member.config import MemberConfig
-from hushgrid.ledger.store import Conflict, Unavailable
-from hushgrid.wire.config import load_table
+from hushgrid.protocol.ledger import Conflict, Unavailable
+from hushgrid.system.config import load_table
+from hushgrid_etcd.config import MemberConfig
 from tests.ledger.support import Cluster, chain, commit, contents, eventually
 
 

@@ -9,7 +9,7 @@ import pytest
 
 from hushgrid.ledger.location import LedgerConfig
 from hushgrid.ledger.sqlite import SqliteLedger, SqliteReader
-from hushgrid.ledger.store import Conflict, Damaged, Unavailable
+from hushgrid.protocol.ledger import Conflict, Damaged, Unavailable
 from tests.ledger.support import chain, commit, fill
 
 

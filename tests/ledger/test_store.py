@@ -8,15 +8,15 @@ import msgspec
 import pytest
 
 from hushgrid.ledger.location import LedgerFile, open_ledger, open_reader
-from hushgrid.ledger.record import BadRecord
-from hushgrid.ledger.store import Conflict
-from hushgrid.wire.config import write_table
+from hushgrid.protocol.ledger import Conflict
+from hushgrid.protocol.record import BadRecord
+from hushgrid.system.config import write_table
 from tests.ledger.support import chain, commit, contents, eventually, fill
 
 _LEADER = """
 import sys, time, pathlib
 from hushgrid.ledger.location import LedgerFile, open_ledger
-from hushgrid.wire.config import load_table
+from hushgrid.transport.config import load_table
 from tests.ledger.support import chain, commit
 ledger = open_ledger(load_table(pathlib.Path(sys.argv[1]), LedgerFile).ledger, 0)
 for record in chain(2000):

@@ -3,9 +3,9 @@ import hashlib
 import pytest
 
 from hushgrid.ledger import stored
-from hushgrid.ledger.record import NewerRecord, parse_record
-from hushgrid.ledger.store import Damaged, NeedsUpgrade
 from hushgrid.ledger.stored import Head, read_checked
+from hushgrid.protocol.ledger import Damaged, NeedsUpgrade
+from hushgrid.protocol.record import NewerRecord, parse_record
 from tests.ledger.support import chain
 
 BODIES = [record.body for record in chain(3)]

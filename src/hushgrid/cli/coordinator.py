@@ -6,10 +6,10 @@ from pathlib import Path
 import msgspec
 
 from hushgrid.console.settings import HttpConfig
-from hushgrid.coordinator.config import CoordinatorConfig
-from hushgrid.coordinator.service import serve
-from hushgrid.market.errors import BadInput
-from hushgrid.wire.config import load_config
+from hushgrid.services.coordinator.config import CoordinatorConfig
+from hushgrid.services.coordinator.service import serve
+from hushgrid.system.errors import BadInput
+from hushgrid.transport.config import load_config
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -18,20 +18,20 @@ import msgspec
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
-from hushgrid.coordinator.config import CoordinatorConfig
-from hushgrid.host.config import HostConfig
+from hushgrid.fleet.directory import FORMAT, NO_INTERVAL
+from hushgrid.fleet.identity import CERTIFICATE_FILE, read_issued
+from hushgrid.fleet.key_files import write_keys
+from hushgrid.fleet.names import Peer, peer_name
+from hushgrid.fleet.register import REGISTER_FILE, Register
 from hushgrid.ledger.location import LedgerConfig
-from hushgrid.market.errors import BadInput
-from hushgrid.wire.config import DIRECTORY_FILE, NodeConfig, load_table, write_config, write_table
-from hushgrid.wire.directory import FORMAT, NO_INTERVAL
-from hushgrid.wire.files import replace_file
-from hushgrid.wire.identity import CERTIFICATE_FILE, read_issued
-from hushgrid.wire.names import peer_name
-from hushgrid.wire.process import locked
-from hushgrid.wire.provision import CONFIG_FILE, write_keys
-from hushgrid.wire.register import REGISTER_FILE, Register
-from hushgrid.wire.timetable import Timetable
-from hushgrid.wire.world import Peer
+from hushgrid.market.timetable import Timetable
+from hushgrid.services.coordinator.config import CoordinatorConfig
+from hushgrid.services.host.config import HostConfig
+from hushgrid.system.config import load_table, write_table
+from hushgrid.system.errors import BadInput
+from hushgrid.system.files import replace_file
+from hushgrid.system.process import locked
+from hushgrid.transport.config import CONFIG_FILE, DIRECTORY_FILE, NodeConfig, write_config
 
 HOME_RATING_KW = 100.0
 

@@ -12,16 +12,14 @@ import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
 from hushgrid.cli.deployment import Deployment, opened, parse_rating
-from hushgrid.market.errors import BadInput
+from hushgrid.fleet.authority import CERTIFICATE_DAYS, key_pem, request_pem, requested_key
+from hushgrid.fleet.identity import CERTIFICATE_FILE, KEY_FILE, read_key
+from hushgrid.fleet.names import Peer, parse_peer, peer_name
+from hushgrid.fleet.register import Register
 from hushgrid.market.units import Index
-from hushgrid.wire.authority import CERTIFICATE_DAYS, key_pem, request_pem, requested_key
-from hushgrid.wire.config import DIRECTORY_FILE
-from hushgrid.wire.files import replace_file
-from hushgrid.wire.identity import CERTIFICATE_FILE, KEY_FILE, read_key
-from hushgrid.wire.names import parse_peer, peer_name
-from hushgrid.wire.provision import CONFIG_FILE
-from hushgrid.wire.register import Register
-from hushgrid.wire.world import Peer
+from hushgrid.system.errors import BadInput
+from hushgrid.system.files import replace_file
+from hushgrid.transport.config import CONFIG_FILE, DIRECTORY_FILE
 
 _REQUEST_FILE = "node.csr"
 

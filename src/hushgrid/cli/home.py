@@ -6,10 +6,10 @@ from pathlib import Path
 
 import msgspec
 
-from hushgrid.host.home import run_home
-from hushgrid.host.home_config import load_home
-from hushgrid.host.home_status import STATUS_FILE, HomeStatus, describe
-from hushgrid.market.errors import BadInput
+from hushgrid.services.home.config import load_home
+from hushgrid.services.home.home import run_home
+from hushgrid.services.home.status import STATUS_FILE, HomeStatus, describe
+from hushgrid.system.errors import BadInput
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

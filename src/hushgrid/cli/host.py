@@ -4,15 +4,15 @@ import argparse
 import pkgutil
 from pathlib import Path
 
-from hushgrid.host.config import HostConfig
-from hushgrid.host.drop_folder import DropFolder
-from hushgrid.host.equipment import Equipment
-from hushgrid.host.host import Host
-from hushgrid.host.journal import FileJournal
-from hushgrid.host.service import serve
-from hushgrid.market.errors import BadInput
-from hushgrid.wire.config import load_config
-from hushgrid.wire.world import Membership, Node, World
+from hushgrid.protocol.world import Membership, Node, World
+from hushgrid.services.host.config import HostConfig
+from hushgrid.services.host.equipment import Equipment
+from hushgrid.services.host.file_gateway import DropFolder
+from hushgrid.services.host.host import Host
+from hushgrid.services.host.journal import FileJournal
+from hushgrid.services.host.service import serve
+from hushgrid.system.errors import BadInput
+from hushgrid.transport.config import load_config
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -7,13 +7,12 @@ from datetime import UTC, datetime
 from pathlib import Path
 
 from hushgrid.cli.deployment import HOME_RATING_KW, Settings, creating, parse_rating
+from hushgrid.fleet.authority import CERTIFICATE_DAYS
+from hushgrid.fleet.register import Register
 from hushgrid.ledger.location import LedgerConfig
-from hushgrid.market.errors import BadInput
-from hushgrid.wire.authority import CERTIFICATE_DAYS
-from hushgrid.wire.config import check_timetable
-from hushgrid.wire.provision import CONFIG_FILE
-from hushgrid.wire.register import Register
-from hushgrid.wire.timetable import Timetable
+from hushgrid.market.timetable import Timetable, check_timetable
+from hushgrid.system.errors import BadInput
+from hushgrid.transport.config import CONFIG_FILE
 
 _ADDRESS = "127.0.0.1:7400"
 _DEADLINE_SHARE = 0.8

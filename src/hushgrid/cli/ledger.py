@@ -13,16 +13,16 @@ from hushgrid.ledger.backup import back_up, restore
 from hushgrid.ledger.chain import BrokenChain
 from hushgrid.ledger.export import csv_lines, jsonl_lines, write_parquet
 from hushgrid.ledger.location import open_ledger
-from hushgrid.ledger.member.config import Address, MemberConfig
-from hushgrid.ledger.member.supervisor import Supervisor
-from hushgrid.ledger.record import Record
 from hushgrid.ledger.source import locate, records_at
-from hushgrid.ledger.store import Conflict, Unavailable
-from hushgrid.market.errors import BadInput
-from hushgrid.wire.config import load_table
-from hushgrid.wire.files import new_file
-from hushgrid.wire.logs import log_to_stderr
-from hushgrid.wire.names import parse_address
+from hushgrid.protocol.ledger import Conflict, Unavailable
+from hushgrid.protocol.record import Record
+from hushgrid.system.addresses import parse_address
+from hushgrid.system.config import load_table
+from hushgrid.system.errors import BadInput
+from hushgrid.system.files import new_file
+from hushgrid.system.logs import log_to_stderr
+from hushgrid_etcd.config import Address, MemberConfig
+from hushgrid_etcd.supervisor import Supervisor
 
 _SOURCE = "a config with a [ledger] table (.toml), an export (.jsonl), a backup, or a SQLite ledger"
 _NOT_A_COORDINATOR = -1
@@ -67,7 +67,7 @@ def main(arguments: argparse.Namespace) -> int:
 
 
 def _init(arguments: argparse.Namespace) -> None:
-    from hushgrid.ledger.member.provision import provision  # a restarting member has no time for x509
+    from hushgrid_etcd.provision import provision
 
     folder: Path = arguments.folder
     try:

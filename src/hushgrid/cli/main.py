@@ -6,43 +6,68 @@ because a thousand hosts may be starting at once.
 
 import argparse
 import importlib
+import importlib.util
 import os
 import sys
+from types import ModuleType
+from typing import Literal, NamedTuple
 
-from hushgrid.market.errors import BadInput
+import hushgrid
+from hushgrid.system.errors import BadInput
+
+
+class Command(NamedTuple):
+    summary: str
+    extra: Literal["operator", "testbed"] | None
+    """What must be installed beyond what a home needs."""
+
 
 COMMANDS = {
-    "run": "play a scenario on a cluster of local processes",
-    "check": "hold a run against the promises",
-    "scenario": "make a realistic fleet",
-    "simulate": "replay seeded faults against a virtual clock and network",
-    "chaos": "run a seeded fault campaign against real processes",
-    "attack": "try to read homes' usage from a run's transcripts",
-    "init": "create a deployment and its enrolment authority",
-    "enroll": "issue, renew or revoke a node's keys",
-    "coordinator": "run a coordinator",
-    "host": "run a host",
-    "home": "run one home's agent",
-    "ledger": "run a ledger member, or export, back up, restore or verify a ledger",
-    "status": "show a running cluster's health",
-    "token": "make or revoke a token for a coordinator's console",
+    "run": Command("play a scenario on a cluster of local processes", "testbed"),
+    "check": Command("hold a run against the promises", "testbed"),
+    "scenario": Command("make a realistic fleet", "testbed"),
+    "simulate": Command("replay seeded faults against a virtual clock and network", "testbed"),
+    "chaos": Command("run a seeded fault campaign against real processes", "testbed"),
+    "attack": Command("try to read homes' usage from a run's transcripts", "testbed"),
+    "init": Command("create a deployment and its enrolment authority", "operator"),
+    "enroll": Command("issue, renew or revoke a node's keys", None),
+    "coordinator": Command("run a coordinator", "operator"),
+    "host": Command("run a host", None),
+    "home": Command("run one home's agent", None),
+    "ledger": Command("run a ledger member, or export, back up, restore or verify a ledger", "operator"),
+    "status": Command("show a running cluster's health", "operator"),
+    "token": Command("make or revoke a token for a coordinator's console", "operator"),
 }
+_SIGN_OF_EXTRA = {"operator": "fastapi", "testbed": "scipy"}
+
+
+def module_of(name: str) -> ModuleType:
+    extra = COMMANDS[name].extra
+    if extra and importlib.util.find_spec(_SIGN_OF_EXTRA[extra]) is None:
+        raise BadInput(f"this needs the {extra} extra: in hushgrid's folder, run pip install '.[{extra}]'")
+    package = "hushgrid_testbed" if extra == "testbed" else "hushgrid"
+    return importlib.import_module(f"{package}.cli.{name}")
 
 
 def main() -> int:
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # nodes are many, and none multiplies matrices
-    parser = argparse.ArgumentParser(prog="hushgrid", description="Clear a market without seeing any home.")
-    commands = parser.add_subparsers(dest="command", required=True, metavar="COMMAND")
-    for name, summary in COMMANDS.items():
-        command = commands.add_parser(name, help=summary, description=summary)
-        if sys.argv[1:2] == [name]:
-            module = importlib.import_module(f"hushgrid.cli.{name}")
-            module.add_arguments(command)
-    arguments = parser.parse_args()
     try:
-        return int(module.main(arguments))
+        return _run()
     except BadInput as error:
-        print(f"hushgrid {arguments.command}: {error}", file=sys.stderr)
+        print(f"hushgrid {sys.argv[1]}: {error}", file=sys.stderr)
         return 2
     except KeyboardInterrupt:
         return 130
+
+
+def _run() -> int:
+    parser = argparse.ArgumentParser(prog="hushgrid", description="Clear a market without seeing any home.")
+    parser.add_argument("--version", action="version", version=f"hushgrid {hushgrid.__version__}")
+    commands = parser.add_subparsers(dest="command", required=True, metavar="COMMAND")
+    for name, (summary, _) in COMMANDS.items():
+        command = commands.add_parser(name, help=summary, description=summary)
+        if sys.argv[1:2] == [name]:
+            module = module_of(name)
+            module.add_arguments(command)
+    arguments = parser.parse_args()
+    return int(module.main(arguments))

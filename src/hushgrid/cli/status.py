@@ -14,9 +14,9 @@ import httpx
 
 from hushgrid.console.board import Board
 from hushgrid.console.views import ClusterHealth, CoordinatorState, Refusal, Summary, power_text
-from hushgrid.coordinator.config import CoordinatorConfig
-from hushgrid.market.errors import BadInput
-from hushgrid.wire.config import load_config
+from hushgrid.services.coordinator.config import CoordinatorConfig
+from hushgrid.system.errors import BadInput
+from hushgrid.transport.config import load_config
 
 _TOKEN_VARIABLE = "HUSHGRID_TOKEN"
 _TIMEOUT_S = 10.0

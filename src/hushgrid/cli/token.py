@@ -9,10 +9,10 @@ import msgspec
 import tomlkit
 
 from hushgrid.console.settings import Role, mint_token, parse_http
-from hushgrid.coordinator.config import CoordinatorConfig
-from hushgrid.market.errors import BadInput
-from hushgrid.wire.config import load_config
-from hushgrid.wire.files import replace_file
+from hushgrid.services.coordinator.config import CoordinatorConfig
+from hushgrid.system.errors import BadInput
+from hushgrid.system.files import replace_file
+from hushgrid.transport.config import load_config
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -1,1 +1,1 @@
-"""The masked consensus protocol. No I/O."""
+"""The arithmetic of a pass: masks, running sums, roll call, ratio, recovery and certificate. No I/O."""

@@ -4,7 +4,7 @@ import numpy as np
 
 from hushgrid.consensus.certificate import Columns, canaries
 from hushgrid.consensus.masks import Masks
-from hushgrid.consensus.wiring import Wiring
+from hushgrid.fleet.wiring import Wiring
 from hushgrid.market.bids import Bids, Limits
 from hushgrid.market.ladder import Ladder
 from hushgrid.market.units import Ints

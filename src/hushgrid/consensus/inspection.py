@@ -17,10 +17,10 @@ from dataclasses import dataclass
 import numpy as np
 
 from hushgrid.consensus.certificate import Columns, canaries
+from hushgrid.consensus.recovery import Fact, Reports, Settlement
 from hushgrid.consensus.roll_call import Roll
 from hushgrid.consensus.rows import add_rows
-from hushgrid.consensus.settlement import Fact, Reports, Settlement
-from hushgrid.consensus.wiring import Graph
+from hushgrid.fleet.wiring import Graph
 from hushgrid.market.units import Flags, Index, Ints
 
 SHOWN = (Fact.MASS, Fact.OPEN_SENT, Fact.SECRET_SENT, Fact.OPEN_HEARD, Fact.SECRET_HEARD)

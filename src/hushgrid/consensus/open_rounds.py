@@ -14,9 +14,9 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from hushgrid.consensus.books import InBooks
-from hushgrid.consensus.graph import LAYERS
-from hushgrid.consensus.wiring import Side, Wiring
+from hushgrid.consensus.running_sums import InBooks
+from hushgrid.fleet.graph import LAYERS
+from hushgrid.fleet.wiring import Side, Wiring
 from hushgrid.market.units import Flags, Index, Ints
 
 

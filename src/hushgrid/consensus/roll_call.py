@@ -11,7 +11,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from hushgrid.consensus.wiring import Graph
+from hushgrid.fleet.wiring import Graph
 from hushgrid.market.units import Flags, Index, Ints
 
 MAY_SIT_OUT = 0.002

@@ -11,10 +11,10 @@ the newest that got through, and an edge is void only if every round was lost.
 
 import numpy as np
 
-from hushgrid.consensus.books import InBooks
 from hushgrid.consensus.masks import SECRET_ROUNDS, Masks
 from hushgrid.consensus.rows import add_rows, charge
-from hushgrid.consensus.wiring import Wiring
+from hushgrid.consensus.running_sums import InBooks
+from hushgrid.fleet.wiring import Wiring
 from hushgrid.market.units import Index, Ints
 
 

@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 from hushgrid.console.server import serve
-from hushgrid.market.errors import BadInput
+from hushgrid.system.errors import BadInput
 
 _NICENESS = 10
 _PARENT_CHECK_S = 0.2

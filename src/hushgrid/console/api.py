@@ -9,8 +9,8 @@ from hushgrid.console.board import Board
 from hushgrid.console.records import RECENT_RECORDS, Recent
 from hushgrid.console.replies import Answers, Slots, refusals
 from hushgrid.console.views import ClusterHealth, HistoryPage, ProblemCode, Schedule, Summary
-from hushgrid.ledger.record import Record
-from hushgrid.ledger.store import Unavailable
+from hushgrid.protocol.ledger import Unavailable
+from hushgrid.protocol.record import Record
 
 _DOUBTS: tuple[ProblemCode, ...] = ("ledger_unreachable", "ledger_diverged", "overdue")
 

@@ -20,7 +20,7 @@ from hushgrid.console.board import Board
 from hushgrid.console.metrics import ClusterMetrics
 from hushgrid.console.replies import bodies, refusal
 from hushgrid.console.settings import HttpConfig, split_listen
-from hushgrid.ledger.store import Unavailable
+from hushgrid.protocol.ledger import Unavailable
 
 _MAX_BODY_BYTES = 16_384
 _HEADERS = {

@@ -17,7 +17,7 @@ from hushgrid.console.replies import LongResponse, Slots, bodies, refusals
 from hushgrid.console.views import Verification
 from hushgrid.ledger.chain import BrokenChain, walk
 from hushgrid.ledger.export import csv_lines, write_parquet
-from hushgrid.ledger.store import LedgerReader, Unavailable
+from hushgrid.protocol.ledger import LedgerReader, Unavailable
 
 Format = Literal["csv", "parquet"]
 

@@ -16,8 +16,8 @@ from hushgrid.console.damage import Damage
 from hushgrid.console.diagnosis import Report, diagnose
 from hushgrid.console.records import RECENT_RECORDS, Records
 from hushgrid.console.views import ClusterHealth
-from hushgrid.coordinator.config import HEALTH_FILE, CoordinatorConfig
 from hushgrid.ledger.location import open_reader
+from hushgrid.services.coordinator.config import HEALTH_FILE, CoordinatorConfig
 
 POLL_S = 0.5
 

@@ -17,7 +17,7 @@ import uvicorn
 from starlette.types import Scope
 from uvicorn.protocols.http.h11_impl import H11Protocol
 
-from hushgrid.wire.places import Places
+from hushgrid.transport.places import Places
 
 _STRANGERS = 1024
 _TOKEN_HOLDERS = 512

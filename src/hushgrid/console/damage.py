@@ -6,7 +6,7 @@ from itertools import takewhile
 
 from hushgrid.ledger.chain import BrokenChain, last, walk
 from hushgrid.ledger.scrub import Scrub
-from hushgrid.ledger.store import ReportingReader, Unavailable
+from hushgrid.protocol.ledger import ReportingReader, Unavailable
 
 
 class Damage:

@@ -20,9 +20,9 @@ from hushgrid.console.views import (
     explain,
     power_text,
 )
-from hushgrid.coordinator.health import TOO_SLOW, Health
-from hushgrid.ledger.record import Record
-from hushgrid.wire.timetable import Timetable
+from hushgrid.market.timetable import Timetable
+from hushgrid.protocol.coordinator.health import TOO_SLOW, Health
+from hushgrid.protocol.record import Record
 
 SILENT_AFTER_S = 10.0
 """A coordinator reports a few times a second."""

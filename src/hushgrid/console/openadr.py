@@ -17,8 +17,8 @@ from fastapi.responses import JSONResponse
 from hushgrid.console.access import GRANT_S, Keyring
 from hushgrid.console.api import Archive
 from hushgrid.console.replies import refusals
-from hushgrid.ledger.record import Record
-from hushgrid.wire.timetable import Timetable
+from hushgrid.market.timetable import Timetable
+from hushgrid.protocol.record import Record
 
 PROGRAM_ID = "clearing-price"
 STALE_PAYLOAD = "HUSHGRID_STALE"

@@ -12,8 +12,8 @@ from dataclasses import dataclass, replace
 from functools import lru_cache
 from itertools import pairwise
 
-from hushgrid.ledger.record import Record
-from hushgrid.ledger.store import LedgerReader, Unavailable
+from hushgrid.protocol.ledger import LedgerReader, Unavailable
+from hushgrid.protocol.record import Record
 
 RECENT_RECORDS = 288
 _BLOCK_RECORDS = 96  # fewer than the recent ones, so a block that starts before those is complete

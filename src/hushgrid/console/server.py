@@ -16,12 +16,12 @@ from hushgrid.console.app import build_app
 from hushgrid.console.board import POLL_S, Board
 from hushgrid.console.connections import Server
 from hushgrid.console.settings import HttpConfig, parse_http, split_listen
-from hushgrid.coordinator.config import CoordinatorConfig
-from hushgrid.market.errors import BadInput
-from hushgrid.wire.config import load_config
-from hushgrid.wire.files import Watch
-from hushgrid.wire.logs import log_to_stderr
-from hushgrid.wire.process import allow_open_files
+from hushgrid.services.coordinator.config import CoordinatorConfig
+from hushgrid.system.errors import BadInput
+from hushgrid.system.files import Watch
+from hushgrid.system.logs import log_to_stderr
+from hushgrid.system.process import allow_open_files
+from hushgrid.transport.config import load_config
 
 _BACKLOG = 4096
 

@@ -14,7 +14,7 @@ from typing import Annotated, Any, Literal
 
 import msgspec
 
-from hushgrid.market.errors import BadInput
+from hushgrid.system.errors import BadInput
 
 Role = Literal["operator", "viewer", "metrics", "openadr"]
 """An operator may read everything. A viewer may not export or verify. The others reach one feed each."""

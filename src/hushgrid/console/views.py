@@ -8,7 +8,7 @@ from typing import Literal, Self
 
 from pydantic import BaseModel, ConfigDict
 
-from hushgrid.ledger.record import Record
+from hushgrid.protocol.record import Record
 
 ProblemCode = Literal[
     "ledger_unreachable",

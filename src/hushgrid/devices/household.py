@@ -17,9 +17,9 @@ from dataclasses import dataclass, field
 import msgspec
 import numpy as np
 
-from hushgrid.devices.model import Outlook, Segment, fixed, limits_kw, to_bids
-from hushgrid.devices.port import Command, DeviceProblem, Port
-from hushgrid.devices.prices import PriceMemory
+from hushgrid.devices.adapters.port import Command, DeviceProblem, Port
+from hushgrid.devices.models.model import Outlook, Segment, fixed, limits_kw, to_bids
+from hushgrid.devices.models.prices import PriceMemory
 from hushgrid.market.bids import Bids
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.units import Index

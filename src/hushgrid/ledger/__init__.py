@@ -1,1 +1,1 @@
-"""The record of each interval, its hash chain, and where it is kept."""
+"""Where records are kept: SQLite and etcd."""

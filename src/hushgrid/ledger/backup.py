@@ -12,10 +12,10 @@ from contextlib import closing
 from pathlib import Path
 
 from hushgrid.ledger.chain import last, linked, walk
-from hushgrid.ledger.record import Record
 from hushgrid.ledger.sqlite import SqliteReader, write_database
-from hushgrid.ledger.store import Conflict, Ledger
-from hushgrid.wire.files import new_file
+from hushgrid.protocol.ledger import Conflict, Ledger
+from hushgrid.protocol.record import Record
+from hushgrid.system.files import new_file
 
 _LEAD_WAIT_S = 5.0
 """Longer than a dead leader's lease."""

@@ -6,8 +6,8 @@ newest record, shows that its end has not been cut off or rewritten.
 
 from collections.abc import Iterable, Iterator
 
-from hushgrid.ledger.record import Record
-from hushgrid.ledger.store import Damaged, LedgerReader
+from hushgrid.protocol.ledger import Damaged, LedgerReader
+from hushgrid.protocol.record import Record
 
 _PAGE_RECORDS = 256
 

@@ -28,9 +28,9 @@ import httpx
 from hushgrid.ledger.gateway import Gateway, client_context, encoded, http_client
 from hushgrid.ledger.lease import GRACE_S, Lease, exists
 from hushgrid.ledger.location import LedgerConfig
-from hushgrid.ledger.record import Record, parse_record
-from hushgrid.ledger.store import Conflict, Damaged, Unavailable
 from hushgrid.ledger.stored import EMPTY, Fetch, Head, read_checked, read_newest
+from hushgrid.protocol.ledger import Conflict, Damaged, Unavailable
+from hushgrid.protocol.record import Record, parse_record
 
 T = TypeVar("T")
 

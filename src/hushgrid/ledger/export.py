@@ -14,7 +14,7 @@ import msgspec
 import numpy as np
 
 from hushgrid.ledger.chain import BrokenChain
-from hushgrid.ledger.record import BadRecord, Record, pack_agents, parse_record
+from hushgrid.protocol.record import BadRecord, Record, pack_agents, parse_record
 
 _COLUMNS = {
     "interval": "int64",

@@ -15,8 +15,8 @@ from typing import Any
 import httpx
 import msgspec
 
-from hushgrid.ledger.store import Unavailable
-from hushgrid.market.errors import BadInput
+from hushgrid.protocol.ledger import Unavailable
+from hushgrid.system.errors import BadInput
 
 _PAUSE_BETWEEN_LAPS_S = 0.05
 _FINAL_CODES = {3, 5, 7, 8, 9, 16}

@@ -12,7 +12,7 @@ import time
 from contextlib import suppress
 
 from hushgrid.ledger.gateway import Gateway, Refused
-from hushgrid.ledger.store import Unavailable
+from hushgrid.protocol.ledger import Unavailable
 
 TTL_S = 2
 GRACE_S = 0.6

@@ -9,7 +9,7 @@ from typing import Literal
 
 import msgspec
 
-from hushgrid.ledger.store import Ledger, ReportingReader
+from hushgrid.protocol.ledger import Ledger, ReportingReader
 
 
 class LedgerConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

@@ -4,7 +4,7 @@ import time
 from collections.abc import Callable, Iterator
 from itertools import islice
 
-from hushgrid.ledger.record import Record
+from hushgrid.protocol.record import Record
 
 _STEP_RECORDS = 64
 _STEP_EVERY_S = 0.5

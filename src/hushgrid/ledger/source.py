@@ -7,9 +7,9 @@ from pathlib import Path
 from hushgrid.ledger.chain import linked, walk
 from hushgrid.ledger.export import from_jsonl
 from hushgrid.ledger.location import LedgerConfig, LedgerFile, open_reader
-from hushgrid.ledger.record import Record
-from hushgrid.market.errors import BadInput
-from hushgrid.wire.config import load_table
+from hushgrid.protocol.record import Record
+from hushgrid.system.config import load_table
+from hushgrid.system.errors import BadInput
 
 _SQLITE_MAGIC = b"SQLite format 3\0"
 

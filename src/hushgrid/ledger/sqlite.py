@@ -23,10 +23,10 @@ from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
-from hushgrid.ledger.record import Record, parse_record
-from hushgrid.ledger.store import Conflict, Damaged, Unavailable
 from hushgrid.ledger.stored import EMPTY, Fetch, Head, read_checked, read_newest
-from hushgrid.wire.files import replace_file, sync
+from hushgrid.protocol.ledger import Conflict, Damaged, Unavailable
+from hushgrid.protocol.record import Record, parse_record
+from hushgrid.system.files import replace_file, sync
 
 log = logging.getLogger(__name__)
 

@@ -8,8 +8,8 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import NamedTuple
 
-from hushgrid.ledger.record import BadRecord, NewerRecord, Record, parse_record
-from hushgrid.ledger.store import Damaged, NeedsUpgrade
+from hushgrid.protocol.ledger import Damaged, NeedsUpgrade
+from hushgrid.protocol.record import BadRecord, NewerRecord, Record, parse_record
 
 Fetch = Callable[[int, int], list[bytes]]
 """The bodies from one interval up to another, as they were when the head was read."""

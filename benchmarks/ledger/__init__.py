@@ -1,0 +1,1 @@
+"""The ledger's size, and etcd under faults."""

@@ -1,0 +1,235 @@
+"""Attacks the real protocol in the simulator, on at least 10,000 victims of each class for each attacker.
+
+    .venv/bin/python benchmarks/privacy.py > docs/privacy-results.md     about ten hours of CPU
+    .venv/bin/python benchmarks/privacy.py --scale 0.05 controls standard
+
+Exits 1 if an attack gains, or a control fails. The studies that are not `promised` look for where privacy
+ends, and do not count towards that.
+"""
+
+import argparse
+import logging
+import math
+import os
+import sys
+from collections.abc import Iterator
+from concurrent.futures import Executor, ProcessPoolExecutor
+from dataclasses import dataclass, replace
+from functools import partial
+
+os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+
+from hushgrid.protocol.coordinator.tuning import Tuning
+from hushgrid_testbed.attack import plots, report
+from hushgrid_testbed.attack.coalitions import OPERATOR
+from hushgrid_testbed.attack.controls import CONTROLS, no_masks, run_control, weakened
+from hushgrid_testbed.attack.rehearsal import Rehearsal
+from hushgrid_testbed.attack.swap import ALLOWED_AUC, Trials, held_out_auc, swap_trials
+from hushgrid_testbed.attack.trial import Effort, Scores
+from hushgrid_testbed.attack.victims import ALONE, CRASHED, LARGEST, ORDINARY, STALLED
+from hushgrid_testbed.faults.injection import Faults
+from hushgrid_testbed.scenario.generate import STANDARD_FAULTS
+
+LOSSY = Faults(loss=0.01, duplicate=0.01, reorder=0.01)
+ALONE_BY_OPERATOR = Effort((OPERATOR,), classes=(ALONE,))
+
+
+@dataclass(frozen=True)
+class Study:
+    title: str
+    rehearsal: Rehearsal
+    fleets: int
+    promised: bool = True
+
+
+def alone(homes: int, intervals: int, plot: object, effort: Effort = ALONE_BY_OPERATOR) -> Rehearsal:
+    return Rehearsal(homes, intervals, hosts=8, plot=plot, effort=effort)
+
+
+STUDIES = {
+    "standard": Study(
+        "Under the standard faults",
+        Rehearsal(
+            6000, 2, faults=STANDARD_FAULTS, effort=Effort(unions=6, classes=(ORDINARY, CRASHED, STALLED))
+        ),
+        fleets=100,
+    ),
+    "largest": Study(
+        "The largest 1% of consumers, under the standard faults",
+        Rehearsal(10_000, 1, faults=STANDARD_FAULTS, effort=Effort(unions=2, classes=(LARGEST,))),
+        fleets=220,
+    ),
+    "rounds": Study(
+        "Homes that crash in each round: 6% of the fleet in each interval",
+        Rehearsal(
+            6000,
+            2,
+            faults=LOSSY,
+            plot=plots.crashes_in_each_round,
+            effort=Effort(unions=5, classes=(CRASHED,)),
+        ),
+        fleets=36,
+    ),
+    "late": Study(
+        "A host stalls for 4 s in mid-pass, and wakes late",
+        Rehearsal(
+            6000,
+            2,
+            12,
+            4,
+            LOSSY,
+            plot=plots.host_wakes_late,
+            effort=Effort(unions=6, classes=(plots.WAKES_LATE,)),
+        ),
+        fleets=30,
+    ),
+    "day": Study(
+        "The same victims and coalitions for 288 intervals",
+        Rehearsal(2000, 288, 8, faults=LOSSY, effort=Effort(victims=400, unions=2, classes=(ORDINARY,))),
+        fleets=6,
+    ),
+    "alone": Study(
+        "The only home that crashes, at any moment",
+        alone(3000, 24, plots.one_crashes, Effort(unions=1, classes=(ALONE,))),
+        fleets=480,
+    ),
+    "alone-10000": Study(
+        "The same in a larger fleet, against the largest coalitions",
+        alone(10_000, 24, plots.one_crashes, Effort(("random 30%", "random 50%"), classes=(ALONE,))),
+        fleets=480,
+    ),
+    "gossip": Study(
+        "Gossip, four neighbours a round, with crashes in each round",
+        Rehearsal(
+            3000,
+            2,
+            faults=LOSSY,
+            tuning=Tuning(fanout=4),
+            plot=plots.crashes_in_each_round,
+            effort=Effort(unions=6, classes=(ORDINARY, CRASHED)),
+        ),
+        fleets=20,
+    ),
+    "storm": Study(
+        "30% of messages lost and 20% of homes crashing",
+        Rehearsal(3000, 4, faults=Faults(loss=0.3, agent_churn=0.2), effort=Effort(classes=(CRASHED,))),
+        fleets=20,
+        promised=False,
+    ),
+    "delayed": Study(
+        "A host's wills are held up in the network until it has been evicted",
+        Rehearsal(
+            3000, 4, 12, 4, LOSSY, plot=plots.wills_delayed, effort=Effort(classes=(plots.WILL_DELAYED,))
+        ),
+        fleets=10,
+        promised=False,
+    ),
+    **{
+        f"large-alone-{homes}": Study(
+            f"One of the largest of {homes:,} homes crashes alone, between scouting and the exact pass",
+            alone(
+                homes, 12, plots.a_large_one_crashes, Effort((OPERATOR,), classes=(f"{LARGEST}, {ALONE}",))
+            ),
+            fleets=100,
+            promised=False,
+        )
+        for homes in (3000, 20_000)
+    },
+    **{
+        f"missing-{homes}": Study(
+            f"One home of {homes:,} is missing from one interval, and none from those beside it",
+            alone(homes, 25, plots.one_is_missing),
+            fleets=80,
+            promised=False,
+        )
+        for homes in (200, 1000)
+    },
+    **{
+        f"retry-{homes}": Study(
+            f"One home of {homes:,} crashes between two exact totals",
+            alone(homes, 8, plots.one_crashes_before_a_retry),
+            fleets=fleets,
+            promised=False,
+        )
+        for homes, fleets in ((1000, 10), (5000, 60))
+    },
+}
+SWAPS = Rehearsal(6000, 2, faults=STANDARD_FAULTS, effort=Effort(unions=25))
+SWAP_FLEETS = 9
+
+
+def study(pool: Executor, chosen: Study, scale: float) -> Iterator[str]:
+    scores, rehearsal, fleets = Scores(), chosen.rehearsal, math.ceil(scale * chosen.fleets)
+    for part in pool.map(rehearsal.attack, range(fleets)):
+        scores.add(part)
+    outcomes = list(report.attack_outcomes(scores, Scores()))
+    yield f"## {chosen.title}\n"
+    yield f"{fleets} fleets of {rehearsal.homes:,} homes. Intervals in each: {rehearsal.intervals}.\n"
+    yield from report.worst_attacks(each for each in outcomes if not by_moment(each.victim_class))
+    if len(exposures := list(report.exposure_table(scores))) > 2:
+        yield from ("", *exposures)
+    if chosen.promised:
+        yield from (f"\nFAILED: {outcome.attack}" for outcome in outcomes if not outcome.passed)
+
+
+def by_moment(victims: str) -> bool:
+    return victims.startswith(f"{CRASHED} ")
+
+
+def controls(pool: Executor, scale: float) -> Iterator[str]:
+    outcomes = []
+    for name in CONTROLS:
+        scores = Scores()
+        for tallies in pool.map(
+            partial(run_control, name, homes=6000, unions=10), range(math.ceil(8 * scale))
+        ):
+            scores.add(Scores(tallies))
+        outcomes += report.control_outcomes(name, scores.tallies)
+    yield from ("## Controls\n", *report.control_table(outcomes))
+
+
+def unmasked_swaps(seed: int) -> Trials:
+    with weakened(no_masks):
+        return swap_trials(replace(SWAPS, faults=LOSSY), seed)
+
+
+def swaps(pool: Executor, scale: float) -> Iterator[str]:
+    rows, half = (
+        [["masks", "training trials", "held-out trials", "AUC", "verdict"]],
+        math.ceil(SWAP_FLEETS * scale),
+    )
+    for masks, play, fleets in (("real", partial(swap_trials, SWAPS), half), ("off", unmasked_swaps, 1)):
+        parts = list(pool.map(play, range(2 * fleets)))
+        training, held_out = Trials.join(parts[:fleets]), Trials.join(parts[fleets:])
+        auc = held_out_auc(training, held_out)
+        verdict = "can't tell" if auc <= ALLOWED_AUC else "tells"
+        sizes = (f"{len(trials.swapped):,}" for trials in (training, held_out))
+        rows.append(
+            [masks, *sizes, f"{auc:.3f}", verdict if (verdict == "tells") == (masks == "off") else "FAILED"]
+        )
+    yield from ("## Exchanging two homes' bids\n", *report.table(rows))
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    everything = ["controls", "swaps", *STUDIES]
+    parser.add_argument("studies", nargs="*", default=everything, help=f"any of {', '.join(everything)}")
+    parser.add_argument("--scale", type=float, default=1.0, help="multiplies the number of fleets")
+    parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
+    arguments, failed = parser.parse_args(), False
+    if unknown := set(arguments.studies) - set(everything):
+        parser.error(f"no such study: {', '.join(sorted(unknown))}")
+    print(
+        "# Privacy: every result\n\nWritten by `benchmarks/privacy.py`. [privacy.md](privacy.md) explains it."
+    )
+    with ProcessPoolExecutor(arguments.jobs, initializer=logging.disable) as pool:
+        for name in arguments.studies:
+            part = {"controls": controls, "swaps": swaps}.get(name)
+            lines = list(part(pool, arguments.scale) if part else study(pool, STUDIES[name], arguments.scale))
+            failed |= any("FAILED" in line for line in lines)
+            print("", *lines, sep="\n", flush=True)
+    return int(failed)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

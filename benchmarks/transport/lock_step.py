@@ -1,0 +1,154 @@
+"""One pass of the real `consensus` code in lock-step, with no messages and no clock, so that it is cheap.
+
+The graph is drawn for the fleet's real hosts. Then all agents are seated on one host, where an edge has the
+same position at both ends and a round is a few array operations. The books can be settled and certified
+after any round without disturbing them, so one pass shows the whole course of its error.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from hushgrid.consensus.certificate import Columns, Totals, certify
+from hushgrid.consensus.inputs import inputs
+from hushgrid.consensus.masks import DECAY_BITS, FIRST_MASK_BITS, KEY_BYTES, SECRET_ROUNDS, Masks
+from hushgrid.consensus.open_rounds import Gather, Gossip, OpenRounds
+from hushgrid.consensus.recovery import Fact, Reports, Settlement
+from hushgrid.consensus.roll_call import call_roll
+from hushgrid.consensus.secret_rounds import SecretRounds
+from hushgrid.fleet.fleet import Fleet
+from hushgrid.fleet.graph import draw_edges
+from hushgrid.fleet.wiring import Graph, Wiring
+from hushgrid.market.bids import Bids
+from hushgrid.market.ladder import Ladder
+from hushgrid.market.units import UNITS_PER_KW, Flags, Floats, Index, Ints
+from hushgrid_testbed.check.central import Curves, Optimum, solve
+from hushgrid_testbed.scenario.generate import PRICE_CAP, PRICE_FLOOR, Recipe, ring_of_layers, sample_bids
+from hushgrid_testbed.scenario.placement import spread
+from hushgrid_testbed.simulator.cluster import make_fleet
+
+
+@dataclass(frozen=True)
+class Case:
+    homes: int
+    hosts: int
+    fanout: int = 4
+    diameter: int | None = None
+    loss: float = 0.0
+    stalled_hosts: int = 0
+    """They miss the roll call."""
+    mask_bits: int = FIRST_MASK_BITS
+    decay_bits: int = DECAY_BITS
+    probes: int = 1
+    canaries: int = 16
+    seed: int = 0
+
+
+def sample_market(homes: int, hosts: int, seed: int, diameter: int | None = None) -> tuple[Fleet, Bids]:
+    """The fleet and first interval that `hushgrid scenario` makes."""
+    recipe = Recipe(homes, intervals=1, seed=seed)
+    generator = np.arange(homes + recipe.generators) >= homes
+    links = None if diameter is None else ring_of_layers(hosts, diameter)
+    fleet = make_fleet(generator, spread(generator, hosts), PRICE_FLOOR, PRICE_CAP, seed, links=links)
+    return fleet, next(sample_bids(recipe))
+
+
+def curves_of(bids: Bids) -> Curves:
+    return Curves(bids.p_max_kw, bids.p_min_kw, bids.price_lo, bids.price_hi)
+
+
+def optimum_of(bids: Bids) -> Optimum:
+    optimum = solve(curves_of(bids), PRICE_FLOOR, PRICE_CAP)
+    assert isinstance(optimum, Optimum)
+    return optimum
+
+
+class _SizedMasks(Masks):
+    def __init__(self, key: bytes, case: Case) -> None:
+        super().__init__(key)
+        self._case = case
+
+    def for_round(self, round_number: int, edges: slice, columns: int) -> Ints:
+        bits = max(0, self._case.mask_bits - self._case.decay_bits * round_number)
+        return self._uniform(edges.stop - edges.start, columns) >> (63 - bits)
+
+
+class LockStep:
+    """Constructing it plays the secret rounds, the roll call and the wills. `step` plays an open round."""
+
+    def __init__(self, case: Case, bids: Bids | None = None) -> None:
+        self.case, self.draw, self.rounds = case, np.random.default_rng(case.seed), 0
+        self.fleet, sampled = sample_market(case.homes, case.hosts, case.seed, case.diameter)
+        bids = bids or sampled
+        edges, seated = draw_edges(self.fleet), replace(self.fleet, hosts=1, host=0 * self.fleet.host)
+        self._graph, wiring = Graph(seated, edges), Wiring(seated, edges, 0)
+        self._pass_id = int(self.draw.integers(2**62))
+        self._columns = replace(Columns.of(case.probes, 1, self.fleet.agents), canaries=case.canaries)
+        masks = _SizedMasks(self.draw.bytes(KEY_BYTES), case)
+        ladder = Ladder(optimum_of(bids).middle + np.arange(case.probes), exact=True)
+        self.inputs = inputs(bids, self.fleet.limits, wiring, ladder, self._columns, self._pass_id, masks)
+        self.alive = self.fleet.host >= case.stalled_hosts
+        secret = SecretRounds(wiring, self.inputs.copy(), masks)
+        for round_number in range(SECRET_ROUNDS):
+            arriving = self._arriving(self.alive[edges.src])
+            secret.begin()
+            totals = secret.push(slice(0, len(wiring.out)))
+            secret.hear(round_number, arriving, totals[arriving])
+            if not round_number:
+                self.first_sent = totals
+        self.roll = roll = call_roll(self._graph, self.alive, secret.heard.round, self._pass_id)
+        self.wills, self.secret_sent = secret.close(roll.counted, roll.counted)
+        self._secret_books = {Fact.SECRET_SENT: self.secret_sent, Fact.SECRET_HEARD: secret.heard.total}
+        self.alive = roll.present.copy()
+        self._will_held = np.zeros(len(self._graph), np.bool_)
+        self._will_held[self._arriving(roll.counted >= 0)] = True
+        weights: Gossip | Gather = Gossip(case.fanout, roll.counted >= 0)
+        if not case.fanout:
+            weights = Gather(roll.route, roll.depth.max() - roll.depth)
+        mass = np.column_stack([self.wills, np.full(len(self.wills), self._columns.weight_unit)])
+        self.open = OpenRounds(wiring, mass, weights)
+
+    def step(self) -> None:
+        arriving = self._arriving(self.open.push(self.rounds, self.alive))
+        self.open.hear(self.rounds, arriving, self.open.sent.take(arriving, axis=0))
+        self.rounds += 1
+
+    def crash(self, agents: Sequence[int] | Ints, leaving_wills: bool = True) -> None:
+        self.alive[agents] = False
+        self._will_held[self._graph.out_of.of_all(np.asarray(agents))] &= leaving_wills
+
+    def device_errors_kw(self) -> Floats:
+        """By live device and column: its own ratio times the head count, less the truth, unsettled."""
+        mass, present = self.open.mass[self.alive], self.roll.present
+        in_play = float(present.sum()) * self._columns.weight_unit
+        return (mass[:, :-1] * (in_play / mass[:, -1:]) - self.inputs[present].sum(axis=0)) / UNITS_PER_KW
+
+    def totals(self, settled: bool = True) -> tuple[Totals, Floats]:
+        """What the coordinator would certify now, and the true error at each probe."""
+        settlement = self._settle()
+        read, correction = settlement.sums()
+        counted = np.flatnonzero(settlement.participants if settled else self.roll.present).astype(np.int32)
+        totals = certify(self._columns, self._pass_id, counted, read, correction * settled)
+        truth_kw = self.inputs[counted, : self.case.probes].sum(axis=0) / UNITS_PER_KW
+        return totals, totals.at_probes_kw - truth_kw
+
+    def _settle(self) -> Settlement:
+        graph, rounds = self._graph, self.open
+        sending, hearing = self.alive[graph.src], self.alive[graph.dst]
+        sent, heard = np.where(sending, rounds.changed, -1), np.where(hearing, rounds.heard.round, -1)
+        weight = rounds.mass[:, -1].astype(np.float32)
+        reports = Reports(self.alive, weight, sent, heard, self._will_held & hearing)
+        settlement = Settlement(graph, self.roll, reports, self._columns, gossip=self.case.fanout > 0)
+        books = {Fact.MASS: rounds.mass, Fact.OPEN_SENT: rounds.sent, Fact.OPEN_HEARD: rounds.heard.total}
+        books |= self._secret_books
+        for fact, about in settlement.questions().items():
+            rows = self.wills[graph.src[about]] if fact is Fact.WILL else books[fact][about]
+            settlement.hand_in(fact, about, rows)
+        return settlement
+
+    def _arriving(self, sending: Flags) -> Index:
+        if not self.alive.all():
+            sending = sending & self.alive[self._graph.src] & self.alive[self._graph.dst]
+        edges = np.flatnonzero(sending)
+        return edges[self.draw.random(len(edges)) >= self.case.loss] if self.case.loss else edges

@@ -1,0 +1,187 @@
+"""The settlement: one exact correction for everything that went wrong in the open rounds.
+
+The mass that live devices hold differs from the participants' total by
+- what is on edges to or from a silent device, or left on a *cut* edge between live ones (open books);
+- the will of each silent device that is *recovered*;
+- the secret flow to and from each device that is *evicted* (secret books).
+
+A silent device with no will in live hands is evicted. So is any silent neighbour of an evicted device,
+unless the secret book between them is already in hand. The secret books inside an evicted group are never
+shown, and they, with the debt of the member that left no will, are what hides it.
+
+Facts are asked for one edge at a time and never go out of date. A device that fails to answer is silent
+from then on, which adds questions for its neighbours: the settlement extends, and never restarts.
+"""
+
+from dataclasses import dataclass
+from enum import IntEnum
+
+import numpy as np
+
+from hushgrid.consensus.certificate import Columns
+from hushgrid.consensus.roll_call import Roll
+from hushgrid.fleet.graph import LAYERS
+from hushgrid.fleet.wiring import Graph
+from hushgrid.market.units import Flags, Index, Ints
+
+
+class Fact(IntEnum):
+    MASS = 0  # by agent; the rest are by edge
+    OPEN_SENT = 1
+    SECRET_SENT = 2
+    OPEN_HEARD = 3
+    SECRET_HEARD = 4
+    WILL = 5
+
+    @property
+    def at_sender(self) -> bool:
+        return self in (Fact.OPEN_SENT, Fact.SECRET_SENT)
+
+    @property
+    def secret(self) -> bool:
+        return self in (Fact.SECRET_SENT, Fact.SECRET_HEARD)
+
+    def width(self, columns: Columns) -> int:
+        """Only the rows of the open rounds carry a weight."""
+        return columns.secret if self.secret or self is Fact.WILL else columns.open
+
+
+_SIGNS = {Fact.OPEN_SENT: 1, Fact.SECRET_SENT: 1, Fact.OPEN_HEARD: -1, Fact.SECRET_HEARD: -1, Fact.WILL: 1}
+
+
+@dataclass(frozen=True, eq=False)
+class Reports:
+    """All hosts' reports, by agent and by edge."""
+
+    alive: Flags
+    weight: np.ndarray
+    sent: np.ndarray
+    heard: np.ndarray
+    wills: Flags
+
+    @classmethod
+    def blank(cls, graph: Graph) -> "Reports":
+        agents, edges = graph.fleet.agents, len(graph)
+        sent, heard = np.full((2, edges), -1, np.int16)
+        return cls(np.zeros(agents, bool), np.zeros(agents, np.float32), sent, heard, np.zeros(edges, bool))
+
+
+class Settlement:
+    def __init__(self, graph: Graph, roll: Roll, reports: Reports, columns: Columns, gossip: bool) -> None:
+        self._graph, self._roll, self._reports = graph, roll, reports
+        self._columns, self._gossip = columns, gossip
+        self._live = roll.present & reports.alive
+        self.evicted = np.zeros_like(self._live)
+        self._known = {fact: np.zeros(max(len(graph), len(self._live)), bool) for fact in Fact}
+        self._handed_in: dict[Fact, list[tuple[Index, Ints]]] = {fact: [] for fact in Fact}
+        self._needed: dict[Fact, Index] = {}
+        # Mass that gossip sent in its last turn on an edge is already at the agreed ratio.
+        behind = (reports.sent >= 0) & (reports.heard < reports.sent)
+        if gossip:
+            behind &= (reports.heard < 0) | (reports.heard < reports.sent - LAYERS)
+        self._behind = np.flatnonzero(behind).astype(np.int32)
+
+    @property
+    def participants(self) -> Flags:
+        return self._roll.present & ~self.evicted
+
+    @property
+    def live(self) -> Flags:
+        """The devices that have answered everything so far."""
+        return self._live
+
+    def questions(self) -> dict[Fact, Index]:
+        """What is still to be asked, given who is silent now. The settlement is done when that is nothing."""
+        graph, live, reports = self._graph, self._live, self._reports
+        silent = np.flatnonzero(self._roll.present & ~live)
+        leaving, entering = (self._counted(side.of_all(silent)) for side in (graph.out_of, graph.into))
+        wills = self._wills(leaving)
+        self._evict(silent, wills, leaving)
+        cut = self._behind[live[graph.src[self._behind]] & live[graph.dst[self._behind]]]
+        sent = np.concatenate([entering[live[graph.src[entering]]], cut])
+        heard = np.concatenate([leaving[live[graph.dst[leaving]]], cut])
+        self._needed = {
+            Fact.MASS: self._readers(),
+            Fact.OPEN_SENT: sent[reports.sent[sent] >= 0],
+            Fact.SECRET_SENT: entering[
+                self.evicted[graph.dst[entering]] & ~self.evicted[graph.src[entering]]
+            ],
+            Fact.OPEN_HEARD: heard[reports.heard[heard] >= 0],
+            Fact.SECRET_HEARD: leaving[self.evicted[graph.src[leaving]] & ~self.evicted[graph.dst[leaving]]],
+            Fact.WILL: wills[~self.evicted[graph.src[wills]]],
+        }
+        return {fact: needed[~self._known[fact][needed]] for fact, needed in self._needed.items()}
+
+    def stripped(self) -> int:
+        """How many live devices have only evicted neighbours left. They would refuse, and be evicted too."""
+        graph, secret = self._graph, (Fact.SECRET_SENT, Fact.SECRET_HEARD)
+        asked = np.concatenate([self.holders(fact, self._needed[fact]) for fact in secret])
+        agents, lost = np.unique(asked[self._live[asked]], return_counts=True)
+        agents, lost = agents[lost >= 2], lost[lost >= 2]  # the roll call left each with at least two
+        leaving, entering = (self._counted(side.of_all(agents)) for side in (graph.out_of, graph.into))
+        ends = np.searchsorted(agents, np.concatenate([graph.src[leaving], graph.dst[entering]]))
+        return int((np.bincount(ends, minlength=len(agents)) == lost).sum())
+
+    def holders(self, fact: Fact, about: Index) -> Index:
+        if fact is Fact.MASS:
+            return about
+        return (self._graph.src if fact.at_sender else self._graph.dst)[about]
+
+    def hand_in(self, fact: Fact, about: Index, rows: Ints) -> None:
+        self._known[fact][about] = True
+        self._handed_in[fact].append((about, rows))
+
+    def unanswered(self, fact: Fact, about: Index) -> None:
+        self._live[self.holders(fact, about[~self._known[fact][about]])] = False
+
+    def sums(self) -> tuple[Ints, Ints]:
+        """The readers' mass, and the correction C."""
+        correction = np.zeros(self._columns.open, np.int64)
+        for fact, sign in _SIGNS.items():
+            correction += sign * self._sum(fact)
+        correction[-1] += len(self._needed[Fact.WILL]) * self._columns.weight_unit
+        return self._sum(Fact.MASS), correction
+
+    def counted_rows(self, fact: Fact) -> tuple[Index, Ints]:
+        """What was handed in and went into the sums: its agents or edges, and their rows."""
+        if not self._handed_in[fact]:
+            return np.empty(0, np.int32), np.empty((0, fact.width(self._columns)), np.int64)
+        needed = np.zeros_like(self._known[fact])
+        needed[self._needed[fact]] = True
+        about, rows = (np.concatenate(parts) for parts in zip(*self._handed_in[fact], strict=True))
+        return about[needed[about]], rows[needed[about]]
+
+    def _sum(self, fact: Fact) -> Ints:
+        total = np.zeros(self._columns.open, np.int64)
+        total[: fact.width(self._columns)] = self.counted_rows(fact)[1].sum(axis=0)
+        return total
+
+    def _counted(self, edges: Index) -> Index:
+        return edges[self._roll.counted[edges] >= 0]
+
+    def _wills(self, leaving: Index) -> Index:
+        """For each silent device that left a will, one edge that has it: if possible, one already asked."""
+        in_hand = self._known[Fact.WILL][leaving]
+        held = self._reports.wills[leaving] & self._live[self._graph.dst[leaving]]
+        edges = np.concatenate([leaving[in_hand], leaving[held]])
+        return edges[np.unique(self._graph.src[edges], return_index=True)[1]]
+
+    def _evict(self, silent: Ints, wills: Index, leaving: Index) -> None:
+        graph = self._graph
+        self.evicted[np.setdiff1d(silent, graph.src[wills], assume_unique=True)] = True
+        inside = leaving[~self._live[graph.dst[leaving]]]
+        src, dst = graph.src[inside], graph.dst[inside]
+        src_told, dst_told = self._known[Fact.SECRET_SENT][inside], self._known[Fact.SECRET_HEARD][inside]
+        while True:
+            forwards = self.evicted[src] & ~self.evicted[dst] & ~dst_told
+            backwards = self.evicted[dst] & ~self.evicted[src] & ~src_told
+            if not (forwards.any() or backwards.any()):
+                return
+            self.evicted[dst[forwards]] = self.evicted[src[backwards]] = True
+
+    def _readers(self) -> Index:
+        """In gossip any one device will do, so take the heaviest, which its canaries have no say in."""
+        weight = self._reports.weight * self._live
+        if self._gossip and weight.any():
+            return np.array([np.argmax(weight)], np.int32)
+        return np.flatnonzero(weight > 0).astype(np.int32)

@@ -1,0 +1,24 @@
+"""Edge books. A message carries its edge's running total and a round number, and the receiver keeps the
+newest. Loss, duplication and reordering then can't create or destroy mass: they only leave some on the edge.
+"""
+
+import numpy as np
+
+from hushgrid.consensus.rows import enter
+from hushgrid.fleet.wiring import Side
+from hushgrid.market.units import Index, Ints
+
+
+class InBooks:
+    def __init__(self, side: Side, columns: int) -> None:
+        self._seat = side.seat
+        self.total = np.zeros((len(side), columns), np.int64)
+        self.round = np.full(len(side), -1, np.int16)
+
+    def hear(self, round_number: int, edges: Index, totals: Ints, mass: Ints) -> None:
+        """Enter what is new, and add it to the receivers' `mass`."""
+        newer = self.round[edges] < round_number
+        if not newer.all():
+            edges, totals = edges[newer], totals[newer]
+        enter(self.total, edges, totals, mass, self._seat[edges])
+        self.round[edges] = round_number

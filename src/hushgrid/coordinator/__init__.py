@@ -1,1 +1,0 @@
-"""The process that announces, settles and commits. It never sees a bid."""

@@ -1,0 +1,1 @@
+"""Talking to real equipment: MQTT and OCPP."""

@@ -1,0 +1,96 @@
+"""Runs a home's adapters on a thread of their own, so that no device can hold up clearing."""
+
+import asyncio
+import logging
+import signal
+import socket
+import ssl
+import threading
+from collections.abc import Callable, Sequence
+
+from hushgrid.devices.adapters.central_system import CentralSystem
+from hushgrid.devices.adapters.mqtt import Bridge
+from hushgrid.devices.adapters.port import POLL_S
+from hushgrid.devices.adapters.settings import Device, MqttConfig, OcppConfig
+from hushgrid.system.errors import BadInput
+
+_SIGN_OFF_S = 5.0
+
+log = logging.getLogger(__name__)
+
+
+class Adapters:
+    """`tick` is called several times a second, and returns the status to publish."""
+
+    def __init__(
+        self, mqtt: MqttConfig | None, ocpp: OcppConfig, devices: Sequence[Device], tick: Callable[[], bytes]
+    ) -> None:
+        self.failed = False
+        self._tick, self._status = tick, b""
+        self._bridge = Bridge(mqtt, devices, lambda: self._status, _client_tls(mqtt)) if mqtt else None
+        self._central_system = None
+        if any(device.wiring.ocpp for device in devices):
+            tls = _server_tls(ocpp)
+            self._central_system = CentralSystem(_listen(ocpp), devices, tls)
+        self._closing = threading.Event()
+        self._thread = threading.Thread(target=self._run, name="devices", daemon=True)
+
+    @property
+    def broker_problem(self) -> str | None:
+        return self._bridge.problem if self._bridge else None
+
+    def start(self) -> None:
+        self._thread.start()
+
+    def close(self) -> None:
+        """Sends each device its last command, if it can be reached in time."""
+        self._closing.set()
+        self._thread.join(_SIGN_OFF_S)
+
+    def _run(self) -> None:
+        try:
+            asyncio.run(self._serve())
+        except Exception:
+            # An agent that bids on without its devices helps nobody. Stop, and be restarted.
+            log.exception("the device adapters failed")
+            self.failed = True
+            signal.raise_signal(signal.SIGTERM)
+
+    async def _serve(self) -> None:
+        stop = asyncio.Event()
+        async with asyncio.TaskGroup() as tasks:
+            for adapter in (self._bridge, self._central_system):
+                if adapter is not None:
+                    tasks.create_task(adapter.run(stop))
+            while not stop.is_set():
+                if self._closing.is_set():
+                    stop.set()
+                self._status = self._tick()
+                await asyncio.sleep(POLL_S)
+
+
+def _listen(config: OcppConfig) -> socket.socket:
+    family = socket.AF_INET6 if ":" in config.host else socket.AF_INET
+    try:
+        return socket.create_server((config.host, config.port), family=family)
+    except OSError as error:
+        raise BadInput(f"[ocpp]: can't listen on {config.host}:{config.port}: {error.strerror}") from error
+
+
+def _client_tls(config: MqttConfig) -> ssl.SSLContext | None:
+    try:
+        return ssl.create_default_context(cafile=config.ca_file) if config.ca_file else None
+    except OSError as error:
+        raise BadInput(f"{config.ca_file}: `mqtt.ca_file` is not a readable PEM file: {error}") from error
+
+
+def _server_tls(config: OcppConfig) -> ssl.SSLContext | None:
+    if config.certificate_file is None:
+        return None
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    try:
+        context.load_cert_chain(config.certificate_file)
+    except OSError as error:
+        where = f"{config.certificate_file}: `ocpp.certificate_file`"
+        raise BadInput(f"{where} must hold a certificate and its key, in PEM: {error}") from error
+    return context

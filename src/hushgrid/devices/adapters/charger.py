@@ -1,0 +1,160 @@
+"""One connection to an OCPP 1.6 charger, with us as its central system.
+
+A setpoint becomes one charging profile, always under the same id so that each replaces the last. It carries
+its own end, so a charger that hears no more from us goes back to its own default. We steer charging and don't
+police it: every tag is accepted.
+"""
+
+# mypy: disable-error-code="misc, untyped-decorator"
+
+import asyncio
+import datetime
+import itertools
+import logging
+import math
+import time
+from typing import Any
+
+from ocpp.exceptions import OCPPError
+from ocpp.routing import on
+from ocpp.v16 import ChargePoint, call, call_result
+from websockets.asyncio.server import ServerConnection
+
+from hushgrid.devices.adapters.charging_session import ChargingSession
+from hushgrid.devices.adapters.port import POLL_S, Command, Port
+from hushgrid.devices.adapters.settings import ChargerConfig
+from hushgrid.devices.models.car import Car
+
+PROFILE_ID = 4847
+_STACK_LEVEL = 1
+_TIMEOUT_S = 10
+_RETRY_S = 30.0
+_HEARTBEAT_S = 60
+_METERING = {
+    "MeterValuesSampledData": "Energy.Active.Import.Register,Power.Active.Import",
+    "MeterValueSampleInterval": "30",
+}
+_ACCEPTED = {"status": "Accepted"}
+
+# The library logs every frame, and those would put the car's usage in the system log.
+_frames_log = logging.getLogger(f"{__name__}.frames")
+_frames_log.setLevel(logging.CRITICAL)
+
+
+def profile(car: Car, command: Command, wall_s: float) -> dict[str, Any]:
+    start_s = math.floor(wall_s)
+    amps, share = car.current(command.setpoint_kw)
+    periods = [{"start_period": 0, "limit": round(float(amps), 1) if share > 0 else 0.0}]
+    if 0 < share < 1:
+        periods.append({"start_period": max(1, math.ceil(share * (command.ends_at - start_s))), "limit": 0.0})
+    return {
+        "charging_profile_id": PROFILE_ID,
+        "stack_level": _STACK_LEVEL,
+        "charging_profile_purpose": "TxDefaultProfile",
+        "charging_profile_kind": "Absolute",
+        "valid_to": _stamp(command.valid_until),
+        "charging_schedule": {
+            "start_schedule": _stamp(start_s),
+            "duration": max(1, math.ceil(command.valid_until - start_s)),
+            "charging_rate_unit": "A",
+            "charging_schedule_period": periods,
+        },
+    }
+
+
+class Charger(ChargePoint):
+    def __init__(
+        self, config: ChargerConfig, port: Port, session: ChargingSession, connection: ServerConnection
+    ) -> None:
+        super().__init__(config.id, connection, _TIMEOUT_S, _frames_log)
+        assert isinstance(port.model, Car)
+        self._car, self._port, self._session, self._connector = port.model, port, session, config.connector
+        self._transactions = itertools.count(int(time.time()) % 2**30)
+        self._refused_at: float | None = None
+        self._holding_back = False
+
+    async def steer(self, stop: asyncio.Event) -> None:
+        """Keep the charger on the port's command until `stop`. Raises `TimeoutError` if it won't answer."""
+        await self._ask(call.TriggerMessage("StatusNotification", self._connector))
+        for key, value in _METERING.items():
+            await self._ask(call.ChangeConfiguration(key, value))
+        sent = self._port.command
+        await self._follow(sent)
+        stopping = False
+        while not stopping:
+            await asyncio.sleep(POLL_S)
+            stopping = stop.is_set()
+            self._session.report(time.time())
+            self._port.fault = self._fault()
+            if (command := self._port.command) != sent:
+                await self._follow(command)
+                sent = command
+            elif self._refused_at is not None and time.monotonic() - self._refused_at > _RETRY_S:
+                await self._follow(command or self._harmless_command())
+
+    def _fault(self) -> str | None:
+        if self._refused_at is not None:
+            return "the charger refuses charging profiles; turn on its smart charging"
+        if self._session.status in ("Faulted", "Unavailable"):
+            return f"the charger says that it is {self._session.status.lower()}"
+        if self._session.status == "SuspendedEV" and not self._holding_back:
+            return "the car takes no charge: it is full, or on a timer of its own"
+        return None
+
+    def _harmless_command(self) -> Command:
+        """Full power for a second: finds out whether profiles are accepted again."""
+        ends_at = time.time() + 1
+        return Command(float(self._car.max_amps * self._car.kw_per_amp), True, ends_at, ends_at)
+
+    async def _follow(self, command: Command | None) -> None:
+        self._holding_back = command is not None and bool(self._car.current(command.setpoint_kw)[1] < 1)
+        if command is None:
+            await self._ask(call.ClearChargingProfile(id=PROFILE_ID))
+            return
+        request = call.SetChargingProfile(self._connector, profile(self._car, command, time.time()))
+        self._refused_at = None if await self._ask(request) else time.monotonic()
+
+    async def _ask(self, request: object) -> bool:
+        try:
+            return bool((await self.call(request, suppress=False)).status == "Accepted")
+        except OCPPError:
+            return False
+
+    @on("BootNotification")
+    def _on_boot(self, **_: object) -> object:
+        return call_result.BootNotification(_stamp(time.time()), _HEARTBEAT_S, "Accepted")
+
+    @on("Heartbeat")
+    def _on_heartbeat(self) -> object:
+        return call_result.Heartbeat(_stamp(time.time()))
+
+    @on("Authorize")
+    def _on_authorize(self, **_: object) -> object:
+        return call_result.Authorize(_ACCEPTED)
+
+    @on("StatusNotification")
+    def _on_status(self, connector_id: int, status: str, **_: object) -> object:
+        if connector_id == self._connector:
+            self._session.set_status(status, time.time())
+        return call_result.StatusNotification()
+
+    @on("StartTransaction")
+    def _on_start(self, connector_id: int, meter_start: int, **_: object) -> object:
+        if connector_id == self._connector:
+            self._session.read_register(meter_start / 1000)
+        return call_result.StartTransaction(next(self._transactions), _ACCEPTED)
+
+    @on("StopTransaction")
+    def _on_stop(self, **_: object) -> object:
+        return call_result.StopTransaction()
+
+    @on("MeterValues")
+    def _on_meter(self, connector_id: int, meter_value: list[dict[str, Any]], **_: object) -> object:
+        if connector_id == self._connector:
+            for sampled in meter_value:
+                self._session.read_meter(sampled["sampled_value"])
+        return call_result.MeterValues()
+
+
+def _stamp(wall_s: float) -> str:
+    return datetime.datetime.fromtimestamp(wall_s, datetime.UTC).strftime("%Y-%m-%dT%H:%M:%SZ")

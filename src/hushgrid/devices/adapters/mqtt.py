@@ -1,0 +1,138 @@
+"""Readings in and setpoints out, over the home's own MQTT broker. docs/home.md lists the topics.
+
+Rules:
+- Retained readings are ignored, because their age is unknown. Setpoints are never retained, because they
+  would outlive us; they are repeated instead, for a device that has just connected.
+- Every setpoint says when it lapses, and our last will marks us offline.
+- Without the broker we keep dialling, and its devices simply fall silent.
+"""
+
+import asyncio
+import logging
+import math
+import ssl
+import time
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+
+import aiomqtt
+import msgspec
+
+from hushgrid.devices.adapters.discovery import announcements
+from hushgrid.devices.adapters.port import POLL_S, Command, Port
+from hushgrid.devices.adapters.settings import Device, MqttConfig
+
+_REDIAL_S = 2.0
+_REPEAT_S = 10.0
+_TIMEOUT_S = 10.0
+_KEEPALIVE_S = 20
+_MAX_QUEUED = 1000
+_MAX_READING_BYTES = 64
+
+log = logging.getLogger(__name__)
+
+
+class Bridge:
+    def __init__(
+        self,
+        config: MqttConfig,
+        devices: Sequence[Device],
+        status: Callable[[], bytes],
+        tls: ssl.SSLContext | None = None,
+    ) -> None:
+        self.problem: str | None = "not connected yet"
+        self._config, self._status, self._tls = config, status, tls
+        self._announcements = announcements(config, [device.name for device in devices])
+        self._ports = {device.name: device.port for device in devices if device.wiring.ocpp is None}
+        self._listeners: dict[str, list[tuple[Port, str]]] = {}
+        for device in devices:
+            for reading in device.port.ranges if device.name in self._ports else ():
+                topic = device.wiring.topics.get(reading, f"{config.prefix}/{device.name}/{reading}")
+                self._listeners.setdefault(topic, []).append((device.port, reading))
+
+    async def run(self, stop: asyncio.Event) -> None:
+        """Serve until `stop`, then send the last commands and sign off."""
+        while not stop.is_set():
+            try:
+                async with self._client() as client:
+                    await self._serve(client, stop)
+            except* aiomqtt.MqttError as errors:
+                problem = f"{self._config.host}:{self._config.port}: {errors.exceptions[0]}"
+                if problem != self.problem:
+                    log.warning("no MQTT broker at %s", problem)
+                self.problem = problem
+            with suppress(TimeoutError):
+                await asyncio.wait_for(stop.wait(), _REDIAL_S)
+
+    def _client(self) -> aiomqtt.Client:
+        config = self._config
+        return aiomqtt.Client(
+            config.host,
+            config.port,
+            username=config.username,
+            password=config.password,
+            identifier=f"hushgrid-{config.home}",
+            will=aiomqtt.Will(f"{config.prefix}/availability", "offline", qos=1, retain=True),
+            tls_context=self._tls,
+            timeout=_TIMEOUT_S,
+            keepalive=_KEEPALIVE_S,
+            max_queued_incoming_messages=_MAX_QUEUED,
+            max_queued_outgoing_messages=_MAX_QUEUED,
+        )
+
+    async def _serve(self, client: aiomqtt.Client, stop: asyncio.Event) -> None:
+        availability = f"{self._config.prefix}/availability"
+        for topic in self._listeners:
+            await client.subscribe(topic)
+        for topic, announcement in self._announcements.items():
+            await client.publish(topic, msgspec.json.encode(announcement), qos=1, retain=True)
+        await client.publish(availability, "online", qos=1, retain=True)
+        self.problem = None
+        async with asyncio.TaskGroup() as tasks:
+            listening = tasks.create_task(self._listen(client))
+            await self._speak(client, stop)
+            listening.cancel()
+        await client.publish(availability, "offline", qos=1, retain=True)
+
+    async def _listen(self, client: aiomqtt.Client) -> None:
+        async for message in client.messages:
+            if not message.retain:
+                for port, reading in self._listeners.get(message.topic.value, ()):
+                    port.report(reading, _number(message.payload))
+
+    async def _speak(self, client: aiomqtt.Client, stop: asyncio.Event) -> None:
+        sent: dict[str, Command | None] = {}
+        sent_status, repeat_at, stopping = b"", 0.0, False
+        while not stopping:
+            await asyncio.sleep(POLL_S)
+            stopping = stop.is_set()
+            if time.monotonic() >= repeat_at:
+                sent, sent_status, repeat_at = {}, b"", time.monotonic() + _REPEAT_S
+            for name, port in self._ports.items():
+                command = port.command
+                if name not in sent or sent[name] != command:
+                    await client.publish(f"{self._config.prefix}/{name}/setpoint", _payload(command), qos=1)
+                    sent[name] = command
+            if (status := self._status()) != sent_status:
+                await client.publish(f"{self._config.prefix}/status", status)
+                sent_status = status
+
+
+def _number(payload: bytes) -> float:
+    try:
+        return float(payload) if len(payload) <= _MAX_READING_BYTES else math.nan
+    except ValueError:
+        return math.nan
+
+
+def _payload(command: Command | None) -> bytes:
+    if command is None:
+        return msgspec.json.encode({"setpoint_kw": None})
+    return msgspec.json.encode(
+        {
+            "setpoint_kw": command.setpoint_kw,
+            "stale": command.stale,
+            "valid_until": command.valid_until,
+            "valid_for_s": round(max(0.0, command.valid_until - time.time()), 1),
+        }
+    )

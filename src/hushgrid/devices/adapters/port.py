@@ -1,0 +1,79 @@
+"""Where one real device meets the market: its latest readings, and the command that it should be following.
+
+Adapters write readings and watch the command from their own thread. The gate only ever looks here, so it
+never waits for a broker or a charger. Each field is replaced whole, which is all the locking it needs.
+"""
+
+import time
+from collections.abc import Callable
+from typing import NamedTuple
+
+from hushgrid.devices.models.model import Model
+
+POLL_S = 0.1
+"""How often adapters look for a new command."""
+_LAST_POWER_KEPT_S = 3600.0
+
+
+class DeviceProblem(Exception):
+    """A device can't be bid from its model. The message is for its owner."""
+
+
+class Command(NamedTuple):
+    setpoint_kw: float
+    stale: bool
+    ends_at: float
+    """Unix seconds. The end of the interval that the setpoint is an average over."""
+    valid_until: float
+    """Unix seconds. Unless renewed by then, the device must go back to its own default."""
+
+
+class _Sample(NamedTuple):
+    value: float
+    at: float
+
+
+class Port:
+    def __init__(
+        self,
+        model: Model,
+        silent_after_s: float,
+        fallback_kw: float = 0.0,
+        now: Callable[[], float] = time.monotonic,
+    ) -> None:
+        self.model = model
+        self.ranges = {name: (float(low), float(high)) for name, (low, high) in model.readings().items()}
+        self.command: Command | None = None
+        """None leaves the device to its own default."""
+        self.fault: str | None = None
+        """Set by an adapter while the device won't do as it is told."""
+        self._silent_after_s, self._fallback_kw, self._now = silent_after_s, fallback_kw, now
+        self._samples: dict[str, _Sample] = {}
+        self._last_power: _Sample | None = None
+
+    def report(self, name: str, value: float) -> None:
+        """Take a reading. NaN stands for one that was not a number."""
+        self._samples[name] = sample = _Sample(value, self._now())
+        if name == "power_kw" and self.ranges[name][0] <= value <= self.ranges[name][1]:
+            self._last_power = sample
+
+    def reading(self) -> dict[str, float]:
+        """Every reading that the model needs. Raises `DeviceProblem` if one is missing, old or nonsense."""
+        if fault := self.fault:
+            raise DeviceProblem(fault)
+        reading = {}
+        for name, (low, high) in self.ranges.items():
+            sample = self._samples.get(name)
+            if sample is None:
+                raise DeviceProblem(f"silent: no {name} reading yet")
+            if self._now() - sample.at > self._silent_after_s:
+                raise DeviceProblem(f"silent: no {name} reading for over {self._silent_after_s:g} s")
+            if not low <= sample.value <= high:
+                raise DeviceProblem(f"nonsense: {name} is {sample.value:g}, not from {low:g} to {high:g}")
+            reading[name] = sample.value
+        return reading
+
+    def fixed_kw(self) -> float:
+        """The best guess at what a device with a problem is drawing."""
+        last = self._last_power
+        return last.value if last and self._now() - last.at <= _LAST_POWER_KEPT_S else self._fallback_kw

@@ -1,0 +1,69 @@
+"""A car on a charger: ready by its departure, as cheaply as that allows.
+
+The part of the bid that is needed to finish in time is fixed, at any price. The rest is worth more as the
+slack shrinks.
+
+A charger can't run between zero and its least current. That gap is bid as a step, so that only a car on the
+margin lands in it; such a car charges at the least current for part of the interval (see `current`).
+"""
+
+from typing import Annotated
+
+import msgspec
+import numpy as np
+
+from hushgrid.devices.models.model import (
+    METER_SLACK,
+    NotNegative,
+    Numbers,
+    Outlook,
+    Positive,
+    Ranges,
+    Reading,
+    Segment,
+)
+
+
+class Car(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    max_amps: Positive = 32.0
+    min_amps: Positive = 6.0
+    volts: Positive = 230.0
+    phases: Annotated[int, msgspec.Meta(ge=1, le=3)] = 1
+    spare_h: NotNegative = 0.25
+    """Aim to be ready this long before leaving."""
+
+    def __post_init__(self) -> None:
+        if np.any(self.min_amps > self.max_amps):
+            raise ValueError("min_amps must not be above max_amps")
+
+    @property
+    def kw_per_amp(self) -> Numbers:
+        return self.volts * self.phases / 1000
+
+    def readings(self) -> Ranges:
+        most_kw = METER_SLACK * self.max_amps * self.kw_per_amp
+        return {"power_kw": (0, most_kw), "needed_kwh": (0, 1000), "leaves_in_h": (-1e4, 1e4)}
+
+    def bid(self, reading: Reading, outlook: Outlook) -> list[Segment]:
+        needed_kwh, full_kw = reading["needed_kwh"], self.max_amps * self.kw_per_amp
+        left_h = np.maximum(reading["leaves_in_h"] - self.spare_h, 1e-9)
+        now_h = np.minimum(outlook.interval_h, left_h)
+        most_kw = np.minimum(full_kw, needed_kwh / now_h)
+        lowest_on_kw = np.minimum(self.min_amps * self.kw_per_amp, most_kw)
+        must_kw = (needed_kwh - full_kw * (left_h - now_h)) / now_h
+        must_kw = np.where(must_kw > 0, np.clip(must_kw, lowest_on_kw, most_kw), 0.0)
+        step_kw = np.maximum(must_kw, lowest_on_kw)
+        worth = outlook.worth(np.minimum(needed_kwh / (full_kw * left_h), 1.0))
+        return [
+            Segment(step_kw, must_kw, worth, worth),
+            Segment(most_kw - step_kw, 0.0, worth - outlook.ramp, worth),
+        ]
+
+    def current(self, power_kw: Numbers) -> tuple[Numbers, Numbers]:
+        """Amps, and the share of the interval to draw them for, that average at least `power_kw`.
+
+        Rounded up to the tenth of an amp that chargers take, so that rounding never makes a car late.
+        """
+        wanted_amps = np.maximum(power_kw / self.kw_per_amp, 0.0)
+        amps = np.clip(np.ceil(np.round(wanted_amps * 10, 6)) / 10, self.min_amps, self.max_amps)
+        return amps, np.minimum(wanted_amps / self.min_amps, 1.0)

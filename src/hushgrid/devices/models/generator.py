@@ -1,0 +1,74 @@
+"""A generator, offering only what it can ramp to within the interval.
+
+Settings give output as a positive number, as a data sheet does. Its reading and its setpoint are negative,
+like all generation. A unit that is outside its range is bid straight back towards it.
+"""
+
+import msgspec
+import numpy as np
+
+from hushgrid.devices.models.model import (
+    METER_SLACK,
+    NotNegative,
+    Numbers,
+    Outlook,
+    Positive,
+    Price,
+    Ranges,
+    Reading,
+    Segment,
+    fixed,
+)
+
+
+class CostCurve(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """An hour at P MW costs aP² + bP."""
+
+    a: NotNegative
+    b: Price
+
+    def marginal(self, output_kw: Numbers) -> Numbers:
+        return 2 * self.a * output_kw / 1000 + self.b
+
+
+class Band(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Output from the top of the band before, up to `up_to_kw`, is offered at `price`."""
+
+    up_to_kw: Positive
+    price: Price
+
+
+class Generator(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    max_kw: Positive
+    ramp_kw_per_min: Positive
+    min_kw: NotNegative = 0.0
+    cost: CostCurve | None = None
+    bands: tuple[Band, ...] = ()
+
+    def __post_init__(self) -> None:
+        if (self.cost is None) == (not self.bands):
+            raise ValueError("give either cost or bands")
+        if np.any(self.min_kw > self.max_kw):
+            raise ValueError("min_kw must not be above max_kw")
+        for lower, upper in zip(self.bands, self.bands[1:], strict=False):
+            if np.any(lower.up_to_kw >= upper.up_to_kw) or np.any(lower.price > upper.price):
+                raise ValueError("bands must rise in up_to_kw and in price")
+        if self.bands and np.any(self.bands[-1].up_to_kw != self.max_kw):
+            raise ValueError("the last band must end at max_kw")
+
+    def readings(self) -> Ranges:
+        return {"power_kw": (-METER_SLACK * self.max_kw, 0.1 * self.max_kw)}
+
+    def bid(self, reading: Reading, outlook: Outlook) -> list[Segment]:
+        output_kw = np.maximum(-reading["power_kw"], 0.0)
+        reach_kw = self.ramp_kw_per_min * 60 * outlook.interval_h
+        low_kw = np.clip(self.min_kw, output_kw - reach_kw, output_kw + reach_kw)
+        high_kw = np.clip(self.max_kw, output_kw - reach_kw, output_kw + reach_kw)
+        if self.cost is not None:
+            return [Segment(-low_kw, -high_kw, self.cost.marginal(low_kw), self.cost.marginal(high_kw))]
+        bid, from_kw = [fixed(-low_kw)], low_kw
+        for band in self.bands:
+            to_kw = np.clip(band.up_to_kw, low_kw, high_kw)
+            bid.append(Segment(0.0, from_kw - to_kw, band.price, band.price))
+            from_kw = to_kw
+        return bid

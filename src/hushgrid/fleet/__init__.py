@@ -1,0 +1,1 @@
+"""Who is enrolled, their keys, and the graph that joins them."""

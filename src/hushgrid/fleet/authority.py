@@ -1,0 +1,97 @@
+"""The enrolment authority: the one key that can say who a node is.
+
+It is not the operator's key. Whoever holds it can pose as any neighbour, so it never goes on a node. A
+certificate's common name is the node's name, which binds its role and number, and no node's certificate
+can sign another.
+"""
+
+import secrets
+from dataclasses import dataclass
+from datetime import UTC, datetime, timedelta
+from typing import Self
+
+from cryptography import x509
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from hushgrid.fleet.names import Peer, peer_name
+
+CERTIFICATE_DAYS = 365
+_AUTHORITY_DAYS = 30 * 365
+_BACKDATED = timedelta(days=30)  # so that a node whose clock is behind accepts a new certificate
+
+
+@dataclass(frozen=True)
+class Authority:
+    key: Ed25519PrivateKey
+    certificate: x509.Certificate
+
+    @classmethod
+    def create(cls) -> Self:
+        key, name = Ed25519PrivateKey.generate(), f"hushgrid authority {secrets.token_hex(4)}"
+        builder = certificate_builder(name, _name(name), key.public_key(), _AUTHORITY_DAYS)
+        builder = builder.add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+        builder = builder.add_extension(_key_usage(signs_certificates=True), critical=True)
+        return cls(key, builder.sign(key, None))
+
+    def issue(self, peer: Peer, key: Ed25519PublicKey, days: float = CERTIFICATE_DAYS) -> x509.Certificate:
+        both_ends = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH])
+        issuer = x509.AuthorityKeyIdentifier.from_issuer_public_key(self.key.public_key())
+        builder = certificate_builder(peer_name(peer), self.certificate.subject, key, days)
+        builder = builder.add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
+        builder = builder.add_extension(_key_usage(signs_certificates=False), critical=True)
+        builder = builder.add_extension(both_ends, critical=False).add_extension(issuer, critical=False)
+        return builder.sign(self.key, None)
+
+
+def key_pem(key: Ed25519PrivateKey) -> bytes:
+    return key.private_bytes(
+        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    )
+
+
+def certificate_pem(certificate: x509.Certificate) -> bytes:
+    return certificate.public_bytes(serialization.Encoding.PEM)
+
+
+def request_pem(key: Ed25519PrivateKey) -> bytes:
+    """A signing request. It only proves that the node holds the key: the authority chooses the name."""
+    request = x509.CertificateSigningRequestBuilder().subject_name(_name("hushgrid node")).sign(key, None)
+    return request.public_bytes(serialization.Encoding.PEM)
+
+
+def requested_key(pem: bytes) -> Ed25519PublicKey:
+    request = x509.load_pem_x509_csr(pem)
+    key = request.public_key()
+    if not isinstance(key, Ed25519PublicKey) or not request.is_signature_valid:
+        raise ValueError("the request must be for an Ed25519 key, and signed by that key")
+    return key
+
+
+def _name(common_name: str) -> x509.Name:
+    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
+
+
+def certificate_builder(
+    name: str, issuer: x509.Name, key: Ed25519PublicKey, days: float
+) -> x509.CertificateBuilder:
+    now = datetime.now(UTC)
+    builder = x509.CertificateBuilder().subject_name(_name(name)).issuer_name(issuer).public_key(key)
+    builder = builder.not_valid_before(now - _BACKDATED).not_valid_after(now + timedelta(days=days))
+    builder = builder.add_extension(x509.SubjectKeyIdentifier.from_public_key(key), critical=False)
+    return builder.serial_number(1 + secrets.randbits(62))
+
+
+def _key_usage(*, signs_certificates: bool) -> x509.KeyUsage:
+    return x509.KeyUsage(
+        digital_signature=True,
+        content_commitment=False,
+        key_encipherment=False,
+        data_encipherment=False,
+        key_agreement=False,
+        key_cert_sign=signs_certificates,
+        crl_sign=False,
+        encipher_only=False,
+        decipher_only=False,
+    )

@@ -1,0 +1,219 @@
+"""The directory: who is enrolled, where they listen, and whose keys no longer count.
+
+The enrolment authority signs it, so it can travel by any path. A signed directory is the Ed25519 signature
+followed by a MessagePack body, and nothing in the body is parsed before the signature has been checked.
+Arrays by agent travel as compressed differences, since agents are mostly enrolled in runs.
+
+A new format only ever adds fields at the end of the body, so every release can read which format it has.
+"""
+
+import math
+import zlib
+from dataclasses import dataclass
+from typing import Annotated, NamedTuple
+
+import msgspec
+import numpy as np
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+
+from hushgrid.fleet.fleet import Fleet
+from hushgrid.fleet.names import Peer
+from hushgrid.market.units import MAX_PRICE, Flags, Floats, Index
+from hushgrid.system.addresses import parse_address
+
+FORMAT = 2
+"""Format 1 had no ratings, no least share of homes, and no last interval for a key."""
+NO_INTERVAL = -1
+"""The last interval of a key that may sign none."""
+Count = Annotated[int, msgspec.Meta(ge=0, lt=2**31)]
+
+END_OF_TIME = 1 << 63
+"""An interval that never comes. Only a key that has not been revoked may sign it."""
+MAX_AGENTS = 1 << 25
+_MAX_LINKS = 1 << 24
+_SIGNATURE_BYTES = 64
+_CONTEXT = b"hushgrid directory 1\0"
+
+
+class BadDirectory(Exception):
+    """Bytes that are not a directory signed by this deployment's authority."""
+
+
+class NewerDirectory(BadDirectory):
+    """A directory in a format from a later release. It is not damaged."""
+
+
+class RecordKey(NamedTuple):
+    """A coordinator's public key, and the intervals whose records it may sign."""
+
+    public: bytes
+    last_interval: int | None = None
+    """None until it is revoked. A current key may sign any interval: leaders sign old records again."""
+
+    def covers(self, interval: int) -> bool:
+        return self.last_interval is None or interval <= self.last_interval
+
+
+@dataclass(frozen=True, eq=False)
+class Directory:
+    fleet: Fleet
+    hosts: tuple[str, ...]
+    coordinators: tuple[str, ...]
+    """Addresses by number."""
+    record_keys: tuple[tuple[RecordKey, ...], ...]
+    """By coordinator: every key that it has had, oldest first, so that old records still verify."""
+    revoked: frozenset[int] = frozenset()
+    """Serial numbers of certificates."""
+    format: int = FORMAT
+    """The one that it was read in. It is always written in the newest."""
+
+    def __post_init__(self) -> None:
+        _check_fleet(self.fleet)
+        if len(self.hosts) != self.fleet.hosts or len(self.record_keys) != len(self.coordinators):
+            raise ValueError("every host and every coordinator needs one address")
+        for address in self.hosts + self.coordinators:
+            parse_address(address)
+
+    def address(self, peer: Peer) -> str | None:
+        """None for a node that is not enrolled."""
+        addresses = self.hosts if peer.role == "host" else self.coordinators
+        return addresses[peer.number] if 0 <= peer.number < len(addresses) else None
+
+
+class _Body(msgspec.Struct, array_like=True):
+    version: Count
+    seed: bytes
+    price_floor: float
+    price_cap: float
+    min_homes: Count
+    agents: Annotated[int, msgspec.Meta(ge=0, le=MAX_AGENTS)]
+    host: bytes
+    generator: bytes
+    active: bytes
+    cohort: bytes
+    link_count: Annotated[int, msgspec.Meta(ge=0, le=_MAX_LINKS)] | None
+    links: bytes
+    hosts: tuple[str, ...]
+    coordinators: tuple[str, ...]
+    record_keys: tuple[tuple[Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)], ...], ...]
+    revoked: list[int]
+    format: int = 1
+    last_intervals: tuple[tuple[int | None, ...], ...] = ()
+    min_share: float = 0.0
+    rating_kw: bytes | None = None
+
+
+def sign_directory(directory: Directory, authority: Ed25519PrivateKey) -> bytes:
+    body = encode_directory(directory)
+    return authority.sign(_CONTEXT + body) + body
+
+
+def open_directory(signed: bytes, authority: Ed25519PublicKey) -> Directory:
+    signature, body = signed[:_SIGNATURE_BYTES], signed[_SIGNATURE_BYTES:]
+    try:
+        authority.verify(signature, _CONTEXT + body)
+    except InvalidSignature as error:
+        raise BadDirectory("it is not signed by this deployment's authority") from error
+    return decode_directory(body)
+
+
+def encode_directory(directory: Directory) -> bytes:
+    fleet = directory.fleet
+    body = _Body(
+        version=int(fleet.version),
+        seed=fleet.seed,
+        price_floor=float(fleet.price_floor),
+        price_cap=float(fleet.price_cap),
+        min_homes=int(fleet.min_homes),
+        agents=fleet.agents,
+        host=_pack(fleet.host),
+        generator=_pack(fleet.generator),
+        active=_pack(fleet.active),
+        cohort=_pack(fleet.cohort),
+        link_count=None if fleet.links is None else len(fleet.links),
+        links=b"" if fleet.links is None else _pack(fleet.links),
+        hosts=directory.hosts,
+        coordinators=directory.coordinators,
+        record_keys=tuple(tuple(key.public for key in keys) for keys in directory.record_keys),
+        revoked=sorted(directory.revoked),
+        format=FORMAT,
+        last_intervals=tuple(tuple(key.last_interval for key in keys) for keys in directory.record_keys),
+        min_share=float(fleet.min_share),
+        rating_kw=None if fleet.rating_kw is None else _pack_floats(fleet.rating_kw),
+    )
+    return msgspec.msgpack.encode(body)
+
+
+def decode_directory(data: bytes) -> Directory:
+    try:
+        body = msgspec.msgpack.decode(data, type=_Body)
+        if body.format > FORMAT:
+            raise NewerDirectory(f"it is in format {body.format}, from a later release; upgrade hushgrid")
+        fleet = Fleet(
+            version=body.version,
+            seed=body.seed,
+            price_floor=body.price_floor,
+            price_cap=body.price_cap,
+            min_homes=body.min_homes,
+            hosts=len(body.hosts),
+            host=_unpack(body.host, body.agents),
+            generator=_unpack(body.generator, body.agents).astype(np.bool_),
+            active=_unpack(body.active, body.agents).astype(np.bool_),
+            cohort=_unpack(body.cohort, body.agents),
+            links=None
+            if body.link_count is None
+            else _unpack(body.links, 2 * body.link_count).reshape(-1, 2),
+            min_share=body.min_share,
+            rating_kw=None if body.rating_kw is None else _unpack_floats(body.rating_kw, body.agents),
+        )
+        keys = _record_keys(body)
+        return Directory(fleet, body.hosts, body.coordinators, keys, frozenset(body.revoked), body.format)
+    except (msgspec.DecodeError, ValueError, RecursionError, zlib.error) as error:
+        raise BadDirectory(str(error)) from error
+
+
+def _record_keys(body: _Body) -> tuple[tuple[RecordKey, ...], ...]:
+    last_intervals = body.last_intervals
+    if body.format == 1:  # it does not say whose certificates are revoked, so any replaced key may be
+        replaced = NO_INTERVAL if body.revoked else None
+        last_intervals = tuple((*(replaced for _ in keys[:-1]), None) for keys in body.record_keys)
+    return tuple(
+        tuple(RecordKey(*key) for key in zip(keys, lasts, strict=True))
+        for keys, lasts in zip(body.record_keys, last_intervals, strict=True)
+    )
+
+
+def _pack(array: Index | Flags) -> bytes:
+    steps = np.diff(array.astype(np.int32).ravel(), prepend=np.int32(0)).astype("<i4")
+    return zlib.compress(steps.view(np.uint8).reshape(-1, 4).T.tobytes(), 4)  # like bytes side by side
+
+
+def _unpack(data: bytes, size: int) -> Index:
+    planes = np.frombuffer(zlib.decompressobj().decompress(data, 4 * size + 1), np.uint8).reshape(4, size)
+    return np.cumsum(np.stack(list(planes), axis=1).view("<i4"), dtype=np.int32)
+
+
+def _pack_floats(array: Floats) -> bytes:
+    return zlib.compress(array.astype("<f8").tobytes(), 4)
+
+
+def _unpack_floats(data: bytes, size: int) -> Floats:
+    return np.frombuffer(zlib.decompressobj().decompress(data, 8 * size + 1), "<f8").reshape(size)
+
+
+def _check_fleet(fleet: Fleet) -> None:
+    floor, cap = fleet.price_floor, fleet.price_cap
+    if not (math.isfinite(floor) and math.isfinite(cap) and -MAX_PRICE <= floor < cap <= MAX_PRICE):
+        raise ValueError(f"the price floor must be below the cap, and both within ±{MAX_PRICE:g}")
+    if not 0 <= fleet.min_share <= 1:
+        raise ValueError(f"the least share of homes must be from 0 to 1, not {fleet.min_share:g}")
+    if fleet.rating_kw is not None and not (fleet.rating_kw > 0).all():
+        raise ValueError("a rating must be above 0 kW")
+    if fleet.agents > MAX_AGENTS:
+        raise ValueError(f"a fleet can have {MAX_AGENTS} agents at most")
+    for hosts in (fleet.host, fleet.links):
+        if hosts is not None and hosts.size and not 0 <= hosts.min() <= hosts.max() < fleet.hosts:
+            raise ValueError("an agent or a link is on a host that does not exist")
+    if fleet.agents and (fleet.cohort[0] < 0 or (fleet.cohort[1:] < fleet.cohort[:-1]).any()):
+        raise ValueError("cohorts must rise with the agent number")

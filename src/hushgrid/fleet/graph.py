@@ -1,0 +1,155 @@
+"""Who sends to whom. Every node derives the same graph from the signed fleet, so nobody can pick a neighbour.
+
+The graph is `LAYERS` permutations. In each, the founding agents stand in a ring, host by host in a drawn
+order, and send one host's length ahead: neighbours land on other hosts, host links are few, and uneven
+hosts need no special case. A later cohort is spliced in, and an agent that has left is stepped over, so
+joining or leaving moves only that agent's own edges. An agent's *standbys* are the agents further along
+each ring: they are used when a pass steps over absent hosts in the same way.
+
+Where the fleet names its own host links, each link gets drawn matchings instead, and only a host that
+is left with no link wires its agents to each other.
+"""
+
+import hashlib
+import itertools
+import math
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from functools import lru_cache
+
+import numpy as np
+
+from hushgrid.fleet.fleet import Fleet
+from hushgrid.market.units import Flags, Index, Ints
+
+LAYERS = 6
+
+
+@dataclass(frozen=True, eq=False)
+class Edges:
+    src: Index
+    dst: Index
+    layer: Index
+
+    def take(self, which: Flags | Ints) -> "Edges":
+        return Edges(self.src[which], self.dst[which], self.layer[which])
+
+
+def draw_edges(fleet: Fleet, standing_in_for: Sequence[int] = ()) -> Edges:
+    """All edges between active agents. Standbys replace the agents of the hosts `standing_in_for`."""
+    absent = np.zeros(fleet.hosts, np.bool_)
+    absent[list(standing_in_for)] = True
+    taking_part = fleet.active & ~absent[fleet.host]
+    if fleet.links is None:
+        parts = list(_ring_edges(fleet, taking_part))
+    else:
+        parts = list(_imposed_edges(fleet, fleet.links, absent))
+    if not parts:
+        return Edges(*np.empty((3, 0), np.int32))
+    src, dst = (np.concatenate([part[end] for part in parts]) for end in (0, 1))
+    layer = np.repeat([part[2] for part in parts], [len(part[0]) for part in parts]).astype(np.int32)
+    edges, loops = Edges(src, dst, layer), src == dst
+    return edges.take(~loops) if loops.any() else edges
+
+
+def _ring_edges(fleet: Fleet, taking_part: Flags) -> Iterator[tuple[Index, Index, int]]:
+    src = np.flatnonzero(taking_part).astype(np.int32)
+    for layer, ring in enumerate(_rings(fleet)):
+        ahead = ring.copy()
+        for _ in range(fleet.agents.bit_length() if len(src) < fleet.agents else 0):
+            skipping = np.flatnonzero(~taking_part[ahead])
+            ahead[skipping] = ahead[ahead[skipping]]
+            if taking_part[ahead[src]].all():
+                break
+        yield src, ahead[src], layer
+
+
+@lru_cache(maxsize=2)
+def _rings(fleet: Fleet) -> list[Index]:
+    """For each layer, every agent's successor."""
+    if not fleet.agents:
+        return []
+    cohort_ends = [*(np.flatnonzero(np.diff(fleet.cohort)) + 1).tolist(), fleet.agents]
+    founders = cohort_ends[0]
+    _, host, sizes = np.unique(fleet.host[:founders], return_inverse=True, return_counts=True)
+    stride = int(max(1, min(sizes.max(), founders - sizes.max())))
+    # Each lap ends a few places along, so that the ring is one cycle and standbys can reach everyone.
+    twist = next(twist for twist in itertools.count() if math.gcd(founders - twist, stride) == 1)
+    rings = []
+    for layer, rank in enumerate(_host_orders(fleet.seed, len(sizes))):
+        order = _shuffle(fleet.seed, f"ring {layer}", founders)
+        order = order[sort_order(rank[host[order]])]
+        ahead = np.empty(fleet.agents, np.int32)
+        ahead[order] = np.concatenate([order[stride:], np.roll(order[:stride], -twist)])
+        for first, end in itertools.pairwise(cohort_ends):
+            _splice(ahead, first, end, fleet.seed, layer)
+        rings.append(ahead)
+    return rings
+
+
+def _host_orders(seed: bytes, hosts: int) -> Iterator[Index]:
+    """Each host's place in each layer's ring, drawn so that few hosts follow the same host twice."""
+    used = np.empty(0, np.int64)
+    for layer in range(LAYERS):
+        best: tuple[int, Index, Ints] | None = None
+        for attempt in range(min(64, 1 + 100_000 // hosts)):
+            order = _shuffle(seed, f"hosts {layer} {attempt}", hosts)
+            pairs = order.astype(np.int64) * hosts + np.roll(order, -1)
+            repeats = int(np.isin(pairs, used).sum())
+            if best is None or repeats < best[0]:
+                best = repeats, order, pairs
+            if repeats <= max(0, hosts * (layer + 2 - hosts)):
+                break
+        assert best is not None
+        used = np.concatenate([used, best[2]])
+        yield np.argsort(best[1]).astype(np.int32)
+
+
+def _splice(ahead: Index, first: int, end: int, seed: bytes, layer: int) -> None:
+    """Put each of the agents `first` to `end` between an earlier agent and its successor."""
+    while first < end:
+        count, label = min(end - first, first), f"splice {layer} {first}"
+        offset = int(_draw(seed, f"{label} at", 1)[0]) % first
+        behind = (offset + _shuffle(seed, label, count)) % first
+        ahead[first : first + count] = ahead[behind]
+        ahead[behind] = np.arange(first, first + count)
+        first += count
+
+
+def _imposed_edges(fleet: Fleet, links: Index, absent: Flags) -> Iterator[tuple[Index, Index, int]]:
+    carrying = fleet.host_sizes > 0
+    links = np.unique(links[carrying[links].all(axis=1) & (links[:, 0] != links[:, 1])], axis=0)
+    in_links = np.bincount(links[:, 1], minlength=fleet.hosts)
+    drawn = np.zeros(fleet.hosts, np.int64)
+    for source, target in links.tolist():
+        senders, receivers = fleet.agents_of(source), fleet.agents_of(target)
+        size = max(len(senders), len(receivers))
+        for copy in range(-(-LAYERS // in_links[target])):
+            drawn[source] += 1
+            if not (absent[source] or absent[target]):
+                order = _shuffle(fleet.seed, f"link {source} {target} {copy}", size)
+                dst = np.resize(receivers, size)
+                yield senders[order % len(senders)], dst, int(drawn[source]) % LAYERS
+    linked = np.bincount(links[~absent[links].any(axis=1)].ravel(), minlength=fleet.hosts)
+    for host in np.flatnonzero(carrying & ~absent & (linked == 0)).tolist():
+        agents = fleet.agents_of(host)
+        for layer in range(LAYERS):
+            order = agents[_shuffle(fleet.seed, f"own {host} {layer}", len(agents))]
+            yield order, np.roll(order, -1), layer
+
+
+def sort_order(keys: Index) -> Ints:
+    """A stable argsort of non-negative keys. NumPy sorts 16-bit keys by radix, ten times faster."""
+    order = np.argsort(keys.astype(np.uint16), kind="stable")
+    if len(keys) and keys.max() >> 16:
+        order = order[np.argsort((keys[order] >> 16).astype(np.uint16), kind="stable")]
+    return order
+
+
+def _draw(seed: bytes, label: str, count: int) -> np.ndarray:
+    """Public randomness that no library version can change."""
+    return np.frombuffer(hashlib.shake_128(seed + label.encode()).digest(8 * count), "<u8")
+
+
+def _shuffle(seed: bytes, label: str, count: int) -> Index:
+    return np.argsort(_draw(seed, label, count)).astype(np.int32)

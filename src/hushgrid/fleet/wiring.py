@@ -1,0 +1,99 @@
+"""The graph as one host sees it, and as the coordinator does.
+
+Edges are numbered by source host, then destination host, then the order in which they were drawn. A host's
+out-edges and in-edges keep that order, so either end, and the coordinator, can name an edge by position.
+A *seat* is an agent's position among its host's agents.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from hushgrid.fleet.fleet import Fleet
+from hushgrid.fleet.graph import Edges, sort_order
+from hushgrid.market.units import Index, Ints
+
+
+@dataclass(frozen=True, eq=False)
+class Side:
+    """A host's in-edges, or its out-edges."""
+
+    seat: Index
+    neighbour: Index
+    layer: Index
+    links: dict[int, slice]
+    """The edges shared with each neighbouring host."""
+
+    def __len__(self) -> int:
+        return len(self.seat)
+
+    def pieces(self, size: int) -> list[tuple[int, slice]]:
+        """Each link's edges, at most `size` at a time, with the links taking turns."""
+        longest = max((link.stop - link.start for link in self.links.values()), default=0)
+        return [
+            (host, slice(link.start + offset, min(link.start + offset + size, link.stop)))
+            for offset in range(0, longest, size)
+            for host, link in self.links.items()
+            if link.start + offset < link.stop
+        ]
+
+
+class Wiring:
+    def __init__(self, fleet: Fleet, edges: Edges, host: int) -> None:
+        self.agents = fleet.agents_of(host)
+        self.generator = fleet.generator[self.agents]
+        here = fleet.host == host
+        outgoing, incoming = edges.take(here[edges.src]), edges.take(here[edges.dst])
+        self.out = self._side(fleet, outgoing.src, outgoing.dst, outgoing.layer)
+        self.into = self._side(fleet, incoming.dst, incoming.src, incoming.layer)
+
+    def _side(self, fleet: Fleet, own: Index, neighbour: Index, layer: Index) -> Side:
+        order = sort_order(fleet.host[neighbour])
+        hosts, first, count = np.unique(fleet.host[neighbour[order]], return_index=True, return_counts=True)
+        links = {int(h): slice(int(a), int(a + n)) for h, a, n in zip(hosts, first, count, strict=True)}
+        seat = np.searchsorted(self.agents, own[order]).astype(np.int32)
+        return Side(seat, neighbour[order], layer[order], links)
+
+
+class Groups:
+    """Positions grouped by a key: edges by their agent or their host."""
+
+    def __init__(self, keys: Index, groups: int) -> None:
+        self._order = sort_order(keys).astype(np.int32)
+        self.count = np.bincount(keys, minlength=groups).astype(np.int32)
+        self._start = (np.cumsum(self.count) - self.count).astype(np.int32)
+        even = len(keys) and (self.count == self.count[0]).all()  # as they are in a whole fleet's rings
+        self._table = self._order.reshape(groups, -1) if even else None
+
+    def of(self, key: int) -> Index:
+        return self._order[self._start[key] : self._start[key] + self.count[key]]
+
+    def of_all(self, keys: Ints | Index) -> Index:
+        if self._table is not None:
+            return self._table.take(keys, axis=0).reshape(-1)
+        count = self.count[keys]
+        shift = np.repeat(self._start[keys] - (np.cumsum(count) - count), count)
+        members: Index = self._order[shift + np.arange(len(shift))]
+        return members
+
+    def positions(self) -> Index:
+        """Each member's position within its group."""
+        position = np.empty(len(self._order), np.int32)
+        position[self._order] = np.arange(len(position)) - np.repeat(self._start, self.count)
+        return position
+
+
+class Graph:
+    def __init__(self, fleet: Fleet, edges: Edges) -> None:
+        edges = edges.take(sort_order(fleet.host[edges.dst]))
+        edges = edges.take(sort_order(fleet.host[edges.src]))
+        self.fleet, self.src, self.dst = fleet, edges.src, edges.dst
+        self.out_of, self.into = Groups(self.src, fleet.agents), Groups(self.dst, fleet.agents)
+        self.degree = self.out_of.count + self.into.count
+        self.out_of_host = Groups(fleet.host[self.src], fleet.hosts)
+        self.into_host = Groups(fleet.host[self.dst], fleet.hosts)
+        self.out_position, self.in_position = self.out_of_host.positions(), self.into_host.positions()
+        self.seat = Groups(np.where(fleet.active, fleet.host, fleet.hosts), fleet.hosts + 1).positions()
+
+    def __len__(self) -> int:
+        return len(self.src)

@@ -1,1 +1,0 @@
-"""Scenarios, launcher, faults, simulator, checker and attacks. Only the CLI imports it."""

@@ -1,0 +1,1 @@
+"""Messages, the record, and each role as a state machine. No I/O."""

@@ -1,0 +1,194 @@
+"""Getting committed records to hosts, and knowing where each host stands.
+
+A host is sent records only in order, starting where it last said that it stood, and again until it says that
+it has them. It is told that a record is the newest only on the strength of a ledger operation that began
+after the `Hello` of its present life: a host that lost its disk can then never be led back to an older
+setpoint, even by a leader that has been deposed without knowing.
+
+All hosts are looked at once for each new record or directory. In between, only those that may be behind are.
+"""
+
+import statistics
+from collections.abc import Iterable
+from concurrent.futures import Future
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from hushgrid.fleet.names import Peer
+from hushgrid.market.units import Flags
+from hushgrid.protocol import messages as m
+from hushgrid.protocol.coordinator.resend import Resend
+from hushgrid.protocol.ledger import LedgerReader
+from hushgrid.protocol.record import Record
+from hushgrid.protocol.signing import sign_record
+from hushgrid.protocol.world import Membership, World
+
+_BATCH = 64
+_HISTORY_FOR_AN_EMPTY_HOST = 288
+_CLOCK_SLACK_S = 10.0
+_CLOCK_DRIFT = 1e-3
+
+
+@dataclass(eq=False)
+class Standing:
+    hello: m.Hello
+    said: m.Acted
+    """Its newest word."""
+    version: int
+    """Of the newest directory that it has been sent."""
+    told: int
+    """The first interval whose record it has not been sent."""
+    acted: int
+    records_again: Resend = field(default_factory=Resend)
+    directory_again: Resend = field(default_factory=Resend)
+    uptime_reading: tuple[float, float] | None = None
+    """Its monotonic clock and ours. A message may be slow but never early, so the quickest is kept."""
+
+    def uptime_at(self, now: float) -> float:
+        """What the host's monotonic clock has at least reached."""
+        assert self.uptime_reading
+        theirs, ours = self.uptime_reading
+        return theirs + (now - ours) * (1 - _CLOCK_DRIFT)
+
+
+class Delivery:
+    """Lasts for one spell as leader."""
+
+    def __init__(self, world: World, number: int, membership: Membership, ledger: LedgerReader) -> None:
+        self._world, self._number, self._membership, self._ledger = world, number, membership, ledger
+        self.hosts: dict[int, Standing] = {}
+        self.forked: set[int] = set()
+        """Connected, but their newest record is not the ledger's. They are sent nothing."""
+        self._last_words: dict[int, m.Acted] = {}
+        """Also of hosts that have gone since."""
+        self._clock_offsets_s: dict[int, float] = {}
+        self._may_lack_directory: set[int] = set()
+        self._may_lack_records: set[int] = set()
+        self._version = self._next_interval = -1
+        self._reading: tuple[Future[tuple[Record | None, list[Record]]], dict[int, Standing]] | None = None
+
+    def greet(self, host: int, hello: m.Hello, next_interval: int) -> None:
+        said = hello.standing
+        first = said.next_interval if hello.head_hash else max(0, next_interval - _HISTORY_FOR_AN_EMPTY_HOST)
+        self.hosts[host] = Standing(hello, said, said.version, first, first)
+        self._note(host, said)
+        self._may_lack_directory.add(host)
+        self._may_lack_records.add(host)
+
+    def acted(self, host: int, said: m.Acted) -> None:
+        """From a host that is in `hosts`, in the same life."""
+        standing = self.hosts[host]
+        if said.uptime_s < standing.said.uptime_s:
+            return  # overtaken by a later one
+        if said.next_interval > standing.acted:
+            standing.acted = said.next_interval
+            if standing.acted >= standing.told:
+                standing.told, standing.records_again = standing.acted, Resend(self._world.now())
+        self._note(host, said)
+
+    def ready(self, interval: int, version: int) -> set[int]:
+        return {host for host, at in self.hosts.items() if at.told == interval and at.version >= version}
+
+    def not_acted(self, record: Record) -> Flags:
+        """By agent: the participants of a record that have not said that they acted on it."""
+        fleet = self._membership.fleet
+        acted = np.zeros(fleet.agents, np.bool_)
+        for host, said in self._last_words.items():
+            if said.next_interval == record.interval + 1:
+                agents = fleet.agents_of(host)
+                acted[agents] = ~np.isin(agents, np.frombuffer(said.idle, np.int32, len(said.idle) // 4))
+        left_out = record.left_out
+        acted[left_out[left_out < fleet.agents]] = True
+        return fleet.active & ~acted & (record.status == "fresh")
+
+    def spread_directory(self) -> None:
+        version, now = self._membership.fleet.version, self._world.now()
+        suspects = self._may_lack_directory if version == self._version else self.hosts.keys()
+        lacking = {h: at for h in suspects if (at := self.hosts.get(h)) and at.said.version < version}
+        self._version, self._may_lack_directory = version, set(lacking)
+        due = []
+        for host, standing in lacking.items():
+            if standing.version < version:
+                standing.version, standing.directory_again = version, Resend()
+            if now >= standing.directory_again.due_at:
+                standing.directory_again.sent(now)
+                due.append(Peer("host", host))
+        if due:
+            self._world.send(due, m.NewDirectory(self._membership.signed))
+
+    def broadcast(self, record: Record, audience: dict[int, Standing], newest: bool) -> None:
+        """`audience` is `hosts` as it was before the append.
+
+        It goes out twice. Every host's copy is on the main job's path, and no later message shows its loss.
+        """
+        due = [h for h, at in audience.items() if self.hosts.get(h) is at and at.told == record.interval]
+        signed = [sign_record(record, self._number, self._membership)]
+        for host in due:
+            self.hosts[host].records_again = Resend()
+        self._send_records(((host, signed) for host in due + due), record.interval, newest)
+
+    def catch_up(self, next_interval: int) -> None:
+        """Send one batch to hosts that are behind, starting with the one that has waited longest."""
+        if self._reading and self._reading[0].done():
+            (future, audience), self._reading = self._reading, None
+            if future.exception() is None:
+                self._send_batch(*future.result(), audience)
+        if self._reading is not None:
+            return
+        suspects = self._may_lack_records if next_interval == self._next_interval else self.hosts.keys()
+        lacking = {h: at for h in suspects if (at := self.hosts.get(h)) and at.acted < next_interval}
+        self._next_interval, self._may_lack_records = next_interval, set(lacking)
+        if due := {host: at for host, at in lacking.items() if self._world.now() >= at.records_again.due_at}:
+            anchor = min(due.values(), key=lambda at: (at.records_again.due_at, -at.acted)).acted
+            first = min(at.acted for at in due.values() if at.acted > anchor - _BATCH)
+            read = self._world.submit(lambda: (self._ledger.head(), self._ledger.read(first, _BATCH)))
+            self._reading = read, due
+
+    def clock(self) -> tuple[float, bool]:
+        """Unix time, and whether it is our own. A clock that has jumped is outvoted by the hosts'.
+
+        A clock that is ahead would give stale records to intervals that are still to come, and that can't be
+        undone. So hosts that have gone keep their votes, and a tie goes to the earlier time.
+        """
+        own, now = self._world.wall(), self._world.now()
+        voted = statistics.median_low([own, *(now + offset_s for offset_s in self._clock_offsets_s.values())])
+        return (own, True) if abs(own - voted) <= _CLOCK_SLACK_S else (voted, False)
+
+    def _note(self, host: int, said: m.Acted) -> None:
+        standing, now = self.hosts[host], self._world.now()
+        standing.said = self._last_words[host] = said
+        if standing.uptime_reading is None or said.uptime_s > standing.uptime_at(now):
+            standing.uptime_reading = said.uptime_s, now
+        in_transit_s = standing.uptime_at(now) - said.uptime_s
+        self._clock_offsets_s[host] = said.clock + in_transit_s - now
+
+    def _send_batch(self, head: Record | None, records: list[Record], audience: dict[int, Standing]) -> None:
+        if not (head and records):
+            return
+        signed = [sign_record(record, self._number, self._membership) for record in records]
+        first, last = records[0].interval, records[-1].interval
+        batches = []
+        for host, standing in audience.items():
+            if self.hosts.get(host) is standing and first <= standing.acted <= last:
+                hello, previous = standing.hello, records[standing.acted - first].prev_hash
+                if standing.acted == hello.standing.next_interval and hello.head_hash != previous:
+                    del self.hosts[host]
+                    self.forked.add(host)
+                else:
+                    batches.append((host, signed[standing.acted - first :]))
+        self._send_records(batches, last, newest=last >= head.interval)
+
+    def _send_records(
+        self, batches: Iterable[tuple[int, list[m.SignedRecord]]], last: int, newest: bool
+    ) -> None:
+        now = self._world.now()
+        clock = self.clock()[0]
+        for host, signed in batches:
+            standing = self.hosts[host]
+            uptime_s = standing.uptime_at(now)
+            self._world.send(
+                [Peer("host", host)], m.Commit(signed, newest, standing.said.life, clock, uptime_s)
+            )
+            standing.told = max(standing.told, last + 1)
+            standing.records_again.sent(now)

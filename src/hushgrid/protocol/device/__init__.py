@@ -1,0 +1,1 @@
+"""A device's side of the protocol, for all the agents of one host."""

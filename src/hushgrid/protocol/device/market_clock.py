@@ -1,0 +1,32 @@
+"""The time by which a host judges that a record is too old, or overdue.
+
+A host whose own clock had jumped ahead would expire every setpoint as soon as it got it, while the market
+counted on it. One whose clock had fallen behind would never mark them stale. So each `Commit` gives bounds on
+the market's time, which hold however long it was on its way. The host carries them forward on its monotonic
+clock, and believes its own wall clock only while that is near them.
+"""
+
+import math
+
+from hushgrid.protocol.messages import Commit
+from hushgrid.protocol.world import World
+
+_SLACK_S = 10.0
+
+
+class MarketClock:
+    def __init__(self, world: World) -> None:
+        self._world = world
+        self._least_offset_s = -math.inf
+        self._most_offset_s = math.inf
+
+    def hear(self, commit: Commit) -> None:
+        now = self._world.now()
+        self._least_offset_s = commit.clock - now
+        self._most_offset_s = commit.clock - min(now, commit.uptime_s)
+
+    def read(self) -> float:
+        own = self._world.wall()
+        earliest = self._world.now() + self._least_offset_s
+        latest = self._world.now() + self._most_offset_s
+        return max(own, earliest) if earliest - _SLACK_S <= own <= latest + _SLACK_S else latest

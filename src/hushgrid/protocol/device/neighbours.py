@@ -1,0 +1,155 @@
+"""A host's links to its neighbours in one pass: sending a round, and knowing when one has been heard.
+
+Every link carries something in every open round, so that its receiver need not guess. While a host waits, it
+sends pulses instead: a host that is held up then looks different from one that is gone, and one silence
+does not spread through the graph. But pulses do not buy time without end: the waiting in each phase has a
+limit, and a neighbour that runs it out is no longer waited for. That never costs exactness. In the secret
+rounds its unheard edges are void, and in the open rounds the settlement collects what is left on them.
+"""
+
+from collections.abc import Collection, Iterable
+from dataclasses import dataclass, field
+from typing import Literal
+
+import numpy as np
+
+from hushgrid.fleet.names import Peer
+from hushgrid.fleet.wiring import Wiring
+from hushgrid.market.units import Flags, Index, Ints
+from hushgrid.protocol.messages import Announce, Pulse, Shares, pack, view
+from hushgrid.protocol.timeouts import SHORT_PATIENCE, STEPS_A_PHASE
+from hushgrid.protocol.world import World
+from hushgrid.system.errors import Rejected
+
+Phase = Literal["secret", "will", "open"]
+
+_PULSES_FOR_A_DEAD_LINK = 3
+_PULSES_A_ROUND = 2  # a lost frame is made good by the next pulse
+_OWN_TIME_FACTOR = 2  # a neighbour may be three times as slow as this host
+
+
+@dataclass
+class LinkHistory:
+    """Neighbours that have cost this host its patience, and get little of it in later passes."""
+
+    dead: set[int] = field(default_factory=set)
+    """Their link timed out, and has carried nothing since."""
+    slow: set[int] = field(default_factory=set)
+    """They ran the limit out, and have not since got through the secret rounds in time."""
+
+
+class Neighbours:
+    def __init__(
+        self, world: World, wiring: Wiring, announce: Announce, history: LinkHistory, step_s: float
+    ) -> None:
+        """`step_s` is how much longer than this host the largest one may need for a step."""
+        self._history, self._step_s = history, step_s
+        self._world, self._wiring, self._announce = world, wiring, announce
+        off_roster = set(announce.off_roster)
+        self._out = {host: edges for host, edges in wiring.out.links.items() if host not in off_roster}
+        self._rounds_heard = {host: 0 for host in wiring.into.links if host not in off_roster}
+        self._heard_at = dict.fromkeys(self._rounds_heard, world.now())
+        self.rounds_sent = 0
+        self.sent_at = world.now()
+        self.too_slow: list[int] = []
+        self._blocked_at: float | None = None
+        self._begin_phase()
+
+    def send(self, phase: Phase, host: int, edges: Ints, totals: Ints) -> None:
+        """Some of this round's messages on one link. `edges` are out-edges, ascending."""
+        if host in self._out and len(edges):
+            on_link = (edges - self._out[host].start).astype(np.int32)
+            shares = Shares(self._announce.pass_id, phase, self.rounds_sent, pack(on_link), pack(totals))
+            self._world.send([Peer("host", host)], shares)
+
+    def send_open_round(self, sending: Flags, books: Ints) -> None:
+        """One frame a link, which also says that the round is over."""
+        idle = []
+        for host, link in self._out.items():
+            edges = np.flatnonzero(sending[link]) + link.start
+            self.send("open", host, edges, books.take(edges, axis=0))
+            idle += [host] * (not len(edges))
+        self.rounds_sent += 1
+        self.pulse(idle)
+
+    def pulse(self, hosts: Iterable[int] | None = None) -> None:
+        peers = [Peer("host", host) for host in (self._out if hosts is None else hosts)]
+        if peers:
+            self._world.send(peers, Pulse(self._announce.pass_id, self.rounds_sent))
+        self.sent_at = self._world.now()
+
+    def heard(self, host: int, rounds: int) -> None:
+        if host not in self._wiring.into.links:
+            raise Rejected("not_a_neighbour")
+        if host in self._rounds_heard:
+            self._rounds_heard[host] = max(self._rounds_heard[host], rounds)
+            self._heard_at[host] = self._world.now()
+
+    def open(self, host: int, shares: Shares, columns: int) -> tuple[Index, Ints]:
+        """The in-edges that a frame speaks of, and their rows."""
+        link, edges = self._wiring.into.links[host], view(shares.edges, np.int32)
+        in_range = len(edges) and edges[0] >= 0 and edges[-1] < link.stop - link.start
+        if not in_range or (edges[1:] <= edges[:-1]).any():
+            raise Rejected("unknown_edge")
+        return edges + link.start, view(shares.totals, np.int64, len(edges), columns)
+
+    @property
+    def waiting_for(self) -> list[int]:
+        return [host for host, rounds in self._rounds_heard.items() if rounds < self.rounds_sent]
+
+    def caught_up(self) -> bool:
+        """Whether every link has delivered as many rounds as this host has sent, or has been given up on."""
+        now = self._world.now()
+        if self._blocked_at is not None:
+            self._waited_s += now - self._blocked_at
+        for host in self.waiting_for:
+            if now - self._heard_at[host] > self._silence_allowed_s(host):
+                self._history.dead.add(host)
+                del self._rounds_heard[host]
+            elif self._waited_s > self._wait_allowed_s(host):
+                self.too_slow.append(host)
+                del self._rounds_heard[host]
+        self._blocked_at = now if self.waiting_for else None
+        return self._blocked_at is None
+
+    def end_secret_rounds(self) -> list[int]:
+        """The neighbours that were too slow. It is their own fault: nobody waits in these rounds."""
+        self._history.slow -= self._rounds_heard.keys()
+        self._history.slow.update(self.too_slow)
+        return list(self.too_slow)
+
+    def excuse(self, seconds: float) -> None:
+        """This host was not listening for so long, which is no neighbour's fault."""
+        self._heard_at = {host: at + seconds for host, at in self._heard_at.items()}
+        if self._blocked_at is not None:
+            self._blocked_at = min(self._blocked_at + seconds, self._world.now())
+
+    def _silence_allowed_s(self, host: int) -> float:
+        dead = host in self._history.dead
+        return _PULSES_FOR_A_DEAD_LINK * self._announce.pulse_s if dead else self._announce.patience_s
+
+    def _wait_allowed_s(self, host: int) -> float:
+        rounds = self.rounds_sent - self._first_round
+        own_s = self._world.now() - self._phase_began_at - self._waited_s
+        patience_s = self._announce.patience_s * (SHORT_PATIENCE if host in self._history.slow else 1.0)
+        lost_s = _PULSES_A_ROUND * self._announce.pulse_s * (rounds if self._first_round else 1)
+        return patience_s + lost_s + _OWN_TIME_FACTOR * own_s + self._step_s * (STEPS_A_PHASE + rounds)
+
+    def _begin_phase(self) -> None:
+        self._phase_began_at = self._world.now()
+        self._first_round = self.rounds_sent
+        self._waited_s = 0.0
+        self._blocked_at = None
+
+    def forget(self, hosts: Collection[int]) -> None:
+        for host in hosts:
+            self._rounds_heard.pop(host, None)
+            self._out.pop(host, None)
+
+    def keep_counted(self, counted_in: Flags, counted_out: Flags) -> None:
+        """After the roll call, a link with no counted edge is not used."""
+        into = self._wiring.into.links
+        self._out = {host: link for host, link in self._out.items() if counted_out[link].any()}
+        self._rounds_heard = {h: n for h, n in self._rounds_heard.items() if counted_in[into[h]].any()}
+        self._heard_at = dict.fromkeys(self._heard_at, self._world.now())
+        self._begin_phase()

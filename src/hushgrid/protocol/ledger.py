@@ -1,0 +1,56 @@
+"""What a coordinator needs from the place where records are kept. Every call blocks, for a bounded time."""
+
+from typing import Protocol
+
+from hushgrid.protocol.record import Record
+
+
+class Unavailable(Exception):
+    """The ledger did not answer, or can't write. An append may or may not have happened."""
+
+
+class Damaged(Unavailable):
+    """What the store handed back is not what was written."""
+
+
+class NeedsUpgrade(Unavailable):
+    """A later release has written to the ledger. Nothing is damaged."""
+
+
+class Conflict(Exception):
+    """An append was refused: the caller no longer leads, or the record does not follow the head."""
+
+
+class LedgerReader(Protocol):
+    def head(self) -> Record | None:
+        """The newest record. It reflects every append that returned before this call."""
+
+    def read(self, first: int, limit: int) -> list[Record]:
+        """Up to `limit` records from interval `first` on."""
+
+    def close(self) -> None: ...
+
+
+class ReportingReader(LedgerReader, Protocol):
+    def reports(self) -> list[str]:
+        """What the store wants an operator to see, such as a damaged copy that it has set aside."""
+
+
+class Ledger(LedgerReader, Protocol):
+    def lead(self) -> bool:
+        """Take or keep the lead, if nobody else has it. Called a few times a second."""
+
+    def resign(self) -> None:
+        """Let another have the lead, if the caller has it. Never raises."""
+
+    def post(self, notice: bytes) -> None:
+        """Replace the one notice that coordinators share. It is no record, and may be lost. Never raises."""
+
+    def notice(self) -> bytes:
+        """The last notice posted. Empty if there is none."""
+
+    def append(self, record: Record) -> None:
+        """Durably add the next record, if the caller still leads: one atomic compare-and-swap.
+
+        Appending the head again changes nothing and succeeds, so it is safe to retry after `Unavailable`.
+        """

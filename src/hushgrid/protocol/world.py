@@ -1,0 +1,74 @@
+"""The seam between a node's logic and everything outside it.
+
+Hosts and coordinators import no socket, loop or clock. They are `Node`s, driven from one thread, that act
+through a `World`. A real process supplies one world and the simulator another.
+"""
+
+from collections.abc import Callable, Iterable
+from concurrent.futures import Future
+from typing import Protocol, TypeVar
+
+from hushgrid.fleet.fleet import Fleet
+from hushgrid.fleet.names import Peer
+from hushgrid.protocol.messages import Message
+
+T = TypeVar("T")
+
+
+class World(Protocol):
+    def now(self) -> float:
+        """Monotonic seconds. Every timeout uses this."""
+
+    def wall(self) -> float:
+        """Unix seconds. May jump."""
+
+    def entropy(self, size: int) -> bytes:
+        """Fresh secret random bytes."""
+
+    def send(self, peers: Iterable[Peer], message: Message) -> None:
+        """Encode once and send to each, without blocking. May be lost. A host may send to itself."""
+
+    def prepare(self, peers: Iterable[Peer]) -> None:
+        """A hint: keep links to these neighbouring hosts open, so that a pass need not dial them."""
+
+    def submit(self, work: Callable[[], T]) -> Future[T]:
+        """Run blocking work off the node's thread, one piece at a time, in order. Polls the node after."""
+
+
+class Node(Protocol):
+    def receive(self, peer: Peer, message: Message) -> None:
+        """An authenticated, well-formed message. Raises `Rejected` if it makes no sense."""
+
+    def connected(self, peer: Peer) -> None:
+        """A link between a host and a coordinator came up. Links between hosts are not reported."""
+
+    def disconnected(self, peer: Peer) -> None: ...
+
+    def poll(self) -> float:
+        """Do one bounded piece of work, and return the seconds until the next is due (0 for at once).
+
+        Also called after every batch of messages, links and finished work.
+        """
+
+
+class Membership(Protocol):
+    """This node's key, and the newest directory that the enrolment authority has signed."""
+
+    @property
+    def fleet(self) -> Fleet: ...
+
+    @property
+    def signed(self) -> bytes:
+        """The directory with the authority's signature, for passing on."""
+
+    def adopt(self, signed: bytes) -> None:
+        """Switch to this directory if it is newer, and keep it. Raises `Rejected` if it is not genuine."""
+
+    @property
+    def key_problem(self) -> str | None:
+        """Why hosts would not accept this coordinator or its signature, and what to do about it."""
+
+    def sign(self, data: bytes) -> bytes: ...
+
+    def verify(self, coordinator: int, interval: int, data: bytes, signature: bytes) -> bool:
+        """Whether a key of that coordinator signed it, and the directory lets that key sign that interval."""

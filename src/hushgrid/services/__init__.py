@@ -1,0 +1,1 @@
+"""Each process: its config and its disk, wired to a state machine."""

@@ -1,0 +1,1 @@
+"""The process that leads intervals and commits their records."""

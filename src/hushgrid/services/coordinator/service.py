@@ -1,0 +1,56 @@
+"""A coordinator as a real process: its logic, its ledger, its health file and its console."""
+
+import contextlib
+import time
+from collections.abc import Callable
+
+import msgspec
+
+from hushgrid.ledger.location import open_ledger
+from hushgrid.protocol.world import Node, World
+from hushgrid.services.coordinator.config import HEALTH_FILE, CoordinatorConfig
+from hushgrid.services.coordinator.console_process import ConsoleProcess
+from hushgrid.services.coordinator.coordinator import Coordinator
+from hushgrid.system.files import replace_file
+from hushgrid.transport.runtime import Runtime
+
+Wrap = Callable[[World, Callable[[World], Node]], Node]
+
+_HEALTH_EVERY_S = 0.25
+_HEALTH_EVERY_S_A_HOST = 2e-4  # the file lists every host
+_HEALTH_AT_LEAST_EVERY_S = 5.0  # or the console would take this process for dead
+_CONSOLE_CHECK_S = 1.0
+
+
+def serve(config: CoordinatorConfig, wrap: Wrap | None = None) -> None:
+    """Run until SIGTERM or SIGINT. `wrap(world, build)` may put another node around the coordinator."""
+    with contextlib.ExitStack() as stack:
+        runtime = stack.enter_context(Runtime(config))
+        ledger = open_ledger(config.ledger, config.number)
+        stack.callback(runtime.submit, ledger.close)  # on the thread that uses it, after its last call
+
+        def build(world: World) -> Node:
+            node = Coordinator(
+                world, config.number, runtime.membership, config.timetable, ledger, config.tuning
+            )
+            every_s = max(_HEALTH_EVERY_S, _HEALTH_EVERY_S_A_HOST * runtime.membership.fleet.hosts)
+            every_s = min(every_s, _HEALTH_AT_LEAST_EVERY_S)
+            runtime.every(every_s, lambda: _write_health(config, runtime, node))
+            return node
+
+        node = build(runtime) if wrap is None else wrap(runtime, build)
+        if config.http is not None and config.source is not None:
+            console = stack.enter_context(contextlib.closing(ConsoleProcess(config.source)))
+            runtime.every(_CONSOLE_CHECK_S, console.keep_running)
+        runtime.run(node)
+
+
+def _write_health(config: CoordinatorConfig, runtime: Runtime, coordinator: Coordinator) -> None:
+    report = {
+        "at": time.time(),
+        "health": coordinator.health(),
+        "dropped": dict(runtime.dropped),
+        "cut_off": runtime.cut_off(),
+    }
+    with contextlib.suppress(OSError):  # on a full disk, readers see the file grow old
+        replace_file(config.data_dir / HEALTH_FILE, msgspec.json.encode(report), durable=False)

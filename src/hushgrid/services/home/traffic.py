@@ -1,0 +1,76 @@
+"""Counts what leaves the house, for its owner to see.
+
+It wraps the `World`, which is a host's only way out, so nothing that the protocol sends is missed. Bytes are
+those of the encoded messages, before TLS.
+"""
+
+import threading
+from collections import Counter
+from collections.abc import Callable, Iterable
+from concurrent.futures import Future
+from typing import TypeVar
+
+import msgspec
+
+from hushgrid.fleet.names import Peer, peer_name
+from hushgrid.protocol.messages import Message, Shares, encode
+from hushgrid.protocol.world import World
+
+T = TypeVar("T")
+
+
+class Sent(msgspec.Struct, frozen=True):
+    messages: int = 0
+    bytes: int = 0
+    to: dict[str, dict[str, int]] = {}
+    """By peer, how many messages of each kind."""
+
+
+class Traffic(msgspec.Struct, frozen=True):
+    last: Sent
+    """Between the two latest setpoints."""
+    total_messages: int
+    total_bytes: int
+
+
+class CountingWorld:
+    def __init__(self, world: World, own: Peer) -> None:
+        self.traffic = Traffic(Sent(), 0, 0)
+        self._world, self._own = world, own
+        self._lock = threading.Lock()
+        self._kinds: dict[str, Counter[str]] = {}
+        self._bytes = 0
+
+    def close_interval(self) -> None:
+        with self._lock:
+            messages = sum(kinds.total() for kinds in self._kinds.values())
+            last = Sent(messages, self._bytes, {peer: dict(kinds) for peer, kinds in self._kinds.items()})
+            self._kinds, self._bytes = {}, 0
+        before = self.traffic
+        self.traffic = Traffic(last, before.total_messages + messages, before.total_bytes + last.bytes)
+
+    def send(self, peers: Iterable[Peer], message: Message) -> None:
+        listed = list(peers)
+        kind = "masked shares" if isinstance(message, Shares) else type(message).__name__.lower()
+        size = len(encode(message))
+        with self._lock:
+            for peer in listed:
+                if peer != self._own:
+                    self._kinds.setdefault(peer_name(peer), Counter())[kind] += 1
+                    self._bytes += size
+        self._world.send(listed, message)
+
+    def now(self) -> float:
+        return self._world.now()
+
+    def wall(self) -> float:
+        return self._world.wall()
+
+    def entropy(self, size: int) -> bytes:
+        return self._world.entropy(size)
+
+    def prepare(self, peers: Iterable[Peer]) -> None:
+        self._world.prepare(peers)
+
+    def submit(self, work: Callable[[], T]) -> Future[T]:
+        return self._world.submit(work)

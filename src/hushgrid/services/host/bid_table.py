@@ -1,0 +1,81 @@
+"""A gateway's CSV or Parquet file, as columns of cells. Nothing in one row can spoil another.
+
+So a CSV row is one line, whatever its quotes say, and bytes that are not UTF-8 become `UNREADABLE`.
+"""
+
+import csv
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from hushgrid.system.errors import BadInput
+
+NUMBERS = ("p_max_kw", "p_min_kw", "price_lo", "price_hi")
+UNREADABLE = "\N{REPLACEMENT CHARACTER}"
+
+_REQUIRED = ("agent", "device", *NUMBERS)
+_MAX_FILE_BYTES = 1 << 29
+
+
+class BidTable(NamedTuple):
+    columns: dict[str, np.ndarray]
+    broken: dict[int, str]
+    """By row number, from 0: why its cells are only a guess."""
+
+
+def read_table(path: Path) -> BidTable:
+    """Raises `BadInput` if the file can't be used at all."""
+    try:
+        if path.stat().st_size > _MAX_FILE_BYTES:
+            raise ValueError(f"it is over {_MAX_FILE_BYTES >> 20} MiB; leave past intervals out")
+        table = _read_csv(path) if path.suffix == ".csv" else _read_parquet(path)
+    except (OSError, ValueError, csv.Error) as error:
+        raise BadInput(f"{path}: {error}") from error
+    if missing := [name for name in _REQUIRED if name not in table.columns]:
+        raise BadInput(f"{path}: column {missing[0]} is missing")
+    return table
+
+
+def _read_csv(path: Path) -> BidTable:
+    with path.open(encoding="utf-8-sig", errors="replace") as file:
+        lines = [line for line in file.read().split("\n") if line.strip()]
+    header = _cells(lines.pop(0)) if lines else []
+    rows, broken = [], {}
+    for number, line in enumerate(lines):
+        try:
+            cells = _cells(line)
+        except csv.Error as error:
+            cells = line.replace('"', "").split(",")
+            broken[number] = f"it has a stray quote, or a cell that is too long ({error})"
+        if len(cells) != len(header):
+            broken.setdefault(number, f"it has {len(cells)} cells, and the header has {len(header)}")
+            cells = (cells + [""] * len(header))[: len(header)]
+        rows.append(cells)
+    columns = np.array(rows, object).reshape(len(rows), len(header)).T
+    return BidTable(dict(zip(header, columns, strict=True)), broken)
+
+
+def _cells(line: str) -> list[str]:
+    return next(csv.reader([line], skipinitialspace=True, strict=True))
+
+
+def _read_parquet(path: Path) -> BidTable:
+    try:  # it is large and slow to import, so only hosts that are given Parquet pay for it
+        import pyarrow as pa
+        import pyarrow.parquet as pq
+    except ImportError as error:
+        raise ValueError("reading Parquet needs pyarrow: install that, or write bids.csv") from error
+
+    def cells(column: Any) -> Any:
+        try:
+            return column.to_numpy()
+        except (pa.ArrowException, UnicodeDecodeError):
+            texts = column.cast(pa.binary()).fill_null(b"").to_pylist()
+            return np.array([text.decode(errors="replace") for text in texts], object)
+
+    try:
+        table = pq.ParquetFile(path).read(["interval", *_REQUIRED], use_threads=False)
+        return BidTable({name: cells(table[name]) for name in table.column_names}, {})
+    except pa.ArrowException as error:
+        raise ValueError(f"not a readable Parquet file: {error}") from error

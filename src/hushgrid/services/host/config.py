@@ -1,0 +1,19 @@
+"""A host's TOML file. Read it with `transport.config.load_config`."""
+
+from pathlib import Path
+
+from hushgrid.system.config import Positive
+from hushgrid.transport.config import NodeConfig
+
+
+class HostConfig(NodeConfig, frozen=True, kw_only=True):
+    role = "host"
+
+    bids: Path | None = None
+    """A drop folder that bids are read from and setpoints written to."""
+    equipment: str | None = None
+    """Or "module:factory", where `factory(config)` returns an `Equipment`."""
+    keep_intervals: Positive | None = 288
+    """How many intervals the journal keeps. None keeps them all."""
+    expire_after: Positive = 12
+    """A setpoint expires after this many stale intervals in a row."""

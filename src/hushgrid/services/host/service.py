@@ -1,0 +1,13 @@
+"""A host as a real process."""
+
+from collections.abc import Callable
+
+from hushgrid.protocol.world import Membership, Node, World
+from hushgrid.services.host.config import HostConfig
+from hushgrid.transport.runtime import Runtime
+
+
+def serve(config: HostConfig, build: Callable[[World, Membership], Node]) -> None:
+    """Run the node until SIGTERM or SIGINT. `build` runs with `data_dir` made and locked."""
+    with Runtime(config) as runtime:
+        runtime.run(build(runtime, runtime.membership))

@@ -1,0 +1,284 @@
+"""The part of a host that blocks: it freezes bids, keeps the journal and moves the equipment.
+
+After construction every method runs on the worker thread, in the order submitted. The rules:
+- Bids and the note of a pass are on disk before the host answers that pass's roll call.
+- A device follows a record only if the journal shows that its saved bid went into the record's pass.
+  A participant that can't show it gets no setpoint: any would contradict the record.
+- The record is saved before the equipment moves, so a restart never falls back to an older setpoint.
+- A record's age is judged at the last moment. One that is too old is never fresh: its devices hold.
+- A full disk keeps a host out of new passes, but not from acting on one it was part of.
+- An entry that is damaged is set aside, and the host carries on as if it had never been saved.
+"""
+
+import logging
+from collections import deque
+from dataclasses import dataclass, replace
+
+import msgspec
+import numpy as np
+
+from hushgrid.market.bids import Bids
+from hushgrid.market.dispatch import Schedule, dispatch
+from hushgrid.market.setpoints import Setpoints
+from hushgrid.market.units import Index
+from hushgrid.protocol.messages import Announce, SignedRecord
+from hushgrid.protocol.record import Record
+from hushgrid.protocol.signing import open_record
+from hushgrid.protocol.world import Membership, World
+from hushgrid.services.host.equipment import Equipment
+from hushgrid.services.host.journal import Journal, Kind
+from hushgrid.services.host.journal_entry import Damaged
+from hushgrid.system.errors import Rejected
+
+log = logging.getLogger(__name__)
+
+_MAX_UNSAVED = 64
+_RECORDS_AT_ONCE = 64
+_REPORT_DAMAGE_FOR_S = 86_400.0
+_NOBODY: Index = np.empty(0, np.int32)
+
+
+@dataclass(frozen=True, eq=False)
+class Frozen:
+    """An interval's bids, as they stood at gate closure."""
+
+    interval: int
+    whole: Bids
+    sound: Bids
+    unsound: Index
+    """Agents that bid nonsense, and take no part."""
+
+    @classmethod
+    def of(cls, interval: int, bids: Bids) -> "Frozen":
+        unsound = bids.unsound_agents()
+        if not len(unsound):
+            return cls(interval, bids, bids, unsound)
+        log.warning("%d agents bid nonsense and are left out, such as %d", len(unsound), unsound[0])
+        return cls(interval, bids, bids.select(~np.isin(bids.agent, unsound)), unsound)
+
+
+@dataclass(frozen=True, eq=False)
+class Arrival:
+    """A committed record, and what the host may do with it."""
+
+    record: Record
+    signed: SignedRecord
+    newest: bool
+    """The leader says that it is the ledger's head."""
+    fresh_until: float
+    """On the monotonic clock: when both its deadline and its period are over."""
+    superseded: bool
+    """A later interval is overdue already, so the devices have moved on."""
+
+
+class Keeper:
+    def __init__(
+        self, journal: Journal, equipment: Equipment, world: World, membership: Membership, expire_after: int
+    ) -> None:
+        self._journal = journal
+        self._equipment = equipment
+        self._world = world
+        self._membership = membership
+        self._limits = membership.fleet.limits
+        self._expire_after = expire_after
+        self._frozen: Frozen | None = None
+        self._unsaved: deque[tuple[Kind, int, bytes]] = deque(maxlen=_MAX_UNSAVED)
+        self._set_aside_at: list[float] = []
+        self._last: Setpoints | None = None
+        """What the devices hold."""
+        self._unfinished: Setpoints | None = None
+        """Of a record that was saved just before a crash. It may or may not have been acted on."""
+        self.followed: Index = _NOBODY
+        """The agents that moved to a fresh setpoint on the newest record."""
+
+    @property
+    def behind(self) -> bool:
+        return bool(self._unsaved)
+
+    @property
+    def damaged(self) -> int:
+        """How many entries were set aside in the last day."""
+        return sum(at > self._world.now() - _REPORT_DAMAGE_FOR_S for at in self._set_aside_at)
+
+    def recover(self) -> tuple[SignedRecord | None, list[Announce]]:
+        """The newest record that has been dealt with, and the passes of the newest interval."""
+        self._last = self._unfinished = None
+        for interval in self._journal.intervals("setpoints")[-self._expire_after - 1 :]:
+            if (data := self._load("setpoints", interval)) is not None:
+                self._last = Setpoints.from_bytes(data).remembering(self._last)
+        head = self._newest_record()
+        if head and (self._last is None or self._last.interval < head[0].interval):
+            record = head[0]
+            if frozen := self._saved_bids(record.interval):
+                self._unfinished = self._dispatch(frozen.sound, record, in_time=True)
+                self._last = self._unfinished.remembering(self._last)
+                head = self._newest_record(before=record.interval)  # so that it is sent again
+        self.followed = _NOBODY
+        if head and self._last and self._last.hash == head[0].hash:
+            self.followed = self._last.agent[(self._last.stale_for == 0) & ~np.isnan(self._last.acted_at)]
+        passes = [self._passes(interval) for interval in self._journal.intervals("passes")[-1:]]
+        return head[1] if head else None, passes[0] if passes else []
+
+    def freeze(self, interval: int, agents: Index) -> tuple[Bids, Index]:
+        """The interval's sound bids, which never change once asked for, and the agents that bid nonsense."""
+        frozen = self._saved_bids(interval)
+        if frozen is None:
+            if self._passes(interval):
+                raise OSError("the bids that went into an earlier pass are lost")
+            frozen = self._read_bids(interval, agents)
+        self._frozen = frozen
+        enrolled = np.isin(frozen.sound.agent, agents)
+        return frozen.sound if enrolled.all() else frozen.sound.select(enrolled), frozen.unsound
+
+    def note(self, passes: list[Announce]) -> None:
+        interval = passes[-1].interval
+        self._flush()
+        if self._frozen is None or self._frozen.interval != interval:
+            raise OSError("the bids could not be read")
+        if not self._passes(interval):
+            self._journal.save("bids", interval, self._frozen.whole.to_bytes())
+        self._journal.save("passes", interval, msgspec.msgpack.encode(passes))
+
+    def follow(self, arrival: Arrival, agents: Index, down: Index) -> None:
+        """Work out a committed record's setpoints. Act on them if it is the newest, except those `down`."""
+        record, entry = arrival.record, msgspec.msgpack.encode(arrival.signed)
+        self.followed = _NOBODY
+        if self._dealt_with(record):
+            self._save("record", record.interval, entry)
+        elif self._world.now() <= arrival.fresh_until:
+            self._save("record", record.interval, entry)
+            self._apply(arrival, agents, down)
+        else:  # a record saved without its setpoints would be taken for one that may have been acted on
+            try:
+                self._apply(arrival, agents, down)
+            finally:
+                self._save("record", record.interval, entry)
+
+    def hold(self, interval: int, agents: Index) -> None:
+        """No record came in time: the devices mark their last setpoint stale themselves."""
+        bids = self._read_bids(interval, agents).sound
+        schedule = Schedule(interval, None, self._last.price if self._last else None)
+        held = dispatch(bids, schedule, agents, self._last, self._limits, self._expire_after)
+        self._equipment.act(replace(held, acted_at=np.full(len(held.agent), self._world.wall())))
+
+    def records_from(self, first: int) -> list[SignedRecord]:
+        unsaved = {interval: data for kind, interval, data in self._unsaved if kind == "record"}
+        held = sorted(i for i in {*self._journal.intervals("record"), *unsaved} if i >= first)
+        entries = (unsaved.get(i) or self._load("record", i) for i in held[:_RECORDS_AT_ONCE])
+        return [msgspec.msgpack.decode(entry, type=SignedRecord) for entry in entries if entry]
+
+    def retry(self) -> None:
+        """Try again to save what a full disk refused."""
+        try:
+            self._flush()
+        except OSError as error:
+            log.error("the journal can't be written; free some disk space: %s", error)
+
+    def _dealt_with(self, record: Record) -> bool:
+        """Whether only the record itself was lost, and the devices have its setpoints or later ones."""
+        last = self._last
+        if last is None or (self._unfinished and self._unfinished.hash == record.hash):
+            return False
+        return record.interval < last.interval or record.hash == last.hash
+
+    def _apply(self, arrival: Arrival, agents: Index, down: Index) -> None:
+        record = arrival.record
+        bids = self._bids_for(arrival, agents)
+        if bids is None:
+            return
+        unfinished = self._unfinished is not None and self._unfinished.hash == record.hash
+        setpoints = self._dispatch(bids, record, in_time=True)
+        acted_at = self._world.wall()
+        late = record.status == "fresh" and self._world.now() > arrival.fresh_until
+        if late and not unfinished:
+            log.warning("the record of interval %d came too late: holding, marked stale", record.interval)
+            setpoints = self._dispatch(bids, record, in_time=False)
+        try:
+            if arrival.newest and not arrival.superseded and not (late and unfinished):
+                acting = ~np.isin(setpoints.agent, down)
+                moved = replace(setpoints, acted_at=np.where(acting, acted_at, np.nan))
+                self._equipment.act(moved.select(acting))
+                setpoints = moved
+                if not late and self._joined(record):
+                    self.followed = agents[~np.isin(agents, down)]
+        finally:
+            self._last, self._unfinished = setpoints.remembering(self._last), None
+            self._save("setpoints", record.interval, setpoints.to_bytes())
+
+    def _bids_for(self, arrival: Arrival, agents: Index) -> Bids | None:
+        """The bids from which a record's setpoints are worked out. None if nothing needs any."""
+        record = arrival.record
+        if frozen := self._saved_bids(record.interval):
+            return frozen.sound
+        if arrival.newest:
+            return self._read_bids(record.interval, agents).sound
+        return None
+
+    def _dispatch(self, bids: Bids, record: Record, in_time: bool) -> Setpoints:
+        schedule = Schedule(record.interval, record.hash, record.price)
+        if record.price_lo is not None and record.price_hi is not None:
+            if not self._joined(record):
+                bids = bids.select(np.isin(bids.agent, record.left_out))
+            elif in_time:
+                schedule = replace(
+                    schedule, prices=(record.price_lo, record.price_hi), fill=record.fill or 0.0
+                )
+        return dispatch(bids, schedule, record.left_out, self._last, self._limits, self._expire_after)
+
+    def _joined(self, record: Record) -> bool:
+        """Whether the journal holds the bids that went into the record's pass."""
+        noted = any(announce.pass_id == record.pass_id for announce in self._passes(record.interval))
+        return noted and self._saved_bids(record.interval) is not None
+
+    def _read_bids(self, interval: int, agents: Index) -> Frozen:
+        """A bid beyond its rating is made nonsense, so that it stays refused if the rating changes."""
+        bids = self._equipment.bids(interval, agents)
+        if (rating_kw := self._membership.fleet.rating_kw) is not None:
+            refused = np.isin(bids.agent, bids.unsound_agents(rating_kw))
+            bids = replace(bids, p_max_kw=np.where(refused, np.nan, bids.p_max_kw))
+        return Frozen.of(interval, bids)
+
+    def _saved_bids(self, interval: int) -> Frozen | None:
+        if self._frozen and self._frozen.interval == interval:
+            return self._frozen
+        data = self._load("bids", interval)
+        return None if data is None else Frozen.of(interval, Bids.from_bytes(data))
+
+    def _passes(self, interval: int) -> list[Announce]:
+        data = self._load("passes", interval)
+        return [] if data is None else msgspec.msgpack.decode(data, type=list[Announce])
+
+    def _newest_record(self, before: float = np.inf) -> tuple[Record, SignedRecord] | None:
+        """The newest that is signed by a key which the directory vouches for."""
+        for interval in reversed(self._journal.intervals("record")):
+            if interval < before and (entry := self._load("record", interval)) is not None:
+                try:
+                    signed = msgspec.msgpack.decode(entry, type=SignedRecord)
+                    return open_record(signed, self._membership), signed
+                except (Rejected, msgspec.DecodeError) as error:
+                    self._set_aside("record", interval, f"record/{interval} is not genuine ({error})")
+        return None
+
+    def _load(self, kind: Kind, interval: int) -> bytes | None:
+        try:
+            return self._journal.load(kind, interval)
+        except Damaged as error:
+            self._set_aside(kind, interval, str(error))
+            return None
+
+    def _set_aside(self, kind: Kind, interval: int, why: str) -> None:
+        log.error("the journal's %s; setting it aside. If this goes on, replace the disk", why)
+        self._set_aside_at = [*self._set_aside_at[-9999:], self._world.now()]
+        try:
+            self._journal.set_aside(kind, interval)
+        except OSError as error:
+            log.error("it can't be moved, and is ignored where it is: %s", error)
+
+    def _save(self, kind: Kind, interval: int, data: bytes) -> None:
+        self._unsaved.append((kind, interval, data))
+        self.retry()
+
+    def _flush(self) -> None:
+        while self._unsaved:
+            self._journal.save(*self._unsaved[0])
+            self._unsaved.popleft()

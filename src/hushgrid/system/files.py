@@ -1,0 +1,75 @@
+"""Files that must be whole at every moment: another process may be reading, or the power may fail."""
+
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from hushgrid.system.errors import BadInput
+
+
+def replace_file(path: Path, data: bytes, *, durable: bool = True, private: bool = False) -> None:
+    """Readers see the old contents or the new, never a part. If it fails, the old contents stay."""
+    draft = path.with_name(f".{path.name}.draft")
+    draft.unlink(missing_ok=True)
+    try:
+        descriptor = os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600 if private else 0o644)
+        with os.fdopen(descriptor, "wb") as file:
+            file.write(data)
+            file.flush()
+            if durable:
+                os.fsync(descriptor)
+        draft.replace(path)
+    except OSError:
+        draft.unlink(missing_ok=True)
+        raise
+    if durable:
+        sync(path.parent)
+
+
+def sync(path: Path) -> None:
+    """Puts a file's contents, or the names in a folder, on disk."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+@contextmanager
+def new_file(path: Path) -> Iterator[Path]:
+    """Yields a draft to write. It appears as `path` only if the block succeeds, and replaces nothing."""
+    if path.exists():
+        raise BadInput(f"{path} exists already: choose another name")
+    draft = path.with_name(f".{path.name}.{os.getpid()}.draft")
+    try:
+        draft.write_bytes(b"")
+        yield draft
+        sync(draft)
+        if path.exists():
+            raise BadInput(f"{path} appeared meanwhile: choose another name")
+        draft.rename(path)
+        sync(path.parent)
+    except OSError as error:
+        raise BadInput(f"{path}: can't be written: {error.strerror or error}") from error
+    finally:
+        draft.unlink(missing_ok=True)
+
+
+class Watch:
+    """Notices when any of some files is rewritten or replaced."""
+
+    def __init__(self, *paths: Path) -> None:
+        self._paths = paths
+        self._seen = self._look()
+
+    def changed(self) -> bool:
+        """Since the last call."""
+        before, self._seen = self._seen, self._look()
+        return before != self._seen
+
+    def _look(self) -> list[tuple[int, int, int]]:
+        try:
+            return [(found.st_ino, found.st_size, found.st_ctime_ns) for found in map(Path.stat, self._paths)]
+        except OSError:
+            return []

@@ -1,0 +1,52 @@
+"""A node's own copy of something that it has adopted, so that a restart does not forget it."""
+
+import contextlib
+import logging
+from collections.abc import Callable
+from pathlib import Path
+from typing import TypeVar
+
+from hushgrid.system.errors import BadInput, Rejected
+from hushgrid.system.files import replace_file
+
+T = TypeVar("T")
+
+log = logging.getLogger(__name__)
+
+
+class KeptFile:
+    """Neither a full disk nor a damaged copy stops the node. Both are reported."""
+
+    def __init__(self, path: Path, *, private: bool = False) -> None:
+        self._path = path
+        self._private = private
+        self._unsaved: bytes | None = None
+
+    def load(self, read: Callable[[Path], T]) -> T | None:
+        """None if there is no copy, or if `read` refuses it. Then it is set aside."""
+        if not self._path.exists():
+            return None
+        try:
+            return read(self._path)
+        except (OSError, BadInput, Rejected) as error:
+            aside = self._path.with_name(f"{self._path.name}.damaged")
+            log.error("set aside a damaged file", extra={"fields": {"file": aside, "error": str(error)}})
+            with contextlib.suppress(OSError):
+                self._path.replace(aside)
+            return None
+
+    def save(self, data: bytes) -> None:
+        try:
+            replace_file(self._path, data, private=self._private)
+        except OSError as error:
+            if self._unsaved is None:
+                fields = {"file": self._path, "error": str(error)}
+                log.warning("can't keep a file yet", extra={"fields": fields})
+            self._unsaved = data
+        else:
+            self._unsaved = None
+
+    def retry(self) -> None:
+        """Save what the disk had no room for."""
+        if self._unsaved is not None:
+            self.save(self._unsaved)

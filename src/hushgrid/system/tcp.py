@@ -1,0 +1,69 @@
+"""Listening, dialling, and the socket options that make a dead link show.
+
+Liveness is the kernel's business: keepalives are answered even while a peer's process is stalled, so only
+a dead machine or a cut path ends a link, or a peer that leaves its full buffer unread for `silence_s`.
+"""
+
+import asyncio
+import contextlib
+import ipaddress
+import socket
+
+from hushgrid.system.addresses import parse_address
+
+_BACKLOG = 2048  # a few seconds of handshakes: in a longer queue, callers give up before their turn
+_CONNECT_S = 2.5  # the kernel's own retries grow too far apart after this
+_KEEPALIVE_IDLE_S = 2
+_TCP_RTO_MAX_MS = 44  # Linux 6.15
+
+
+def listen(host: str, port: int) -> socket.socket:
+    """An empty `host` is every interface."""
+    both = not host and socket.has_dualstack_ipv6()
+    family = socket.AF_INET6 if both or ":" in host else socket.AF_INET
+    listener = socket.create_server((host, port), family=family, backlog=_BACKLOG, dualstack_ipv6=both)
+    listener.setblocking(False)
+    return listener
+
+
+def default_listen(advertised: str) -> tuple[str, int]:
+    host, port = parse_address(advertised)
+    try:
+        return host if ipaddress.ip_address(host).is_loopback else "", port
+    except ValueError:
+        return "127.0.0.1" if host == "localhost" else "", port
+
+
+async def connect(address: str) -> socket.socket:
+    """Raises `OSError`. A name is looked up afresh each time, since a replaced machine may have moved."""
+    loop, failure = asyncio.get_running_loop(), OSError(f"{address} has no address")
+    try:
+        targets = await loop.getaddrinfo(*parse_address(address), type=socket.SOCK_STREAM)
+    except UnicodeError as error:
+        raise failure from error
+    for family, _, _, _, target in targets:
+        with contextlib.ExitStack() as on_failure:
+            try:
+                tcp = on_failure.enter_context(socket.socket(family))
+                tcp.setblocking(False)
+                # Or the port that this end happens to get could keep a restarting node from listening.
+                tcp.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+                async with asyncio.timeout(_CONNECT_S):
+                    await loop.sock_connect(tcp, target)
+            except OSError as error:
+                failure = error
+                continue
+            on_failure.pop_all()
+            return tcp
+    raise failure
+
+
+def tune(tcp: socket.socket, silence_s: float) -> None:
+    tcp.setblocking(False)
+    tcp.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    tcp.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    tcp.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, _KEEPALIVE_IDLE_S)
+    tcp.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
+    tcp.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(silence_s * 1000))
+    with contextlib.suppress(OSError):  # without it, a healed path just takes a little longer to be noticed
+        tcp.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MAX_MS, 1000)

@@ -1,0 +1,1 @@
+"""The runtime that a node's process runs on, and its TLS links."""

@@ -1,0 +1,88 @@
+"""How much of a node's thread each host may use, and which hosts are cut off for using more. No I/O.
+
+A host runs up a debt: the CPU seconds spent on its links and messages. Unlike a rate of messages or bytes,
+that prices a costly message fairly, and does not grow while the node is paused or kept waiting for a core.
+The debt is paid off in three ways:
+
+- a small share of the time that passes, the same for every host;
+- a further share, as large as the host's share of the fleet's agents;
+- the time that this node spends sending, if it is a host. Rounds go in step, so an honest neighbour sends
+  about as much as this node does, however wide or long the pass is.
+
+A host whose debt passes its limit is cut off, and for twice as long each time.
+"""
+
+from dataclasses import dataclass
+from typing import Literal
+
+from hushgrid.fleet.fleet import Fleet
+
+Offence = Literal["flooding", "sending rubbish"]
+
+RUBBISH_FINE_S = 0.25
+"""Bytes that are no message cost little to refuse, but no honest host sends them."""
+
+_BASE_SHARE = 0.05
+_BASE_LIMIT_S = 2.0
+_LIMIT_S_AN_AGENT = 0.003  # the widest pass, arriving all at once after a pause
+_LARGEST_CHARGE_S = _BASE_LIMIT_S / 2  # one event is never enough: it may be this machine's own hiccup
+_FIRST_CUT_S = 30.0
+_LONGEST_CUT_S = 3600.0
+_FORGIVEN_AFTER_S = 3600.0
+
+
+@dataclass(frozen=True)
+class CutOff:
+    offence: Offence
+    for_s: float
+    until: float
+
+
+@dataclass(slots=True)
+class _Account:
+    debt_s: float
+    charged_at: float
+    sending_s: float
+    """The node's total when this host was last charged."""
+
+
+class Budgets:
+    def __init__(self) -> None:
+        self._accounts: dict[int, _Account] = {}
+        self._latest_cut: dict[int, CutOff] = {}
+        self._sending_s = 0.0
+
+    def sent(self, cpu_s: float) -> None:
+        """This node spent so long sending. Only a host reports this: a coordinator has no neighbours."""
+        self._sending_s += cpu_s
+
+    def charge(self, host: int, cpu_s: float, offence: Offence, fleet: Fleet, now: float) -> CutOff | None:
+        """Returns the penalty if this charge is the one that cuts the host off."""
+        if self.is_cut_off(host, now):
+            return None
+        account = self._accounts.get(host)
+        if account is None:
+            account = self._accounts[host] = _Account(0.0, now, self._sending_s)
+        agents = int(fleet.host_sizes[host])
+        share = _BASE_SHARE + agents / max(1, fleet.agents)
+        paid_s = share * (now - account.charged_at) + self._sending_s - account.sending_s
+        account.debt_s = max(0.0, account.debt_s - paid_s) + min(cpu_s, _LARGEST_CHARGE_S)
+        account.charged_at = now
+        account.sending_s = self._sending_s
+        if account.debt_s <= _BASE_LIMIT_S + _LIMIT_S_AN_AGENT * agents:
+            return None
+        return self._cut(host, offence, now)
+
+    def is_cut_off(self, host: int, now: float) -> bool:
+        return host in self._latest_cut and now < self._latest_cut[host].until
+
+    def cut_off(self, now: float) -> dict[int, Offence]:
+        return {host: cut.offence for host, cut in self._latest_cut.items() if now < cut.until}
+
+    def _cut(self, host: int, offence: Offence, now: float) -> CutOff:
+        for_s = _FIRST_CUT_S
+        earlier = self._latest_cut.get(host)
+        if earlier and now < earlier.until + _FORGIVEN_AFTER_S:
+            for_s = min(2 * earlier.for_s, _LONGEST_CUT_S)
+        self._latest_cut[host] = CutOff(offence, for_s, now + for_s)
+        return self._latest_cut[host]

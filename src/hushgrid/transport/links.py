@@ -1,0 +1,232 @@
+"""All of one node's links: whom to dial, whom to let in, and when to try again.
+
+Only hosts dial. A host keeps one two-way link to each coordinator. It dials another host when it first
+has something to send there, and that link carries frames one way. There is at most one link each way for
+a peer: a new one replaces the old, which may be the remains of a machine that lost power.
+"""
+
+import asyncio
+import random
+import socket
+import time
+from collections.abc import Iterable
+from typing import Protocol
+
+from hushgrid.fleet.identity import Credential
+from hushgrid.fleet.names import Peer, peer_name
+from hushgrid.system import tcp
+from hushgrid.system.errors import Rejected
+from hushgrid.transport.acceptor import Door
+from hushgrid.transport.config import NodeConfig
+from hushgrid.transport.link import BULK_CHUNK_BYTES, Link
+from hushgrid.transport.membership import FileMembership
+
+_FIRST_RETRY_S = 0.05
+_LONGEST_RETRY_S = {"coordinator": 0.75, "host": 2.0}
+_COORDINATOR_RETRY_S_A_HOST = 5e-4  # so that a whole fleet dials only a few thousand times a second
+_REVIEW_EVERY_S = 10.0
+
+_BASE_FRAME_BYTES = 64 << 20
+_FRAME_BYTES_A_HOSTED_AGENT = 64 << 10  # eight edges of a thousand columns
+_FRAME_BYTES_AN_ENROLLED_AGENT = 16  # a directory, or records' lists of who was left out
+_MAX_FRAME_BYTES = 2**31 - 1
+
+
+class Events(Protocol):
+    def frame(self, peer: Peer, frame: memoryview) -> None: ...
+
+    def connected(self, peer: Peer) -> None: ...
+
+    def disconnected(self, peer: Peer) -> None: ...
+
+    def drop(self, reason: str, peer: Peer | None) -> None: ...
+
+    def used(self, peer: Peer, cpu_s: float) -> None:
+        """The thread spent so long on what came from this peer."""
+
+    def is_cut_off(self, peer: Peer) -> bool: ...
+
+
+class Links:
+    def __init__(
+        self,
+        loop: asyncio.AbstractEventLoop,
+        config: NodeConfig,
+        membership: FileMembership,
+        listener: socket.socket,
+        events: Events,
+    ) -> None:
+        self.loop = loop
+        self._config = config
+        self._membership = membership
+        self._events = events
+        self._dialled: dict[Peer, Link] = {}
+        self._answered: dict[Peer, Link] = {}
+        self._prepared: set[Peer] = set()
+        self._retry_s: dict[Peer, float] = {}
+        self._retries: dict[Peer, asyncio.TimerHandle] = {}
+        self._connecting: dict[Link, asyncio.Task[None]] = {}
+        self._closing = False
+        self._reviewed = membership.directory
+        self._door = Door(
+            self, listener, config.limits, lambda: Link(self, membership.identity.answering, None)
+        )
+        self._review()
+
+    def send(self, peer: Peer, frame: bytes) -> None:
+        if self._config.role == "coordinator":
+            link = self._answered.get(peer)
+        else:
+            link = self._dial(peer) if peer.role == "host" else self._dialled.get(peer)
+        if link is None or not (link.up or peer.role == "host"):
+            return
+        limit_bytes = link.deframer.limit_bytes or self.frame_limit_bytes(peer)
+        if len(frame) > limit_bytes:
+            self._events.drop("too_large_to_send", peer)
+        else:
+            link.send(frame, limit_bytes)
+
+    def prepare(self, peers: Iterable[Peer]) -> None:
+        """Dial these hosts, and again whenever their links are lost. Replaces the last call's."""
+        self._prepared = set(peers) - {self._config.peer}
+        for peer in self._prepared:
+            self._dial(peer)
+
+    def hang_up(self, peer: Peer) -> None:
+        for links in (self._dialled, self._answered):
+            if peer in links:
+                links[peer].close()
+
+    def frame_limit_bytes(self, peer: Peer) -> int:
+        """The same at both ends."""
+        fleet = self._membership.fleet
+        hosts = [end.number for end in (peer, self._config.peer) if end.role == "host"]
+        limit = _BASE_FRAME_BYTES + _FRAME_BYTES_AN_ENROLLED_AGENT * fleet.agents
+        limit += _FRAME_BYTES_A_HOSTED_AGENT * int(fleet.host_sizes[hosts].max(initial=0))
+        return self._config.limits.frame_bytes or min(limit, _MAX_FRAME_BYTES)
+
+    def tick(self) -> None:
+        """Call a few times a second."""
+        self._door.tick()
+        now = time.monotonic()
+        for link in list(self._dialled.values()):
+            if not link.up and link.started_at and now - link.started_at > self._config.limits.handshake_s:
+                link.close("slow_handshake")
+        if self._reviewed is not self._membership.directory or now - self._reviewed_at > _REVIEW_EVERY_S:
+            self._review()
+
+    def close(self) -> None:
+        self._closing = True
+        self._door.close()
+        for retry in self._retries.values():
+            retry.cancel()
+        for link in [*self._dialled.values(), *self._answered.values()]:
+            link.close()
+
+    def admit(self, link: Link, credential: Credential) -> None:
+        peer = credential.peer
+        if link.dialled is not None and peer != link.dialled:
+            raise Rejected("wrong_peer")
+        if link.dialled is None and (peer.role != "host" or peer == self._config.peer):
+            raise Rejected("wrong_peer")
+        if (reason := self._objection(credential)) is not None:
+            raise Rejected(reason)
+        if link.dialled is None and self._events.is_cut_off(peer):
+            self._door.slow_down(link)
+            raise Rejected("cut_off")
+        link.deframer.limit_bytes = self.frame_limit_bytes(peer)
+        if peer.role == self._config.role:
+            link.chunk_bytes = BULK_CHUNK_BYTES
+
+    def link_up(self, link: Link) -> None:
+        peer = link.peer
+        if link.dialled is None:
+            self._door.forget(link)
+            if peer in self._answered:
+                self._answered[peer].close()
+            self._answered[peer] = link
+        else:
+            self._retry_s.pop(peer, None)
+        if peer.role != self._config.role:
+            self._events.connected(peer)
+
+    def link_frame(self, link: Link, frame: memoryview) -> None:
+        if link.dialled is not None and link.dialled.role == "host":
+            link.close("wrong_way")
+        else:
+            self._events.frame(link.peer, frame)
+
+    def link_used(self, link: Link, cpu_s: float) -> None:
+        self._events.used(link.peer, cpu_s)
+
+    def link_closed(self, link: Link, reason: str | None) -> None:
+        if link.dialled is not None:
+            del self._dialled[link.dialled]
+            if link in self._connecting:
+                self._connecting.pop(link).cancel()
+            self._retry_later(link.dialled)
+        elif link.up:
+            del self._answered[link.peer]
+        else:
+            self._door.forget(link)
+        if reason is not None:
+            self._events.drop(reason, link.peer if link.up else link.dialled)
+        if link.up and link.peer.role != self._config.role and not self._closing:
+            self._events.disconnected(link.peer)
+
+    def _objection(self, credential: Credential) -> str | None:
+        directory = self._membership.directory
+        if credential.serial in directory.revoked:
+            return "revoked"
+        if credential.expires_at < time.time():
+            return "expired"
+        return "unknown_peer" if directory.address(credential.peer) is None else None
+
+    def _review(self) -> None:
+        """Hold every link against the directory and the date."""
+        changed = self._reviewed is not self._membership.directory
+        self._reviewed, self._reviewed_at = self._membership.directory, time.monotonic()
+        for link in [*self._dialled.values(), *self._answered.values()]:
+            if link.credential is None:
+                continue
+            if (reason := self._objection(link.credential)) is not None:
+                link.close(reason)
+            elif changed:
+                link.deframer.limit_bytes = self.frame_limit_bytes(link.peer)
+        if self._config.role == "host":
+            for number in range(len(self._reviewed.coordinators)):
+                self._dial(Peer("coordinator", number))
+
+    def _dial(self, peer: Peer) -> Link | None:
+        """The link to `peer`, new if there is none. None if the peer is not enrolled, or is cut off."""
+        if peer in self._dialled:
+            return self._dialled[peer]
+        address = self._membership.directory.address(peer)
+        if address is None or self._closing or self._events.is_cut_off(peer):
+            return None
+        if peer in self._retries:
+            self._retries.pop(peer).cancel()
+        link = self._dialled[peer] = Link(self, self._membership.identity.dialling, peer)
+        address = self._config.dial.get(peer_name(peer), address)
+        self._connecting[link] = self.loop.create_task(self._connect(link, address))
+        return link
+
+    async def _connect(self, link: Link, address: str) -> None:
+        try:
+            connection = await tcp.connect(address)
+        except OSError:
+            del self._connecting[link]
+            link.close()
+            return
+        del self._connecting[link]
+        tcp.tune(connection, self._config.limits.silence_s)
+        link.start(connection)
+
+    def _retry_later(self, peer: Peer) -> None:
+        if not self._closing and (peer.role == "coordinator" or peer in self._prepared):
+            wait_s = self._retry_s.get(peer, _FIRST_RETRY_S)
+            longest_s = _LONGEST_RETRY_S[peer.role]
+            if peer.role == "coordinator":
+                longest_s = max(longest_s, _COORDINATOR_RETRY_S_A_HOST * self._membership.fleet.hosts)
+            self._retry_s[peer] = min(2 * wait_s, longest_s)
+            self._retries[peer] = self.loop.call_later(wait_s * random.uniform(0.5, 1.0), self._dial, peer)

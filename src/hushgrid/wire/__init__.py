@@ -1,1 +1,0 @@
-"""Messages, identities and TLS links."""

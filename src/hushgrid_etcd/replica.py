@@ -1,0 +1,63 @@
+"""Verifies one running member's copy of every ledger. etcd keeps no checksum of its database."""
+
+import base64
+import re
+from collections.abc import Iterable, Iterator
+
+import httpx
+
+from hushgrid.ledger.chain import BrokenChain, walk
+from hushgrid.ledger.etcd import EtcdReader
+from hushgrid.ledger.gateway import Gateway, encoded
+from hushgrid.protocol.ledger import Damaged
+from hushgrid.protocol.record import Record
+
+Heads = dict[str, tuple[int, str]]
+"""For each ledger's prefix, the interval and hash of its newest record."""
+
+_LEDGER_KEY = re.compile(rb"(?P<prefix>.*)(head|(?P<record>records/\d{12}))", re.DOTALL)
+
+
+class Replica:
+    """etcd answers a read from the database of the member that was asked."""
+
+    def __init__(self, client: httpx.Client, url: str) -> None:
+        self._client = client
+        self._url = url
+        self.heads: Heads = {}
+        """As far as it has been verified."""
+
+    def walk(self) -> Iterator[Record]:
+        """Raises `BrokenChain`."""
+        for prefix in sorted(set(self._prefixes())):
+            for record in walk(self._reader(prefix)):
+                self.heads[prefix] = (record.interval, record.hash)
+                yield record
+
+    def require(self, known: Iterable[Heads]) -> None:
+        """Raises `BrokenChain` unless it holds these records, and so all that lead up to them."""
+        for prefix, (interval, wanted) in sorted({head for heads in known for head in heads.items()}):
+            try:
+                found = [record.hash for record in self._reader(prefix).read(interval, 1)]
+            except Damaged as error:
+                raise BrokenChain(str(error)) from error
+            if found != [wanted]:
+                raise BrokenChain(f"it lacks record {interval} of {prefix}, which a member has held")
+
+    def _reader(self, prefix: str) -> EtcdReader:
+        return EtcdReader(self._client, [self._url], prefix)
+
+    def _prefixes(self) -> Iterator[str]:
+        """Steps through the keys, and skips each ledger's records after the first."""
+        gateway = Gateway(self._client, [self._url])
+        start = b"\0"
+        request = {"range_end": encoded(b"\0"), "limit": 1, "keys_only": True}
+        while found := gateway.call("kv/range", request | {"key": encoded(start)}).get("kvs"):
+            key = base64.b64decode(found[0].get("key", ""))
+            if key < start:
+                raise BrokenChain(f"the key {key!r} is out of order")
+            start = key + b"\0"
+            if match := _LEDGER_KEY.fullmatch(key):
+                yield match["prefix"].decode(errors="replace")
+                if match["record"]:
+                    start = match["prefix"] + b"records0"

@@ -1,0 +1,90 @@
+"""How supervisors hear of each other: each answers `GET /status`, and that is all that it can be asked."""
+
+import socket
+import socketserver
+import ssl
+import threading
+from collections.abc import Callable
+from http.server import BaseHTTPRequestHandler
+from typing import Any
+
+import httpx
+import msgspec
+
+from hushgrid.system.errors import BadInput
+from hushgrid_etcd.config import MemberConfig
+from hushgrid_etcd.rules import Status
+
+_MAX_CONNECTIONS = 64
+_IDLE_S = 5.0
+_ASK_S = 1.0
+
+
+def ask(client: httpx.Client, config: MemberConfig, number: int) -> Status:
+    """Raises `ConnectionError`, saying why."""
+    member = config.members[number]
+    url = config.url(member.host, member.status_port)
+    try:
+        status = msgspec.json.decode(client.get(f"{url}/status", timeout=_ASK_S).content, type=Status)
+    except (httpx.HTTPError, OSError, msgspec.DecodeError) as error:
+        raise ConnectionError(f"{url}: {error or type(error).__name__}") from error
+    if (status.number, status.peer_urls) != (number, config.peer_urls):
+        raise ConnectionError(f"{url}: its `number` or `members` disagrees with this member's config")
+    return status
+
+
+class StatusServer(socketserver.ThreadingTCPServer):
+    allow_reuse_address = True
+    daemon_threads = True
+
+    def __init__(self, config: MemberConfig, status: Callable[[], Status]) -> None:
+        self.status = status
+        self.address_family = socket.AF_INET6 if ":" in config.bind else socket.AF_INET
+        self._context = _server_context(config)
+        self._places = threading.Semaphore(_MAX_CONNECTIONS)
+        try:
+            super().__init__((config.bind, config.address.status_port), _Handler)
+        except OSError as error:
+            where = f"{config.bind} port {config.address.status_port}"
+            raise BadInput(f"can't listen on {where}: {error.strerror}") from error
+        threading.Thread(target=self.serve_forever, name="ledger-status", daemon=True).start()
+
+    def verify_request(self, request: Any, client_address: Any) -> bool:
+        return self._places.acquire(blocking=False)
+
+    def finish_request(self, request: Any, client_address: Any) -> None:
+        try:
+            request.settimeout(_IDLE_S)
+            request.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            with self._context.wrap_socket(request, server_side=True) if self._context else request as link:
+                _Handler(link, client_address, self)
+        except OSError:
+            pass  # a caller that fails the handshake, or hangs up, is its own problem
+        finally:
+            self._places.release()
+
+
+class _Handler(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    server: StatusServer
+
+    def do_GET(self) -> None:
+        body = msgspec.json.encode(self.server.status())
+        self.send_response(200)
+        self.send_header("Content-Type", "application/json")
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body)
+
+    def log_message(self, format: str, *args: Any) -> None:
+        """Polling is not news."""
+
+
+def _server_context(config: MemberConfig) -> ssl.SSLContext | None:
+    if config.cert_file is None:
+        return None
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.verify_mode = ssl.CERT_REQUIRED
+    context.load_verify_locations(config.ca_file)
+    context.load_cert_chain(config.cert_file, config.key_file)
+    return context

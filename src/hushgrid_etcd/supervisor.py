@@ -1,0 +1,308 @@
+"""Runs one member's etcd by `rules`, for ever. It may die anywhere."""
+
+import logging
+import secrets
+import subprocess
+import time
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import NoReturn
+
+from msgspec.structs import replace
+
+from hushgrid.ledger.chain import BrokenChain, last
+from hushgrid.ledger.etcd import REPORTS
+from hushgrid.ledger.gateway import Gateway, client_context, encoded, http_client
+from hushgrid.ledger.scrub import Scrub
+from hushgrid.protocol.ledger import NeedsUpgrade, Unavailable
+from hushgrid.protocol.record import Record
+from hushgrid_etcd import rules
+from hushgrid_etcd.config import MemberConfig
+from hushgrid_etcd.disk import Disk, Life
+from hushgrid_etcd.process import CRASHED, find_etcd, member_name, start_etcd, stop_etcd
+from hushgrid_etcd.raft_log import RaftLog, commit_all
+from hushgrid_etcd.replica import Replica
+from hushgrid_etcd.rules import Others, Status
+from hushgrid_etcd.status import StatusServer, ask
+
+_LOOK_EVERY_S = 0.05
+_LOOK_WHILE_SERVING_S = 0.25
+_PATIENCE_S = 10.0
+"""How long all may be adrift before they start over. It doubles each time: a big ledger is slow to copy."""
+_MAX_PATIENCE_S = 1800.0
+_MAX_BACKOFF_S = 5.0
+_CHANGE_S = 3.0
+_FAILURES_FORGIVEN = 2
+"""After so many, a disk from which etcd does not start counts as damaged."""
+
+log = logging.getLogger(__name__)
+
+
+class Supervisor:
+    def __init__(self, config: MemberConfig) -> None:
+        find_etcd()
+        self._config = config
+        self._client = http_client(client_context(config.ca_file, config.cert_file, config.key_file))
+        self._disk = Disk(config.data_dir)
+        self._lock = self._disk.lock()
+        self._status = Status(number=config.number, peer_urls=config.peer_urls, state="starting")
+        self._etcd: subprocess.Popen[bytes] | None = None
+        self._patience_s = _PATIENCE_S
+        self._unheard: dict[int, str] = {}
+        self._said = ""
+        self._life: Path | None = None
+        """What to set aside if it is damaged. Never a copy that is not verified yet: those could pile up."""
+        self._founding = False
+        self._verified = False
+        self._reported: str | None = None
+
+    def run(self) -> NoReturn:
+        StatusServer(self._config, lambda: self._status)
+        while True:
+            try:
+                self._watch(self._wait())
+            except BrokenChain as error:
+                self._found_damage(str(error))
+            except (Unavailable, OSError) as error:
+                self._say(f"starting over: {error}")
+            finally:
+                self._status = replace(self._status, state="starting", invites=None)
+                self._stop()
+            self._status = replace(self._status, failures=self._status.failures + 1)
+            time.sleep(min(_LOOK_EVERY_S * 2 ** min(self._status.failures, 10), _MAX_BACKOFF_S))
+
+    def _wait(self) -> Path:
+        """Until the rules let etcd start. Returns the folder that it was started on."""
+        life = self._disk.most_complete()
+        me = self._begin_wait(life)
+        began_at = time.monotonic()
+        while True:
+            others = self._others()
+            if sponsor := rules.sponsor(me, others):
+                self._verify_sources(sponsor, others)
+                self._status = replace(me, state="running")
+                return self._join(sponsor, life)
+            if rules.invitee(me, others, others) and (invitee := rules.invitee(me, others, self._others())):
+                self._status = replace(me, state="running")
+                return self._found(invitee, life, [one for one in (me, *others) if one])
+            if rules.stuck(me, others):
+                self._say("the newest records may be only on damaged disks; see the runbook, under 'Damage'")
+                if self._out_of_patience(began_at):
+                    self._status = replace(me, damage=None)
+                    raise Unavailable("trying this disk again, in case the fault lay elsewhere")
+            if self._unheard:
+                away = "; ".join(f"member {number} ({why})" for number, why in sorted(self._unheard.items()))
+                self._say(f"no quorum, and this disk may be out of date: waiting for {away}")
+            time.sleep(_LOOK_EVERY_S)
+
+    def _begin_wait(self, life: Life | None) -> Status:
+        raft_log = life.log if life else RaftLog()
+        if self._status.damage is None:
+            self._life = life.folder if life else None
+            if raft_log.damaged:
+                self._found_damage("etcd's log is altered")
+        # A failed founding has lengthened the log and added no record, so the rank from before it stands.
+        if self._status.damage is None or not self._founding:
+            self._status = replace(self._status, last=raft_log.last)
+        wait = secrets.token_hex(16)
+        heads = self._disk.heads()
+        self._status = replace(self._status, state="waiting", wait=wait, term=raft_log.term, heads=heads)
+        return self._status
+
+    def _found_damage(self, damage: str) -> None:
+        log.error("this member's replica is damaged: %s", damage)
+        self._status = replace(self._status, damage=damage)
+
+    def _verify_sources(self, sponsor: Status, others: Others) -> None:
+        """The copy comes from whichever member leads. A founder has just verified itself."""
+        for source in others:
+            if source is not None and source.state == "serving":
+                replica = Replica(self._client, source.client_url)
+                try:
+                    replica.require([self._status.heads])
+                    last(replica.walk())
+                except (BrokenChain, NeedsUpgrade) as error:
+                    refusal = f"keeps its disk, and will not copy member {source.number}'s: {error}"
+                    self._report(sponsor.client_url, refusal)
+                    raise Unavailable(f"this member {refusal}") from error
+
+    def _join(self, sponsor: Status, life: Life | None) -> Path:
+        """etcd refuses to add a peer URL that is in use, so a successful add proves the former self gone."""
+        self._say(f"joining through member {sponsor.number}, with an empty log")
+        if self._status.damage is not None and self._life is not None:
+            log.warning("the damaged replica is set aside as %s", self._disk.set_aside(self._life))
+            life = self._disk.most_complete()
+        self._status = replace(self._status, damage=None)
+        self._life = None
+        folder = self._disk.begin_life(keep=life)
+        urls, gateway = self._config.peer_urls, Gateway(self._client, [sponsor.client_url])
+        mine = [urls[self._config.number]]
+        for member in gateway.call("cluster/member/list", {})["members"]:
+            if member["peerURLs"] == mine:
+                gateway.call("cluster/member/remove", {"ID": member["ID"]}, attempt_s=_CHANGE_S)
+        members = gateway.call("cluster/member/add", {"peerURLs": mine}, attempt_s=_CHANGE_S)["members"]
+        present = {url for member in members for url in member["peerURLs"]}
+        cluster = ",".join(f"{member_name(at)}={url}" for at, url in enumerate(urls) if url in present)
+        self._start(folder, [f"--initial-cluster={cluster}", "--initial-cluster-state=existing"])
+        return folder
+
+    def _found(self, invitee: Status, life: Life | None, members: Sequence[Status]) -> Path:
+        if life is None:
+            self._say("every member's disk is empty: starting a new ledger")
+            folder, flags = self._disk.begin_life(keep=None), [f"--initial-cluster-token={self._status.wait}"]
+        else:
+            self._say(f"all members are back, and this log is the most complete (entry {life.log.last[1]})")
+            # The clock makes this founding outrank an abandoned one whose disk turns up again later.
+            commit_all(life.folder, max(int(time.time()), *(one.term + 1 for one in members)))
+            folder, flags = life.folder, ["--force-new-cluster"]
+        self._start(folder, flags, self._config.address.founding_port)
+        try:
+            self._verify_founding(members)
+        except Unavailable as error:
+            if isinstance(error, NeedsUpgrade) or life is None or self._status.failures < _FAILURES_FORGIVEN:
+                raise
+            raise BrokenChain(str(error)) from error
+        self._status = replace(self._status, invites=invitee.wait)
+        return folder
+
+    def _verify_founding(self, members: Sequence[Status]) -> None:
+        began_at = time.monotonic()
+        while not self._has_quorum():
+            if self._exited() or self._out_of_patience(began_at):
+                raise Unavailable("etcd can't start from this disk; see its messages above")
+            time.sleep(_LOOK_EVERY_S)
+        # A log that ends before this member's own admission leaves it with etcd's default peer URL.
+        gateway = Gateway(self._client, [self._status.client_url])
+        own_id = gateway.call("cluster/member/list", {})["header"]["member_id"]
+        update = {"ID": own_id, "peerURLs": [self._config.peer_urls[self._config.number]]}
+        gateway.call("cluster/member/update", update, attempt_s=_CHANGE_S)
+        # A database that believes itself ahead of its log answers reads, and ignores every write.
+        gateway.call("kv/deleterange", {"key": encoded("quorum")}, attempt_s=_CHANGE_S)
+        replica = Replica(self._client, self._status.client_url)
+        last(replica.walk())
+        replica.require(one.heads for one in members)
+
+    def _watch(self, folder: Path) -> None:
+        """Until etcd exits, or ought to."""
+        hopeful_at = time.monotonic()
+        scrub = Scrub(lambda: self._walk_own_replica(folder))
+        while not self._exited():
+            founder = self._status.invites is not None
+            if not founder and self._has_quorum():
+                with suppress(Unavailable):  # the next look shows whether the quorum is lost
+                    self._serve(folder, scrub)
+                hopeful_at = time.monotonic()
+                time.sleep(_LOOK_WHILE_SERVING_S)
+                continue
+            if self._status.state == "serving":
+                self._say("no quorum")
+            me = self._status = replace(self._status, state="running")
+            others = self._others()
+            if founder and all(other and other.state == "serving" for other in others):
+                self._open_to_clients(folder)
+            elif rules.deserted(me, others):
+                raise Unavailable("the other members have both restarted")
+            elif not rules.adrift(me, others):
+                hopeful_at = time.monotonic()
+            elif self._out_of_patience(hopeful_at):
+                raise Unavailable("all members are up, but find no quorum; are their peer ports open?")
+            time.sleep(_LOOK_EVERY_S)
+        raise Unavailable("etcd exited")
+
+    def _serve(self, folder: Path, scrub: Scrub) -> None:
+        if self._status.state == "serving":
+            scrub.step()
+            return
+        if not self._verified:
+            self._status = replace(self._status, state="verifying")
+            last(self._walk_own_replica(folder))
+            self._life = folder
+            self._verified = True
+        self._status = replace(self._status, state="serving", failures=0)
+        self._patience_s = _PATIENCE_S
+        self._say("caught up, and serving")
+
+    def _walk_own_replica(self, folder: Path) -> Iterator[Record]:
+        """Earlier lives are deleted only here, once this one is known to hold all that they did."""
+        replica = Replica(self._client, self._status.client_url)
+        serving = [other for other in self._others() if other and other.state == "serving"]
+        try:
+            replica.require(one.heads for one in (self._status, *serving))
+            yield from replica.walk()
+        except NeedsUpgrade as error:
+            self._say(str(error))
+            self._report(self._status.client_url, f"can't verify its replica: {error}")
+            return
+        if replica.heads != self._disk.heads():
+            self._disk.note_heads(folder, replica.heads)
+        self._status = replace(self._status, heads=replica.heads)
+        self._disk.keep_only(folder)
+        self._report(self._status.client_url)
+
+    def _report(self, url: str, *problems: str) -> None:
+        """Into etcd, where every console finds it."""
+        number = self._config.number
+        asides = [f"set a damaged replica aside as {life}" for life in self._disk.damaged_lives()]
+        report = "\n".join(f"member {number} {problem}" for problem in (*problems, *asides))
+        if report != self._reported:
+            request = {"key": encoded(f"{REPORTS}{number}"), "value": encoded(report)}
+            with suppress(Unavailable):  # such as at the quota; the next walk tries again
+                Gateway(self._client, [url]).call("kv/put", request)
+                self._reported = report
+
+    def _open_to_clients(self, folder: Path) -> None:
+        """The one restart that is trusted: this process has held the disk throughout."""
+        self._status = replace(self._status, invites=None)
+        self._stop()
+        self._start(folder, ["--initial-cluster-state=existing"])
+
+    def _start(self, folder: Path, flags: Sequence[str], port: int | None = None) -> None:
+        config, port = self._config, port or self._config.address.client_port
+        self._founding = port == config.address.founding_port
+        self._verified = False
+        self._reported = None
+        self._etcd = start_etcd(config, folder, port, flags, self._lock)
+        self._status = replace(self._status, client_url=config.url(config.address.host, port))
+
+    def _stop(self) -> None:
+        if self._etcd is not None:
+            stop_etcd(self._etcd, hand_over=any(one and one.state == "serving" for one in self._others()))
+            if self._etcd.returncode == CRASHED and self._life is not None:
+                self._found_damage("etcd crashed on it")
+            self._etcd = None
+
+    def _out_of_patience(self, since: float) -> bool:
+        if time.monotonic() - since < self._patience_s:
+            return False
+        self._patience_s = min(2 * self._patience_s, _MAX_PATIENCE_S)
+        return True
+
+    def _exited(self) -> bool:
+        return self._etcd is None or self._etcd.poll() is not None
+
+    def _has_quorum(self) -> bool:
+        """A linearizable read is answered only with a quorum, and only by a member that has caught up."""
+        gateway = Gateway(self._client, [self._status.client_url])
+        try:
+            gateway.call("kv/range", {"key": encoded("quorum")}, within_s=1.0, attempt_s=1.0)
+        except Unavailable:
+            return False
+        return True
+
+    def _others(self) -> Others:
+        others: list[Status | None] = []
+        self._unheard = {}
+        for number in range(len(self._config.members)):
+            if number != self._config.number:
+                try:
+                    others.append(ask(self._client, self._config, number))
+                except ConnectionError as error:
+                    others.append(None)
+                    self._unheard[number] = str(error)
+        return others
+
+    def _say(self, news: str) -> None:
+        if news != self._said:
+            self._said = news
+            log.info("%s", news)

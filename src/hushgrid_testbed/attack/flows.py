@@ -1,0 +1,100 @@
+"""Estimators that work on the secret rounds' messages. Each gives a reading for every agent at once."""
+
+import numpy as np
+
+from hushgrid.consensus.masks import SECRET_ROUNDS
+from hushgrid.market.units import Floats, Index, Ints
+from hushgrid_testbed.attack.books import known_secret_books, known_wills, sum_by
+from hushgrid_testbed.attack.statistics import Reading, Statistics
+from hushgrid_testbed.attack.view import CANARY, EXACT_KW, TARGET, WEIGHT, View
+
+_HOPS = 3
+_UNKNOWN = 1e20  # kW squared: above any mask's variance
+
+
+def first_message(view: View, statistics: Statistics) -> Reading:
+    """A device's first message is a known share of its input, plus a mask."""
+    return _scaled_up(view, statistics, 0)
+
+
+def summed_flows(view: View, statistics: Statistics) -> Reading:
+    """An edge's last total is the sum of its flows, in which noise that is zero-sum over time cancels."""
+    return _scaled_up(view, statistics, SECRET_ROUNDS - 1)
+
+
+def best_linear(view: View, statistics: Statistics) -> Reading:
+    """A will is the input plus the flows on its edges. Predict the unseen flows as well as can be done.
+
+    An unseen flow is predicted first from what its sender put on other edges, and then from the wills at its
+    far end and beyond, by Gaussian belief propagation. That is the least-squares estimator on a neighbourhood
+    without short cycles, and it also gives its variance.
+    """
+    edges, agents = view.edges, len(view.home)
+    has_will, will = known_wills(view)
+    known, book = known_secret_books(view)
+    hidden = np.flatnonzero(~known)
+    net_kw = (will + sum_by(edges.src, book, agents) - sum_by(edges.dst, book, agents))[:, TARGET]
+    prior_kw, prior_variance = _from_siblings(view, hidden)
+    # Each hidden edge appears twice: as it leaves its sender, and as it enters its receiver.
+    end = np.concatenate([edges.src[hidden], edges.dst[hidden]])
+    prior_kw, prior_variance = np.concatenate([prior_kw, -prior_kw]), np.tile(prior_variance, 2)
+    flow_kw, variance, own_variance = prior_kw, prior_variance, float(statistics.spread_kw[0]) ** 2 + 1e-6
+    for _ in range(_HOPS - 1):
+        rest_kw = (net_kw - statistics.mean_kw + sum_by(end, flow_kw, agents))[end] - flow_kw
+        rest_variance = np.maximum(np.bincount(end, variance, agents)[end] - variance, 0) + own_variance
+        rest_variance[~has_will[end]] = np.inf
+        trust = prior_variance / (prior_variance + np.roll(rest_variance, len(hidden)))
+        flow_kw = prior_kw + trust[:, None] * (np.roll(rest_kw, len(hidden), axis=0) - prior_kw)
+        variance = (1 - trust) * prior_variance
+    error_kw = np.where(has_will, np.sqrt(np.bincount(end, variance, agents)), np.inf)
+    return blurred(view, statistics, net_kw + sum_by(end, flow_kw, agents), error_kw)
+
+
+def blurred(view: View, statistics: Statistics, value_kw: Floats, error_kw: Floats) -> Reading:
+    """From a reading of a pass's input to one of the targets."""
+    return Reading(
+        value_kw, np.hypot(error_kw[:, None], view.noise_kw + statistics.spread_kw * ~view.reached)
+    )
+
+
+def _scaled_up(view: View, statistics: Statistics, round_number: int) -> Reading:
+    shares, agents = view.secret_shares, len(view.home)
+    rows = np.flatnonzero(shares.round == round_number)
+    seen = np.bincount(shares.src[rows], minlength=agents)
+    kept = 1 / (np.bincount(view.edges.src, minlength=agents) + 1)
+    share = sum(kept ** (earlier + 1) for earlier in range(round_number + 1))
+    input_kw = sum_by(shares.src[rows], shares.values[rows], agents) / (np.maximum(seen, 1) * share)[:, None]
+    miss_kw = np.abs(input_kw[:, CANARY] - view.canaries_kw).max(axis=1)
+    usual_kw = np.median((miss_kw * np.sqrt(seen))[seen > 0]) if seen.any() else np.inf
+    error_kw = np.maximum(miss_kw / 3, usual_kw / np.sqrt(np.maximum(seen, 1)))
+    error_kw = np.where(seen > 0, np.where(miss_kw < EXACT_KW, 0.0, error_kw), np.inf)
+    return blurred(view, statistics, input_kw[:, TARGET], error_kw)
+
+
+def _from_siblings(view: View, hidden: Ints) -> tuple[Floats, Floats]:
+    """The mean and variance of unseen books, given how alike the attacker finds one sender's edges to be."""
+    shares, edges, agents = view.secret_shares, view.edges, len(view.home)
+    mean_kw, variance = np.zeros((len(hidden), 3)), np.full(len(hidden), _UNKNOWN)
+    for round_number in np.unique(edges.counted[hidden]).tolist():
+        rows = np.flatnonzero(shares.round == round_number)
+        rows = rows[np.unique(shares.edge[rows], return_index=True)[1]]
+        sender, totals = shares.src[rows], shares.values[rows, :WEIGHT].astype(np.float64)
+        if not (pairs := _pairs(sender)).size:
+            continue
+        whole = np.mean(totals[:, 0] ** 2) + 1e-12
+        own = np.mean((totals[pairs[0], 0] - totals[pairs[1], 0]) ** 2) / 2
+        here = np.flatnonzero(edges.counted[hidden] == round_number)
+        siblings = np.bincount(sender, minlength=agents)[edges.src[hidden[here]]]
+        # One sender's edges can't all be more than so unlike each other.
+        common = np.maximum(whole - own, -whole / (siblings + 0.1))
+        slope = common / np.where(siblings > 0, whole + (siblings - 1) * common, np.inf)
+        mean_kw[here] = slope[:, None] * sum_by(sender, totals, agents)[edges.src[hidden[here]], TARGET]
+        variance[here] = np.maximum(whole - siblings * slope * common, 0)
+    return mean_kw, variance
+
+
+def _pairs(sender: Index) -> Ints:
+    """Pairs of rows with one sender."""
+    order = np.argsort(sender, kind="stable")
+    same = np.flatnonzero(sender[order[1:]] == sender[order[:-1]])
+    return np.stack([order[same], order[same + 1]])

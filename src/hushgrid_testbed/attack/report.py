@@ -1,0 +1,110 @@
+"""The results of `hushgrid attack`, as a list of outcomes and as tables."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+
+import msgspec
+
+from hushgrid_testbed.attack.controls import CONTROL_HIT_RATE
+from hushgrid_testbed.attack.exposures import Exposure
+from hushgrid_testbed.attack.gain import Tally
+from hushgrid_testbed.attack.trial import Row, Scores
+
+_EXPOSURES = {
+    Exposure.GROUP: "in a surrounded group",
+    Exposure.ABSENT_COVER: "cover absent",
+    Exposure.SURROUNDED: "all in-neighbours collude",
+    Exposure.EVICTED: "evicted, will known",
+    Exposure.UNEXPLAINED: "unexplained",
+}
+
+
+class Outcome(msgspec.Struct, frozen=True):
+    attack: str
+    control: bool
+    victims: int
+    hit_rate: float
+    baseline_hit_rate: float
+    passed: bool
+    verdict: str
+    """`holds`, `gains`, or `undecided` if there are too few victims to tell. A control must be `gains`."""
+    gain_upper_bound: float
+    homes: int
+    simulated_victims: int
+    set_apart: dict[str, float]
+    """The known exposures: each one's share of all this attacker's cases in this class."""
+    attacker: str
+    victim_class: str
+    target: str
+    estimator: str
+
+
+def attack_outcomes(run: Scores, simulated: Scores) -> Iterator[Outcome]:
+    """Simulated victims are added only where the run's own can't decide."""
+    for row, own in sorted(run.tallies.items()):
+        extra = simulated.tallies.get(row, Tally()) if own.verdict == "undecided" else Tally()
+        shares = exposure_shares(run, row.attacker, row.victims)
+        passed = (own + extra).verdict != "gains" and _EXPOSURES[Exposure.UNEXPLAINED] not in shares
+        yield _outcome(row, own + extra, "", passed, extra.victims, shares)
+
+
+def control_outcomes(name: str, tallies: dict[Row, Tally]) -> Iterator[Outcome]:
+    for row, tally in tallies.items():
+        yield _outcome(row, tally, name, tally.hits > CONTROL_HIT_RATE * tally.victims, tally.victims, {})
+
+
+def exposure_shares(scores: Scores, attacker: str, victims: str) -> dict[str, float]:
+    counts = {kind: scores.exposures[attacker, victims, kind] for kind in Exposure}
+    return {name: counts[kind] / sum(counts.values()) for kind, name in _EXPOSURES.items() if counts[kind]}
+
+
+def worst_attacks(outcomes: Iterable[Outcome]) -> Iterator[str]:
+    """A Markdown table with each attacker's best estimator, on each class of victim and each target."""
+    groups: dict[tuple[str, ...], list[Outcome]] = defaultdict(list)
+    for outcome in outcomes:
+        groups[outcome.victim_class, outcome.attacker, outcome.target].append(outcome)
+    rows = [["victims", "attacker", "target", "cases", "hits", "baseline", "bound", "by", "verdict"]]
+    for key, group in groups.items():
+        worst = max(group, key=lambda outcome: (not outcome.passed, outcome.gain_upper_bound))
+        rates = (
+            f"{worst.hit_rate:.1%}",
+            f"{worst.baseline_hit_rate:.1%}",
+            f"{100 * worst.gain_upper_bound:.2f}",
+        )
+        by = worst.estimator if len({outcome.gain_upper_bound for outcome in group}) > 1 else "any"
+        rows.append([*key, f"{worst.victims:,}", *rates, by, worst.verdict if worst.passed else "BROKEN"])
+    return table(rows)
+
+
+def control_table(outcomes: Iterable[Outcome]) -> Iterator[str]:
+    rows = [["control", "cases", "hits", "baseline", "verdict"]]
+    for each in outcomes:
+        rates = f"{each.hit_rate:.1%}", f"{each.baseline_hit_rate:.1%}"
+        rows.append([each.attack, f"{each.victims:,}", *rates, "wins" if each.passed else "FAILED"])
+    return table(rows)
+
+
+def exposure_table(scores: Scores) -> Iterator[str]:
+    """Only attackers and classes that have any."""
+    rows = [["victims", "attacker", "cases", *_EXPOSURES.values()]]
+    for victims, attacker in sorted({(victims, attacker) for attacker, victims, _ in scores.exposures}):
+        if shares := exposure_shares(scores, attacker, victims):
+            cases = sum(scores.exposures[attacker, victims, kind] for kind in Exposure)
+            cells = (f"{shares[name]:.3%}" if name in shares else "0" for name in _EXPOSURES.values())
+            rows.append([victims, attacker, f"{cases:,}", *cells])
+    return table(rows)
+
+
+def table(rows: list[list[str]]) -> Iterator[str]:
+    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
+    for row in (rows[0], ["-" * width for width in widths], *rows[1:]):
+        yield "| " + " | ".join(cell.ljust(width) for cell, width in zip(row, widths, strict=True)) + " |"
+
+
+def _outcome(
+    row: Row, tally: Tally, control: str, passed: bool, simulated: int, set_apart: dict[str, float]
+) -> Outcome:
+    name = " / ".join([control or row.victims, row.attacker, row.target, row.estimator])
+    rates = tally.hits / tally.victims, tally.baseline_hits / tally.victims
+    more = tally.verdict, tally.upper_bound, tally.homes, simulated, set_apart, *row
+    return Outcome(name, bool(control), tally.victims, rates[0], rates[1], passed, *more)

@@ -1,0 +1,48 @@
+"""Who is attacked, and the truth about them. Only the referee may use this."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+
+from hushgrid.market.bids import Bids
+from hushgrid.market.units import Flags, Floats
+from hushgrid_testbed.attack.view import TO_TARGETS
+from hushgrid_testbed.transcripts.tables import Transcript
+
+ORDINARY, LARGEST, CRASHED, STALLED = "ordinary", "largest", "crashed", "on a stalled host"
+ALONE = "only one to crash"
+LARGEST_SHARE = 0.01
+
+
+@dataclass(frozen=True, eq=False)
+class Played:
+    """One interval of a run."""
+
+    record: Mapping[str, Any]
+    """Its line of `ledger.jsonl`."""
+    transcripts: list[Transcript]
+    bids: Bids
+    faults: Sequence[Mapping[str, Any]]
+    """Its lines of `faults.jsonl`. One with a `label` makes a class of victims of its own."""
+
+
+def true_targets(bids: Bids, prices: Floats, agents: int) -> Floats:
+    powers_kw = [np.bincount(bids.agent, bids.power_kw(price), agents) for price in prices.tolist()]
+    return np.stack(powers_kw, axis=1) @ TO_TARGETS
+
+
+def classes(faults: Sequence[Mapping[str, Any]], home: Flags, power_kw: Floats) -> dict[str, Flags]:
+    """The attacker is told a victim's class. One whose name starts with "largest" has its own prior."""
+    found = {name: np.zeros_like(home) for name in (LARGEST, CRASHED, STALLED)}
+    largest = np.argsort(np.where(home, -power_kw, np.inf))[: int(np.ceil(LARGEST_SHARE * home.sum()))]
+    found[LARGEST][largest] = True
+    for fault in faults:
+        kind = STALLED if fault["kind"] == "slow_host" else CRASHED
+        for name in (kind, fault.get("label", kind)):
+            found.setdefault(name, np.zeros_like(home))[fault["agents"]] = True
+    found = {name: flags & home for name, flags in found.items()}
+    if found[CRASHED].sum() == 1:
+        found[ALONE], found[f"{LARGEST}, {ALONE}"] = found[CRASHED], found[CRASHED] & found[LARGEST]
+    return found | {ORDINARY: home & ~found[CRASHED] & ~found[STALLED]}

@@ -1,0 +1,49 @@
+"""Which hosts a campaign's blows excuse from which intervals, as lines of `faults.jsonl`.
+
+A host is excused while it is dead, paused, short of disk, or cut off from a coordinator or from several
+hosts, and for as long afterwards as a dead link takes to be noticed and dialled again. A cut of a single
+path between two hosts, a wrong clock, and a blow to a coordinator or the ledger excuse nobody.
+"""
+
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+from hushgrid_testbed.chaos.history import History
+from hushgrid_testbed.chaos.storms import DISK_LOSSES, Blow, of_role
+
+REJOIN_S = 12.0
+_KIND_NAMES = {
+    "kill": "host_kill",
+    "wipe": "host_kill",
+    "rollback": "host_kill",
+    "pause": "slow_host",
+    "copy": "slow_host",
+    "cut": "partition",
+    "full": "disk_full",
+    "clock": "clock_jump",
+}
+
+
+def excuses(history: History, intervals: int, agents: Mapping[str, list[int]]) -> Iterator[dict[str, Any]]:
+    spans = history.spans(intervals)
+    for struck in history.struck:
+        blow = struck.blow
+        hit = sorted(agent for host in excused_hosts(blow) for agent in agents[host])
+        lines = [(_KIND_NAMES[blow.kind], struck.until + REJOIN_S)]
+        lines += [(f"disk_{blow.kind}", struck.until)] if blow.kind in DISK_LOSSES else []
+        for kind, until in lines if hit or blow.kind == "clock" else []:
+            # From the newest record before the blow, which may still have been on its way.
+            first = max((n for n, (_, seen_at) in enumerate(spans) if seen_at < struck.at), default=0)
+            last = max((n for n, (gate_at, _) in enumerate(spans) if gate_at <= until), default=0)
+            yield {"interval": first, "until": max(first, last), "kind": kind, "agents": hit, "at": struck.at}
+
+
+def excused_hosts(blow: Blow) -> tuple[str, ...]:
+    hosts, hosts_across = of_role(blow.victims, "host"), of_role(blow.peers, "host")
+    if blow.kind != "cut":
+        return () if blow.kind == "clock" else hosts
+    if of_role(blow.victims, "coordinator"):
+        return hosts_across
+    if of_role(blow.peers, "coordinator"):
+        return hosts
+    return () if len(hosts) * len(hosts_across) <= 1 else min(hosts, hosts_across, key=len)

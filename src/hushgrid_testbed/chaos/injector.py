@@ -1,0 +1,133 @@
+"""Lands blows on a launcher's nodes, and undoes them.
+
+Blows overlap, so a node's state is always worked out afresh from all those in force.
+"""
+
+import math
+import shlex
+import shutil
+import time
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from hushgrid.fleet.names import peer_name
+from hushgrid.services.coordinator.config import HEALTH_FILE
+from hushgrid.system.addresses import parse_address
+from hushgrid.system.config import load_table
+from hushgrid_etcd.config import MemberConfig
+from hushgrid_etcd.process import PROGRAM_VARIABLE, find_etcd
+from hushgrid_testbed.chaos.conditions import Conditions, write_conditions
+from hushgrid_testbed.chaos.history import Struck
+from hushgrid_testbed.chaos.node import chaos_argv
+from hushgrid_testbed.chaos.storms import DISK_LOSSES, LEADER, Blow, of_role
+from hushgrid_testbed.chaos.witness import acts_folder, births, true_time
+from hushgrid_testbed.cluster.launcher import Launcher
+
+_KILLS = ("kill", *DISK_LOSSES)
+_STOPS_WITHIN_S = 0.1
+
+
+class Injector:
+    def __init__(self, launcher: Launcher) -> None:
+        """Before the launcher starts: it swaps each program for one that obeys its conditions."""
+        self.struck: list[Struck] = []
+        self._launcher, self._run, self._nodes = launcher, launcher.run, launcher.nodes
+        self._in_force: list[Struck] = []
+        self._stopped: dict[str, str] = {}
+        owners = {parse_address(address)[1]: peer_name(peer) for peer, address in launcher.addresses.items()}
+        self._conditions = Conditions(owners, {})
+        for name, program in launcher.programs.items():
+            program.argv = chaos_argv(self._run, name)
+        for member_file in launcher.etcd.member_files if launcher.etcd else []:
+            self._add_member(member_file)
+        write_conditions(self._run, self._conditions)
+
+    @property
+    def calm(self) -> bool:
+        """Every blow is undone, and every host is running."""
+        return all(struck.until < math.inf for struck in self.struck)
+
+    def leader(self) -> str:
+        """The coordinator that most recently said that it leads."""
+        names, claims = of_role(self._nodes.names, "coordinator"), []
+        for name in names:
+            with suppress(OSError, msgspec.DecodeError):
+                report = self._run.disk(name) / HEALTH_FILE
+                if msgspec.json.decode(report.read_bytes())["health"]["leading"]:
+                    claims.append((report.stat().st_mtime, name))
+        return max(claims)[1] if claims else names[0]
+
+    def strike(self, blow: Blow) -> Struck:
+        if LEADER in blow.victims:
+            blow = msgspec.structs.replace(blow, victims=(self.leader(),))
+        struck = Struck(blow, true_time(), math.inf, math.inf)
+        self.struck.append(struck)
+        self._in_force.append(struck)
+        self._enforce()
+        for name in blow.victims:
+            self._tamper(blow.kind, self._run.disk(name), self._run.root / "copies" / name)
+        struck.landed_at = true_time()
+        return struck
+
+    def tend(self, *, undo_all: bool = False) -> None:
+        """Undo the blows whose time is up. Call it several times a second."""
+        now = true_time()
+        self._in_force = [s for s in self._in_force if now < s.at + s.blow.lasts_s and not undo_all]
+        self._enforce()
+        for struck in self.struck:
+            if struck.until == math.inf and struck not in self._in_force and self._back(struck):
+                struck.until = true_time()
+
+    def _back(self, struck: Struck) -> bool:
+        killed = of_role(struck.blow.victims, "host") if struck.blow.kind in _KILLS else ()
+        return all(max(births(acts_folder(self._run, name)), default=0) > struck.landed_at for name in killed)
+
+    def _enforce(self) -> None:
+        blows = [struck.blow for struck in self._in_force]
+        conditions = msgspec.structs.replace(
+            self._conditions,
+            cut=frozenset(path for blow in blows for path in blow.paths()),
+            full=frozenset(name for blow in blows if blow.kind == "full" for name in blow.victims),
+            jumps_s={name: blow.jump_s for blow in blows if blow.kind == "clock" for name in blow.victims},
+        )
+        if conditions != self._conditions:
+            self._conditions = conditions
+            write_conditions(self._run, conditions)
+        stopped = {name: "paused" for b in blows if b.kind in ("pause", "copy") for name in b.victims}
+        stopped |= {name: "dead" for blow in blows if blow.kind in _KILLS for name in blow.victims}
+        for name, state in self._stopped.items():
+            if name not in stopped or (state, stopped[name]) == ("dead", "paused"):
+                self._nodes.revive(name)
+        for name, state in stopped.items():
+            if state == "paused":
+                self._nodes.pause(name)  # again each time: it may only now have been restarted
+            elif self._stopped.get(name) != "dead":
+                self._nodes.kill(name, hold=True)
+        self._stopped = stopped
+
+    def _tamper(self, kind: str, disk: Path, copy: Path) -> None:
+        if kind == "copy" and not copy.exists():
+            time.sleep(_STOPS_WITHIN_S)
+            try:
+                shutil.copytree(disk, copy)
+            except OSError:  # it had not quite stopped. The rollback will be to an empty disk.
+                shutil.rmtree(copy, ignore_errors=True)
+        elif kind in DISK_LOSSES:
+            time.sleep(_STOPS_WITHIN_S)  # a member's etcd dies a moment after it
+            shutil.rmtree(disk, ignore_errors=True)
+            if kind == "rollback" and copy.exists():
+                copy.rename(disk)
+
+    def _add_member(self, member_file: Path) -> None:
+        """Its etcd is started through a script that moves the Raft port behind the relay."""
+        config, etcd_port = load_table(member_file, MemberConfig), self._launcher.ports.reserve()
+        name, script = f"ledger-{config.number}", member_file.with_name("etcd")
+        self._conditions.owners.update(dict.fromkeys(config.address.ports, name))
+        self._conditions.relays[name] = config.address.peer_port, etcd_port
+        moved = f"--listen-peer-urls={config.url(config.bind, etcd_port)}"
+        script.write_text(f'#!/bin/sh\nexec {shlex.quote(find_etcd())} "$@" {moved}\n')
+        script.chmod(0o700)
+        self._launcher.programs[name].argv.append(str(member_file))
+        self._launcher.programs[name].env[PROGRAM_VARIABLE] = str(script)

@@ -1,0 +1,169 @@
+"""Holds one record, and its participants' setpoints, against the bids and the central solver."""
+
+import numpy as np
+
+from hushgrid.market.units import Flags, Floats
+from hushgrid_testbed.check.central import Imbalance, solve
+from hushgrid_testbed.check.devices import Blame, Conduct, Offers
+from hushgrid_testbed.check.evidence import Terms
+from hushgrid_testbed.check.records import Entry
+
+BID_RESOLUTION_KW = 1e-7
+"""An agent's power counts to a tenth of a milliwatt, so a total this near zero for each agent is zero."""
+_WATT_KW = 0.001
+
+
+def price_tolerance(price: float) -> float:
+    return max(abs(price) / 200, 0.01)
+
+
+def power_tolerance_kw(device_kw: Floats) -> float:
+    """A thousandth of demand, and at least a watt."""
+    return max(float(np.maximum(device_kw, 0.0).sum()) / 1000, _WATT_KW)
+
+
+def judge_fresh(
+    terms: Terms, entry: Entry, taking_part: Flags, offers: Offers, conduct: Conduct, blame: Blame
+) -> None:
+    homes = int((taking_part & ~terms.generator).sum())
+    if homes < terms.fewest_homes:
+        blame.say(
+            4, f"fresh with {homes} homes taking part; min_homes and min_share ask {terms.fewest_homes:g}"
+        )
+    if entry.price is None or entry.price_lo is None or entry.price_hi is None or entry.fill is None:
+        blame.say(2, "a fresh record lacks its price, price_lo, price_hi or fill")
+        return
+    _judge_price(terms, entry.price, taking_part, offers, blame)
+
+    from_kw, to_kw = (
+        offers.curves.least_kw(terms.price_cap)
+        if price > terms.price_cap
+        else offers.curves.most_kw(max(price, terms.price_floor))
+        for price in (entry.price_lo, entry.price_hi)
+    )
+    _judge_certified(entry, (from_kw, to_kw), taking_part, offers, blame)
+    implied_kw = offers.by_device(from_kw + entry.fill * (to_kw - from_kw))
+    scheduled = offers.made & taking_part[offers.agent]
+    followed = scheduled & conduct.fresh
+    blame.devices(
+        3,
+        followed & (np.abs(conduct.setpoint_kw - implied_kw) > offers.rounding_kw),
+        "a setpoint is not the one that the record and the saved bid give",
+        setpoint_kw=conduct.setpoint_kw,
+        implied_kw=implied_kw,
+    )
+    # A lost row is excused or blamed elsewhere. The schedule must be right with it either way.
+    power_kw = np.where(followed, conduct.setpoint_kw, np.where(scheduled, implied_kw, 0.0))
+    _judge_choices(entry.price, scheduled, power_kw, offers, blame)
+    _judge_totals(terms, entry, taking_part, power_kw, offers, blame)
+
+
+def judge_imbalance(terms: Terms, entry: Entry, taking_part: Flags, offers: Offers, blame: Blame) -> None:
+    """A shortage or surplus must be true of the record's participants, and of the size given."""
+    truth = solve(offers.curves_of(taking_part), terms.price_floor, terms.price_cap)
+    if not isinstance(truth, Imbalance):
+        blame.say(4, f"refused as a {entry.reason}, but its participants balance at {truth.lowest:.6g}")
+    elif truth.reason != entry.reason:
+        blame.say(4, f"refused as a {entry.reason}, but there is a {truth.reason}")
+    else:
+        curves = offers.curves
+        row_kw = curves.least_kw(terms.price_cap) if truth.net_kw > 0 else curves.most_kw(terms.price_floor)
+        allowed_kw = power_tolerance_kw(offers.by_device(row_kw)[taking_part[offers.agent]])
+        if entry.imbalance_kw is None or abs(entry.imbalance_kw - truth.net_kw) > allowed_kw:
+            blame.say(4, f"imbalance_kw is {entry.imbalance_kw}, and the truth is {truth.net_kw:.10g}")
+
+
+def could_clear(terms: Terms, agents: Flags, offers: Offers) -> bool:
+    if (agents & ~terms.generator).sum() < terms.fewest_homes:
+        return False
+    return not isinstance(solve(offers.curves_of(agents), terms.price_floor, terms.price_cap), Imbalance)
+
+
+def _judge_certified(
+    entry: Entry, rows_kw: tuple[Floats, Floats], taking_part: Flags, offers: Offers, blame: Blame
+) -> None:
+    """The record's two totals must be the participants' true ones, within its own bound."""
+    counted = taking_part[offers.row_agent]
+    for name, total_kw, row_kw in zip(
+        ("total_lo_kw", "total_hi_kw"), (entry.total_lo_kw, entry.total_hi_kw), rows_kw, strict=True
+    ):
+        true_kw = float(row_kw[counted].sum())
+        rounding_kw = BID_RESOLUTION_KW * int(taking_part.sum()) + float(offers.rounding_kw.max(initial=0.0))
+        if (
+            total_kw is None
+            or entry.bound_kw is None
+            or abs(total_kw - true_kw) > entry.bound_kw + rounding_kw
+        ):
+            blame.say(1, f"{name} is {total_kw} give or take {entry.bound_kw}, and the truth {true_kw:.10g}")
+
+
+def _judge_price(terms: Terms, price: float, taking_part: Flags, offers: Offers, blame: Blame) -> None:
+    if not terms.price_floor <= price <= terms.price_cap:
+        blame.say(2, f"the price {price:.10g} is beyond the floor or the cap")
+    slack_kw = BID_RESOLUTION_KW * int(taking_part.sum())
+    truth = solve(offers.curves_of(taking_part), terms.price_floor, terms.price_cap, slack_kw)
+    if isinstance(truth, Imbalance):
+        blame.say(4, f"fresh, but its participants have a {truth.reason} of {abs(truth.net_kw):.6g} kW")
+    elif abs(price - truth.nearest(price)) > price_tolerance(truth.nearest(price)):
+        blame.say(2, f"the price is {price:.6g}, and the nearest optimum {truth.nearest(price):.6g}")
+
+
+def _judge_choices(price: float, scheduled: Flags, power_kw: Floats, offers: Offers, blame: Blame) -> None:
+    low, high = price - price_tolerance(price), price + price_tolerance(price)
+    most_kw = offers.by_device(offers.curves.most_kw(low))
+    least_kw = offers.by_device(offers.curves.least_kw(high))
+    unwanted = (power_kw > most_kw + offers.rounding_kw) | (power_kw < least_kw - offers.rounding_kw)
+    blame.devices(
+        2,
+        scheduled & unwanted,
+        f"a device would not choose its setpoint at any price near {price:.8g}",
+        setpoint_kw=power_kw,
+        least_kw=least_kw,
+        most_kw=most_kw,
+    )
+    curves = offers.curves
+    steps = (curves.price_lo == curves.price_hi) & (curves.price_lo >= low) & (curves.price_lo <= high)
+    steps &= (curves.p_max_kw > curves.p_min_kw) & (scheduled & ~unwanted)[offers.row_seat]
+    if steps.sum() > 1:
+        _judge_ties(steps, most_kw - power_kw, power_kw - least_kw, offers, blame)
+
+
+def _judge_ties(steps: Flags, shed_kw: Floats, kept_kw: Floats, offers: Offers, blame: Blame) -> None:
+    """All steps at one price must have shed the same share of their height.
+
+    A device may have other rows that move within tolerance too, and only its sum is known. So each step
+    has a range of possible shares: it shed no more than its device did, and kept no more than its device
+    did. The ranges at one price must have a point in common.
+    """
+    prices, tie = np.unique(offers.curves.price_lo[steps], return_inverse=True)
+    pairs, pair = np.unique(offers.row_seat[steps] * len(prices) + tie, return_inverse=True)
+    seat, tie = np.divmod(pairs, len(prices))
+    height_kw = np.bincount(pair, offers.curves.p_max_kw[steps] - offers.curves.p_min_kw[steps])
+    at_least, at_most = np.zeros(len(prices)), np.ones(len(prices))
+    with np.errstate(over="ignore"):
+        np.maximum.at(at_least, tie, 1 - (kept_kw[seat] + offers.rounding_kw[seat]) / height_kw)
+        np.minimum.at(at_most, tie, (shed_kw[seat] + offers.rounding_kw[seat]) / height_kw)
+    if (at_least > at_most).any():
+        worst = int((at_least - at_most).argmax())
+        shares = f"one gave up {at_most[worst]:.4%} of its step, another {at_least[worst]:.4%}"
+        blame.say(2, f"devices tied at {prices[worst]:.8g} do not share pro rata: {shares}")
+
+
+def _judge_totals(
+    terms: Terms, entry: Entry, taking_part: Flags, power_kw: Floats, offers: Offers, blame: Blame
+) -> None:
+    allowed_kw, net_kw = power_tolerance_kw(power_kw), float(power_kw.sum())
+    if abs(net_kw) > allowed_kw:
+        blame.say(1, f"the participants' setpoints sum to {net_kw:.6g} kW, and {allowed_kw:.6g} is allowed")
+    agent_kw = np.bincount(offers.agent, power_kw, len(taking_part))
+    homes_kw = float(agent_kw[~terms.generator].sum())
+    if abs(entry.homes_kw - homes_kw) > allowed_kw:
+        blame.say(1, f"homes_kw is {entry.homes_kw:.10g}, and the homes' setpoints sum to {homes_kw:.10g}")
+    generators = np.flatnonzero(terms.generator & taking_part).tolist()
+    if strangers := entry.generators.keys() - set(generators):
+        blame.say(1, f"the schedule has agent {min(strangers)}, which is not a generator that took part")
+    for agent in generators:
+        listed_kw = entry.generators.get(agent, 0.0)
+        if abs(listed_kw - agent_kw[agent]) > _WATT_KW:
+            blame.say(1, f"generator {agent} is scheduled {listed_kw:.10g} kW, set to {agent_kw[agent]:.10g}")
+            break

@@ -1,0 +1,74 @@
+"""Judges a run's folder against its scenario's. Run files that are missing or damaged are findings."""
+
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from hushgrid.system.errors import BadInput
+from hushgrid_testbed.check.evidence import Fault, Terms
+from hushgrid_testbed.check.judge import judge
+from hushgrid_testbed.check.setpoint_files import SetpointFiles
+from hushgrid_testbed.check.verdict import Findings, Verdict
+from hushgrid_testbed.scenario.scenario import load_scenario
+
+T = TypeVar("T")
+
+
+class _Summary(msgspec.Struct):
+    deadline_s: float | None = None
+    period_s: float | None = None
+
+
+def check_run(scenario_folder: Path, run: Path) -> Verdict:
+    scenario = load_scenario(scenario_folder)
+    if not run.is_dir():
+        raise BadInput(f"{run}: no such folder. Give the one that was passed to `hushgrid run --out`")
+    settings, found = scenario.settings, Findings()
+    market = settings.price_floor, settings.price_cap, settings.min_homes
+    summary = _summary(run / "summary.json", found)
+    terms = Terms(
+        scenario.generator,
+        settings.intervals,
+        *market,
+        summary.deadline_s,
+        period_s=summary.period_s,
+        min_share=settings.min_share,
+    )
+    faults_file = run / "faults.jsonl"  # without it nobody has an excuse, which is the strict reading
+    faults = list(_lines(faults_file, Fault, 5, found)) if faults_file.exists() else []
+    records = _lines(run / "ledger.jsonl", dict[str, object], 3, found)
+    acts = SetpointFiles(run / "setpoints", settings.intervals, found).each_interval()
+    return judge(terms, records, _in_order(scenario.each_interval()), _in_order(acts), faults, found)
+
+
+def _summary(summary: Path, found: Findings) -> _Summary:
+    """A run that was cut short has no summary."""
+    try:
+        return msgspec.json.decode(summary.read_bytes(), type=_Summary)
+    except FileNotFoundError:
+        return _Summary()
+    except (OSError, msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        found.add(4, None, f"{summary} is damaged: {error}")
+        return _Summary()
+
+
+def _lines(path: Path, kind: type[T], promise: int, found: Findings) -> Iterator[T]:
+    decoder = msgspec.json.Decoder(kind)
+    try:
+        with path.open("rb") as file:
+            for number, line in enumerate(file, 1):
+                try:
+                    if line.strip():
+                        yield decoder.decode(line)
+                except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+                    found.add(promise, None, f"{path} line {number} is damaged: {error}")
+    except OSError as error:
+        found.add(promise, None, f"{path} can't be read: {error.strerror}")
+
+
+def _in_order(items: Iterator[T]) -> Callable[[int], T]:
+    """The judge asks for intervals in order, but may skip some."""
+    numbered = enumerate(items)
+    return lambda interval: next(item for number, item in numbered if number == interval)

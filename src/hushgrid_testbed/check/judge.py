@@ -1,0 +1,132 @@
+"""Judges a run that is held in memory, one interval at a time. No I/O.
+
+    verdict = judge(
+        Terms(generator=fleet.generator, intervals=3, price_floor=-1000.0, price_cap=17500.0),
+        records=[record.to_json() for record in ledger],       # lines of ledger.jsonl, in ledger order
+        bids_of=market.bids,                                   # interval -> all agents' Bids
+        acts_of=lambda i: Acts.from_journals(setpoints[i]),    # each host's Setpoints for interval i
+        faults=[Fault(interval=1, kind="agent_crash", agents=[7])],    # lines of faults.jsonl
+    )
+    assert verdict.ok, [str(finding) for finding in verdict.findings]
+
+`bids_of` and `acts_of` are called at most once for each interval, in order, and what they return is not
+kept. `Terms`, `Fault` and `Acts` are in `evidence`, and `Verdict` is in `verdict`.
+"""
+
+import dataclasses
+from collections.abc import Callable, Iterable, Mapping, Sequence
+
+import numpy as np
+
+from hushgrid.market.bids import Bids
+from hushgrid.market.units import Flags
+from hushgrid_testbed.check import clearing
+from hushgrid_testbed.check.devices import Blame, Conduct, Offers, Seating, seat_acts
+from hushgrid_testbed.check.evidence import Acts, Fault, Terms
+from hushgrid_testbed.check.memory import Memory
+from hushgrid_testbed.check.participation import Attendance, Excuses
+from hushgrid_testbed.check.records import IMBALANCES, Entry, judge_ledger
+from hushgrid_testbed.check.verdict import ClearingTimes, Findings, Verdict
+
+
+def judge(
+    terms: Terms,
+    records: Iterable[Mapping[str, object]],
+    bids_of: Callable[[int], Bids],
+    acts_of: Callable[[int], Acts],
+    faults: Sequence[Fault] = (),
+    found: Findings | None = None,
+) -> Verdict:
+    """`found` may hold what the caller has found already, such as files that can't be read."""
+    found = found or Findings()
+    if any(fault.kind == "clock_jump" for fault in faults):
+        terms = dataclasses.replace(terms, clocks_jumped=True)
+    entries = judge_ledger(terms, records, found)
+    trial = _Trial(terms, faults, found)
+    for interval in range(terms.intervals):
+        acts = acts_of(interval)
+        if interval in entries:
+            trial.hear(entries[interval], bids_of(interval), acts)
+        else:
+            acted = f", yet {len(acts.agent)} devices followed one" if len(acts.agent) else ""
+            found.add(3, interval, f"the interval has no record{acted}")
+    return trial.verdict()
+
+
+class _Trial:
+    def __init__(self, terms: Terms, faults: Sequence[Fault], found: Findings) -> None:
+        self._terms, self._found = terms, found
+        self._excuses = Excuses(terms, faults)
+        self._attendance = Attendance(terms, found)
+        self._seating = Seating()
+        self._memory = Memory(terms.expire_after)
+        self._fresh = 0
+        self._stale: dict[int, str | None] = {}
+        self._feasible_but_stale: list[int] = []
+        self._never_acted: list[int] = []
+        self._clearing_s: dict[int, float] = {}
+
+    def hear(self, entry: Entry, bids: Bids, acts: Acts) -> None:
+        terms, interval = self._terms, entry.interval
+        blame = Blame(interval, self._seating, self._found)
+        seat, newcomers = self._seating.admit(bids)
+        self._memory.make_room(newcomers)
+        offers = Offers(self._seating, bids, seat)
+        conduct = seat_acts(acts, offers, entry.hash, blame)
+        taking_part = np.ones(len(terms.generator), np.bool_)
+        taking_part[entry.left_out] = False
+        up, healthy = self._excuses.stayed_up_and_healthy(interval)
+        disk_lost = self._excuses.disk_lost(interval)[offers.agent]
+
+        ignored = _judge_rows(entry, taking_part, offers, conduct, disk_lost, blame)
+        self._memory.judge_holding(offers, conduct, disk_lost, blame)
+        if terms.fresh_for_s == np.inf:
+            blame.devices(3, ignored, "a participant's device ignored its setpoint")
+        if not terms.clocks_jumped:
+            self._memory.judge_order(entry.committed_at, conduct, blame)
+            self._memory.judge_age(entry.gate_closed_at + terms.fresh_for_s, ignored, conduct, blame)
+        if entry.status == "fresh":
+            self._fresh += 1
+            clearing.judge_fresh(terms, entry, taking_part, offers, conduct, blame)
+            self._attendance.judge_fresh(interval, taking_part, healthy)
+            self._time(entry, conduct, up[offers.agent] & conduct.fresh & ~disk_lost)
+        else:
+            self._stale[interval] = entry.reason
+            if entry.reason in IMBALANCES:
+                clearing.judge_imbalance(terms, entry, taking_part, offers, blame)
+            if clearing.could_clear(terms, healthy, offers):
+                self._feasible_but_stale.append(interval)
+            self._time(entry, conduct, (healthy & taking_part)[offers.agent])
+
+    def verdict(self) -> Verdict:
+        self._attendance.judge_run()
+        return Verdict(
+            ok=not self._found.counts,
+            broken=dict(sorted(self._found.counts.items())),
+            findings=self._found.kept,
+            fresh=self._fresh,
+            stale=self._stale,
+            feasible_but_stale=self._feasible_but_stale,
+            never_acted=self._never_acted,
+            lowest_participation=self._attendance.lowest_share,
+            clearing=ClearingTimes.of(list(self._clearing_s.values())),
+            clearing_s=self._clearing_s,
+        )
+
+    def _time(self, entry: Entry, conduct: Conduct, awaited: Flags) -> None:
+        acted_at = conduct.acted_at[awaited]
+        if entry.status == "fresh" and np.isnan(acted_at).any():
+            self._never_acted.append(entry.interval)
+        last_at = float(np.fmax.reduce(acted_at, initial=entry.committed_at))
+        self._clearing_s[entry.interval] = last_at - entry.gate_closed_at
+
+
+def _judge_rows(
+    entry: Entry, taking_part: Flags, offers: Offers, conduct: Conduct, disk_lost: Flags, blame: Blame
+) -> Flags:
+    """Only scheduled devices have fresh rows. Returns those that have a stale one, which needs an excuse."""
+    scheduled = offers.made & taking_part[offers.agent] & (entry.status == "fresh")
+    owed = scheduled & ~disk_lost
+    blame.devices(3, owed & ~conduct.has_row, "a participant's device has no row")
+    blame.devices(4, conduct.fresh & ~scheduled, "a device that was not scheduled does not know it is stale")
+    return owed & conduct.has_row & ~conduct.fresh

@@ -1,0 +1,96 @@
+"""What each device must remember from one interval to the next: what to hold, and what it last acted on.
+
+A device without a fresh setpoint holds its last one, clipped to its present limits. That may be its last
+fresh setpoint or the last that it held. It may go to its default, the power nearest zero, when it has
+nothing to hold or its setpoint is older than `expire_after`, and must once it has held for that many rows.
+(The two differ when its host was down and skipped intervals.) After its disk was lost or rolled back,
+nobody can say what it remembers, so only its limits bind it until its next fresh setpoint.
+"""
+
+import numpy as np
+
+from hushgrid.market.units import Flags, Floats, Ints
+from hushgrid_testbed.check.devices import Blame, Conduct, Offers
+
+_CLOCK_ERROR_S = 0.05
+
+
+class Memory:
+    """Arrays are by seat."""
+
+    def __init__(self, expire_after: int) -> None:
+        self._expire_after = expire_after
+        self._fresh_kw: Floats = np.empty(0)
+        self._held_kw: Floats = np.empty(0)
+        self._fresh_in: Floats = np.empty(0)
+        """The interval of its last fresh setpoint, or minus infinity if it may have nothing to hold."""
+        self._held_rows: Ints = np.empty(0, np.int64)
+        self._confused: Flags = np.empty(0, np.bool_)
+        self._acted_at: Floats = np.empty(0)
+        self._too_late_from: Floats = np.empty(0)
+        """It has called a record too late, so it can't have acted on anything before this time."""
+
+    def make_room(self, before: Ints) -> None:
+        if len(before):
+            self._fresh_kw = np.insert(self._fresh_kw, before, 0.0)
+            self._held_kw = np.insert(self._held_kw, before, 0.0)
+            self._fresh_in = np.insert(self._fresh_in, before, -np.inf)
+            self._held_rows = np.insert(self._held_rows, before, 0)
+            self._confused = np.insert(self._confused, before, False)
+            self._acted_at = np.insert(self._acted_at, before, -np.inf)
+            self._too_late_from = np.insert(self._too_late_from, before, -np.inf)
+
+    def judge_holding(self, offers: Offers, conduct: Conduct, disk_lost: Flags, blame: Blame) -> None:
+        self._confused |= disk_lost
+        holding = conduct.has_row & ~conduct.fresh
+        if holding.any():
+            self._judge_held(np.flatnonzero(holding), offers, conduct, blame)
+        np.copyto(self._held_kw, conduct.setpoint_kw, where=conduct.has_row)
+        np.copyto(self._fresh_kw, conduct.setpoint_kw, where=conduct.fresh)
+        self._fresh_in[conduct.fresh] = blame.interval
+        self._fresh_in[~offers.made] = -np.inf  # an unplugged car need not remember
+        self._held_rows += holding
+        self._held_rows[conduct.fresh] = 0
+        self._confused &= disk_lost | ~conduct.fresh
+
+    def judge_order(self, committed_at: float, conduct: Conduct, blame: Blame) -> None:
+        early_s, late_s = committed_at - conduct.acted_at, self._acted_at - conduct.acted_at
+        blame.devices(3, early_s > 0, "a device acted before the record was committed", early_s=early_s)
+        blame.devices(3, late_s > 0, "a device acted on an older record after this one", later_s=late_s)
+        np.fmax(self._acted_at, conduct.acted_at, out=self._acted_at)
+
+    def judge_age(self, fresh_until: float, ignored: Flags, conduct: Conduct, blame: Blame) -> None:
+        """A participant follows its record if that comes in time, and only then."""
+        late_s = conduct.acted_at - fresh_until
+        blame.devices(
+            3, conduct.fresh & (late_s > 0), "a device took a record as fresh too late", late_s=late_s
+        )
+        if fresh_until < np.inf:
+            self._too_late_from[ignored] = fresh_until - _CLOCK_ERROR_S
+        early = conduct.acted_at < self._too_late_from
+        blame.devices(3, early, "a participant's device ignored its setpoint, which had come in time")
+        self._too_late_from[early] = -np.inf
+
+    def _judge_held(self, seats: Ints, offers: Offers, conduct: Conduct, blame: Blame) -> None:
+        least_kw, most_kw = (limit_kw[seats] for limit_kw in offers.limits_kw)
+        power_kw, rounding_kw = conduct.setpoint_kw[seats], offers.rounding_kw[seats]
+
+        def is_at(wanted_kw: Floats | float) -> Flags:
+            near: Flags = np.abs(np.clip(wanted_kw, least_kw, most_kw) - power_kw) <= rounding_kw
+            return near
+
+        may_hold = self._held_rows[seats] < self._expire_after
+        may_default = blame.interval - self._fresh_in[seats] > self._expire_after
+        right = may_hold & (is_at(self._held_kw[seats]) | is_at(self._fresh_kw[seats]))
+        right |= (may_default & is_at(0.0)) | (self._confused[seats] & is_at(power_kw))
+        wrong = np.zeros(len(offers.agent), np.bool_)
+        wrong[seats] = ~right
+        blame.devices(
+            4,
+            wrong,
+            "a stale device neither holds its last setpoint within its limits, nor is rightly at its default",
+            setpoint_kw=conduct.setpoint_kw,
+            last_kw=self._held_kw,
+            least_kw=offers.limits_kw[0],
+            most_kw=offers.limits_kw[1],
+        )

@@ -1,0 +1,83 @@
+"""Who had an excuse in each interval, and whether enough of the other homes took part.
+
+"Again and again" is three times running, or at least four times and in over a tenth of its chances. Only
+fresh intervals in which the home was healthy count, either way.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable
+
+import numpy as np
+
+from hushgrid.market.units import Flags, Index
+from hushgrid_testbed.check.evidence import Fault, Terms
+from hushgrid_testbed.check.verdict import Findings
+
+_DISK_LOSSES = ("disk_wipe", "disk_rollback", "disk_damage")
+_ONE_LEFT_OUT_IN = 200
+_TIMES_RUNNING = 3
+_TIMES_IN_ALL = 4
+_SHARE_OF_CHANCES = 0.1
+
+
+class Excuses:
+    """The injected faults, by interval. Results are by agent."""
+
+    def __init__(self, terms: Terms, faults: Iterable[Fault]) -> None:
+        self._agents = len(terms.generator)
+        self._hit: defaultdict[int, list[tuple[bool, Index]]] = defaultdict(list)
+        self._always_slow = np.zeros(self._agents, np.bool_)
+        self._disk_lost_in = np.full(self._agents, -1)
+        for fault in faults:
+            agents, slow = np.array(fault.agents, np.int32), fault.kind == "slow_host"
+            agents = agents[agents < self._agents]
+            if slow and fault.until is None:
+                self._always_slow[agents] = True
+                continue
+            for interval in range(fault.interval, min(fault.last + 1, terms.intervals)):
+                self._hit[interval].append((slow, agents))
+            if fault.kind in _DISK_LOSSES:
+                self._disk_lost_in[agents] = np.maximum(self._disk_lost_in[agents], fault.last)
+
+    def stayed_up_and_healthy(self, interval: int) -> tuple[Flags, Flags]:
+        """An agent on a stalled host stays up, so the clearing time waits for it, but is not healthy."""
+        up, quick = np.ones(self._agents, np.bool_), ~self._always_slow
+        for slow, agents in self._hit.get(interval, ()):
+            (quick if slow else up)[agents] = False
+        return up, up & quick
+
+    def disk_lost(self, interval: int) -> Flags:
+        """Agents whose journal of this interval was later wiped or rolled back."""
+        return self._disk_lost_in >= interval
+
+
+class Attendance:
+    def __init__(self, terms: Terms, found: Findings) -> None:
+        self._home = ~terms.generator
+        self._found = found
+        self._chances, self._missed, self._running = np.zeros((3, len(self._home)), np.int32)
+        self.lowest_share: float | None = None
+
+    def judge_fresh(self, interval: int, taking_part: Flags, healthy: Flags) -> None:
+        expected = healthy & self._home
+        missing = expected & ~taking_part
+        homes, left_out = int(expected.sum()), int(missing.sum())
+        share = 1 - left_out / max(homes, 1)
+        self.lowest_share = share if self.lowest_share is None else min(share, self.lowest_share)
+        if left_out * _ONE_LEFT_OUT_IN > homes:
+            what = f"{left_out} of the {homes} homes that stayed up were left out, first {missing.argmax()}"
+            self._found.add(5, interval, f"{what}; at most 0.5% may be")
+        self._chances += expected
+        self._missed += missing
+        self._running += missing
+        self._running[expected & taking_part] = 0
+        self._blame(interval, missing & (self._running == _TIMES_RUNNING), f"{_TIMES_RUNNING} times running")
+
+    def judge_run(self) -> None:
+        often = (self._missed >= _TIMES_IN_ALL) & (self._missed > _SHARE_OF_CHANCES * self._chances)
+        self._blame(None, often, f"in over {_SHARE_OF_CHANCES:.0%} of the fresh intervals")
+
+    def _blame(self, interval: int | None, homes: Flags, how: str) -> None:
+        if homes.any():
+            example = f"{homes.sum()} in all; first agent {homes.argmax()}"
+            self._found.add(5, interval, f"a healthy home was left out again and again: {how} ({example})")

@@ -1,0 +1,136 @@
+"""What the ledger must show by itself: a chained record an interval, and nothing new in stale ones."""
+
+import hashlib
+import math
+import zlib
+from collections.abc import Iterable, Mapping
+from typing import Literal
+
+import msgspec
+import numpy as np
+
+from hushgrid_testbed.check.evidence import Number, Terms
+from hushgrid_testbed.check.verdict import Findings
+
+IMBALANCES = ("shortage", "surplus")
+
+
+class Entry(msgspec.Struct, frozen=True):
+    """A line of `ledger.jsonl`. The fields up to `hash` are hashed, in this order."""
+
+    version: int
+    interval: int
+    status: Literal["fresh", "stale"]
+    reason: str | None
+    price: float | None
+    homes_kw: float
+    generators: dict[int, float]
+    left_out: list[Number]
+    imbalance_kw: float | None
+    passes: int
+    rounds: int
+    gate_closed_at: float
+    committed_at: float
+    prev_hash: str | None
+    price_lo: float | None
+    price_hi: float | None
+    fill: float | None
+    pass_id: int | None
+    homes: int
+    homes_enrolled: int
+    total_lo_kw: float | None
+    total_hi_kw: float | None
+    bound_kw: float | None
+    not_acted: list[Number]
+    hash: str
+
+
+def hash_of(entry: Entry) -> str:
+    """SHA-256 of the fields as a MessagePack array, with lists of agents as zlib-compressed bitmaps."""
+    fields = msgspec.structs.asdict(entry)
+    del fields["hash"]
+    fields |= {"left_out": _packed(entry.left_out), "not_acted": _packed(entry.not_acted)}
+    return hashlib.sha256(msgspec.msgpack.encode(list(fields.values()))).hexdigest()
+
+
+def _packed(agents: list[int]) -> bytes:
+    if not agents:
+        return b""
+    bitmap = np.zeros(max(agents) + 1, np.bool_)
+    bitmap[agents] = True
+    return zlib.compress(np.packbits(bitmap).tobytes(), 6)
+
+
+def judge_ledger(terms: Terms, lines: Iterable[Mapping[str, object]], found: Findings) -> dict[int, Entry]:
+    """Returns each interval's record: the first, where there are several."""
+    entries: dict[int, Entry] = {}
+    previous = None
+    for number, line in enumerate(lines, 1):
+        try:
+            entry = _parse(line, len(terms.generator))
+            true_hash = hash_of(entry)
+        except (ValueError, OverflowError, msgspec.ValidationError) as error:
+            found.add(3, None, f"record {number} of the ledger is malformed: {error}")
+            continue
+        if entry.hash != true_hash:
+            found.add(3, entry.interval, "the record's hash is not the hash of its fields")
+        _judge_place(terms, entry, previous, found)
+        if entry.status == "stale":
+            _judge_stale(entry, previous, found)
+        else:
+            _judge_fresh(terms, entry, found)
+        if entry.interval in entries:
+            found.add(3, entry.interval, "the interval has more than one record")
+        entries.setdefault(entry.interval, entry)
+        previous = entry
+    return entries
+
+
+def _parse(line: Mapping[str, object], agents: int) -> Entry:
+    entry = msgspec.convert(line, Entry, str_keys=True)
+    numbers = [*msgspec.structs.astuple(entry), *entry.generators.values()]
+    if not all(math.isfinite(number) for number in numbers if isinstance(number, float)):
+        raise ValueError("it holds a number that is not finite")
+    if max(entry.left_out, default=-1) >= agents:
+        raise ValueError(f"it leaves out agent {max(entry.left_out)}, which does not exist")
+    if max(entry.not_acted, default=-1) >= agents:
+        raise ValueError(f"it says that agent {max(entry.not_acted)} did not act, which does not exist")
+    return entry
+
+
+def _judge_place(terms: Terms, entry: Entry, previous: Entry | None, found: Findings) -> None:
+    interval = entry.interval
+    if not 0 <= interval < terms.intervals:
+        found.add(3, interval, f"there is a record, but the scenario has {terms.intervals} intervals")
+    if previous and interval < previous.interval:
+        found.add(3, interval, f"the record comes after that of interval {previous.interval}")
+    if entry.prev_hash != (previous.hash if previous else None):
+        found.add(3, interval, "prev_hash is not the hash of the record before it")
+    if not terms.clocks_jumped and entry.committed_at < entry.gate_closed_at:
+        found.add(3, interval, "the record was committed before its gate closed")
+
+
+def _judge_fresh(terms: Terms, entry: Entry, found: Findings) -> None:
+    if entry.reason is not None or entry.imbalance_kw is not None:
+        found.add(4, entry.interval, "a fresh record gives a reason for refusal, or an imbalance")
+    took_s = entry.committed_at - entry.gate_closed_at
+    if terms.deadline_s is not None and not terms.clocks_jumped and took_s > terms.deadline_s:
+        found.add(4, entry.interval, f"fresh after {took_s:.3f} s, past the {terms.deadline_s:g} s deadline")
+
+
+def _judge_stale(entry: Entry, previous: Entry | None, found: Findings) -> None:
+    interval = entry.interval
+    if not entry.reason:
+        found.add(4, interval, "a stale record gives no reason")
+    before = (previous.price, previous.homes_kw, previous.generators) if previous else (None, 0.0, {})
+    if (entry.price, entry.homes_kw, entry.generators) != before:
+        found.add(4, interval, "a stale record does not repeat the previous price, homes_kw and generators")
+    bracket = (entry.price_lo, entry.price_hi, entry.fill)
+    if bracket != (None, None, None) and not (
+        previous and bracket == (previous.price_lo, previous.price_hi, previous.fill)
+    ):
+        found.add(4, interval, "a stale record shows prices that were never committed")
+    if (entry.total_lo_kw, entry.total_hi_kw, entry.bound_kw) != (None, None, None):
+        found.add(4, interval, "a stale record shows totals that were never committed")
+    if entry.reason not in IMBALANCES and (entry.left_out or entry.imbalance_kw is not None):
+        found.add(4, interval, f"a record stale for {entry.reason!r} has a left_out or an imbalance_kw")

@@ -1,0 +1,1 @@
+"""The commands of `hushgrid` that need the testbed."""

@@ -1,0 +1,64 @@
+"""`hushgrid attack SCENARIO RUN`: exits 1 if an attack gains on the run's transcripts, or a control fails to.
+
+The controls need a weakened protocol, which no run can have, so they are played in the simulator. So are more
+victims under the scenario's faults, where the run has too few to bound an attack's gain.
+"""
+
+import argparse
+import logging
+from pathlib import Path
+
+import msgspec
+
+from hushgrid_testbed.attack import report
+from hushgrid_testbed.attack.controls import CONTROLS, run_control
+from hushgrid_testbed.attack.recorded_run import attack_run
+from hushgrid_testbed.attack.rehearsal import Rehearsal
+from hushgrid_testbed.attack.trial import Effort, Scores
+from hushgrid_testbed.faults.injection import Faults
+from hushgrid_testbed.scenario.scenario import load_scenario
+
+_SIMULATED_HOMES = 3000
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument
+    add("scenario", type=Path, metavar="SCENARIO", help="the scenario that was played")
+    add("run", type=Path, metavar="RUN", help="what `hushgrid run --record-transcripts` wrote")
+    add("--json", action="store_true", help="print every attack's outcome as JSON")
+    add("--seed", type=int, default=0, help="draws the coalitions and the victims (default 0)")
+    add("--top-up", type=int, default=3, metavar="N", help="simulate up to N more fleets (default 3)")
+
+
+def main(arguments: argparse.Namespace) -> int:
+    logging.disable()  # the simulated nodes' own
+    scenario, seed = load_scenario(arguments.scenario), abs(arguments.seed)
+    scores, simulated = attack_run(scenario, arguments.run, seed), Scores()
+    for fleet in range(arguments.top_up):
+        if any(outcome.verdict == "undecided" for outcome in report.attack_outcomes(scores, simulated)):
+            simulated.add(_top_up(scenario.settings.faults).attack(seed + fleet))
+    attacks = list(report.attack_outcomes(scores, simulated))
+    controls = [each for name in CONTROLS for each in report.control_outcomes(name, run_control(name, seed))]
+    if arguments.json:
+        print(msgspec.json.encode(attacks + controls).decode())
+    else:
+        _print(attacks, controls, scores)
+    return int(not all(outcome.passed for outcome in attacks + controls))
+
+
+def _top_up(faults: Faults) -> Rehearsal:
+    gentle = msgspec.structs.replace(faults, slow_hosts=min(faults.slow_hosts, 1))
+    return Rehearsal(_SIMULATED_HOMES, intervals=2, faults=gentle, effort=Effort(victims=3000, unions=6))
+
+
+def _print(attacks: list[report.Outcome], controls: list[report.Outcome], scores: Scores) -> None:
+    print("Attacks. The bound is on the gain over the baseline, in points, and may be at most 1.\n")
+    print(*report.worst_attacks(attacks), sep="\n")
+    print("\nExposures that are counted apart, in this run.\n", *report.exposure_table(scores), sep="\n")
+    print("\nControls, in the simulator.\n", *report.control_table(controls), "", sep="\n")
+    if undecided := sum(outcome.verdict == "undecided" for outcome in attacks):
+        print(
+            f"{undecided} of {len(attacks)} attacks show no gain, but have too few victims to rule one out."
+        )
+    failed = [outcome.attack for outcome in attacks + controls if not outcome.passed]
+    print(*(f"Failed: {name}" for name in failed) if failed else ["No attack gained."], sep="\n")

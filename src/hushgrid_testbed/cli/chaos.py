@@ -1,0 +1,105 @@
+"""`hushgrid chaos`: a seeded fault campaign against real processes. Exits 1 if a promise is broken."""
+
+import argparse
+import itertools
+import statistics
+import sys
+from collections import Counter
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+
+from hushgrid.system.errors import BadInput
+from hushgrid_testbed.chaos.campaign import Campaign
+from hushgrid_testbed.chaos.judge import RULES, Report
+from hushgrid_testbed.chaos.storms import KINDS, draw_storms
+from hushgrid_testbed.cli.run import parse_tuning
+from hushgrid_testbed.cluster.folders import new_folder
+from hushgrid_testbed.cluster.launcher import RunFailed
+from hushgrid_testbed.cluster.prepare import Options
+from hushgrid_testbed.cluster.progress import say
+from hushgrid_testbed.faults.injection import Faults
+from hushgrid_testbed.scenario.generate import Recipe, generate
+from hushgrid_testbed.scenario.scenario import load_scenario
+
+_FINDINGS_SHOWN = 5
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument
+    add("scenario", type=Path, nargs="?", metavar="SCENARIO", help="by default one is made, with 2%% churn")
+    add("--out", type=Path, required=True, help="a new folder for the scenario, the run and the report")
+    add("--seed", type=int, default=0, help="draws the faults; default %(default)s")
+    add("--storms", type=int, metavar="N", help="by default, until the scenario ends")
+    add("--kinds", nargs="+", choices=KINDS, default=KINDS, help="by default all")
+    add("--homes", type=int, default=2000, help="without a SCENARIO; default %(default)s")
+    add("--intervals", type=int, default=200, help="without a SCENARIO; default %(default)s")
+    add("--hosts", type=int, metavar="H", help="by default 12 to 32, to suit the fleet and the machine")
+    add("--coordinators", type=int, default=3, metavar="C", help="default %(default)s")
+    add("--ledger", choices=["sqlite", "etcd"], default="etcd", help="default %(default)s")
+    add("--deadline-s", type=float, default=Options.deadline_s, metavar="S", help="default %(default)s")
+    add("--period-s", type=float, metavar="S", help="close gates by the wall clock, and not back to back")
+    add("--set", action="append", default=[], metavar="KEY=VALUE", help="a key of the coordinators' [tuning]")
+
+
+def main(arguments: argparse.Namespace) -> int:
+    given = {
+        key: vars(arguments)[key] for key in ("hosts", "coordinators", "ledger", "deadline_s", "period_s")
+    }
+    options, out = Options(**given, tuning=parse_tuning(arguments.set)), arguments.out
+    if arguments.storms is not None and arguments.storms < 0:
+        raise BadInput("--storms can't be negative")
+    with new_folder(out):
+        scenario = load_scenario(arguments.scenario or _make_scenario(arguments))
+        campaign = Campaign(scenario, out / "run", options, say)
+    try:
+        with campaign:
+            for link in campaign.launcher.prepared.console_links:
+                say(f"Console: {link}")
+            campaign.start()
+            storms = draw_storms(arguments.seed, campaign.names, arguments.kinds)
+            campaign.weather(itertools.islice(storms, arguments.storms))
+            report = campaign.finish()
+    except RunFailed as error:
+        print(f"hushgrid chaos: seed {arguments.seed}: {error}", file=sys.stderr)
+        return 1
+    (out / "report.json").write_bytes(msgspec.json.format(msgspec.json.encode(report)))
+    print("", *_rules(report), "", *_figures(report), sep="\n")
+    print(f"\nSeed {arguments.seed} {'kept every promise' if report.ok else 'BROKE a promise'}. See {out}.")
+    return 0 if report.ok else 1
+
+
+def _make_scenario(arguments: argparse.Namespace) -> Path:
+    folder: Path = arguments.out / "scenario"
+    folder.mkdir()
+    faults = Faults(seed=arguments.seed, agent_churn=0.02, loss=0.01, duplicate=0.01, reorder=0.01)
+    generate(
+        folder, Recipe(arguments.homes, intervals=arguments.intervals, seed=arguments.seed, faults=faults)
+    )
+    return folder
+
+
+def _rules(report: Report) -> Iterator[str]:
+    for rule, meaning in RULES.items():
+        count = report.broken.get(rule, 0)
+        yield f"{'BROKEN' if count else 'kept':6}  {meaning}"
+        yield from (f"          {finding}" for finding in report.findings.get(rule, [])[:_FINDINGS_SHOWN])
+        if count > _FINDINGS_SHOWN:
+            yield f"          and {count - _FINDINGS_SHOWN} more"
+
+
+def _figures(report: Report) -> Iterator[str]:
+    check = report.check
+    yield f"blows      {sum(report.blows.values())}: {_counted(report.blows)}"
+    reasons = _counted(Counter(map(str, check.stale.values())))
+    yield f"intervals  {check.fresh} fresh, {len(check.stale)} stale" + (reasons and f" ({reasons})")
+    yield f"clients    answers kept: {_counted(report.sightings)}"
+    yield f"devices    {report.acts} calls, {report.self_marked_stale} of them with no record"
+    if times_s := report.recovery_s:
+        spread = f"median {statistics.median(times_s):.1f} s, worst {max(times_s):.1f} s"
+        yield f"calms      {len(times_s)}, with {report.owed_fresh} intervals; first fresh record: {spread}"
+
+
+def _counted(counts: dict[str, int]) -> str:
+    return ", ".join(f"{count} {what}" for what, count in counts.items())

@@ -1,0 +1,221 @@
+"""Plays a scenario on a cluster of processes on this machine.
+
+    with Launcher(scenario, out, options) as launcher:   # prepared; nothing runs yet
+        launcher.start()
+        launcher.wait_for(3)
+        launcher.nodes.kill("host-2")
+        summary = launcher.finish()
+
+Leaving the block stops every process and deletes the feeds, whatever happened inside it. Every wait is
+bounded. The launcher only watches the ledger and the journals: it is no part of the clearing path.
+"""
+
+import math
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+from typing import Any, Self
+
+from hushgrid.fleet.names import peer_name
+from hushgrid.ledger.location import LedgerConfig, LedgerFile, open_reader
+from hushgrid.protocol.ledger import Unavailable
+from hushgrid.protocol.record import Record
+from hushgrid.services.host.journal import FileJournal
+from hushgrid.system.config import load_table
+from hushgrid.system.process import allow_open_files
+from hushgrid_testbed.cluster.etcd import MEMBERS, EtcdCluster, provision_etcd
+from hushgrid_testbed.cluster.folders import new_folder
+from hushgrid_testbed.cluster.gather import gather
+from hushgrid_testbed.cluster.node import node_argv
+from hushgrid_testbed.cluster.outages import Outages
+from hushgrid_testbed.cluster.ports import Ports, check_free
+from hushgrid_testbed.cluster.prepare import Options, peers, prepare, release, sqlite_ledger
+from hushgrid_testbed.cluster.run_folder import RunFolder
+from hushgrid_testbed.cluster.summary import Summary, measure_usage, write_summary
+from hushgrid_testbed.cluster.supervisor import Program, Supervisor
+from hushgrid_testbed.scenario.placement import place_agents
+from hushgrid_testbed.scenario.scenario import Scenario
+from hushgrid_testbed.transcripts.files import convert_logs
+
+_POLL_S = 0.1
+_RECORDS_AT_ONCE = 256
+_CRASHES_AT_START = 3
+_LOADING_S = 600.0
+_DELIVERY_S = 120.0
+_SPARE_S = 300.0
+"""Beyond a period and a deadline, how long the ledger may stand still before the run is given up."""
+
+
+class RunFailed(Exception):
+    """The cluster did not play the scenario to its end."""
+
+
+class Launcher:
+    def __init__(self, scenario: Scenario, out: Path, options: Options):
+        self.scenario, self.options, self.run = scenario, options, RunFolder(out.absolute())
+        self.host = place_agents(scenario, options.hosts)
+        self.hosts = int(self.host.max()) + 1
+        self.records: list[Record] = []
+        """What the ledger has shown so far."""
+        self.programs: dict[str, Program] = {}
+        """By node name. They, and the nodes' configs, may be changed before `start`."""
+        self.faults: list[dict[str, Any]] = []
+        """Lines for `faults.jsonl` beyond the kills, pauses and wipes of hosts, which are seen anyway."""
+        self.first_gate_at: float | None = None
+        self.etcd: EtcdCluster | None = None
+        self.ports = Ports()
+        allow_open_files()
+        try:
+            with new_folder(out):
+                self._prepare()
+        except BaseException:
+            self.ports.close()
+            raise
+        self.nodes = Supervisor(self.run, list(self.programs.values()))
+        self._reader = open_reader(self.ledger)
+        self._progress_s = time.monotonic()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def start(self) -> None:
+        """Returns once every node has loaded its code and been let go."""
+        self.nodes.start()
+        started_s = time.monotonic()
+        if not self._wait_until(self._loaded, _LOADING_S):
+            raise RunFailed(f"the nodes did not start in {_LOADING_S:g} s: see {self.run.logs}")
+        if period_s := self.options.period_s:
+            # Loading shows how quick this machine is. Building the graph and connecting are still to come.
+            ready_in_s = 2 + (time.monotonic() - started_s) + self.scenario.agents / 100_000
+            self.first_gate_at = math.ceil((time.time() + ready_in_s) / period_s) * period_s
+        release(self.run, self.first_gate_at)
+        self._progress_s = time.monotonic()
+
+    def poll(self) -> None:
+        """Bring `records` up to date. Raises `RunFailed` if the run can't go on."""
+        with suppress(Unavailable):
+            while fresh := self._reader.read(len(self.records), _RECORDS_AT_ONCE):
+                self.records += fresh
+                self._progress_s = time.monotonic()
+        still_s = time.monotonic() - self._progress_s
+        limit_s = 2 * (self.options.period_s or 0) + self.options.deadline_s + _SPARE_S
+        if still_s > limit_s and len(self.records) < self.scenario.settings.intervals:
+            raise RunFailed(
+                f"interval {len(self.records)} has no record after {still_s:.0f} s: see {self.run.logs}"
+            )
+
+    def wait_for(self, interval: int, watch: Callable[[], None] = lambda: None) -> Record:
+        """Its record, once committed. `watch` is called several times a second meanwhile."""
+
+        def committed() -> bool:
+            self.poll()
+            watch()
+            return interval < len(self.records)
+
+        assert 0 <= interval < self.scenario.settings.intervals
+        self._wait_until(committed, math.inf)
+        return self.records[interval]
+
+    def deliver(self, watch: Callable[[], None] = lambda: None) -> list[int]:
+        """Wait for the last record, then for every host to journal it. Returns the hosts that never did."""
+        last = self.scenario.settings.intervals - 1
+        self.wait_for(last, watch)
+        behind = [p.index for p in self.programs.values() if p.agents]  # an empty host is sent nothing
+
+        def delivered() -> bool:
+            behind[:] = [host for host in behind if not self._journalled(host, last)]
+            watch()
+            return not behind
+
+        self._wait_until(delivered, _DELIVERY_S + 2 * self.scenario.settings.faults.slow_delay_ms / 1000)
+        return behind
+
+    def collect(self) -> Summary:
+        """Read the ledger back, stop the nodes and write the run's files."""
+        self._read_back()
+        self.close()
+        outages = Outages(self.run, self.records, self.nodes.deaths, self.nodes.pauses)
+        seen = [fault for host in self.programs.values() if host.agents for fault in outages.faults(host)]
+        clearing_s = gather(self.run, self.records, self.faults + seen)
+        convert_logs(self.run.message_logs, self.prepared.provisioned.directory.fleet, self.run.transcripts)
+        homes = self.run.read_plan().homes
+        usage = measure_usage(self.nodes.meter, self.nodes.deaths, self.records, clearing_s, homes)
+        return write_summary(self.run, self.records, clearing_s, usage)
+
+    def finish(self) -> Summary:
+        """Revive every node, play what is left, and collect the results."""
+        for name in self.programs:
+            self.nodes.revive(name)
+        self.deliver()
+        return self.collect()
+
+    def close(self) -> None:
+        self._reader.close()
+        self.nodes.close()
+        self.ports.close()
+        for host in range(self.hosts):
+            self.run.feed(host).unlink(missing_ok=True)
+
+    def _prepare(self) -> None:
+        if self.options.http is not None:
+            check_free(self.options.http, self.options.coordinators)
+        ledger = (
+            self._add_etcd() if self.options.ledger == "etcd" else sqlite_ledger(self.options.coordinators)
+        )
+        nodes = peers(self.hosts, self.options.coordinators)
+        self.addresses = {peer: f"127.0.0.1:{self.ports.reserve()}" for peer in nodes}
+        self.prepared = prepare(self.run, self.scenario, self.host, self.addresses, ledger, self.options)
+        self.ledger = load_table(self.run.config("coordinator-0"), LedgerFile).ledger
+        fleet = self.prepared.provisioned.directory.fleet
+        for peer in nodes:
+            agents = fleet.agents_of(peer.number).tolist() if peer.role == "host" else []
+            name = peer_name(peer)
+            self.programs[name] = Program(peer.role, peer.number, node_argv(self.run, name), agents)
+
+    def _add_etcd(self) -> LedgerConfig:
+        disks = [self.run.disk(f"ledger-{number}") for number in range(MEMBERS)]
+        self.etcd = provision_etcd(self.run.setup / "ledger", disks, self.ports.reserve)
+        for number, argv in enumerate(self.etcd.argv):
+            self.programs[f"ledger-{number}"] = Program("ledger", number, argv)
+        return self.etcd.ledger
+
+    def _loaded(self) -> bool:
+        if not all(self.run.loaded(peer_name(peer)).exists() for peer in self.addresses):
+            return False
+        return self.etcd is None or len(self.etcd.serving()) == MEMBERS
+
+    def _journalled(self, host: int, interval: int) -> bool:
+        """Setpoints are the last thing that a host saves."""
+        return FileJournal(self.run.journal(host), None).load("setpoints", interval) is not None
+
+    def _read_back(self) -> None:
+        """Afresh, and not from `records`: the files must show it if the ledger has lost or changed any."""
+        read: list[Record] = []
+
+        def complete() -> bool:
+            with suppress(Unavailable):
+                while page := self._reader.read(len(read), _RECORDS_AT_ONCE):
+                    read.extend(page)
+            return len(read) >= len(self.records)
+
+        self._wait_until(complete, _DELIVERY_S)
+        if not read:
+            raise RunFailed(f"the ledger could not be read back: see {self.run.logs}")
+        self.records = read
+
+    def _wait_until(self, done: Callable[[], bool], timeout_s: float) -> bool:
+        give_up_s = time.monotonic() + timeout_s
+        while not done():
+            if self.nodes.failure is not None:
+                raise RunFailed(f"the nodes could not be kept running: {self.nodes.failure}")
+            # Later on a node may fail for a while, on a full disk say, and the others carry on.
+            if not self.records and (report := self.nodes.crash_loop(_CRASHES_AT_START)):
+                raise RunFailed(report)
+            if time.monotonic() > give_up_s:
+                return False
+            time.sleep(_POLL_S)
+        return True

@@ -1,0 +1,40 @@
+"""Loopback ports that stay a run's own while their nodes are down."""
+
+import socket
+
+from hushgrid.console.settings import split_listen
+from hushgrid.system.errors import BadInput
+
+
+class Ports:
+    """Each port is held by a socket that is bound and never listens.
+
+    The kernel then gives it to nobody else, neither as a free port nor for an outgoing connection. A node
+    can still listen on it, because both sockets allow the address to be reused.
+    """
+
+    def __init__(self) -> None:
+        self._held: list[socket.socket] = []
+
+    def reserve(self) -> int:
+        self._held.append(held := socket.socket())
+        held.bind(("127.0.0.1", 0))
+        held.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        return int(held.getsockname()[1])
+
+    def close(self) -> None:
+        while self._held:
+            self._held.pop().close()
+
+
+def check_free(listen: str, count: int) -> None:
+    """That `count` consecutive ports, from the one in HOST:PORT, can be listened on."""
+    name, first = split_listen(listen)
+    family = socket.AF_INET6 if ":" in name else socket.AF_INET
+    for port in range(first, first + count):
+        try:
+            socket.create_server((name, port), family=family).close()
+        except (OSError, OverflowError) as error:
+            raise BadInput(
+                f"--http: can't listen on port {port} of {name}; choose another: {error}"
+            ) from error

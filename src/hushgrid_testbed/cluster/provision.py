@@ -1,0 +1,69 @@
+"""Keys, a directory and configs for a whole fleet at once, for runs and benchmarks.
+
+    FOLDER/directory.signed          shared by every node, and watched by them
+    FOLDER/host-3/node.toml          with node.key, node.crt and authority.crt beside it
+
+The authority's key is never written. Nothing is synced: a deployment that must last uses `hushgrid init`.
+"""
+
+import dataclasses
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from hushgrid.fleet.authority import Authority
+from hushgrid.fleet.directory import Directory, RecordKey, sign_directory
+from hushgrid.fleet.fleet import Fleet
+from hushgrid.fleet.key_files import write_keys
+from hushgrid.fleet.names import Peer, peer_name
+from hushgrid.system.files import replace_file
+from hushgrid.transport.config import CONFIG_FILE, DIRECTORY_FILE, NodeConfig, write_config
+
+
+@dataclass
+class Provisioned:
+    folder: Path
+    authority: Authority
+    directory: Directory
+
+    def config_path(self, peer: Peer) -> Path:
+        return self.folder / peer_name(peer) / CONFIG_FILE
+
+    def publish(self, directory: Directory) -> None:
+        """Put a directory in place. Running nodes adopt it if its fleet's version is higher."""
+        replace_file(
+            self.folder / DIRECTORY_FILE, sign_directory(directory, self.authority.key), durable=False
+        )
+        self.directory = directory
+
+    def publish_fleet(self, fleet: Fleet) -> None:
+        self.publish(dataclasses.replace(self.directory, fleet=fleet))
+
+
+def provision(folder: Path, fleet: Fleet, nodes: Sequence[tuple[str, NodeConfig]]) -> Provisioned:
+    """`nodes` holds the advertised address and the config of every host and every coordinator.
+
+    Each config's `keys` and `directory` are filled in. A relative path in it is relative to its own folder.
+    """
+    authority = Authority.create()
+    addresses: dict[str, list[str]] = {"host": [], "coordinator": []}
+    record_keys = []
+    for address, config in sorted(nodes, key=lambda node: node[1].peer):
+        if config.number != len(addresses[config.role]):
+            raise ValueError(f"{config.role}s must be numbered from 0 with no gaps")
+        addresses[config.role].append(address)
+        key, home = Ed25519PrivateKey.generate(), folder / peer_name(config.peer)
+        write_keys(home, authority, authority.issue(config.peer, key.public_key()), key, durable=False)
+        placed = msgspec.structs.replace(config, keys=Path(), directory=Path("..", DIRECTORY_FILE))
+        write_config(home / CONFIG_FILE, placed, durable=False)
+        if config.role == "coordinator":
+            record_keys.append((RecordKey(key.public_key().public_bytes_raw()),))
+    directory = Directory(
+        fleet, tuple(addresses["host"]), tuple(addresses["coordinator"]), tuple(record_keys)
+    )
+    provisioned = Provisioned(folder, authority, directory)
+    provisioned.publish(directory)
+    return provisioned

@@ -1,0 +1,90 @@
+"""Where everything is in a run's folder.
+
+    nodes/NAME/     a node's whole disk, and nothing else: it may be wiped or rolled back
+    setup/NAME/     what the testbed gives that node (keys, config, a host's feed) and the notes it leaves
+    logs/NAME.log
+
+Paths inside configs are relative, so a prepared folder can be copied to other machines.
+"""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+
+from hushgrid_testbed.faults.injection import Faults
+
+
+class Plan(msgspec.Struct, frozen=True):
+    """What every node of a run is told, beyond its own config."""
+
+    faults: Faults
+    record_transcripts: bool
+    hosts: int
+    coordinators: int
+    homes: int
+    intervals: int
+    deadline_s: float | None = None
+    period_s: float | None = None
+
+
+@dataclass(frozen=True)
+class RunFolder:
+    root: Path
+
+    @property
+    def setup(self) -> Path:
+        return self.root / "setup"
+
+    @property
+    def logs(self) -> Path:
+        return self.root / "logs"
+
+    @property
+    def plan(self) -> Path:
+        return self.setup / "plan.json"
+
+    @property
+    def released(self) -> Path:
+        """Nodes wait for this to exist before they read their configs."""
+        return self.setup / "released"
+
+    @property
+    def message_logs(self) -> Path:
+        """Where nodes log their messages while they run, if asked to. They end up in `transcripts`."""
+        return self.setup / "messages"
+
+    @property
+    def transcripts(self) -> Path:
+        return self.root / "transcripts"
+
+    def read_plan(self) -> Plan:
+        return msgspec.json.decode(self.plan.read_bytes(), type=Plan)
+
+    def disk(self, name: str) -> Path:
+        return self.root / "nodes" / name
+
+    def journal(self, host: int) -> Path:
+        return self.disk(f"host-{host}") / "journal"
+
+    def log(self, name: str) -> Path:
+        return self.logs / f"{name}.log"
+
+    def config(self, name: str) -> Path:
+        return self.setup / name / "node.toml"
+
+    def loaded(self, name: str) -> Path:
+        """A node makes this once it has imported its code."""
+        return self.setup / name / "loaded"
+
+    def feed(self, host: int) -> Path:
+        return self.setup / f"host-{host}" / "feed"
+
+    def notes(self, host: int) -> Path:
+        return self.setup / f"host-{host}" / "faults.jsonl"
+
+    def starts(self, host: int) -> Path:
+        return self.setup / f"host-{host}" / "starts.jsonl"
+
+    def counts(self, host: int) -> Path:
+        return self.setup / f"host-{host}" / "counts.jsonl"

@@ -1,0 +1,382 @@
+"""A scenario's faults, injected around a real host or coordinator. The simulator uses the same code.
+
+Loss, duplication, reordering and lateness are drawn for each agent's message, not for the frame that batches
+them. A frame that loses all its rows is not sent, so with one agent a process the receiver hears only
+silence.
+
+Victims crash at uniform moments of the clearing, whose length is taken from recent intervals. Any that are
+left when their host has reported on the exact pass crash then, so that all fall between gate closure and
+commit. Those on a stalled host, which may sleep through both, crash at the gate.
+"""
+
+import heapq
+import itertools
+from collections import deque
+from collections.abc import Callable, Iterable
+from concurrent.futures import Future
+from typing import Protocol, TypeVar
+
+import msgspec
+import numpy as np
+
+from hushgrid.fleet.fleet import Fleet
+from hushgrid.fleet.names import Peer
+from hushgrid.market.timetable import Timetable
+from hushgrid.market.units import Flags, Index
+from hushgrid.protocol import messages as m
+from hushgrid.protocol.record import parse_record
+from hushgrid.protocol.world import Membership, Node, World
+from hushgrid.services.host.equipment import Equipment
+from hushgrid.services.host.host import Host
+from hushgrid.services.host.journal import Journal
+
+T = TypeVar("T")
+
+_FIRST_WINDOW_S = 1.0
+_CRASH_EVERY_S = 0.005
+_OVERTAKE_WITHIN_S = 0.2
+_FRAME_BYTES = 4 + 22 + 40  # length, TLS record and the message's own fields
+
+
+class Faults(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    seed: int = 0
+    agent_churn: float = 0.0
+    host_churn: float = 0.0
+    loss: float = 0.0
+    duplicate: float = 0.0
+    reorder: float = 0.0
+    control_loss: float = 0.0
+    control_duplicate: float = 0.0
+    late: float = 0.0
+    late_ms: float = 3000.0
+    delay_ms: float = 0.0
+    jitter_ms: float = 0.0
+    slow_hosts: int = 0
+    slow_delay_ms: float = 0.0
+
+    def generator(self, *purpose: int) -> np.random.Generator:
+        return np.random.default_rng([self.seed % 2**63, *purpose])
+
+    def slow(self, fleet: Fleet) -> Index:
+        hosts = np.flatnonzero(fleet.host_sizes).astype(np.int32)
+        return self.generator(0).permutation(hosts)[: self.slow_hosts if self.slow_delay_ms else 0]
+
+    def victims(self, purpose: int, interval: int, among: Index, share: float) -> tuple[Index, np.ndarray]:
+        """Who is hit in an interval, and how far through its clearing."""
+        draw = self.generator(purpose, interval)
+        count = min(len(among), int(share * len(among) + draw.random()))
+        return among[draw.choice(len(among), count, replace=False)], np.sort(draw.random(count))
+
+
+class Stage(Protocol):
+    def stall(self, seconds: float) -> None:
+        """Stop the whole node for so long."""
+
+    def die(self) -> None: ...
+
+    def note(self, line: dict[str, object]) -> None: ...
+
+    def noted(self, interval: int) -> bool:
+        """Whether this host has already been killed in this interval."""
+
+    def count(self, line: dict[str, object]) -> None: ...
+
+
+class Relay:
+    """A world that passes everything on. Subclasses change what they need to."""
+
+    def __init__(self, world: World) -> None:
+        self.world, self.now, self.wall = world, world.now, world.wall
+        self.entropy, self.prepare = world.entropy, world.prepare
+
+    def submit(self, work: Callable[[], T]) -> Future[T]:
+        return self.world.submit(work)
+
+    def send(self, peers: Iterable[Peer], message: m.Message) -> None:
+        self.world.send(peers, message)
+
+
+class _SlowWire(Relay):
+    """Delay and jitter. A link keeps its order, as TCP does."""
+
+    def __init__(self, world: World, faults: Faults, draw: np.random.Generator) -> None:
+        super().__init__(world)
+        self._faults, self._draw = faults, draw
+        self._queue: list[tuple[float, int, Peer, m.Message]] = []
+        self._free_at: dict[Peer, float] = {}
+        self._serial = itertools.count()
+
+    def send(self, peers: Iterable[Peer], message: m.Message) -> None:
+        if not (self._faults.delay_ms or self._faults.jitter_ms):
+            self.world.send(peers, message)
+            return
+        for peer in peers:
+            delay_s = (self._faults.delay_ms + self._faults.jitter_ms * self._draw.random()) / 1000
+            self._free_at[peer] = due = max(self.now() + delay_s, self._free_at.get(peer, 0.0))
+            heapq.heappush(self._queue, (due, next(self._serial), peer, message))
+
+    def drop(self, peer: Peer) -> None:
+        """What was in flight dies with its link."""
+        self._queue = sorted(entry for entry in self._queue if entry[2] != peer)
+
+    def flush(self) -> float:
+        while self._queue and self._queue[0][0] <= self.now():
+            _, _, peer, message = heapq.heappop(self._queue)
+            self.world.send([peer], message)
+        return max(1e-4, self._queue[0][0] - self.now()) if self._queue else np.inf
+
+
+class _ControlWire(Relay):
+    """Drops and duplicates messages between hosts and coordinators, and makes any message late.
+
+    A late message outlives its link, as it would in a broker's queue.
+    """
+
+    def __init__(self, world: World, faults: Faults, draw: np.random.Generator, role: str) -> None:
+        super().__init__(world)
+        self._faults, self._draw, self._role = faults, draw, role
+        self._late: deque[tuple[float, Peer, m.Message]] = deque()
+
+    def send(self, peers: Iterable[Peer], message: m.Message) -> None:
+        faults = self._faults
+        if isinstance(message, m.Shares) and faults.late:
+            for peer in peers:
+                self._send_shares(peer, message)
+        elif faults.control_loss or faults.control_duplicate or faults.late:
+            self.world.send([peer for peer in peers for _ in range(self._copies_now(peer, message))], message)
+        else:
+            self.world.send(peers, message)
+
+    def flush(self) -> float:
+        while self._late and self._late[0][0] <= self.now():
+            _, peer, message = self._late.popleft()
+            self.world.send([peer], message)
+        return max(1e-4, self._late[0][0] - self.now()) if self._late else np.inf
+
+    def _copies_now(self, peer: Peer, message: m.Message) -> int:
+        control = peer.role != self._role
+        if control and self._draw.random() < self._faults.control_loss:
+            return 0
+        copies = 1 + (control and self._draw.random() < self._faults.control_duplicate)
+        if self._draw.random() < self._faults.late:
+            self._hold(peer, message)
+            return copies - 1
+        return copies
+
+    def _send_shares(self, peer: Peer, shares: m.Shares) -> None:
+        late = self._draw.random(len(shares.edges) // 4) < self._faults.late
+        if not late.all():
+            self.world.send([peer], _some(shares, ~late))
+        if late.any():
+            self._hold(peer, _some(shares, late))
+
+    def _hold(self, peer: Peer, message: m.Message) -> None:
+        self._late.append((self.now() + self._faults.late_ms / 1000, peer, message))
+
+
+class _LossyWire(Relay):
+    def __init__(self, world: World, faults: Faults, draw: np.random.Generator) -> None:
+        super().__init__(world)
+        self._faults, self._draw = faults, draw
+        self._held: dict[Peer, deque[tuple[float, tuple[int, int, int], m.Shares]]] = {}
+
+    def send(self, peers: Iterable[Peer], message: m.Message) -> None:
+        if isinstance(message, m.Shares):
+            for peer in peers:
+                self._send_shares(peer, message)
+        else:
+            self.world.send(
+                [p for p in peers if p.role != "host" or not self._hit(self._faults.loss, 1)], message
+            )
+
+    def flush(self) -> float:
+        """A message that nothing follows can't be overtaken, and is only late."""
+        for peer, held in self._held.items():
+            while held and held[0][0] <= self.now():
+                self.world.send([peer], held.popleft()[2])
+        return _OVERTAKE_WITHIN_S / 2 if any(self._held.values()) else np.inf
+
+    def _send_shares(self, peer: Peer, shares: m.Shares) -> None:
+        edges, faults = m.view(shares.edges, np.int32), self._faults
+        arriving = ~self._hit(faults.loss, len(edges))
+        late, twice = (
+            arriving & self._hit(share, len(edges)) for share in (faults.reorder, faults.duplicate)
+        )
+        for chosen in (arriving & ~late, twice):
+            if chosen.any():
+                self.world.send([peer], _some(shares, chosen))
+        held = self._held.setdefault(peer, deque())
+        while held and held[0][1] <= (shares.pass_id, shares.round, int(edges[-1])):
+            self.world.send([peer], held.popleft()[2])
+        if late.any():
+            overtaken_by = shares.pass_id, shares.round + 1, int(edges[late][-1])
+            held.append((self.now() + _OVERTAKE_WITHIN_S, overtaken_by, _some(shares, late)))
+
+    def _hit(self, share: float, count: int) -> Flags:
+        return self._draw.random(count) < share
+
+
+def _some(shares: m.Shares, chosen: Flags) -> m.Shares:
+    if chosen.all():
+        return shares
+    rows = np.flatnonzero(chosen)
+    edges, totals = m.view(shares.edges, np.int32), m.view(shares.totals, np.int64, len(chosen), -1)
+    return msgspec.structs.replace(
+        shares, edges=m.pack(edges[rows]), totals=m.pack(totals.take(rows, axis=0))
+    )
+
+
+def _reaches(commit: m.Commit, interval: int) -> bool:
+    """Or is it a late copy of an earlier one?"""
+    return any(parse_record(signed.body).interval >= interval for signed in commit.records[-1:])
+
+
+class _Meter(Relay):
+    """Counts what each agent sends. Frame headers and reports are shared evenly among a host's agents."""
+
+    host: Host
+
+    def __init__(self, world: World, sent: Callable[[m.Message], None]) -> None:
+        super().__init__(world)
+        self._sent = sent
+        self.own_bytes, self.shared_bytes = np.zeros(0), 0
+
+    def send(self, peers: Iterable[Peer], message: m.Message) -> None:
+        peers = list(peers)
+        if isinstance(message, m.Shares) and self.host.current:
+            out, edges = self.host.current.wiring.out, m.view(message.edges, np.int32)
+            seats = out.seat[out.links[peers[0].number]].take(edges)
+            if len(self.own_bytes) == len(self.host.current.alive):  # or agents have just joined or left
+                np.add.at(self.own_bytes, seats, 4.0 + len(message.totals) // len(edges))
+            self.shared_bytes += _FRAME_BYTES + 22 * (len(message.totals) >> 14)
+        else:
+            self.shared_bytes += len(peers) * (26 + len(m.encode(message)))
+        self.world.send(peers, message)
+        self._sent(message)
+
+
+class FaultyCoordinator:
+    """A coordinator, with the scenario's faults on what it sends."""
+
+    def __init__(self, world: World, faults: Faults, number: int, build: Callable[[World], Node]) -> None:
+        self._slow_wire = _SlowWire(world, faults, faults.generator(3))
+        self._control_wire = _ControlWire(self._slow_wire, faults, faults.generator(6, number), "coordinator")
+        self.node = build(self._control_wire)
+        self.receive, self.connected = self.node.receive, self.node.connected
+
+    def disconnected(self, peer: Peer) -> None:
+        self._slow_wire.drop(peer)
+        self.node.disconnected(peer)
+
+    def poll(self) -> float:
+        return min(self.node.poll(), self._control_wire.flush(), self._slow_wire.flush())
+
+
+class FaultyHost:
+    def __init__(
+        self,
+        world: World,
+        stage: Stage,
+        faults: Faults,
+        number: int,
+        membership: Membership,
+        timetable: Timetable,
+        journal: Journal,
+        equipment: Equipment,
+    ) -> None:
+        self._world, self._stage, self._faults = world, stage, faults
+        self._number, self._membership = number, membership
+        self._slow_wire = _SlowWire(world, faults, faults.generator(4, number))
+        self._control_wire = _ControlWire(self._slow_wire, faults, faults.generator(7, number), "host")
+        self._lossy_wire = _LossyWire(self._control_wire, faults, faults.generator(5, number))
+        self._meter = _Meter(self._lossy_wire, self._sent)
+        self.host = self._meter.host = Host(self._meter, number, membership, timetable, journal, equipment)
+        self.connected = self.host.connected
+        self._slow = number in faults.slow(membership.fleet)
+        self._stalled_for: tuple[int, int] | None = None
+        self._interval: int | None = None
+        self._opened_at = self._crashed_at = 0.0
+        self._lengths_s: deque[float] = deque(maxlen=3)
+        self._victims, self._moments = np.empty(0, np.int32), np.empty(0)
+        self._kill_moment = np.inf
+        self._settling = False
+
+    def disconnected(self, peer: Peer) -> None:
+        self._slow_wire.drop(peer)
+        self.host.disconnected(peer)
+
+    def receive(self, peer: Peer, message: m.Message) -> None:
+        if isinstance(message, m.Commit) and self._interval is not None and _reaches(message, self._interval):
+            self._crash(1.0)
+        self.host.receive(peer, message)
+        if self._interval is not None and self.host.next_interval > self._interval:
+            self._close()
+        if self._interval is None and self.host.current:
+            self._open(self.host.current.announce)
+
+    def poll(self) -> float:
+        current = self.host.current
+        if self._slow and current and current.next_round is not None:
+            before, self._stalled_for = self._stalled_for, (current.announce.pass_id, current.next_round)
+            if before != self._stalled_for:
+                self._stage.stall(self._faults.slow_delay_ms / 1000)
+                return 0.0
+        pending = len(self._victims) or self._kill_moment < np.inf
+        if pending and self._world.now() - self._crashed_at >= _CRASH_EVERY_S:
+            window_s = min(self._lengths_s, default=_FIRST_WINDOW_S)
+            self._crash((self._world.now() - self._opened_at) / window_s)
+        due_s = min(
+            self.host.poll(), self._lossy_wire.flush(), self._control_wire.flush(), self._slow_wire.flush()
+        )
+        if self._settling:
+            self._crash(1.0)
+        return min(due_s, 4 * _CRASH_EVERY_S) if pending else due_s
+
+    def _sent(self, message: m.Message) -> None:
+        current = self.host.current
+        self._settling |= isinstance(message, m.Report) and current is not None and current.announce.exact
+
+    def _open(self, announce: m.Announce) -> None:
+        fleet, faults, interval = self._membership.fleet, self._faults, announce.interval
+        self._interval, self._opened_at, self._settling = interval, self._world.now(), False
+        self._meter.own_bytes, self._meter.shared_bytes = np.zeros(len(self.host.agents)), 0
+        victims, moments = faults.victims(
+            1, interval, np.flatnonzero(fleet.homes).astype(np.int32), faults.agent_churn
+        )
+        here = fleet.host[victims] == self._number
+        self._victims, self._moments = victims[here], moments[here]
+        hosts, moments = faults.victims(
+            2, interval, np.flatnonzero(fleet.host_sizes).astype(np.int32), faults.host_churn
+        )
+        if self._number in hosts and not self._stage.noted(interval):
+            self._kill_moment = moments[hosts == self._number][0]
+        if self._slow:
+            self._note("slow_host", self.host.agents, announce.gate_closed_at)
+            self._crash_agents(len(self._victims), announce.gate_closed_at)
+
+    def _crash(self, progress: float) -> None:
+        self._crashed_at = self._world.now()
+        self._crash_agents(int(np.searchsorted(self._moments, progress)), self._world.wall())
+        if self._kill_moment <= progress:
+            self._kill_moment = np.inf
+            self._note("host_kill", self.host.agents, self._world.wall())
+            self._stage.die()
+
+    def _crash_agents(self, count: int, at: float) -> None:
+        if count:
+            self.host.lose(self._victims[:count])
+            self._note("agent_crash", self._victims[:count], at)
+            self._victims, self._moments = self._victims[count:], self._moments[count:]
+
+    def _close(self) -> None:
+        self.host.regain()
+        self._lengths_s.append(max(0.01, self._world.now() - self._opened_at))
+        agents, meter = self.host.agents, self._meter
+        sent = meter.own_bytes[: len(agents)] + meter.shared_bytes / max(1, len(agents))
+        sent = sent[self._membership.fleet.homes[agents[: len(sent)]]]
+        traffic = {"homes": len(sent), "bytes": float(sent.sum()), "bytes_max": float(sent.max(initial=0))}
+        self._stage.count({"interval": self._interval, **traffic})
+        self._interval, self._settling = None, False
+
+    def _note(self, kind: str, agents: Index, at: float) -> None:
+        self._stage.note({"interval": self._interval, "kind": kind, "agents": agents.tolist(), "at": at})

@@ -1,0 +1,121 @@
+"""Ways in which a home with valid keys can misbehave: an honest host, with what it sends altered.
+
+None of them falsifies its power alone, which nothing can catch. Where a row is spoiled, its canaries are too.
+"""
+
+from collections.abc import Callable, Iterable
+from typing import Literal, get_args
+
+import numpy as np
+from msgspec.structs import replace
+
+from hushgrid.consensus.masks import SECRET_ROUNDS
+from hushgrid.fleet.names import Peer
+from hushgrid.protocol import messages as m
+from hushgrid.protocol.world import Node, World
+from hushgrid_testbed.faults.injection import Relay
+
+Misdeed = Literal[
+    "never_sends", "never_answers", "never_reports", "holds_up_the_rounds", "never_acknowledges",
+    "spoils_every_edge", "spoils_one_link", "spoils_open_rounds", "spoils_and_hides", "false_will",
+    "false_answer", "false_report", "short_arrays", "claims_a_replay", "accuses_everyone", "false_hello",
+]  # fmt: skip
+MISDEEDS: tuple[Misdeed, ...] = get_args(Misdeed)
+
+Build = Callable[[World], Node]
+
+_NOISE = 0x1234_5678_9ABC
+_STUCK_AT_ROUND: dict[Misdeed | None, int] = {"never_sends": 0, "holds_up_the_rounds": SECRET_ROUNDS + 1}
+_SPOILED_PHASE: dict[Misdeed | None, str] = {
+    "spoils_every_edge": "secret",
+    "spoils_one_link": "secret",
+    "spoils_and_hides": "secret",
+    "false_will": "will",
+    "spoils_open_rounds": "open",
+}
+
+
+class Misbehaving(Relay):
+    def __init__(self, world: World, misdeed: Misdeed | None) -> None:
+        super().__init__(world)
+        self.misdeed = misdeed
+        """It may be changed while the host runs."""
+        self._victim: tuple[int, Peer | None] = -1, None
+        """A pass, and the first neighbour sent to in it."""
+
+    def send(self, peers: Iterable[Peer], message: m.Message) -> None:
+        for peer in peers:
+            if (altered := self._alter(peer, message)) is not None:
+                self.world.send([peer], altered)
+
+    def _alter(self, peer: Peer, message: m.Message) -> m.Message | None:
+        """None drops it."""
+        misdeed = self.misdeed
+        match message:
+            case m.Shares():
+                return self._alter_shares(peer, message)
+            case m.Pulse() if misdeed in _STUCK_AT_ROUND:
+                return replace(message, rounds_sent=min(message.rounds_sent, _STUCK_AT_ROUND[misdeed]))
+            case m.Present():
+                return _altered_present(misdeed, message)
+            case m.Report():
+                return _altered_report(misdeed, message)
+            case m.Answer() if misdeed == "false_answer":
+                return replace(message, rows=[_spoiled(rows) for rows in message.rows])
+            case m.Statement() if misdeed == "spoils_and_hides":
+                return replace(message, alive=_zeros(message.alive))
+            case m.Acted() if misdeed == "never_acknowledges":
+                return None
+            case m.Hello() if misdeed == "false_hello":
+                interval = message.standing.next_interval
+                return replace(message, pass_interval=interval, pass_number=m.MAX_PASSES, gate_closed_at=0.0)
+        return message
+
+    def _alter_shares(self, peer: Peer, shares: m.Shares) -> m.Shares | None:
+        if self.misdeed in _STUCK_AT_ROUND and shares.round >= _STUCK_AT_ROUND[self.misdeed]:
+            return None
+        if shares.pass_id != self._victim[0]:
+            self._victim = shares.pass_id, peer
+        spared = self.misdeed == "spoils_one_link" and peer != self._victim[1]
+        if _SPOILED_PHASE.get(self.misdeed) == shares.phase and not spared:
+            return replace(shares, totals=_spoiled(shares.totals))
+        return shares
+
+
+def _altered_present(misdeed: Misdeed | None, present: m.Present) -> m.Message | None:
+    match misdeed:
+        case "never_sends" | "never_answers":
+            return None
+        case "claims_a_replay":
+            return m.Refusal(present.pass_id, "replayed_announcement", 2**31 - 1)
+        case "accuses_everyone":
+            return replace(present, too_slow=[*range(64)] * 3)
+    return present
+
+
+def _altered_report(misdeed: Misdeed | None, report: m.Report) -> m.Message | None:
+    match misdeed:
+        case "never_reports":
+            return None
+        case "false_will":  # so that its will is used
+            return replace(report, alive=_zeros(report.alive))
+        case "false_answer":  # so that it is asked for its mass
+            return replace(report, weight=m.pack(np.ones(len(report.alive), np.float32)))
+        case "false_report":
+            return replace(report, weight=_zeros(report.weight), heard=_zeros(report.heard))
+        case "short_arrays":
+            return replace(report, sent=report.sent[1:])
+    return report
+
+
+def misbehaving(liar: Peer, misdeed: Misdeed) -> Callable[[Peer, World, Build], Node]:
+    """For the simulator's `Setup.wrap`."""
+    return lambda peer, world, build: build(Misbehaving(world, misdeed) if peer == liar else world)
+
+
+def _spoiled(rows: memoryview) -> memoryview:
+    return m.pack(m.view(rows, np.int64) + _NOISE)
+
+
+def _zeros(data: memoryview) -> memoryview:
+    return memoryview(bytes(len(data)))

@@ -1,0 +1,1 @@
+"""Stand-in fleets: their format, and making them."""

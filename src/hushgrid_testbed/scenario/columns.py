@@ -1,0 +1,116 @@
+"""Reads a Parquet file as typed NumPy columns, and refuses bad cells by file and row.
+
+Any stored type is accepted if every value survives the cast. Rows count from 0. Other columns are ignored.
+"""
+
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from hushgrid.market.units import Flags, Floats, Index
+from hushgrid.system.errors import BadInput
+
+Kind = Literal["int32", "float64", "string"]
+
+_ROWS_AT_ONCE = 1 << 19
+
+
+@dataclass(frozen=True)
+class Chunk:
+    """Consecutive rows of a file."""
+
+    path: Path
+    first_row: int
+    batch: pa.RecordBatch
+
+    def refuse(self, bad: Flags, describe: Callable[[int], str]) -> None:
+        """Raise for the first bad row, if any. `describe` gets its position in this chunk."""
+        if bad.any():
+            at = int(bad.argmax())
+            raise BadInput(f"{self.path} row {self.first_row + at}: {describe(at)}")
+
+    def integers(self, name: str) -> Index:
+        stored = self._numbers(name)
+        with np.errstate(invalid="ignore"):
+            values = stored.astype(np.int32, copy=False)
+        if values is not stored:
+            self.refuse(values != stored, lambda at: f"{name} is {stored[at]}, not a 32-bit whole number")
+        return values
+
+    def floats(self, name: str) -> Floats:
+        values = self._numbers(name).astype(np.float64, copy=False)
+        self.refuse(~np.isfinite(values), lambda at: f"{name} is {values[at]}, not a finite number")
+        return values
+
+    def strings(self, name: str) -> tuple[list[str], Index]:
+        """Distinct values, and each row's position among them."""
+        column = self._filled(name)
+        if not pa.types.is_dictionary(column.type):
+            column = column.dictionary_encode()
+        try:
+            return column.dictionary.to_pylist(), column.indices.to_numpy().astype(np.int32, copy=False)
+        except UnicodeDecodeError as error:
+            raise BadInput(f"{self.path}: column {name} is not UTF-8 text") from error
+
+    def _numbers(self, name: str) -> np.ndarray:
+        return np.asarray(self._filled(name).to_numpy(zero_copy_only=False))
+
+    def _filled(self, name: str) -> pa.Array:
+        column = self.batch.column(name)
+        if column.null_count:
+            self.refuse(column.is_null().to_numpy(zero_copy_only=False), lambda _: f"{name} is null")
+        return column
+
+
+class ColumnFile:
+    def __init__(self, path: Path, required: dict[str, Kind], optional: dict[str, Kind] | None = None):
+        self.path = path
+        if not path.is_file():
+            raise BadInput(f"{path}: no such file")
+        try:
+            schema = pq.read_schema(path)
+            kinds = required | {name: kind for name, kind in (optional or {}).items() if name in schema.names}
+            for name, kind in kinds.items():
+                self._check_column(schema, name, kind)
+            self._file = pq.ParquetFile(path, read_dictionary=[n for n in kinds if kinds[n] == "string"])
+        except (pa.ArrowException, OSError) as error:
+            raise BadInput(f"{path}: not a readable Parquet file: {error}") from error
+        self.names = list(kinds)
+        self.groups = int(self._file.num_row_groups)
+        sizes = [self._file.metadata.row_group(group).num_rows for group in range(self.groups)]
+        self._first_rows = np.cumsum([0, *sizes]).tolist()
+
+    def chunks(self, group: int, names: Sequence[str] | None = None) -> Iterator[Chunk]:
+        """One row group, a bounded number of rows at a time."""
+        first_row = self._first_rows[group]
+        try:
+            for batch in self._file.iter_batches(_ROWS_AT_ONCE, [group], names or self.names):
+                if batch.num_rows:
+                    yield Chunk(self.path, first_row, batch)
+                first_row += batch.num_rows
+        except (pa.ArrowException, OSError) as error:
+            raise BadInput(f"{self.path} row {first_row} or after: the file is damaged: {error}") from error
+
+    def whole(self) -> Chunk | None:
+        """Every row, or None if there are none."""
+        batches = [chunk.batch for group in range(self.groups) for chunk in self.chunks(group)]
+        if not batches:
+            return None
+        return Chunk(self.path, 0, pa.Table.from_batches(batches).combine_chunks().to_batches()[0])
+
+    def _check_column(self, schema: pa.Schema, name: str, kind: Kind) -> None:
+        if (found := schema.names.count(name)) != 1:
+            raise BadInput(f"{self.path}: column {name} ({kind}) is {'repeated' if found else 'missing'}")
+        stored = schema.field(name).type
+        stored = stored.value_type if pa.types.is_dictionary(stored) else stored
+        if kind == "string":
+            fits = stored in (pa.string(), pa.large_string(), pa.string_view())
+        else:
+            fits = pa.types.is_integer(stored) or pa.types.is_floating(stored)
+        if not fits and not pa.types.is_null(stored):
+            raise BadInput(f"{self.path}: column {name} is {stored}, and must be {kind}")

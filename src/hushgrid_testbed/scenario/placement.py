@@ -1,0 +1,61 @@
+"""Which host carries each agent."""
+
+import math
+import os
+
+import numpy as np
+
+from hushgrid.market.units import Flags, Index
+from hushgrid.system.errors import BadInput
+from hushgrid_testbed.scenario.scenario import MAX_HOSTS, Scenario
+
+_FEWEST_HOSTS = 12  # a home's neighbours can be on different hosts, with some to spare for a stalled one
+_MOST_HOSTS = 32
+_AGENTS_WORTH_A_CORE = 1500
+
+
+def place_agents(scenario: Scenario, hosts: int | None) -> Index:
+    """Each agent's host. Without a host column, never more hosts than agents."""
+    if hosts is not None and not 1 <= hosts <= MAX_HOSTS:
+        raise BadInput(f"--hosts is {hosts}, and must be from 1 to {MAX_HOSTS}")
+    if scenario.host is None:
+        host = spread(scenario.generator, min(hosts or _default_hosts(scenario.agents), scenario.agents))
+    else:
+        host = scenario.host
+        if hosts not in (None, host.max() + 1):
+            raise BadInput(
+                f"--hosts {hosts} disagrees with the host column of {scenario.folder / 'agents.parquet'}, "
+                f"which has {host.max() + 1} hosts: leave --hosts out"
+            )
+    if (slow := scenario.settings.faults.slow_hosts) > host.max() + 1:
+        raise BadInput(
+            f"{scenario.folder / 'scenario.toml'}: slow_hosts is {slow}, but there are {host.max() + 1} hosts"
+        )
+    return host
+
+
+def spread(generator: Flags, hosts: int, ratio: float = 1.0) -> Index:
+    """Deal agents to hosts whose sizes rise geometrically by `ratio` from the first to the last.
+
+    Generators are dealt first, one to a host in turn, so that losing a host costs few of them.
+    """
+    sizes = _sizes(len(generator), hosts, ratio)
+    seats = np.repeat(np.arange(hosts, dtype=np.int32), sizes)
+    turn = np.arange(len(seats)) - np.repeat(np.cumsum(sizes) - sizes, sizes)
+    host = np.empty(len(generator), np.int32)
+    host[np.argsort(~generator, kind="stable")] = seats[np.argsort(turn, kind="stable")]
+    return host
+
+
+def _sizes(agents: int, hosts: int, ratio: float) -> Index:
+    """At least one agent each."""
+    shares = np.geomspace(1, ratio, hosts)
+    sizes: Index = np.maximum(1, np.floor(shares * agents / shares.sum())).astype(np.int32)
+    while spare := agents - int(sizes.sum()):
+        sizes[np.flatnonzero(sizes > (spare < 0))[-abs(spare) :]] += np.sign(spare)
+    return sizes
+
+
+def _default_hosts(agents: int) -> int:
+    cores = len(os.sched_getaffinity(0))
+    return max(_FEWEST_HOSTS, min(_MOST_HOSTS, cores, math.ceil(agents / _AGENTS_WORTH_A_CORE)))

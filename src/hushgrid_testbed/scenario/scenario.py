@@ -1,0 +1,214 @@
+"""A scenario: a folder that describes a stand-in fleet. See docs/scenarios.md for the format.
+
+`load_scenario` checks everything but the rows of `bids.parquet`, which are checked whenever they are read.
+So whoever plays a scenario reads every interval before starting anything.
+"""
+
+import math
+import tomllib
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+from scipy.sparse import csr_array
+from scipy.sparse.csgraph import connected_components
+
+from hushgrid.market.bids import Bids
+from hushgrid.market.units import MAX_PRICE, Flags, Index
+from hushgrid.system.errors import BadInput
+from hushgrid_testbed.faults.injection import Faults
+from hushgrid_testbed.scenario.bid_file import BidFile, write_bids
+from hushgrid_testbed.scenario.columns import Chunk, ColumnFile
+
+MAX_HOSTS = 100_000
+MAX_INTERVALS = 10_000_000
+
+_SHARES = (
+    "agent_churn",
+    "host_churn",
+    "loss",
+    "duplicate",
+    "reorder",
+    "control_loss",
+    "control_duplicate",
+    "late",
+    "min_share",
+)
+_MAX_DELAY_MS = 3_600_000
+
+
+class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+    """`scenario.toml`."""
+
+    name: str = "unnamed"
+    intervals: int
+    price_floor: float
+    price_cap: float
+    min_homes: int = 1
+    min_share: float = 0.0
+    faults: Faults = msgspec.field(default_factory=Faults)
+
+
+@dataclass(frozen=True, eq=False)
+class Scenario:
+    folder: Path
+    settings: Settings
+    generator: Flags
+    """By agent number."""
+    host: Index | None
+    """By agent number, if the scenario fixes the hosts."""
+    links: Index | None
+    """Distinct rows of (source host, destination host), without loops."""
+    _bid_file: BidFile
+
+    @property
+    def agents(self) -> int:
+        return len(self.generator)
+
+    def bids(self, interval: int) -> Bids:
+        return next(self._bid_file.read(interval, interval + 1))
+
+    def each_interval(self) -> Iterator[Bids]:
+        """Every interval's bids, in order. Far quicker than asking for each, if the file is shuffled."""
+        return self._bid_file.read(0, self.settings.intervals)
+
+
+def load_scenario(folder: Path) -> Scenario:
+    if not folder.is_dir():
+        raise BadInput(f"{folder}: no such scenario folder")
+    settings = _read_settings(folder / "scenario.toml")
+    generator, host = _read_agents(folder / "agents.parquet")
+    links = _read_links(folder / "links.parquet", host) if (folder / "links.parquet").exists() else None
+    bid_file = BidFile(folder / "bids.parquet", settings.intervals, len(generator))
+    return Scenario(folder, settings, generator, host, links, bid_file)
+
+
+def write_scenario(
+    folder: Path,
+    settings: Settings,
+    generator: Flags,
+    bids: Iterable[Bids],
+    host: Index | None = None,
+    links: Index | None = None,
+) -> None:
+    """`generator` and `host` are by agent number, and `bids` has one item for each interval."""
+    folder.mkdir(parents=True, exist_ok=True)
+    agents = {
+        "agent": np.arange(len(generator), dtype=np.int32),
+        "role": pa.array(["home", "generator"]).take(np.asarray(generator, np.int8)),
+    }
+    if host is not None:
+        agents["host"] = np.asarray(host, np.int32)
+    pq.write_table(pa.table(agents), folder / "agents.parquet")
+    if links is not None:
+        source, destination = np.asarray(links, np.int32).reshape(-1, 2).T
+        pq.write_table(pa.table({"src": source, "dst": destination}), folder / "links.parquet")
+    write_bids(folder / "bids.parquet", bids)
+    # Last, so that an interrupted write is not taken for a scenario.
+    market = msgspec.to_builtins(settings)
+    faults = market.pop("faults")
+    (folder / "scenario.toml").write_text(f"{_toml_keys(market)}\n[faults]\n{_toml_keys(faults)}", "utf-8")
+
+
+def check_settings(settings: Settings, source: str) -> None:
+    limits: dict[str, tuple[float, float]] = {
+        "intervals": (1, MAX_INTERVALS),
+        "price_floor": (-MAX_PRICE, MAX_PRICE),
+        "price_cap": (-MAX_PRICE, MAX_PRICE),
+        "min_homes": (0, 2**31 - 1),
+        "seed": (0, math.inf),
+        "slow_hosts": (0, MAX_HOSTS),
+    }
+    limits |= dict.fromkeys(_SHARES, (0, 1))
+    limits |= dict.fromkeys(("delay_ms", "jitter_ms", "slow_delay_ms", "late_ms"), (0, _MAX_DELAY_MS))
+    values = msgspec.structs.asdict(settings) | msgspec.structs.asdict(settings.faults)
+    for key, (low, high) in limits.items():
+        if not low <= values[key] <= high:
+            raise BadInput(f"{source}: {key} is {values[key]}, and must be from {low:g} to {high:g}")
+    if settings.price_floor >= settings.price_cap:
+        raise BadInput(f"{source}: price_floor {settings.price_floor} must be below price_cap")
+
+
+def _toml_keys(table: dict[str, object]) -> str:
+    """JSON's strings and finite numbers are also TOML's."""
+    return "".join(f"{key} = {msgspec.json.encode(value).decode()}\n" for key, value in table.items())
+
+
+def _read_settings(path: Path) -> Settings:
+    try:
+        settings = msgspec.convert(tomllib.loads(path.read_text("utf-8")), Settings)
+    except OSError as error:
+        raise BadInput(f"{path}: {error.strerror}") from error
+    except (tomllib.TOMLDecodeError, UnicodeDecodeError, msgspec.ValidationError) as error:
+        raise BadInput(f"{path}: {error}") from error
+    check_settings(settings, str(path))
+    return settings
+
+
+def _read_agents(path: Path) -> tuple[Flags, Index | None]:
+    file = ColumnFile(path, {"agent": "int32", "role": "string"}, optional={"host": "int32"})
+    if (rows := file.whole()) is None:
+        raise BadInput(f"{path}: there are no agents")
+    order = _agent_order(rows)
+    roles, role = rows.strings("role")
+    unknown = np.array([name not in ("home", "generator") for name in roles])[role]
+    rows.refuse(unknown, lambda at: f"role is {roles[role[at]]!r}, and must be 'home' or 'generator'")
+    generator = np.array([name == "generator" for name in roles])[role[order]]
+    if "host" not in file.names:
+        return generator, None
+    host = rows.integers("host")
+    unknown = (host < 0) | (host >= MAX_HOSTS)
+    rows.refuse(unknown, lambda at: f"host is {host[at]}, and must be from 0 to {MAX_HOSTS - 1}")
+    return generator, host[order]
+
+
+def _agent_order(rows: Chunk) -> Index:
+    """Each agent's row."""
+    agent = rows.integers("agent")
+    order = np.argsort(agent, kind="stable").astype(np.int32)
+    repeated = np.zeros(len(agent), np.bool_)
+    repeated[order[1:]] = agent[order[1:]] == agent[order[:-1]]
+    rows.refuse(repeated, lambda at: f"agent {agent[at]} is listed twice")
+    rows.refuse(
+        (agent < 0) | (agent >= len(agent)),
+        lambda at: (
+            f"agent is {agent[at]}, but {len(agent)} agents must be numbered 0 to {len(agent) - 1}: "
+            f"{np.setdiff1d(np.arange(len(agent)), agent)[0]} is missing"
+        ),
+    )
+    return order
+
+
+def _read_links(path: Path, host: Index | None) -> Index:
+    if host is None:
+        raise BadInput(f"{path}: links need a host column in agents.parquet")
+    links = np.empty((0, 2), np.int32)
+    if rows := ColumnFile(path, {"src": "int32", "dst": "int32"}).whole():
+        ends, last = np.stack([rows.integers("src"), rows.integers("dst")], axis=1), int(host.max())
+        rows.refuse(
+            (ends.min(axis=1) < 0) | (ends.max(axis=1) > last),
+            lambda at: (
+                f"unknown host in {ends[at, 0]} -> {ends[at, 1]}: agents.parquet has hosts 0 to {last}"
+            ),
+        )
+        links = np.unique(ends[ends[:, 0] != ends[:, 1]], axis=0)
+    _check_connected(path, links, np.bincount(host) > 0)
+    return links
+
+
+def _check_connected(path: Path, links: Index, occupied: Flags) -> None:
+    """A host without agents relays nothing, so it neither counts nor helps."""
+    source, destination = links[occupied[links].all(axis=1)].T
+    graph = csr_array((np.ones(len(source)), (source, destination)), shape=(len(occupied), len(occupied)))
+    _, component = connected_components(graph, connection="strong")
+    first = int(occupied.argmax())
+    apart = np.flatnonzero(occupied & (component != component[first]))
+    if len(apart):
+        raise BadInput(
+            f"{path}: the hosts are not strongly connected: "
+            f"add links so that hosts {first} and {apart[0]} can each reach the other"
+        )

@@ -1,0 +1,62 @@
+"""Holds a simulated run against the promises: the usual judge, and what only an outside witness can see."""
+
+from collections.abc import Iterator
+
+import msgspec
+import numpy as np
+
+from hushgrid_testbed.check.evidence import Acts, Fault, Terms
+from hushgrid_testbed.check.judge import judge
+from hushgrid_testbed.simulator.cluster import Cluster
+
+
+def audit(cluster: Cluster) -> list[str]:
+    fleet, timetable = cluster.setup.fleet, cluster.setup.timetable
+    market = fleet.price_floor, fleet.price_cap, fleet.min_homes
+    verdict = judge(
+        Terms(
+            fleet.generator,
+            timetable.intervals or 0,
+            *market,
+            timetable.deadline_s,
+            period_s=timetable.period_s,
+            min_share=fleet.min_share,
+        ),
+        records=[record.to_json() for record in cluster.ledger.records],
+        bids_of=cluster.bids_of,
+        acts_of=lambda interval: Acts.from_journals(cluster.setpoints(interval)),
+        faults=[msgspec.convert(line, Fault) for line in cluster.notes],
+    )
+    return [*map(str, verdict.findings), *_ledger_history(cluster), *_device_history(cluster)]
+
+
+def _ledger_history(cluster: Cluster) -> Iterator[str]:
+    final = {record.hash for record in cluster.ledger.records}
+    for record in cluster.ledger.confirmed:
+        if record.hash not in final:
+            yield f"interval {record.interval}: a confirmed record was lost or replaced"
+
+
+def _device_history(cluster: Cluster) -> Iterator[str]:
+    newest: dict[int, int] = {}
+    seen: dict[tuple[int, int, int, str], float] = {}
+    for act in cluster.acts:
+        setpoints, where = act.setpoints, f"interval {act.setpoints.interval}, host {act.host}"
+        if setpoints.hash is None:
+            if not setpoints.stale_for.all():
+                yield f"{where}: a device took a setpoint as fresh without a record"
+            continue
+        if not act.committed:
+            yield f"{where}: acted on a record that was not committed"
+        if setpoints.interval < newest.get(act.host, 0):
+            yield f"{where}: acted on an older record after a newer one"
+        newest[act.host] = setpoints.interval
+        for row in np.flatnonzero(setpoints.stale_for == 0).tolist():
+            device = (
+                act.host,
+                setpoints.interval,
+                int(setpoints.agent[row]),
+                setpoints.names[setpoints.device[row]],
+            )
+            if seen.setdefault(device, setpoints.setpoint_kw[row]) != setpoints.setpoint_kw[row]:
+                yield f"{where}: a device arrived at another setpoint after a restart"

@@ -1,0 +1,270 @@
+"""One seed, one whole story: a nasty market, an odd fleet, and every kind of fault at once.
+
+Faults strike at the nodes' own steps (a message sent, an entry saved, a record appended), since those are the
+moments that matter. The last interval is left in peace, and must then get a real answer.
+"""
+
+import dataclasses
+import random
+from collections.abc import Callable
+from functools import partial
+from typing import Any
+from unittest.mock import patch
+
+import numpy as np
+from msgspec.structs import replace
+
+from hushgrid.consensus.certificate import GATHERING_CANARIES, Columns, Totals, certify
+from hushgrid.fleet.names import Peer
+from hushgrid.market.timetable import Timetable
+from hushgrid.protocol.coordinator.tuning import Tuning
+from hushgrid_testbed.faults.damage import damaged
+from hushgrid_testbed.faults.injection import Faults
+from hushgrid_testbed.faults.misdeeds import MISDEEDS, Misdeed, misbehaving
+from hushgrid_testbed.scenario.markets import nasty_market
+from hushgrid_testbed.simulator.audit import audit
+from hushgrid_testbed.simulator.cluster import LEDGER, Cluster, Setup, make_fleet
+from hushgrid_testbed.simulator.machines import EPOCH
+
+_INTERVALS = 5
+_LONGEST_S = 14.0
+_OUTAGE_S = 70.0  # several periods, and deadlines
+_HOSTS_TO_OUTVOTE_ONE = 4
+_AFTERMATH_S = 10.0  # for dead links to be noticed
+_RARE_MOMENTS = ("appending", "acting", "saving", "Commit", "Propose", "Ask", "Answer", "RollCall")
+
+
+def draw_setup(seed: int) -> Setup:
+    draw = random.Random(seed)
+    market = nasty_market(seed, draw.choice([2, 5, 12, 30, 60]), _INTERVALS)
+    agents = len(market.roles)
+    hosts = draw.randint(1, min(agents, 7))
+    weights = [draw.choice([1, 1, 1, 30]) for _ in range(hosts)]
+    host = np.array([*range(hosts), *draw.choices(range(hosts), weights, k=agents - hosts)], np.int32)
+    draw.shuffle(host)  # type: ignore[arg-type]
+    cohort = np.cumsum([draw.random() < 0.05 for _ in range(agents)]).astype(np.int32)
+    ring = np.array([(h, (h + step) % hosts) for h in range(hosts) for step in (1, 2)], np.int32)
+    generator, links = np.array(market.roles) == "generator", ring if draw.random() < 0.15 else None
+    faults = Faults(
+        seed=seed,
+        agent_churn=draw.choice([0, 0.02, 0.1, 0.3]),
+        host_churn=draw.choice([0, 0, 0.15]),
+        loss=draw.choice([0, 0.01, 0.2]),
+        duplicate=draw.choice([0, 0.1]),
+        reorder=draw.choice([0, 0.1]),
+        delay_ms=draw.choice([0, 0, 30]),
+        jitter_ms=draw.choice([0, 10]),
+        slow_hosts=int(hosts > 3 and draw.random() < 0.3),
+        slow_delay_ms=draw.choice([400, 2000]),
+    )
+    more = random.Random(
+        f"control faults {seed}"
+    )  # a draw of its own, so that older seeds keep their stories
+    faults = replace(
+        faults,
+        control_loss=more.choice([0, 0.01, 0.05, 0.1]),
+        control_duplicate=more.choice([0, 0.1]),
+        late=more.choice([0, 0.001, 0.02]),
+        late_ms=more.choice([300, 3000, 30_000]),
+    )
+    paced = Timetable(20.0, EPOCH + 3, 15.0, _INTERVALS)
+    return Setup(
+        make_fleet(generator, host, market.price_floor, market.price_cap, seed, cohort=cohort, links=links),
+        market.bids,
+        paced if draw.random() < 0.3 else Timetable(None, 0.0, 25.0, _INTERVALS),
+        faults,
+        Tuning(fanout=draw.choice([0, 0, 0, 0, 0, 4]), rejoin_s=5.0),
+        coordinators=draw.choice([1, 3]),
+    )
+
+
+def draw_liar(seed: int, setup: Setup) -> tuple[Peer, Misdeed] | None:
+    """One time in four, a host with no generator misbehaves all through the run."""
+    draw, fleet = random.Random(f"liar {seed}"), setup.fleet
+    hosts = np.flatnonzero(fleet.host_sizes == fleet.host_homes).tolist()
+    if fleet.hosts < _HOSTS_TO_OUTVOTE_ONE or fleet.links is not None or not hosts or draw.random() > 0.25:
+        return None
+    return Peer("host", draw.choice(hosts)), draw.choice(MISDEEDS)
+
+
+class Nemesis:
+    def __init__(self, cluster: Cluster, seed: int) -> None:
+        self._cluster, self._draw = cluster, random.Random(f"nemesis {seed}")
+        self._left = self._draw.randint(2, 8)
+        self._open: list[tuple[dict[str, object], float]] = []
+        self._snapshots = {peer: dict(disk.entries) for peer, disk in cluster.disks.items()}
+        self.quiet_from = 0.0
+        self.struck: list[str] = []
+        self._more = random.Random(f"more strikes {seed}")
+        cluster.on_moment = self._moment
+
+    def _moment(self, peer: Peer, name: str) -> None:
+        cluster, now = self._cluster, self._cluster.network.now
+        self._open = [(note, ends_at) for note, ends_at in self._open if now < ends_at]
+        for note, _ in self._open:
+            note["until"] = cluster.interval
+        if peer.role == "host" and self._draw.random() < 0.01:
+            self._snapshots[peer] = dict(cluster.disks[peer].entries)
+        chance = (
+            0.12 if "appending" in name else 0.02 if any(rare in name for rare in _RARE_MOMENTS) else 0.001
+        )
+        if self._left and cluster.interval < _INTERVALS - 1 and self._draw.random() < chance:
+            self._left -= 1
+            seconds = self._draw.choice([0.3, 1.5, 4.0, _LONGEST_S])
+            strike = self._draw.choice(self._strikes(peer))
+            if self._more.random() < 0.2:
+                strike = self._damage_disk if peer.role == "host" else self._lose_quorum
+                if "appending" in name or "Commit" in name:
+                    strike, seconds = (
+                        self._more.choice([self._lose_quorum, self._pause, self._partition]),
+                        _OUTAGE_S,
+                    )
+            elif name == "before appending" and self._more.random() < 0.2:
+                strike = self._expire_lease
+            self.struck.append(
+                f"{now:.3f} s: {strike.__name__[1:]} {peer.role} {peer.number} for {seconds} s, {name}"
+            )
+            self.quiet_from = max(self.quiet_from, now + seconds + _AFTERMATH_S)
+            strike(peer, seconds)
+
+    def _strikes(self, peer: Peer) -> list[Callable[[Peer, float], None]]:
+        either = [
+            self._kill,
+            self._pause,
+            self._power_loss,
+            self._blackout,
+            self._partition,
+            self._jump_clock,
+        ]
+        if peer.role == "host":
+            return [*either, self._wipe, self._roll_back, self._fill_disk, self._cut_one_way]
+        return [
+            *either,
+            self._pause,
+            self._lose_quorum,
+            self._lose_answers,
+            self._isolate,
+            self._roll_back_ledger,
+        ]
+
+    def _excuse(self, peers: list[Peer], kind: str, seconds: float) -> None:
+        cluster = self._cluster
+        agents = [
+            a for p in peers if p.role == "host" for a in cluster.setup.fleet.agents_of(p.number).tolist()
+        ]
+        note: dict[str, object] = {"interval": cluster.interval, "kind": kind, "agents": agents}
+        cluster.notes.append(note)
+        self._open.append((note, cluster.network.now + seconds + _AFTERMATH_S))
+
+    def _kill(self, peer: Peer, seconds: float) -> None:
+        self._excuse([peer], "killed", seconds)
+        self._cluster.kill(peer, seconds)
+
+    def _pause(self, peer: Peer, seconds: float) -> None:
+        self._excuse([peer], "paused", seconds)
+        self._cluster.network.processes[peer].pause(seconds)
+
+    def _power_loss(self, peer: Peer, seconds: float) -> None:
+        self._excuse([peer], "power_loss", seconds)
+        self._cluster.kill(peer, seconds, power_loss=True)
+
+    def _blackout(self, _: Peer, seconds: float) -> None:
+        for peer in self._cluster.hosts + self._cluster.coordinators:
+            self._power_loss(peer, seconds * self._draw.uniform(0.8, 1))
+
+    def _partition(self, peer: Peer, seconds: float) -> None:
+        everyone = self._cluster.hosts + self._cluster.coordinators
+        side = [other for other in everyone if other == peer or self._draw.random() < 0.25]
+        paths = [(near, far) for near in side for far in [*everyone, LEDGER] if far not in side]
+        self._excuse(self._cluster.hosts, "partitioned", seconds)
+        self._cluster.network.cut(paths + [path[::-1] for path in paths] * self._draw.randint(0, 1), seconds)
+
+    def _cut_one_way(self, peer: Peer, seconds: float) -> None:
+        other = self._draw.choice(self._cluster.hosts)
+        if other != peer:
+            self._excuse([peer, other], "cut", seconds)
+            self._cluster.network.cut([(peer, other)], seconds)
+
+    def _jump_clock(self, peer: Peer, seconds: float) -> None:
+        offsets, jump_s = self._cluster.clock_offsets_s, self._draw.choice([-3600, -30, 30, 3600])
+        if len(self._cluster.hosts) >= 3 and not any(offsets.values()):  # or no majority knows the time
+            self._excuse([], "clock_jump", seconds)
+            offsets[peer] = jump_s
+            self._cluster.network.after(seconds, offsets.clear)
+
+    def _wipe(self, peer: Peer, seconds: float) -> None:
+        self._excuse([peer], "disk_wipe", seconds)
+        self._cluster.kill(peer, seconds)
+        self._cluster.disks[peer].become({})
+
+    def _roll_back(self, peer: Peer, seconds: float) -> None:
+        self._excuse([peer], "disk_rollback", seconds)
+        self._cluster.kill(peer, seconds)
+        self._cluster.disks[peer].become(self._snapshots[peer])
+
+    def _damage_disk(self, peer: Peer, seconds: float) -> None:
+        """Flip a bit in a few of the newest entries, or cut them short."""
+        self._excuse([peer], "disk_damage", seconds)
+        self._cluster.kill(peer, seconds)
+        entries = dict(self._cluster.disks[peer].entries)
+        newest = sorted(entries, key=lambda key: key[1])[-6:]
+        for key in self._more.sample(newest, min(len(newest), self._more.randint(1, 3))):
+            entries[key] = damaged(entries[key], self._more)
+        self._cluster.disks[peer].become(entries)
+
+    def _fill_disk(self, peer: Peer, seconds: float) -> None:
+        self._excuse([peer], "disk_full", seconds)
+        self._cluster.disks[peer].full_until = self._cluster.network.now + seconds
+
+    def _lose_quorum(self, _: Peer, seconds: float) -> None:
+        self._cluster.ledger.down_until = self._cluster.network.now + seconds
+
+    def _expire_lease(self, _: Peer, seconds: float) -> None:
+        self._cluster.ledger.lease = None, self._cluster.network.now + seconds
+
+    def _lose_answers(self, _: Peer, seconds: float) -> None:
+        self._cluster.ledger.unsure_until = self._cluster.network.now + seconds
+
+    def _isolate(self, peer: Peer, seconds: float) -> None:
+        self._cluster.network.cut([(peer, LEDGER)], seconds)
+
+    def _roll_back_ledger(self, _: Peer, seconds: float) -> None:
+        """As when a lone coordinator's disk is put back. It can be healed only if the hosts are whole."""
+        cluster = self._cluster
+        held = all(("record", cluster.interval - 1) in disk.synced for disk in cluster.disks.values())
+        if held and len(self.struck) == 1:
+            self._left = 0
+            for coordinator in cluster.coordinators:
+                cluster.kill(coordinator, seconds)
+            del cluster.ledger.records[self._draw.randint(0, cluster.interval) :]
+
+
+def _watched_certify(inexact: list[str], columns: Columns, *arguments: Any) -> Totals:
+    """Gathering is exact whatever fails, so an error is a bug, even though a retry would hide it."""
+    totals = certify(columns, *arguments)
+    if totals.bound_kw and columns.canaries == GATHERING_CANARIES:
+        inexact.append("a pass that gathered failed its certificate")
+    return totals
+
+
+def play(seed: int) -> tuple[Cluster, list[str], list[str]]:
+    """The finished cluster, the faults that struck it, and every promise that it broke."""
+    setup = draw_setup(seed)
+    liar = draw_liar(seed, setup)
+    cluster = Cluster(dataclasses.replace(setup, wrap=misbehaving(*liar)) if liar else setup, seed)
+    nemesis = Nemesis(cluster, seed)
+    if liar:
+        agents = setup.fleet.agents_of(liar[0].number).tolist()
+        cluster.notes.append({"interval": 0, "until": _INTERVALS, "kind": "misbehaving", "agents": agents})
+    inexact: list[str] = []
+    with patch("hushgrid.protocol.coordinator.coordinator_pass.certify", partial(_watched_certify, inexact)):
+        cluster.run(limit_s=600.0)
+    findings = audit(cluster) + ([] if liar else inexact)
+    if any(record.reason == "no_certificate" for record in cluster.ledger.records):
+        findings.append("an interval used up its passes without a certificate")
+    for record in cluster.ledger.records:
+        in_peace = not nemesis.struck or record.gate_closed_at - EPOCH > nemesis.quiet_from
+        if in_peace and record.reason == "deadline" and not cluster.setup.faults.slow_hosts:
+            findings.append(f"interval {record.interval}: missed its deadline after the faults had stopped")
+    told = [f"0.000 s: {liar[1]} host {liar[0].number} all through the run"] if liar else []
+    return cluster, told + nemesis.struck, findings

@@ -1,0 +1,236 @@
+"""Virtual machines and the links between them.
+
+A link keeps order, as TCP does. A cut link holds its messages and delivers them when healed, or breaks if
+the cut outlasts `_LINK_TIMEOUT_S`. A killed process resets its links; a power loss leaves them hanging.
+Messages really are encoded and decoded, so no node can share memory with another.
+"""
+
+import heapq
+import itertools
+import random
+from collections import Counter, deque
+from collections.abc import Callable, Iterable
+from concurrent.futures import Future
+from dataclasses import dataclass, field
+from functools import partial
+from typing import Any, TypeVar
+
+from hushgrid.fleet.names import Peer
+from hushgrid.protocol.messages import Malformed, Message, decode, encode
+from hushgrid.protocol.world import Node, World
+from hushgrid.system.errors import Rejected
+
+T = TypeVar("T")
+
+EPOCH = 1_800_000_000.0
+_LINK_TIMEOUT_S = 8.0
+_REDIAL_S = 0.5
+_STEP_S = 1e-4
+
+
+class Killed(BaseException):
+    """Unwinds a process that dies in the middle of a step."""
+
+
+@dataclass(eq=False)
+class _Link:
+    ends: tuple["Process", "Process"]
+    up: bool = True
+    free_at: dict[Peer, float] = field(default_factory=dict)
+    held: dict[Peer, list[bytes]] = field(default_factory=dict)
+
+
+class Network:
+    def __init__(self, seed: int) -> None:
+        self.now = 0.0
+        self.draw = random.Random(seed)
+        self.processes: dict[Peer, Process] = {}
+        self.dropped: Counter[str] = Counter()
+        self._cuts: Counter[tuple[Peer, Peer]] = Counter()
+        self._links: dict[tuple[Peer, Peer], _Link] = {}
+        self._events: list[tuple[float, int, Callable[[], object]]] = []
+        self._serial = itertools.count()
+
+    def after(self, seconds: float, event: Callable[[], object]) -> None:
+        heapq.heappush(self._events, (self.now + seconds, next(self._serial), event))
+
+    def run_until(self, done: Callable[[], bool], limit_s: float) -> None:
+        while self._events and self.now < limit_s and not done():
+            self.now, _, event = heapq.heappop(self._events)
+            event()
+
+    def cut(self, paths: list[tuple[Peer, Peer]], seconds: float) -> None:
+        self._cuts.update(paths)
+        self.after(seconds, partial(self._heal, paths))
+
+    def is_cut(self, source: Peer, target: Peer) -> bool:
+        return (source, target) in self._cuts
+
+    def send(self, source: "Process", target: Peer, frame: bytes) -> None:
+        key = _key(source.peer, target)
+        link = self._links.get(key)
+        if link is None and target.role == source.peer.role and target in self.processes:
+            link = self._links[key] = _Link((source, self.processes[target]))
+        if link is None or source not in link.ends:
+            return
+        if self.is_cut(source.peer, target):
+            if not link.held.setdefault(source.peer, []):
+                self.after(
+                    _LINK_TIMEOUT_S, partial(self._time_out, link, source.peer, link.held[source.peer])
+                )
+            link.held[source.peer].append(frame)
+        else:
+            self._carry(link, source, frame)
+
+    def dial(self, host: "Process", coordinator: Peer) -> None:
+        if not host.alive or (host.peer, coordinator) in self._links:
+            return
+        other = self.processes.get(coordinator)
+        blocked = self.is_cut(host.peer, coordinator) or self.is_cut(coordinator, host.peer)
+        if other is None or blocked or max(host.paused_until, other.paused_until) > self.now:
+            self.after(_REDIAL_S * self.draw.uniform(0.5, 1), partial(self.dial, host, coordinator))
+            return
+        self._links[host.peer, coordinator] = _Link((host, other))
+        for end, far in ((host, other), (other, host)):
+            end.deliver(partial(end.link, far.peer, self._links[host.peer, coordinator]))
+
+    def remove(self, process: "Process", silently: bool) -> None:
+        del self.processes[process.peer]
+        for link in [link for link in self._links.values() if process in link.ends]:
+            self._break(link, _LINK_TIMEOUT_S if silently else 0.002)
+
+    def _carry(self, link: _Link, source: "Process", frame: bytes) -> None:
+        target = link.ends[link.ends[0] is source]
+        due = max(self.now + self.draw.uniform(0.0002, 0.001), link.free_at.get(source.peer, 0.0) + 1e-9)
+        link.free_at[source.peer] = due
+        self.after(due - self.now, partial(target.deliver, partial(target.receive, source.peer, frame, link)))
+
+    def _heal(self, paths: list[tuple[Peer, Peer]]) -> None:
+        self._cuts -= Counter(paths)
+        for source, target in paths:
+            link = self._links.get(_key(source, target))
+            if link and not self.is_cut(source, target):
+                for frame in link.held.pop(source, []):
+                    self._carry(link, link.ends[link.ends[0].peer != source], frame)
+
+    def _time_out(self, link: _Link, source: Peer, held: list[bytes]) -> None:
+        if link.up and link.held.get(source) is held:
+            self._break(link, 0.0)
+
+    def _break(self, link: _Link, noticed_after_s: float) -> None:
+        first, second = link.ends
+        link.up = False
+        del self._links[first.peer, second.peer]
+        if second.peer.role == "coordinator":
+            for end, far in ((first, second), (second, first)):
+                self.after(noticed_after_s, partial(end.deliver, partial(end.unlink, far.peer, link)))
+            self.after(noticed_after_s + 0.01, partial(self.dial, first, second.peer))
+
+
+def _key(source: Peer, target: Peer) -> tuple[Peer, Peer]:
+    return (target, source) if source.role == "coordinator" else (source, target)
+
+
+class Process:
+    """One life of a node, and its `World`."""
+
+    def __init__(self, network: Network, peer: Peer, clock_offset_s: Callable[[], float]) -> None:
+        self.peer, self.alive, self.paused_until = peer, True, 0.0
+        self.linked: dict[Peer, _Link] = {}
+        self._network, self._clock_offset_s = network, clock_offset_s
+        self._backlog: deque[Callable[[], object]] = deque()
+        self._poll_at = float("inf")
+        self._worker_free_at = 0.0
+
+    def start(self, build: Callable[[World], Node]) -> None:
+        self.node = build(self)
+        self._network.processes[self.peer] = self
+        self._wake(0.0)
+
+    def kill(self, silently: bool = False) -> None:
+        if self.alive:
+            self.alive = False
+            self._network.remove(self, silently)
+
+    def pause(self, seconds: float) -> None:
+        self.paused_until = max(self.paused_until, self._network.now + seconds)
+        self._network.after(seconds + 1e-9, partial(self.deliver, lambda: None))
+
+    def now(self) -> float:
+        return self._network.now
+
+    def wall(self) -> float:
+        return EPOCH + self._network.now + self._clock_offset_s()
+
+    def entropy(self, size: int) -> bytes:
+        return self._network.draw.randbytes(size)
+
+    def send(self, peers: Iterable[Peer], message: Message) -> None:
+        frame = encode(message)
+        for peer in peers:
+            if self.alive:
+                self._network.send(self, peer, frame)
+
+    def prepare(self, peers: Iterable[Peer]) -> None:
+        """Virtual links need no warming."""
+
+    def submit(self, work: Callable[[], T]) -> Future[T]:
+        future: Future[T] = Future()
+        self._worker_free_at = max(self._worker_free_at, self.now()) + self._network.draw.uniform(
+            0.0002, 0.004
+        )
+        self._network.after(
+            self._worker_free_at - self.now(), partial(self.deliver, partial(_work, work, future))
+        )
+        return future
+
+    def deliver(self, event: Callable[[], object]) -> None:
+        """Run this now, or after the pause, in order."""
+        self._backlog.append(event)
+        while self._backlog and self.alive and self.paused_until <= self.now():
+            try:
+                self._backlog.popleft()()
+            except Killed:
+                return
+            self._wake(0.0)
+
+    def receive(self, peer: Peer, frame: bytes, link: _Link) -> None:
+        if peer.role == self.peer.role or self.linked.get(peer) is link:
+            try:
+                self.node.receive(peer, decode(frame))
+            except Rejected as rejection:
+                self._network.dropped[str(rejection)] += 1
+            except Malformed:
+                self._network.dropped["malformed"] += 1
+
+    def link(self, peer: Peer, link: _Link) -> None:
+        if peer in self.linked:
+            self.unlink(peer, self.linked[peer])
+        self.linked[peer] = link
+        self.node.connected(peer)
+
+    def unlink(self, peer: Peer, link: _Link) -> None:
+        if self.linked.get(peer) is link:
+            del self.linked[peer]
+            self.node.disconnected(peer)
+
+    def _wake(self, seconds: float) -> None:
+        if (due := self.now() + max(seconds, _STEP_S)) < self._poll_at:
+            self._poll_at = due
+            self._network.after(due - self.now(), partial(self._poll, due))
+
+    def _poll(self, due: float) -> None:
+        if due == self._poll_at and self.alive:
+            self._poll_at = float("inf")
+            if self.paused_until <= self.now():
+                try:
+                    self._wake(self.node.poll())
+                except Killed:
+                    return
+
+
+def _work(work: Callable[[], Any], future: Future[Any]) -> None:
+    try:
+        future.set_result(work())
+    except Exception as error:
+        future.set_exception(error)

@@ -1,0 +1,80 @@
+"""Bugs planted on purpose, to show that the simulator catches them.
+
+Each patches the product, and only while in use. A bug in the simulator's own disk or ledger would prove
+nothing about the code that is shipped.
+"""
+
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, suppress
+from typing import Any
+from unittest.mock import patch
+from weakref import WeakKeyDictionary
+
+import numpy as np
+
+from hushgrid.consensus.certificate import Totals, certify
+from hushgrid.consensus.recovery import Fact, Settlement
+from hushgrid.protocol.coordinator.leader import Leader, StartOver
+from hushgrid.protocol.record import Record
+from hushgrid.services.host.store import Keeper
+
+
+def _sign_before_commit() -> AbstractContextManager[object]:
+    append = Leader._append
+
+    def hasty(leader: Leader, record: Record, *instead: Any) -> Iterator[None]:
+        leader.delivery.broadcast(record, dict(leader.delivery.hosts), newest=True)
+        yield from append(leader, record, *instead)
+
+    return patch.object(Leader, "_append", hasty)
+
+
+def _answer_before_saving() -> AbstractContextManager[object]:
+    """A host answers the roll call at once, and saves its bids only when the record comes."""
+    note, follow = Keeper.note, Keeper.follow
+    unsaved: WeakKeyDictionary[Keeper, tuple[Any, ...]] = WeakKeyDictionary()
+
+    def put_off(keeper: Keeper, *arguments: Any) -> None:
+        unsaved[keeper] = arguments
+
+    def save_and_follow(keeper: Keeper, *arguments: Any) -> Any:
+        if keeper in unsaved:
+            note(keeper, *unsaved.pop(keeper))
+        return follow(keeper, *arguments)
+
+    return patch.multiple(Keeper, note=put_off, follow=save_and_follow)
+
+
+def _ignore_the_fencing() -> AbstractContextManager[object]:
+    """A leader whose append the ledger has refused carries on as if it had been accepted."""
+    append = Leader._append
+
+    def deaf(leader: Leader, record: Record, *instead: Any) -> Iterator[None]:
+        with suppress(StartOver):
+            yield from append(leader, record, *instead)
+        leader.head = record
+
+    return patch.object(Leader, "_append", deaf)
+
+
+def without_facts(*dropped: Fact) -> AbstractContextManager[object]:
+    add_up = Settlement._sum
+    return patch.object(
+        Settlement, "_sum", lambda self, fact: add_up(self, fact) * np.int64(fact not in dropped)
+    )
+
+
+def without_certificate() -> AbstractContextManager[object]:
+    def trusting(*arguments: Any) -> Totals:
+        totals = certify(*arguments)
+        return Totals(totals.at_probes_kw, totals.size_kw, 0.0)
+
+    return patch("hushgrid.protocol.coordinator.coordinator_pass.certify", trusting)
+
+
+BUGS: dict[str, Callable[[], AbstractContextManager[object]]] = {
+    "sign-before-commit": _sign_before_commit,
+    "answer-before-saving": _answer_before_saving,
+    "ignore-the-fencing": _ignore_the_fencing,
+    "drop-a-correction": lambda: without_facts(Fact.OPEN_SENT),
+}

@@ -1,0 +1,190 @@
+"""Virtual disks, ledger, keys and devices. They also keep what an outside witness would have seen."""
+
+import errno
+import hashlib
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from hushgrid.fleet.fleet import Fleet
+from hushgrid.market.bids import Bids
+from hushgrid.market.setpoints import Setpoints
+from hushgrid.market.units import Index
+from hushgrid.protocol.ledger import Conflict, Unavailable
+from hushgrid.protocol.record import Record
+from hushgrid.services.host.journal import Kind
+from hushgrid.services.host.journal_entry import Damaged, unwrap, wrap
+
+Moment = Callable[[str], None]
+"""Called with the name of each step at which a test may crash the node."""
+
+_LEASE_S = 2.5
+
+
+@dataclass(eq=False)
+class Disk:
+    entries: dict[tuple[Kind, int], bytes] = field(default_factory=dict)
+    synced: dict[tuple[Kind, int], bytes] = field(default_factory=dict)
+    full_until: float = 0.0
+
+    def sync(self, kind: Kind, interval: int) -> None:
+        self.synced[kind, interval] = self.entries[kind, interval]
+
+    def read(self, kind: Kind, interval: int) -> bytes | None:
+        """None if it is missing or damaged."""
+        try:
+            return unwrap(f"{kind}/{interval}", self.entries[kind, interval])
+        except (KeyError, Damaged):
+            return None
+
+    def become(self, entries: dict[tuple[Kind, int], bytes]) -> None:
+        self.entries, self.synced = dict(entries), dict(entries)
+
+
+@dataclass(frozen=True)
+class VirtualJournal:
+    disk: Disk
+    now: Callable[[], float]
+    moment: Moment
+
+    def save(self, kind: Kind, interval: int, data: bytes) -> None:
+        self.moment(f"before saving {kind}")
+        if self.now() < self.disk.full_until:
+            raise OSError(errno.ENOSPC, "no space left")
+        self.disk.entries[kind, interval] = wrap(f"{kind}/{interval}", data)
+        self.disk.sync(kind, interval)
+        self.moment(f"after saving {kind}")
+
+    def load(self, kind: Kind, interval: int) -> bytes | None:
+        entry = self.disk.entries.get((kind, interval))
+        return None if entry is None else unwrap(f"{kind}/{interval}", entry)
+
+    def set_aside(self, kind: Kind, interval: int) -> None:
+        del self.disk.entries[kind, interval]
+        self.disk.synced.pop((kind, interval), None)
+
+    def intervals(self, kind: Kind) -> list[int]:
+        return sorted(interval for held, interval in self.disk.entries if held == kind)
+
+
+@dataclass(eq=False)
+class SharedLedger:
+    records: list[Record] = field(default_factory=list)
+    confirmed: list[Record] = field(default_factory=list)
+    """Every append that ever succeeded, whatever became of it."""
+    lease: tuple[object, float] = (None, 0.0)
+    notice: bytes = b""
+    down_until: float = 0.0
+    unsure_until: float = 0.0
+    """Until then, appends happen but their answers are lost."""
+
+
+@dataclass(eq=False)
+class VirtualLedger:
+    """One coordinator's connection to the ledger."""
+
+    shared: SharedLedger
+    now: Callable[[], float]
+    cut_off: Callable[[], bool]
+    moment: Moment
+
+    def lead(self) -> bool:
+        self._reach()
+        holder, expires_at = self.shared.lease
+        if holder is self or expires_at < self.now():
+            self.shared.lease = self, self.now() + _LEASE_S
+        return self.shared.lease[0] is self
+
+    def resign(self) -> None:
+        if self.shared.lease[0] is self:
+            self.shared.lease = None, 0.0
+
+    def post(self, notice: bytes) -> None:
+        with suppress(Unavailable):
+            self._reach()
+            self.shared.notice = notice
+
+    def notice(self) -> bytes:
+        self._reach()
+        return self.shared.notice
+
+    def head(self) -> Record | None:
+        self._reach()
+        return self.shared.records[-1] if self.shared.records else None
+
+    def read(self, first: int, limit: int) -> list[Record]:
+        self._reach()
+        return self.shared.records[first : first + limit]
+
+    def append(self, record: Record) -> None:
+        self.moment("before appending")
+        self._reach()
+        if not self.may_append(record):
+            raise Conflict
+        self.shared.records[record.interval : record.interval + 1] = [record]
+        self.shared.confirmed.append(record)
+        self.moment("after appending")
+        if self.now() < self.shared.unsure_until:
+            raise Unavailable("the answer was lost")
+
+    def may_append(self, record: Record) -> bool:
+        return self.shared.lease[0] is self and record.follows(self.head())
+
+    def close(self) -> None:
+        """Nothing to release."""
+
+    def _reach(self) -> None:
+        if self.now() < self.shared.down_until or self.cut_off():
+            raise Unavailable("no quorum")
+
+
+@dataclass(frozen=True)
+class FixedMembership:
+    """One directory, and a keyed hash in place of signatures: no virtual node forges."""
+
+    fleet: Fleet
+    number: int
+    signed: bytes = b""
+    key_problem: str | None = None
+
+    def adopt(self, signed: bytes) -> None:
+        """There is never a newer one."""
+
+    def sign(self, data: bytes) -> bytes:
+        return _stamp(self.number, data)
+
+    def verify(self, coordinator: int, interval: int, data: bytes, signature: bytes) -> bool:
+        return signature == _stamp(coordinator, data)
+
+
+def _stamp(coordinator: int, data: bytes) -> bytes:
+    return hashlib.blake2s(data, key=str(coordinator).encode()).digest()
+
+
+@dataclass(frozen=True)
+class Act:
+    host: int
+    setpoints: Setpoints
+    committed: bool
+    """Whether the ledger had ever confirmed its record, at the moment that the devices moved."""
+
+
+@dataclass(frozen=True)
+class VirtualEquipment:
+    host: int
+    bids_of: Callable[[int], Bids]
+    ledger: SharedLedger
+    acts: list[Act]
+    moment: Moment
+
+    def bids(self, interval: int, agents: Index) -> Bids:
+        everyone = self.bids_of(interval)
+        return everyone.select(np.isin(everyone.agent, agents))
+
+    def act(self, setpoints: Setpoints) -> None:
+        self.moment("before acting")
+        committed = any(record.hash == setpoints.hash for record in reversed(self.ledger.confirmed))
+        self.acts.append(Act(self.host, setpoints, committed))
+        self.moment("after acting")

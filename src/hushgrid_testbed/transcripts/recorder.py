@@ -1,0 +1,91 @@
+"""Logs what one node sends and receives.
+
+A message is logged before it is sent, and the log is not buffered, so a SIGKILL loses nothing that anyone
+else has seen. Each life of a node has files of its own, one a pass, so a torn last entry spoils no other.
+The receiver of a round logs only which edges it was about: the numbers are in the sender's log.
+"""
+
+import os
+import struct
+from collections.abc import Callable, Iterable, Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+from hushgrid.fleet.names import Peer
+from hushgrid.protocol import messages as m
+from hushgrid.protocol.world import Node, World
+from hushgrid_testbed.faults.injection import Relay
+
+NO_PASS = -1
+
+_LENGTH = struct.Struct("<I")
+
+
+class Entry(NamedTuple):
+    at: float
+    node: Peer
+    sent: bool
+    peer: Peer
+    message: m.Message
+
+    @property
+    def pass_id(self) -> int:
+        return int(getattr(self.message, "pass_id", NO_PASS))
+
+
+Sink = Callable[[Entry], None]
+
+
+class Recorder:
+    """Any node, with its messages copied to `sink`. A message's arrays are good only during that call."""
+
+    def __init__(self, name: Peer, sink: Sink, world: World, build: Callable[[World], Node]) -> None:
+        self._name, self._sink, self._wall = name, sink, world.wall
+        self.node = build(_Tapped(world, name, sink))
+        self.connected, self.disconnected = self.node.connected, self.node.disconnected
+        self.poll = self.node.poll
+
+    def receive(self, peer: Peer, message: m.Message) -> None:
+        logged = message
+        if isinstance(message, m.Shares):
+            logged = msgspec.structs.replace(message, totals=memoryview(b""))
+        self._sink(Entry(self._wall(), self._name, False, peer, logged))
+        self.node.receive(peer, message)
+
+
+class _Tapped(Relay):
+    def __init__(self, world: World, name: Peer, sink: Sink) -> None:
+        super().__init__(world)
+        self._name, self._sink = name, sink
+
+    def send(self, peers: Iterable[Peer], message: m.Message) -> None:
+        listed = list(peers)
+        for peer in listed:
+            self._sink(Entry(self.wall(), self._name, True, peer, message))
+        self.world.send(listed, message)
+
+
+class LogWriter:
+    """A sink that appends to `folder/PASS/NAME.PID`."""
+
+    def __init__(self, folder: Path, name: str) -> None:
+        self._folder, self._file_name = folder, f"{name}.{os.getpid()}"
+
+    def __call__(self, entry: Entry) -> None:
+        data = msgspec.msgpack.encode([*entry[:-1], m.encode(entry.message)])
+        folder = self._folder / str(entry.pass_id)
+        folder.mkdir(parents=True, exist_ok=True)
+        with (folder / self._file_name).open("ab") as file:
+            file.write(_LENGTH.pack(len(data)) + data)
+
+
+def read_log(path: Path) -> Iterator[Entry]:
+    data, at = memoryview(path.read_bytes()), 0
+    while at + _LENGTH.size <= len(data):
+        first = at + _LENGTH.size
+        at = first + _LENGTH.unpack_from(data, at)[0]
+        if at <= len(data):
+            logged = msgspec.msgpack.decode(data[first:at], type=tuple[float, Peer, bool, Peer, bytes])
+            yield Entry(*logged[:-1], m.decode(logged[-1]))

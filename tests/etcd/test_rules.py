@@ -1,0 +1,68 @@
+from msgspec.structs import replace
+
+from hushgrid_etcd import rules
+
+
+def member(number, state="waiting", **fields):
+    return rules.Status(number=number, peer_urls=[], state=state, wait=f"wait {number}", **fields)
+
+
+def founders(*members):
+    def founds(me):
+        others = [other for other in members if other is not me]
+        return rules.invitee(me, others, others)
+
+    return [me.number for me in members if me and me.state == "waiting" and founds(me)]
+
+
+def test_exactly_one_founds_and_a_later_term_beats_a_longer_log():
+    assert founders(member(0, last=(3, 90)), member(1, last=(4, 20)), member(2, last=(4, 21))) == [2]
+    assert founders(member(0), member(1), member(2)) == [0]
+
+
+def test_a_disk_that_fails_to_start_gives_way_to_an_equal_one_only():
+    assert founders(member(0, last=(4, 9), failures=1), member(1, last=(4, 9)), member(2)) == [1]
+    assert founders(member(0, last=(4, 9), failures=9), member(1, last=(4, 8)), member(2)) == [0]
+
+
+def test_nobody_founds_unless_all_wait():
+    for third in (None, member(2, "starting"), member(2, "running"), member(2, "serving")):
+        assert founders(member(0), member(1), third) == []
+
+
+def test_nobody_founds_on_a_look_that_has_gone_out_of_date():
+    others = [member(1), member(2)]
+    assert rules.invitee(member(0), others, [replace(others[0], wait="another"), others[1]]) is None
+
+
+def test_an_invitation_is_good_for_one_wait():
+    founder = member(0, "running", invites="wait 1")
+    assert rules.sponsor(member(1), [founder, None]) is founder
+    assert rules.sponsor(member(2), [founder, member(1)]) is None
+    restarted = replace(member(1), wait="another")
+    assert rules.sponsor(restarted, [founder, member(2)]) is None
+    assert not rules.deserted(founder, [member(1), member(2)])
+    assert rules.deserted(founder, [restarted, member(2)])
+
+
+def test_a_member_without_quorum_runs_on_while_another_may_yet_return():
+    me = member(0, "running")
+    assert rules.deserted(me, [member(1), member(2)])
+    assert not rules.adrift(me, [member(1), None])
+    assert not rules.adrift(me, [member(1), member(2, "serving")])
+
+
+def test_a_damaged_member_is_passed_over_only_if_that_loses_no_record():
+    damaged = member(0, last=(4, 9), damage="a flipped bit")
+    assert founders(damaged, member(1, last=(4, 7)), member(2, last=(4, 8))) == [2]
+    assert founders(damaged, member(1, last=(4, 9)), member(2)) == [1]
+    assert founders(damaged, replace(damaged, number=1), member(2, last=(4, 9))) == [2]
+    assert founders(damaged, replace(damaged, number=1), member(2, last=(4, 8))) == []
+    assert founders(damaged, member(1, last=(4, 8)), member(2)) == []
+
+
+def test_an_unreadable_log_is_not_a_first_start():
+    damaged = member(0, damage="a flipped bit")
+    assert founders(damaged, member(1), member(2)) == []
+    assert rules.stuck(damaged, [member(1), member(2)])
+    assert not rules.stuck(damaged, [member(1), None])

@@ -1,0 +1,74 @@
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from hushgrid.fleet.graph import LAYERS, draw_edges
+from hushgrid.fleet.wiring import Graph, Wiring
+from hushgrid_testbed.simulator.cluster import make_fleet
+
+
+def fleet_of(sizes, **more):
+    host = np.repeat(np.arange(len(sizes)), sizes)
+    return make_fleet(np.zeros(len(host), bool), host, 0.0, 1.0, **more)
+
+
+def pairs(edges):
+    return set(zip(edges.src.tolist(), edges.dst.tolist(), edges.layer.tolist(), strict=True))
+
+
+@pytest.mark.parametrize("sizes", [[40] * 32, [1] * 100, [1, 10, 100, 1000, 1000], [7], [2, 1]])
+def test_every_agent_has_a_neighbour_each_way_in_each_layer(sizes):
+    fleet = fleet_of(sizes)
+    edges = draw_edges(fleet)
+    assert set(np.bincount(edges.src)) == set(np.bincount(edges.dst)) == {LAYERS}
+    if 2 * max(sizes) <= sum(sizes):
+        assert (fleet.host[edges.src] != fleet.host[edges.dst]).all()
+
+
+def test_even_hosts_have_few_links_each_to_another_host():
+    fleet = fleet_of([40] * 32)
+    assert {len(Wiring(fleet, draw_edges(fleet), host).out.links) for host in range(32)} <= {
+        LAYERS - 1,
+        LAYERS,
+    }
+
+
+def test_joining_or_leaving_moves_only_that_agents_edges():
+    before = fleet_of([50] * 8)
+    joined = fleet_of([50] * 7 + [51], cohort=np.array([0] * 400 + [1], np.int32))
+    assert len(pairs(draw_edges(before)) - pairs(draw_edges(joined))) == LAYERS
+    left = replace(joined, active=np.arange(401) < 400)
+    assert pairs(draw_edges(left)) == pairs(draw_edges(before))
+
+
+def test_standbys_replace_only_the_absent():
+    fleet = fleet_of([30] * 9)
+    usual, standing_in = draw_edges(fleet), draw_edges(fleet, [0, 1, 2])
+    assert pairs(usual.take((usual.src >= 90) & (usual.dst >= 90))) <= pairs(standing_in)
+    assert set(np.bincount(standing_in.dst)[90:]) == {LAYERS}
+    assert standing_in.src.min() == standing_in.dst.min() == 90
+
+
+@pytest.mark.parametrize("sizes", [[30] * 3, [1, 12, 2, 2, 16], [6, 6], [9, 3]])
+def test_standbys_join_up_whichever_host_is_left(sizes):
+    for left in range(len(sizes)):
+        edges = draw_edges(fleet_of(sizes), [host for host in range(len(sizes)) if host != left])
+        assert len(edges.src) == LAYERS * sizes[left] * (sizes[left] > 1)
+
+
+def test_imposed_links_are_the_only_ones_used():
+    links = np.array([(h, (h + step) % 10) for h in range(10) for step in (1, 2)], np.int32)
+    fleet = fleet_of([3, 20] * 5, links=links)
+    edges = draw_edges(fleet)
+    assert set(zip(fleet.host[edges.src], fleet.host[edges.dst], strict=True)) == set(map(tuple, links))
+
+
+def test_hosts_and_the_coordinator_number_edges_alike():
+    fleet = fleet_of([5, 9, 1, 30])
+    edges = draw_edges(fleet)
+    graph = Graph(fleet, edges)
+    for host in range(4):
+        wiring = Wiring(fleet, edges, host)
+        assert np.array_equal(wiring.out.neighbour, graph.dst[graph.out_of_host.of(host)])
+        assert np.array_equal(wiring.agents[wiring.into.seat], graph.dst[graph.into_host.of(host)])

@@ -1,0 +1,73 @@
+"""A device acts only on a signed record that extends its own chain, and a leader restores no other."""
+
+from collections.abc import Callable
+
+import pytest
+from msgspec.structs import replace
+
+from hushgrid.fleet.names import Peer
+from hushgrid.protocol import messages as m
+from hushgrid.protocol.record import Record, parse_record
+from hushgrid.protocol.signing import sign_record
+from hushgrid_testbed.simulator.stores import FixedMembership
+from tests.protocol.device.support import HOST, LEADER, Stopped, Withhold
+
+
+def awaiting_its_second_record() -> tuple[Stopped, m.Commit]:
+    withhold = Withhold()
+    host = Stopped(m.Acted, withhold, intervals=2)
+    withhold.kinds = (m.Commit,)
+    host.play_until(lambda: withhold.messages)
+    return host, withhold.messages[0]
+
+
+def acted_on(host: Stopped, commit: m.Commit, signed: m.SignedRecord) -> bool:
+    acts_before = len(host.cluster.acts)
+    host.offer(replace(commit, records=[signed]))
+    host.play_for(0.1)
+    return any(act.host == HOST.number and act.setpoints.hash for act in host.cluster.acts[acts_before:])
+
+
+def with_another_price(signed: m.SignedRecord) -> m.SignedRecord:
+    return replace(signed, body=replace(parse_record(signed.body), price=1.0).body)
+
+
+@pytest.mark.parametrize(
+    "forge",
+    [
+        pytest.param(with_another_price, id="altered"),
+        pytest.param(lambda signed: replace(signed, signature=b""), id="unsigned"),
+        pytest.param(lambda signed: replace(signed, signer=signed.signer + 1), id="another signer"),
+    ],
+)
+def test_no_device_acts_on_a_forged_record(forge: Callable[[m.SignedRecord], m.SignedRecord]) -> None:
+    host, commit = awaiting_its_second_record()
+    genuine = commit.records[-1]
+    assert not acted_on(host, commit, forge(genuine))
+    assert acted_on(host, commit, genuine)
+
+
+@pytest.mark.parametrize(
+    "change",
+    [pytest.param({"prev_hash": "0" * 64}, id="fork"), pytest.param({"interval": 2}, id="gap")],
+)
+def test_no_device_acts_on_a_signed_record_that_is_off_its_chain(change: dict[str, object]) -> None:
+    host, commit = awaiting_its_second_record()
+
+    def signed(record: Record) -> m.SignedRecord:
+        return sign_record(record, LEADER.number, FixedMembership(host.fleet, LEADER.number))
+
+    genuine = parse_record(commit.records[-1].body)
+    assert not acted_on(host, commit, signed(replace(genuine, **change)))
+    assert acted_on(host, commit, signed(genuine))
+
+
+def test_a_leader_does_not_restore_a_forged_record_that_a_host_hands_it() -> None:
+    forged = with_another_price(Stopped(m.Commit).all(m.Commit)[0].records[0])
+
+    def hand_in(_sender: Peer, message: m.Message) -> m.Message:
+        return replace(message, records=[forged]) if isinstance(message, m.Hello) else message
+
+    host = Stopped(m.Hello, hand_in)
+    host.play_for(5.0)
+    assert forged.body not in [record.body for record in host.cluster.ledger.confirmed]

@@ -1,0 +1,74 @@
+"""A real host, stopped in mid-pass, is asked for things that would strip its devices' cover."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from hushgrid.consensus.recovery import Fact
+from hushgrid.protocol import messages as m
+from hushgrid_testbed.transcripts.decoding import graph_of
+from tests.protocol.device.support import MIN_HOMES, Stopped
+
+
+def test_a_second_roll_call() -> None:
+    host = Stopped(at=m.RollCall)
+    host.refuses(host.all(m.RollCall)[-1], "second_roll_call")
+
+
+def test_a_roll_call_of_too_few_homes() -> None:
+    call = Stopped(at=m.RollCall).all(m.RollCall)[-1]
+    host = Stopped(at=m.Present)  # the same seed, so the same pass
+    host.refuses(replace(call, homes=MIN_HOMES - 1), "too_few_homes")
+    host.tell(call)
+
+
+def test_a_restarted_settlement() -> None:
+    host = Stopped(at=m.Report)
+    host.tell(host.ask(1, [], {}))
+    for step in (0, 1):
+        host.refuses(host.ask(step, [], {Fact.MASS: [0]}), "restarted_settlement")
+
+
+@pytest.mark.parametrize("fact", [Fact.SECRET_SENT, Fact.SECRET_HEARD])
+def test_secret_books_of_a_neighbour_that_is_not_evicted(fact: Fact) -> None:
+    host = Stopped(at=m.Report)
+    graph = graph_of(host.fleet, ())
+    ends = graph.dst[graph.out_of_host.of(0)] if fact.at_sender else graph.src[graph.into_host.of(0)]
+    host.refuses(host.ask(0, [], {fact: [0]}), "secret_books_of_a_live_neighbour")
+    host.refuses(host.ask(1, [int(ends[-1])], {fact: [0]}), "secret_books_of_a_live_neighbour")
+    host.tell(host.ask(2, [int(ends[0])], {fact: [0]}))
+    assert len(host.all(m.Answer)[-1].rows[fact])
+
+
+def test_a_devices_last_secret_book() -> None:
+    host = Stopped(at=m.Report)
+    others = np.flatnonzero(host.fleet.host != 0).tolist()
+    host.tell(host.ask(0, others, {Fact.SECRET_SENT: [0], Fact.SECRET_HEARD: [0]}))
+    assert not any(len(rows) for rows in host.all(m.Answer)[-1].rows)
+
+
+@pytest.mark.parametrize("restarted", [False, True])
+def test_a_second_exact_total_at_one_price(restarted: bool) -> None:
+    host = Stopped(at=m.Present)
+    host.play_on_to_the_exact_roll_call()
+    first = host.all(m.Announce)[-1]
+    assert first.exact
+    if restarted:
+        host.restart()
+    host.refuses(host.next_announcement(probes=[first.probes[7], 1e6]), "second_exact_total")
+    host.tell(host.next_announcement(probes=[first.probes[7], 1e6], exact=False))
+
+
+def test_a_roster_below_min_homes() -> None:
+    host = Stopped(at=m.Present)
+    host.refuses(host.next_announcement(exact=False, off_roster=[1, 2]), "too_few_homes")
+    host.tell(host.next_announcement(exact=False, off_roster=[1]))
+
+
+@pytest.mark.parametrize("restarted", [False, True])
+@pytest.mark.parametrize("at", [m.Present, m.Acted])
+def test_a_replayed_announcement(at: type[m.Message], restarted: bool) -> None:
+    host = Stopped(at)
+    if restarted:
+        host.restart()
+    host.refuses(host.all(m.Announce)[-1], "replayed_announcement")

@@ -1,0 +1,16 @@
+import numpy as np
+
+from hushgrid.market.timetable import Timetable
+from hushgrid_testbed.faults.injection import Faults
+from hushgrid_testbed.scenario.markets import Market
+from hushgrid_testbed.simulator.cluster import Cluster, Setup, make_fleet
+
+STANDARD = Faults(1, agent_churn=0.02, loss=0.01, duplicate=0.01, reorder=0.01)
+
+
+def cluster_for(market: Market, hosts: int = 4, seed: int = 0, deadline_s: float = 60.0, **setup) -> Cluster:
+    generator = np.array(market.roles) == "generator"
+    host = np.arange(len(generator)) % hosts
+    fleet = make_fleet(generator, host, market.price_floor, market.price_cap, seed, **setup.pop("fleet", {}))
+    timetable = setup.pop("timetable", Timetable(None, 0.0, deadline_s, len(market.rows)))
+    return Cluster(Setup(fleet, market.bids, timetable, **setup), seed)

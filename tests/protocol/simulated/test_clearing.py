@@ -1,0 +1,228 @@
+"""The real host and coordinator logic on virtual machines, judged by the independent checker."""
+
+import itertools
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from hushgrid.consensus.recovery import Fact
+from hushgrid.fleet.names import Peer
+from hushgrid.market.timetable import Timetable
+from hushgrid.protocol import messages as m
+from hushgrid.protocol.coordinator.tuning import Tuning
+from hushgrid_testbed.faults.injection import Faults, Relay
+from hushgrid_testbed.scenario.markets import HARD_MARKETS, Market, one_after_another
+from hushgrid_testbed.simulator.audit import audit
+from hushgrid_testbed.simulator.machines import EPOCH
+from hushgrid_testbed.simulator.planted import without_certificate, without_facts
+from hushgrid_testbed.transcripts.recorder import Recorder
+from tests.protocol.simulated.support import STANDARD, cluster_for
+
+
+def ordinary(homes: int, intervals: int) -> Market:
+    return one_after_another([HARD_MARKETS["negative_price"](homes)] * intervals)
+
+
+def reasons(cluster) -> list[str | None]:
+    return [record.reason for record in cluster.ledger.records]
+
+
+def times_s(cluster) -> list[float]:
+    return [record.committed_at - record.gate_closed_at for record in cluster.ledger.records]
+
+
+@pytest.mark.parametrize("name", HARD_MARKETS)
+@pytest.mark.parametrize(("homes", "fanout"), [(20, 0), (20, 4), (2000, 0)])
+def test_a_hard_market_gets_its_right_answer(name, homes, fanout):
+    cluster = cluster_for(HARD_MARKETS[name](homes), faults=STANDARD, tuning=Tuning(fanout=fanout))
+    cluster.run()
+    assert audit(cluster) == []
+    assert set(reasons(cluster)) <= {None, "shortage", "surplus"}
+
+
+def test_the_published_optimum():
+    cluster = cluster_for(HARD_MARKETS["published_optimum"](10))
+    cluster.run()
+    record = cluster.ledger.records[0]
+    assert record.price == pytest.approx(9.148, rel=0.005)
+    assert [-kw / 1000 for kw in record.generators.values()] == pytest.approx([393.2, 334.6, 122.2], abs=0.1)
+
+
+def test_a_seed_replays_exactly():
+    def hashes(seed):
+        cluster = cluster_for(ordinary(40, 2), seed=seed, faults=STANDARD)
+        cluster.run()
+        return [record.hash for record in cluster.ledger.records]
+
+    assert hashes(1) == hashes(1) != hashes(2)
+
+
+class CrashInEveryPass(Relay):
+    """One more home on this host dies just after each time that the wills go out."""
+
+    node = None
+
+    def __init__(self, world):
+        super().__init__(world)
+        self.victims, self.struck = itertools.count(1), set()
+
+    def send(self, peers, message):
+        super().send(peers, message)
+        if isinstance(message, m.Shares) and message.phase == "will" and message.pass_id not in self.struck:
+            self.struck.add(message.pass_id)
+            self.node.host.lose(self.node.host.agents[[next(self.victims)]])
+
+
+def churning(fanout: int):
+    def wrap(peer, world, build):
+        if peer != Peer("host", 3):
+            return build(world)
+        relay = CrashInEveryPass(world)
+        relay.node = build(relay)
+        return relay.node
+
+    return cluster_for(ordinary(100, 1), wrap=wrap, tuning=Tuning(fanout=fanout, max_passes=4))
+
+
+@pytest.mark.parametrize("fanout", [0, 4])
+def test_without_settlement_churn_makes_a_phantom_imbalance_and_the_certificate_catches_it(fanout):
+    corrections = [fact for fact in Fact if fact is not Fact.MASS]
+    (settled := churning(fanout)).run()
+    assert reasons(settled) == [None]
+
+    with without_facts(*corrections):
+        (unsettled := churning(fanout)).run()
+    assert reasons(unsettled) == ["no_certificate"]
+    assert unsettled.ledger.records[0].price is None
+    assert audit(unsettled) == []
+
+    with without_facts(*corrections), without_certificate():
+        (fooled := churning(fanout)).run()
+    assert abs(fooled.ledger.records[0].imbalance_kw) > 1e6
+    assert audit(fooled)
+
+
+def test_a_stalled_host_is_waited_for_once_and_is_back_when_it_recovers():
+    faults = Faults(slow_hosts=1, slow_delay_ms=2000)
+    cluster = cluster_for(
+        ordinary(200, 4), hosts=8, faults=faults, timetable=Timetable(4.0, EPOCH + 1, 4.0, 4)
+    )
+    (slow,) = faults.slow(cluster.setup.fleet).tolist()
+    cluster.network.run_until(lambda: cluster.interval == 3, 100)
+    cluster.network.processes[Peer("host", slow)].node._slow = False
+    cluster.run()
+    assert audit(cluster) == []
+    assert [len(record.left_out) > 0 for record in cluster.ledger.records] == [True, True, True, False]
+    assert times_s(cluster)[0] > 1.0 > 2 * max(times_s(cluster)[1:])  # virtual seconds
+
+
+def test_when_every_host_is_slow_nobody_is_left_out():
+    cluster = cluster_for(ordinary(30, 1), faults=Faults(slow_hosts=4, slow_delay_ms=1500))
+    cluster.run()
+    assert reasons(cluster) == [None]
+    assert not len(cluster.ledger.records[0].left_out)
+
+
+@pytest.mark.parametrize("hosts", [2, 3, 9])
+def test_a_one_way_cut_between_live_hosts_leaves_nobody_out(hosts):
+    cluster = cluster_for(ordinary(90, 2), hosts=hosts)
+    cluster.network.cut([(Peer("host", 0), Peer("host", 1))], 1000)
+    cluster.run()
+    assert audit(cluster) == []
+    assert reasons(cluster) == [None, None]
+    assert times_s(cluster)[1] < 1.0  # virtual seconds: the dead link is not waited for again
+
+
+def test_when_all_other_hosts_are_cut_off_the_last_clears_on_standbys():
+    market = HARD_MARKETS["zero_price"](90)
+    cluster = cluster_for(replace(market, rows=market.rows[:1]), hosts=3)
+    away = cluster.hosts[1:]
+
+    def cut(peer, name):
+        if name == "sending Shares" and not cluster.network.is_cut(away[0], cluster.hosts[0]):
+            paths = [(near, far) for near in away for far in [cluster.hosts[0], *cluster.coordinators]]
+            cluster.network.cut(paths + [path[::-1] for path in paths], 30)
+
+    cluster.on_moment = cut
+    cluster.run()
+    record = cluster.ledger.records[0]
+    assert record.status == "fresh"
+    assert np.array_equal(record.left_out, np.flatnonzero(cluster.setup.fleet.host > 0))
+
+
+def test_too_few_homes_are_refused():
+    cluster = cluster_for(
+        ordinary(20, 2), faults=Faults(slow_hosts=1, slow_delay_ms=2000), fleet={"min_homes": 19}
+    )
+    cluster.run()
+    assert reasons(cluster) == ["too_few_homes"] * 2
+
+
+def test_with_no_quorum_devices_mark_themselves_stale_then_expire_and_the_records_follow():
+    cluster = cluster_for(ordinary(10, 17), hosts=2, timetable=Timetable(10.0, EPOCH + 1, 5.0, 17))
+    cluster.network.run_until(lambda: False, 5)
+    cluster.ledger.down_until = 159
+    cluster.run()
+    assert audit(cluster) == []
+    assert reasons(cluster) == [None, *["deadline"] * 15, None]
+    held = [act.setpoints for act in cluster.acts if act.host == 0 and act.setpoints.hash is None]
+    assert [int(setpoints.stale_for.max()) for setpoints in held] == list(range(1, 16))
+    assert [bool(setpoints.expired.all()) for setpoints in held] == [False] * 12 + [True] * 3
+
+
+@pytest.mark.parametrize(("crashes", "reason"), [(0, None), (1, "too_little_cover"), (12, None)])
+def test_a_new_leader_takes_no_total_that_would_single_out_a_home(crashes, reason):
+    cluster = cluster_for(ordinary(200, 1), coordinators=3, fleet={"min_homes": 100})
+    struck = []
+
+    def strike(peer, name):
+        if name == "before appending" and not struck:
+            struck.append(peer)
+            host = cluster.network.processes[Peer("host", 3)].node.host
+            host.lose(host.agents[:crashes])
+            cluster.kill(peer, down_s=30)
+
+    cluster.on_moment = strike
+    cluster.run()
+    assert reasons(cluster) == [reason]
+
+
+def test_probation_does_not_lapse_while_a_host_keeps_stalling():
+    timetable = Timetable(2.5, EPOCH + 1, 10.0, 16)
+    cluster = cluster_for(
+        ordinary(60, 16), 8, faults=Faults(slow_hosts=1, slow_delay_ms=2000), timetable=timetable
+    )
+    slow = Peer("host", int(cluster.setup.faults.slow(cluster.setup.fleet)[0]))
+    cluster.network.after(
+        1.5, lambda: cluster.network.processes[slow].pause(1.503)
+    )  # the first stall is the longest
+    cluster.run()
+    assert max(times_s(cluster)[1:]) < 0.5
+
+
+@pytest.mark.parametrize("name", ["inelastic_on_steep_supply", "range_of_prices"])
+def test_a_large_fleet_with_a_flat_curve_needs_few_passes_and_no_huge_ladder(name):
+    market, widths = HARD_MARKETS[name](12_000), []
+
+    def wrap(peer, world, build):
+        return Recorder(peer, lambda entry: widths.extend(probes(entry)), world, build)
+
+    def probes(entry):
+        return [len(entry.message.probes)] if isinstance(entry.message, m.Announce) else []
+
+    cluster = cluster_for(replace(market, rows=market.rows[:1]), faults=STANDARD, wrap=wrap)
+    cluster.run()
+    assert audit(cluster) == []
+    assert reasons(cluster) == [None]
+    assert cluster.ledger.records[0].passes <= 7 and max(widths) <= 700
+
+
+def test_the_rest_clear_without_hosts_that_reach_only_the_coordinator():
+    cluster = cluster_for(ordinary(120, 1), hosts=12)
+    away = cluster.hosts[8:]
+    paths = [(near, far) for near in away for far in cluster.hosts[:8]]
+    cluster.network.cut(paths + [path[::-1] for path in paths], 1000)
+    cluster.run()
+    assert reasons(cluster) == [None]
+    assert np.array_equal(cluster.ledger.records[0].left_out, np.flatnonzero(cluster.setup.fleet.host >= 8))

@@ -1,0 +1,116 @@
+from dataclasses import replace
+
+import pytest
+
+from hushgrid_testbed.scenario.markets import HARD_MARKETS
+from hushgrid_testbed.simulator.audit import audit
+from hushgrid_testbed.simulator.campaign import play
+from hushgrid_testbed.simulator.planted import BUGS
+from tests.protocol.simulated.support import cluster_for
+
+# Homes with their own solar, twice over: it clears without any one host.
+MARKET = replace(HARD_MARKETS["zero_price"](9), rows=HARD_MARKETS["zero_price"](9).rows[:1] * 2)
+ONE_GENERATOR = replace(MARKET, rows=HARD_MARKETS["zero_price"](9).rows[1:] * 2)
+
+
+def steps_from_certificate_to_acting(market, coordinators: int) -> list[tuple[int, str]]:
+    """Every step that any node takes from the first proposal on, by its place in the run."""
+    cluster, names = cluster_for(market, hosts=3, coordinators=coordinators), []
+    cluster.on_moment = lambda peer, name: names.append(name)
+    cluster.run()
+    first = names.index("sending Propose")
+    return list(enumerate(names))[first : names.index("sending Announce", first)]
+
+
+@pytest.mark.parametrize("coordinators", [1, 3])
+@pytest.mark.parametrize("blow", ["kill", "power_loss", "blackout", "pause"])
+@pytest.mark.parametrize("market", [MARKET, ONE_GENERATOR], ids=["solar", "one generator"])
+def test_a_crash_at_every_step_between_the_certificate_and_the_devices_acting(market, blow, coordinators):
+    steps = steps_from_certificate_to_acting(market, coordinators)
+    assert {"before appending", "after appending", "sending Commit", "after acting"} <= {n for _, n in steps}
+    for place, name in steps:
+        cluster = cluster_for(market, hosts=3, coordinators=coordinators)
+        cluster.on_moment = strike_at(place, blow, cluster)
+        cluster.run()
+        assert audit(cluster) == [], name
+        assert [record.interval for record in cluster.ledger.records] == [0, 1]
+        after = cluster.ledger.records[1]
+        still_paused = blow == "pause" and market is ONE_GENERATOR and 0 in after.left_out
+        assert after.reason == ("shortage" if still_paused else None), name
+
+
+def strike_at(place, blow, cluster):
+    steps = iter(range(10**9))
+
+    def moment(peer, _name):
+        if next(steps) != place:
+            return
+        victims = cluster.hosts + cluster.coordinators if blow == "blackout" else [peer]
+        for victim in victims:
+            if blow == "pause":
+                cluster.network.processes[victim].pause(5.0)
+            else:
+                cluster.kill(victim, down_s=1.0, power_loss=blow != "kill")
+            if victim.role == "host":
+                agents = cluster.setup.fleet.agents_of(victim.number).tolist()
+                cluster.notes.append(
+                    {"interval": 0, "until": int(blow == "pause"), "kind": blow, "agents": agents}
+                )
+
+    return moment
+
+
+@pytest.mark.parametrize("first", range(0, 40, 10))
+def test_seeds_with_every_kind_of_fault_keep_the_promises(first):
+    for seed in range(first, first + 10):
+        assert play(seed)[2] == [], f"hushgrid simulate --seed {seed}"
+
+
+@pytest.mark.parametrize(
+    "seed", [60, 161, 261, 281, 320, 413, 482, 531, 740, 847, 2864, 3314, 6792, 9112, 11341, 27669]
+)
+def test_seeds_that_once_failed(seed):
+    assert play(seed)[2] == []
+
+
+def test_a_leader_that_wakes_up_deposed_tries_to_append_and_commits_nothing():
+    cluster, paused, appended_at = cluster_for(MARKET, hosts=3, coordinators=3), [], []
+
+    def pause_once(peer, name):
+        if name == "sending Propose" and not paused:
+            paused.append(peer)
+            cluster.network.processes[peer].pause(8.0)
+        if name.endswith("appending") and peer in paused:
+            appended_at.append(name)
+
+    cluster.on_moment = pause_once
+    cluster.run()
+    cluster.network.run_until(lambda: False, 20.0)
+    assert appended_at == ["before appending"]
+    assert audit(cluster) == []
+
+
+def test_a_leader_that_is_deposed_as_it_appends_sends_nothing_unless_it_ignores_the_fencing():
+    def findings():
+        cluster, rival = cluster_for(MARKET, hosts=3, coordinators=3), object()
+
+        def depose_once(_peer, name):
+            if name == "before appending":
+                cluster.ledger.lease = rival, cluster.network.now + 1.0
+                cluster.on_moment = lambda *_: None
+
+        cluster.on_moment = depose_once
+        cluster.run(limit_s=60.0)
+        return audit(cluster)
+
+    assert findings() == []
+    with BUGS["ignore-the-fencing"]():
+        assert any("acted on a record that was not committed" in finding for finding in findings())
+
+
+@pytest.mark.parametrize(
+    "bug", [bug for bug in BUGS if bug != "ignore-the-fencing"]
+)  # which is rarely met by chance
+def test_a_planted_bug_is_caught(bug):
+    with BUGS[bug]():
+        assert any(play(seed)[2] for seed in range(300))

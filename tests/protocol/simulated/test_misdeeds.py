@@ -1,0 +1,37 @@
+"""No one home, however it misbehaves, makes an interval stale or costs an honest home its place."""
+
+import pytest
+
+from hushgrid.fleet.names import Peer
+from hushgrid.protocol.coordinator.tuning import Tuning
+from hushgrid_testbed.faults.injection import Faults
+from hushgrid_testbed.faults.misdeeds import MISDEEDS, misbehaving
+from hushgrid_testbed.simulator.audit import audit
+from tests.findings.simulated import health, outcomes, steady
+from tests.protocol.simulated.support import cluster_for
+
+LIAR = 4
+
+
+@pytest.mark.parametrize("misdeed", MISDEEDS)
+@pytest.mark.parametrize(("homes", "hosts", "fanout"), [(20, 21, 0), (100, 5, 0), (100, 5, 4)])
+def test_the_interval_is_fresh_and_a_liar_that_is_left_out_is_named(misdeed, homes, hosts, fanout):
+    wrap = misbehaving(Peer("host", LIAR), misdeed)
+    cluster = cluster_for(
+        steady(homes, 2), hosts, wrap=wrap, tuning=Tuning(fanout=fanout), fleet={"min_share": 0.5}
+    )
+    agents = cluster.setup.fleet.agents_of(LIAR).tolist()
+    cluster.notes.append({"interval": 0, "until": 1, "kind": "misbehaving", "agents": agents})
+    cluster.run()
+    assert all(reason == "fresh" and left_out <= {LIAR} for reason, left_out in outcomes(cluster))
+    assert audit(cluster) == []
+    if len(cluster.ledger.records[-1].left_out):
+        assert [host.host for host in health(cluster).hosts if host.complaint] == [LIAR]
+
+
+def test_a_fraction_of_the_fleet_gets_no_fresh_record():
+    for min_share, outcome in [(0.7, "fresh"), (0.8, "too_few_homes")]:
+        faults = Faults(seed=3, slow_hosts=1, slow_delay_ms=2000)
+        cluster = cluster_for(steady(40, 1), faults=faults, fleet={"min_share": min_share})
+        cluster.run()
+        assert outcomes(cluster)[0][0] == outcome

@@ -1,0 +1,73 @@
+import csv
+
+import numpy as np
+import pyarrow.csv
+import pyarrow.parquet
+import pytest
+
+from hushgrid.market.setpoints import Setpoints
+from hushgrid.services.host.file_gateway import DropFolder
+
+AGENTS = np.array([4, 7], np.int32)
+HEADER = "agent,device,p_max_kw,p_min_kw,price_lo,price_hi"
+
+
+@pytest.mark.parametrize("parquet", [False, True])
+def test_the_intervals_rows_are_read(tmp_path, parquet):
+    path = tmp_path / "bids.csv"
+    path.write_text(f"interval,{HEADER}\n2,4,base,9,9,0,0\n3,7,battery,5,0,20,40\n3,4,base,0.8,0.8,0,0\n")
+    if parquet:
+        pyarrow.parquet.write_table(pyarrow.csv.read_csv(path), tmp_path / "bids.parquet")
+        path.unlink()
+    bids = DropFolder(tmp_path).bids(3, AGENTS)
+    assert bids.agent.tolist() == [7, 4] and [bids.names[at] for at in bids.device] == ["battery", "base"]
+    assert bids.power_kw(30).tolist() == [2.5, 0.8]
+    assert not (tmp_path / "problems.txt").exists()
+
+
+@pytest.mark.parametrize(
+    ("row", "left_out", "said"),
+    [
+        ("7,ev,lots,0,0,0", [7], "row 1: agent 7 is left out: p_max_kw is not a finite number"),
+        ("7,ev,1,2,0,0", [7], "row 1: agent 7 is left out: p_min_kw is above p_max_kw"),
+        ("7,ev,1,0,9,3", [7], "row 1: agent 7 is left out: price_lo is above price_hi"),
+        ("7,ev,1e30,0,0,0", [7], "row 1: agent 7 is left out: its rows add up"),
+        ("9,ev,1,0,0,0", [], "row 1: agent 9 is ignored"),
+        ("7.5,ev,1,0,0,0", [], "row 1: agent is '7.5'"),
+        ("7,ev,1,0", [7], "row 1: agent 7 is left out: it has 4 cells"),
+    ],
+)
+def test_a_bad_row_is_named_until_it_is_fixed(tmp_path, row, left_out, said):
+    folder, good = DropFolder(tmp_path), f"{HEADER}\n4,base,1,1,0,0\n"
+    (tmp_path / "bids.csv").write_text(f"{good}{row}\n")
+    assert folder.bids(0, AGENTS).unsound_agents().tolist() == left_out
+    assert f"bids.csv {said}" in (tmp_path / "problems.txt").read_text()
+    (tmp_path / "bids.csv").write_text(good)
+    assert folder.bids(1, AGENTS).agent.tolist() == [4]
+    assert not (tmp_path / "problems.txt").exists()
+
+
+@pytest.mark.parametrize(
+    ("name", "text", "said"),
+    [
+        ("other.csv", "", "it must hold either"),
+        ("bids.csv", "", "column agent is missing"),
+        ("bids.csv", f"interval,{HEADER}\n0,4,base,1,1,0,0\n", "no rows for interval 1"),
+        ("bids.parquet", "not parquet", "not a readable Parquet file"),
+    ],
+)
+def test_without_a_usable_file_nobody_bids_zero(tmp_path, name, text, said):
+    (tmp_path / name).write_text(text)
+    assert DropFolder(tmp_path).bids(1, AGENTS).unsound_agents().tolist() == [4, 7]
+    assert said in (tmp_path / "problems.txt").read_text()
+
+
+def test_setpoints_are_written_out(tmp_path):
+    device, stale_for = np.array([1, 0], np.int32), np.array([0, 2], np.int32)
+    columns = AGENTS, device, np.array([0.1, -2.5]), stale_for, np.array([False, True]), np.zeros(2)
+    DropFolder(tmp_path).act(Setpoints(3, "ab", 41.5, ("heat, pump", "ev"), *columns))
+    assert list(csv.reader((tmp_path / "setpoints.csv").read_text().splitlines())) == [
+        ["interval", "agent", "device", "setpoint_kw", "stale_for", "expired", "price", "hash"],
+        ["3", "4", "ev", "0.1", "0", "0", "41.5", "ab"],
+        ["3", "7", "heat, pump", "-2.5", "2", "1", "41.5", "ab"],
+    ]

@@ -1,0 +1,19 @@
+from hushgrid.services.host.journal import FileJournal
+
+
+def test_a_bounded_journal_keeps_the_newest(tmp_path):
+    journal = FileJournal(tmp_path / "journal", keep=3)
+    for interval in range(12):
+        journal.save("bids", interval, b"%d" % interval)
+    journal.save("bids", 11, b"again")
+    reopened = FileJournal(tmp_path / "journal", keep=3)
+    assert reopened.intervals("bids") == [9, 10, 11]
+    assert [reopened.load("bids", interval) for interval in (8, 9, 11)] == [None, b"9", b"again"]
+
+
+def test_a_half_written_entry_is_not_seen(tmp_path):
+    journal = FileJournal(tmp_path, keep=None)
+    journal.save("record", 0, b"whole")
+    (tmp_path / "record" / "draft").write_bytes(b"ha")
+    assert journal.intervals("record") == [0]
+    assert journal.load("record", 0) == b"whole"

@@ -1,0 +1,38 @@
+from unittest import mock
+
+import numpy as np
+import pytest
+
+from hushgrid.market.bids import Bids, Row
+from hushgrid.services.host.journal import FileJournal
+from hushgrid.services.host.store import Keeper
+
+
+def bids_of(*rows_kw):
+    """Agent 1's rows, each as its most and its least power."""
+    return Bids.from_rows(Row(1, "device", *row_kw, 0, 10) for row_kw in rows_kw)
+
+
+@pytest.mark.parametrize(
+    ("rows_kw", "unsound"),
+    [
+        ([(0.1, 0), (0.2, 0)], []),
+        ([(0.2, 0), (0.2, 0)], [1]),
+        ([(0, -0.2), (0, -0.2)], [1]),
+        ([(0.3, 0), (0, -0.3)], []),
+        ([(0.5, 0.5), (-0.4, -0.4)], []),
+    ],
+)
+def test_a_rating_limits_net_power_either_way(rows_kw, unsound):
+    assert bids_of(*rows_kw).unsound_agents(np.array([9, 0.3])).tolist() == unsound
+    assert not len(bids_of(*rows_kw).unsound_agents(np.array([0.01, np.inf])))
+
+
+@pytest.mark.parametrize(("first_kw", "later_kw", "unsound"), [(10, 1, []), (1, 10, [1])])
+def test_the_verdict_is_fixed_when_the_bid_is_frozen(tmp_path, first_kw, later_kw, unsound):
+    equipment = mock.Mock(**{"bids.return_value": bids_of((5, 0))})
+    membership = mock.Mock(**{"fleet.limits": (-10, 100)})
+    keeper = Keeper(FileJournal(tmp_path, None), equipment, mock.Mock(), membership, 12)
+    for rating_kw in (first_kw, later_kw):
+        membership.fleet.rating_kw = np.full(2, rating_kw)
+        assert keeper.freeze(0, np.array([1], np.int32))[1].tolist() == unsound

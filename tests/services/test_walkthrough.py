@@ -1,0 +1,87 @@
+"""Runs the shell blocks of docs/walkthrough.md, changing only its folder, its ports and its period."""
+
+import contextlib
+import json
+import os
+import random
+import re
+import signal
+import socket
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from hushgrid.market.bids import Bids
+from hushgrid.services.host.journal import FileJournal
+
+ROOT = Path(__file__).parents[2]
+HOME_AGENT = 201
+
+
+def free_hundred() -> int:
+    """A hundred ports in a row, below those that the kernel hands out."""
+    for hundred in random.sample(range(110, 320), 50):
+        with contextlib.suppress(OSError):
+            for port in range(100 * hundred, 100 * hundred + 100):
+                socket.create_server(("127.0.0.1", port)).close()
+            return hundred
+    raise AssertionError("no free ports")
+
+
+def run_page(folder: Path) -> str:
+    script = "".join(re.findall(r"```sh\n(.*?)```", (ROOT / "docs/walkthrough.md").read_text(), re.DOTALL))
+    script = re.sub(r"\b74(?=\d\d\b)", str(free_hundred()), script)
+    for old, new in (
+        ("/tmp/hushgrid-walkthrough", folder),
+        ("$PWD/.venv/bin", Path(sys.executable).parent),
+        ("--period-s 10", "--period-s 5"),
+    ):
+        assert old in script
+        script = script.replace(old, str(new))
+    output = folder.with_name("output")
+    with output.open("w") as file:
+        shell = subprocess.Popen(["bash", "-ec", script], cwd=ROOT, stdout=file, stderr=file, process_group=0)
+        try:
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                shell.wait(300)
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(shell.pid, signal.SIGKILL)
+    logs = "".join(f"\n--- {log.name}\n{log.read_text()[-1500:]}" for log in sorted(folder.glob("logs/*")))
+    assert shell.wait() == 0, output.read_text() + logs
+    return output.read_text()
+
+
+def committed_kw(bids: Bids, record: dict, device: str) -> float:
+    own = bids.select(bids.device == bids.names.index(device))
+    at_low, at_high = own.power_kw(record["price_lo"]).sum(), own.power_kw(record["price_hi"]).sum()
+    return at_low + record["fill"] * (at_high - at_low)
+
+
+def test_a_home_joins_a_running_cluster_and_its_devices_follow_a_committed_setpoint(tmp_path):
+    output = run_page(folder := tmp_path / "walk")
+
+    followed = re.search(r"battery follows (\S+) kW, charger follows (\S+) A", output)
+    battery_kw, charger_kw = float(followed[1]), float(followed[2]) * 0.23
+    assert 0 < battery_kw <= 5 and 0 < charger_kw < 7.37
+
+    journal = FileJournal(folder / "grid/nodes/host-4/data/journal", None)
+    records = [json.loads(line) for line in (folder / "ledger.jsonl").read_text().splitlines()]
+    fresh = [record for record in records if record["status"] == "fresh"]
+    assert fresh[0]["homes_enrolled"] == 200
+    batteries_kw, cars_kw = [], []
+    for record in fresh:
+        assert record["price"] == pytest.approx(60 + 0.15 * record["homes_kw"], rel=0.005)
+        if record["homes_enrolled"] == 201 and HOME_AGENT not in record["left_out"]:
+            bids = Bids.from_bytes(journal.load("bids", record["interval"]))
+            batteries_kw.append(committed_kw(bids, record, "battery"))
+            cars_kw.append(committed_kw(bids, record, "car"))
+            others_kw = 0.95 * (record["homes"] - 1)
+            assert record["homes_kw"] == pytest.approx(others_kw + batteries_kw[-1] + cars_kw[-1], abs=0.2)
+    assert any(abs(battery_kw - committed) < 0.001 for committed in batteries_kw)
+    assert any(-1e-9 <= charger_kw - committed < 0.024 for committed in cars_kw)  # up to 0.1 A more
+
+    assert re.search(r"to host-\d: .*\d+ masked shares", output)
+    assert "Traceback" not in "".join(log.read_text() for log in folder.glob("logs/*"))

@@ -1,0 +1,36 @@
+"""A short campaign of every kind of fault, through the command line."""
+
+import itertools
+import json
+from pathlib import Path
+
+from hushgrid_testbed.chaos.storms import DISK_LOSSES, KINDS, draw_storms, of_role, role_of
+from tests.testbed.cluster.runs import assert_checks_clean, hushgrid
+
+_NAMES = [
+    f"{role}-{n}" for role, count in (("ledger", 3), ("coordinator", 3), ("host", 12)) for n in range(count)
+]
+
+
+def test_a_short_campaign_keeps_every_promise(tmp_path: Path) -> None:
+    flags = "--seed", 1, "--storms", 3, "--homes", 300, "--hosts", 6, "--intervals", 100
+    done = hushgrid("chaos", "--out", tmp_path, *flags)
+    assert done.returncode == 0, done.stdout + done.stderr
+    report = json.loads((tmp_path / "report.json").read_text())
+    assert report["blows"] and report["acts"] and report["owed_fresh"] and report["sightings"]["ledger"]
+    assert_checks_clean(tmp_path / "scenario", tmp_path / "run")
+
+
+def test_a_seed_always_draws_the_same_storms_and_another_draws_others() -> None:
+    first, again, other = (list(itertools.islice(draw_storms(seed, _NAMES), 5)) for seed in (1, 1, 2))
+    assert first == again != other
+
+
+def test_seven_storms_deal_every_kind_to_every_role_and_spare_two_ledger_disks() -> None:
+    for seed in range(50):
+        storms = list(itertools.islice(draw_storms(seed, _NAMES), 7))
+        dealt = {(blow.kind, role_of(blow.victims[0])) for storm in storms for blow in storm}
+        assert dealt >= set(itertools.product(KINDS, ("host", "coordinator", "ledger")))
+        for storm in storms:
+            spoiled = [name for blow in storm if blow.kind in DISK_LOSSES for name in blow.victims]
+            assert len(set(of_role(spoiled, "ledger"))) <= 1

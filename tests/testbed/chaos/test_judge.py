@@ -1,0 +1,133 @@
+"""The judge of histories can fail: a right history passes, and each way of spoiling it breaks its own rule.
+
+One home has one load, which draws 2 kW at a price of 0 and nothing at 100. Gates close every 100 s from
+1,000. Interval 0 is fresh at 50, the next 14 go by with no coordinator, and interval 15 is fresh again.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+import msgspec
+import numpy as np
+import pytest
+
+from hushgrid.market.bids import Bids
+from hushgrid.market.setpoints import Setpoints
+from hushgrid.market.timetable import Timetable
+from hushgrid.protocol.record import Record
+from hushgrid_testbed.chaos.excuses import excused_hosts
+from hushgrid_testbed.chaos.history import Calm, History, Sighting
+from hushgrid_testbed.chaos.judge import RULES, HostHistory, judge
+from hushgrid_testbed.chaos.storms import Blow
+from hushgrid_testbed.chaos.witness import Act
+from hushgrid_testbed.check.verdict import Finding, Verdict
+
+_ZERO = np.zeros(1, np.int32)
+_BIDS = Bids(("load",), _ZERO, _ZERO, *(np.array([value]) for value in (2.0, 0.0, 0.0, 100.0)))
+_LAST = 15
+
+
+@dataclass
+class Case:
+    history: History
+    records: list[Record]
+    acts: dict[int, Act]
+    check: Verdict
+
+    def act(self, at: float, interval: int, record: Record | None, kw: float, state: str = "fresh") -> None:
+        flags = np.array([state != "fresh"], np.int32), np.array([state == "expired"]), np.array([at])
+        head = interval, record.hash if record else None, 50.0, ("load",)
+        self.acts[interval] = Act(at, Setpoints(*head, _ZERO, _ZERO, np.array([kw]), *flags))
+
+    def see(self, at: float, record: Record, via: str = "ledger") -> None:
+        self.history.sightings.append(
+            Sighting(via, at, at + 0.1, record.interval, record.hash, record.price, via)
+        )
+
+    def checked(self, **changes: object) -> None:
+        self.check = msgspec.structs.replace(self.check, **changes)
+
+    def other(self, interval: int) -> Record:
+        return msgspec.structs.replace(self.records[interval], price=51.0)
+
+    def broken(self) -> set[str]:
+        host = HostHistory(lambda: sorted(self.acts.values(), key=lambda act: act.at), lambda _: _BIDS)
+        return set(judge(self.history, self.records, {"host-0": host}, self.check).broken)
+
+
+def right() -> Case:
+    records: list[Record] = []
+    for n in range(_LAST + 1):
+        bracket = {"price_lo": 50.0, "price_hi": 50.0, "fill": 0.0} if n in (0, _LAST) else {}
+        times = {"gate_closed_at": 1000.0 + 100 * n, "committed_at": 0.0, "prev_hash": None}
+        records.append(
+            Record(interval=n, status="fresh" if bracket else "stale", price=50.0, **times, **bracket)
+        )
+    history = History(Timetable(100.0, 1000.0, 60.0), calms=[Calm(2480.0, 2600.0)])
+    case = Case(history, records, {}, Verdict(True, {}, [], 2, {}, list(range(1, _LAST)), [], 1.0, None, {}))
+    for at, interval in ((1001, 0), (2000, 0), (2490, 14), (2501, _LAST)):
+        case.see(at, records[interval])
+        case.see(at + 1, records[interval], "api")
+    case.act(1002, 0, records[0], 1.0)
+    for n in range(1, _LAST):
+        case.act(1062 + 100 * n, n, None, *((1.0, "held") if n <= 12 else (0.0, "expired")))
+    case.act(2502, _LAST, records[_LAST], 1.0)
+    return case
+
+
+def _read_misses_what_was_acted_on(case: Case) -> None:
+    case.history.sightings[:] = case.history.sightings[:-2]
+    case.see(2503, case.records[14])
+
+
+def _acts_on_an_old_record(case: Case) -> None:
+    case.acts[-1] = case.acts[0]
+    case.act(2503, 0, case.records[0], 1.0)
+
+
+_SPOILERS: dict[str, tuple[str, Callable[[Case], object]]] = {
+    "check fails": ("check", lambda c: c.checked(findings=[Finding(1, 0, "out of balance")])),
+    "a fork": ("only_committed", lambda c: c.see(1500, c.other(0))),
+    "the API shows another price": ("only_committed", lambda c: c.see(1500, c.other(0), "api")),
+    "a lost record": (
+        "only_committed",
+        lambda c: c.see(2700, msgspec.structs.replace(c.records[0], interval=16)),
+    ),
+    "a stale read": ("never_backwards", lambda c: c.see(2495, c.records[0])),
+    "the API goes back": ("never_backwards", lambda c: c.see(2495, c.records[0], "api")),
+    "a record before its gate": ("never_early", lambda c: c.see(2100, c.records[14])),
+    "acts on an uncommitted record": ("committed_first", lambda c: c.act(1002, 0, c.other(0), 1.0)),
+    "acts before the commit": ("committed_first", _read_misses_what_was_acted_on),
+    "acts on an old record": ("in_order", _acts_on_an_old_record),
+    "a wrong setpoint": ("right_setpoints", lambda c: c.act(2502, _LAST, c.records[_LAST], 1.001)),
+    "fresh with no record": ("right_setpoints", lambda c: c.act(1162, 1, None, 1.0)),
+    "does not hold": ("right_setpoints", lambda c: c.act(1162, 1, None, 1.5, "held")),
+    "expires too soon": ("right_setpoints", lambda c: c.act(2262, 12, None, 0.0, "expired")),
+    "does not expire": ("right_setpoints", lambda c: c.act(2362, 13, None, 1.0, "held")),
+    "expires to another power": ("right_setpoints", lambda c: c.act(2362, 13, None, 1.0, "expired")),
+    "never marks itself stale": ("stale_on_time", lambda c: c.acts.pop(5)),
+    "gives up early": ("stale_on_time", lambda c: c.act(1110, 1, None, 1.0, "held")),
+    "stale in a calm": ("fresh_once_calm", lambda c: c.checked(feasible_but_stale=[_LAST])),
+    "a crash": ("no_failures", lambda c: c.history.failures.append("host-0 exited with status 1")),
+}
+
+
+def test_a_right_history_passes_and_every_rule_has_a_spoiler() -> None:
+    assert right().broken() == set()
+    assert {rule for rule, _ in _SPOILERS.values()} == set(RULES)
+
+
+@pytest.mark.parametrize("name", _SPOILERS)
+def test_a_spoiled_history_breaks_its_rule(name: str) -> None:
+    (rule, spoil), case = _SPOILERS[name], right()
+    spoil(case)
+    assert case.broken() == {rule}
+
+
+def test_only_hosts_that_were_hit_are_excused() -> None:
+    others = ("host-1", "host-2", "coordinator-0")
+    assert excused_hosts(Blow("cut", ("host-0",), peers=others)) == ("host-0",)
+    assert excused_hosts(Blow("cut", ("host-0",), peers=others[:1])) == ()
+    assert excused_hosts(Blow("clock", ("host-0",))) == ()
+    assert excused_hosts(Blow("kill", ("coordinator-0",))) == ()
+    assert excused_hosts(Blow("cut", ("ledger-0",), peers=others)) == ()

@@ -1,0 +1,162 @@
+"""A small provisioned fleet, and real peers on real sockets that share one event loop."""
+
+import dataclasses
+import socket
+import ssl
+from collections import Counter
+
+import msgspec
+import numpy as np
+import uvloop
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from hushgrid.fleet.authority import certificate_pem
+from hushgrid.fleet.fleet import Fleet
+from hushgrid.fleet.identity import Identity
+from hushgrid.fleet.key_files import write_keys
+from hushgrid.fleet.names import Peer
+from hushgrid.services.host.config import HostConfig
+from hushgrid.system import tcp
+from hushgrid.system.addresses import parse_address
+from hushgrid.transport.config import NodeConfig, load_config
+from hushgrid.transport.links import Links
+from hushgrid.transport.membership import FileMembership
+from hushgrid_testbed.cluster.provision import provision
+from tests.support import eventually, free_port
+
+HOST_0, HOST_1, HOST_2 = (Peer("host", number) for number in range(3))
+COORDINATOR = Peer("coordinator", 0)
+
+
+class BareCoordinatorConfig(NodeConfig, frozen=True, kw_only=True):
+    role = "coordinator"
+
+
+def free_addresses(count):
+    return [f"127.0.0.1:{free_port()}" for _ in range(count)]
+
+
+def small_fleet(hosts=3, agents=12):
+    numbers = np.arange(agents, dtype=np.int32)
+    return Fleet(
+        1, b"s" * 32, -10.0, 99.0, 1, hosts, numbers % hosts, numbers < 2, numbers != 5, numbers // 5
+    )
+
+
+def provision_small(folder):
+    configs = [*(HostConfig(number=number) for number in range(3)), BareCoordinatorConfig(number=0)]
+    return provision(folder, small_fleet(), list(zip(free_addresses(4), configs, strict=True)))
+
+
+def config_of(made, peer, **changes):
+    kind = HostConfig if peer.role == "host" else BareCoordinatorConfig
+    config = msgspec.structs.replace(load_config(made.config_path(peer), kind), **changes)
+    config.data_dir.mkdir(exist_ok=True)
+    return config
+
+
+def next_version(directory, **changes):
+    fleet = dataclasses.replace(directory.fleet, version=directory.fleet.version + 1)
+    return dataclasses.replace(directory, fleet=fleet, **changes)
+
+
+def new_keys(folder, made, peer, *, issuer=None, days=1.0):
+    """Keys that trust the fleet's authority, whoever issued them."""
+    issuer, key = issuer or made.authority, Ed25519PrivateKey.generate()
+    write_keys(folder, issuer, issuer.issue(peer, key.public_key(), days), key, durable=False)
+    if issuer is not made.authority:
+        with (folder / "authority.crt").open("ab") as trusted:
+            trusted.write(certificate_pem(made.authority.certificate))
+    return folder
+
+
+class End:
+    """One node's links, and what they reported."""
+
+    def __init__(self, loop, config):
+        self.frames, self.events, self.dropped = [], [], Counter()
+        self.used_s, self.cut_off = Counter(), set()
+        self.membership = FileMembership(config)
+        self.address = parse_address(config.listen or self.membership.directory.address(config.peer))
+        self._listener = tcp.listen(*self.address)
+        self.links = Links(loop, config, self.membership, self._listener, self)
+        self.open = True
+
+    def frame(self, peer, frame):
+        self.frames.append((peer, bytes(frame)))
+
+    def connected(self, peer):
+        self.events.append(("up", peer))
+
+    def disconnected(self, peer):
+        self.events.append(("down", peer))
+
+    def drop(self, reason, peer):
+        self.dropped[reason] += 1
+
+    def used(self, peer, cpu_s):
+        self.used_s[peer] += cpu_s
+
+    def is_cut_off(self, peer):
+        return peer in self.cut_off
+
+    def close(self):
+        if self.open:
+            self.open = False
+            self.links.close()
+            self._listener.close()
+
+
+class Network:
+    def __init__(self, folder):
+        self.made = provision_small(folder)
+        self._loop, self._ends, self._sockets, self._errors = uvloop.new_event_loop(), [], [], []
+        self._loop.set_exception_handler(lambda _, context: self._errors.append(context))
+
+    def start(self, peer, **changes):
+        self._ends.append(End(self._loop, config_of(self.made, peer, **changes)))
+        return self._ends[-1]
+
+    def until(self, condition):
+        return eventually(condition, 60, self.step)
+
+    def step(self):
+        self._loop.call_later(0.005, self._loop.stop)
+        self._loop.run_forever()
+        for end in self._ends:
+            if end.open:
+                end.membership.refresh()
+                end.links.tick()
+        assert not self._errors
+
+    def call(self, end, source="127.0.0.1"):
+        """A plain socket to a node."""
+        self._sockets.append(socket.create_connection(end.address, source_address=(source, 0)))
+        return self._sockets[-1]
+
+    def call_securely(self, end, context):
+        """A socket that has done its half of the handshake, and may then write anything."""
+        secure = context.wrap_socket(self.call(end), do_handshake_on_connect=False)
+        self._sockets.append(secure)
+        secure.setblocking(False)
+
+        def shaken():
+            try:
+                secure.do_handshake()
+            except ssl.SSLWantReadError:
+                return False
+            except OSError:
+                pass
+            return True
+
+        self.until(shaken)
+        return secure
+
+    def call_as(self, end, peer, keys=None):
+        return self.call_securely(end, Identity(keys or self.made.config_path(peer).parent, peer).dialling)
+
+    def close(self):
+        for closable in self._ends + self._sockets:
+            closable.close()
+        self.step()
+        self._loop.close()

@@ -1,0 +1,45 @@
+from pathlib import Path
+
+import pytest
+
+from hushgrid.market.timetable import Timetable
+from hushgrid.services.host.config import HostConfig
+from hushgrid.system.errors import BadInput
+from hushgrid.transport.config import Limits, load_config, write_config
+
+
+def test_a_config_comes_back_with_its_paths_anchored_at_its_file(tmp_path):
+    same = {"timetable": Timetable(None, 5.0, 9.0, 3), "keep_intervals": None, "limits": Limits(silence_s=20)}
+    path = tmp_path / "node.toml"
+    write_config(path, HostConfig(number=0, data_dir=Path("/srv/data"), bids=Path("in"), **same))
+    assert load_config(path, HostConfig) == HostConfig(
+        number=0,
+        keys=tmp_path,
+        directory=tmp_path / "directory.signed",
+        data_dir=Path("/srv/data"),
+        bids=tmp_path / "in",
+        source=path,
+        **same,
+    )
+
+
+@pytest.mark.parametrize(
+    ("text", "named"),
+    [
+        ("", "`number`"),
+        ("number = -1", "`number`"),
+        ("number = 1\nlisen = 'x:1'", "`lisen`"),
+        ("number = 1\nlisten = 'x:99999'", "`listen`"),
+        ("number = 1\ndata_dir = 5", "`data_dir`"),
+        ("number = 1\n[dial]\nhots-1 = 'x:1'", "`dial.hots-1`"),
+        ("number = 1\n[timetable]\nperiod_s = nan", "`timetable.period_s`"),
+        ("number = 1\n[timetable]\ndeadline_s = 'soon'", "`timetable.deadline_s`"),
+        ("number = 1\n[limits]\nhandshakes = 0", "`limits.handshakes`"),
+        ("number = 1\nlisten = ", "line 2"),
+    ],
+)
+def test_a_malformed_config_names_its_file_and_key(tmp_path, text, named):
+    (path := tmp_path / "node.toml").write_text(f"{text}\n")
+    with pytest.raises(BadInput) as refusal:
+        load_config(path, HostConfig)
+    assert str(path) in str(refusal.value) and named in str(refusal.value)
