@@ -1,6 +1,6 @@
 # Attacks that won, and attacks that lost
 
-The masks held against everything. What leaked was the *totals*, and the settlement's books, and each time it was to
+The masks held against everything. What leaked was the *totals*, and the recovery's running sums, and each time it was to
 the operator alone. [docs/privacy.md](../docs/privacy.md) has the final figures.
 
 ## Writing an attacker that can be believed
@@ -10,7 +10,7 @@ sound protocol. Three things guard against that.
 
 - **Estimators know their own error.** The canaries go through the same arithmetic and their truth is public. An
   estimator falls back on the baseline when it has nothing, and is never told whether the masks are on.
-- **The exact algebra is a graph search.** Every unknown book or will is in two balances with opposite signs, so the sums
+- **The exact algebra is a graph search.** Every unknown running sum or masked input is in two balances with opposite signs, so the sums
   that a coalition can work out are the connected components. No case analysis is needed, and it found leak 2.
 - **Thinned masks.** With masks cut to a few kW, the gain in points for "all but one", on 1,000 homes over 72 intervals:
 
@@ -48,13 +48,13 @@ in its predecessor's total, and went on. Now the hosts tell it, and with `min_ho
 
 ## Won 2: evicted after passing its mass on
 
-Eviction shows a device's secret books, and its missing will is supposed to hide it. But in gathering it passes its whole
-mass to one neighbour, and that open book *is* the will. If every will was lost and the open message was not, the operator
+Eviction shows a device's secret running sums, and its missing masked input is supposed to hide it. But in gathering it passes its whole
+mass to one neighbour, and that open running sum *is* the masked input. If every masked input was lost and the open message was not, the operator
 read it. At 30% loss and 20% churn that exposed 16 of 12,800 crashed homes.
 
-Dropping such a pass would never end on a large lossy fleet. Instead a device now ignores open messages on an edge whose will it
-lacks, and the settlement treats the edge as cut. That gave 0 of the same 12,800. A longer run found what is left: one group
-of six in 48,000 crashes. Asking for a group's open books first, and recovering it if its weights show that it is empty, should
+Dropping such a pass would never end on a large lossy fleet. Instead a device now ignores open messages on an edge whose masked input it
+lacks, and the recovery treats the edge as cut. That gave 0 of the same 12,800. A longer run found what is left: one group
+of six in 48,000 crashes. Asking for a group's open running sums first, and recovering it if its weights show that it is empty, should
 close that. It would add a round trip to most passes of a large fleet, and was not built.
 
 ## Won 3: the only home missing from an interval
@@ -70,9 +70,9 @@ I guessed that narrower ladders would help, but at 200 homes the gain rose when 
 ## Lost
 
 - **Anything on the secret rounds,** even with eleven of twelve neighbours, and averaged over 288 intervals.
-- **A stalled host that wakes late.** It asks before sending its wills, and none arrived late in 26,857 cases. If the *network*
-  holds the wills back instead, one colluding listener reads 39% of that host's homes. That is a known exposure.
-- **Dying between two steps of the settlement.** It exposed nobody to the operator.
+- **A stalled host that wakes late.** It asks before sending its masked inputs, and none arrived late in 26,857 cases. If the *network*
+  holds the masked inputs back instead, one colluding listener reads 39% of that host's homes. That is a known exposure.
+- **Dying between two steps of the recovery.** It exposed nobody to the operator.
 - **Scouting totals against exact ones.** The noise on a total is 235 kW at 3,000 homes.
 
 ## Looked at, with no attack written

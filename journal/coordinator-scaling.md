@@ -14,19 +14,19 @@ differed by up to 30%.
 | `Gone` messages an interval | 6.9 | 0.24 | 31 | 0.25 | 41 | 0.26 |
 | their bytes | 161 | 5 | 658 | 5 | 1,250 | 5 |
 | bytes of `Announce` an interval | 1,327 | 1,327 | 1,051 | 897 | 1,310 | 720 |
-| pulses an interval | 22 | 22 | 36 | 33 | 44 | 39 |
+| heartbeats an interval | 22 | 22 | 36 | 33 | 44 | 39 |
 
 The changes were measured together, so the table does not share the gain out among them.
 
 ## What grew faster than the fleet
 
 **`Gone` went to everyone**, each time that anyone was given up on. Only neighbours wait for a host, so only
-they are told now. By count of messages this was most of the growth: at 10,000 hosts it nearly equalled the pulses.
+they are told now. By count of messages this was most of the growth: at 10,000 hosts it nearly equalled the heartbeats.
 
 **`off_roster` went to everyone.** With 2% away it is 0.6 kB at 10,000 hosts and 37 kB at 400,000. A host now
-gets only its own neighbours, unless the list is short or the pass is on standbys, where it needs all of it to
+gets only its own neighbours, unless the list is short or the pass is on backup neighbours, where it needs all of it to
 draw the graph. The host's check that a roster has `min_homes` then sees only part of the list. It was always a
-check on the coordinator's word, and it is made again on the roll call, before any will is sent.
+check on the coordinator's word, and it is made again on the roll call, before any masked input is sent.
 
 **Catching up was quadratic outright**: a `max` inside a loop over the hosts that were behind. A leader that dies
 between commit and delivery leaves all of them behind. The benchmark does not do that; I found it by reading.
@@ -37,9 +37,9 @@ vote on the clock, and the health file. At 10,000 hosts an idle leader used 13% 
 interval is as much as the clearing. Now a wait looks at one host until that one is done, delivery remembers who may
 be behind, and the vote, the watch and the health file come less often in a larger fleet.
 
-**Pulses are hosts times duration, and duration grows with hosts.** At the default `silence_s`, 10,000 hosts would send
+**Heartbeats are hosts times duration, and duration grows with hosts.** At the default `silence_s`, 10,000 hosts would send
 100,000 a second, at about 55 µs each. I did not run that. The leader now keeps `silence_s` at a millisecond a host or
-more. Both columns above use such a value, set by hand. This turns a collapse into a slowdown and is no cure: pulses are still
+more. Both columns above use such a value, set by hand. This turns a collapse into a slowdown and is no cure: heartbeats are still
 three quarters of the messages, and a host sends more of them at 10,000 than at 1,000. That is the growth that remains.
 
 **A long listening queue wastes handshakes.** Callers give up after 10 s, and 16,384 waiting handshakes are 28 s of
@@ -51,7 +51,7 @@ measured, and it has a cost: 10,000 hosts were all connected in 18 s before, and
 
 ## Suspects that were cleared
 
-- **NumPy's overhead for each host in the settlement.** When gathering, one host in a hundred is asked anything in an
+- **NumPy's overhead for each host in the recovery.** When gathering, one host in a hundred is asked anything in an
   interval. I left it alone.
 - **Taking over** was linear already.
 - **The record's list of who was left out** is quadratic in all, but 0.3 kB of a 1.2 kB record at 10,000 hosts and 10 kB at

@@ -16,7 +16,7 @@ in one profile. Currents round up to 0.1 A. With the cars drawing those rounded 
 **A setpoint must end without us.** A setpoint that is valid for long outlives its bid, and a short one lapses while
 the next interval is being cleared, which may take 240 s. So a command ends 20 s after its bid does, and at each gate
 the agent renews the held setpoint, cut to the new bid. MQTT setpoints are not retained, carry their end, and are
-backed by a last will. Charging profiles carry a duration.
+backed by a last masked input. Charging profiles carry a duration.
 
 **The gate never talks to a device.** Adapters run on their own thread and leave readings in memory. On a running
 cluster with a 4 s period, the home stayed fresh through 14 s of a frozen broker. With all coordinators frozen, both

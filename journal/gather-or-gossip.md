@@ -17,7 +17,7 @@ bits, on every edge and in every column. On the imposed graph of diameter 45 it 
 | smaller masks | one fewer for each bit given up | not tried on the cluster: it spends privacy |
 | gathering along shortest paths | 15 or 16 | exact, so two canaries do, and mask size is free |
 
-Both are weights in one engine (`consensus/open_rounds.py`), with the same books, wills, settlement and certificate. The same
+Both are weights in one engine (`consensus/open_rounds.py`), with the same running sums, masked inputs, recovery and certificate. The same
 commit at 400,000 homes with only the weights changed to gathering sent 15.4 kB a home and cleared in 5.1 to 5.3 s at worst.
 [Performance](../docs/performance.md) has the two side by side at 50,000 homes.
 
@@ -25,7 +25,7 @@ commit at 400,000 homes with only the weights changed to gathering sent 15.4 kB 
 
 Gathering is the default, and `fanout = 4` in a coordinator's `[tuning]` still gives gossip. What is given up: only the reader
 ends with the ratio, not every device. Nothing used that, since devices act on the committed record alone. Privacy rests on the
-secret rounds and is the same for both: a will is safe to show to anyone, so the coordinator may even choose the routes.
+secret rounds and is the same for both: a masked input is safe to show to anyone, so the coordinator may even choose the routes.
 
 Three details mattered.
 - **Routes are found after the roll call**, by the coordinator, in 45 to 55 ms at 400,000 homes. We considered a fixed tree, which costs

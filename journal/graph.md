@@ -2,14 +2,14 @@
 
 ## The problem
 
-One graph has to give few host links, neighbours on other hosts, any mix of host sizes, stability when homes join, standbys, and no say to the operator.
+One graph has to give few host links, neighbours on other hosts, any mix of host sizes, stability when homes join, backup neighbours, and no say to the operator.
 
 ## Options
 
 | option | why not |
 |---|---|
 | a permutation for each link of a host expander | needs equal hosts |
-| consistent hashing of agents | stable, with natural standbys, but every host links to every other: 600 links at 50 agents a host |
+| consistent hashing of agents | stable, with natural backup neighbours, but every host links to every other: 600 links at 50 agents a host |
 | hashing of hosts, then of agents | all of a large host's agents would share the few agents of a tiny one |
 | **rings of agents, host by host, sending one host's length ahead** | chosen |
 

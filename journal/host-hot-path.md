@@ -6,7 +6,7 @@ At 400,000 homes on 32 hosts, a pass moves about 2 GB. These are the bottlenecks
 
 A profile of 100,000 homes in the simulator put `np.add.at`, its index arithmetic and the fancy indexing around it at 9 of 24 s. Two fused loops in C
 (`consensus/_rows.c`, 90 lines) brought the whole profile to 18.5 s. NumPy remains as the fallback and as the reference in the tests. Dividing by one number
-rather than by a column of equal degrees was a one-line gain beside it. With probation, these took a home's CPU from 0.21 to 0.16 ms on the cluster.
+rather than by a column of equal degrees was a one-line gain beside it. With suspicion, these took a home's CPU from 0.21 to 0.16 ms on the cluster.
 
 ## 2. The coordinator's roll call
 
@@ -20,7 +20,7 @@ concluded that memory was the limit. So rounds are now sent in pieces that stay 
 
 It made **no measurable difference to the time a column**: 0.50 s for 21 probes before, and 0.51 s after. The profile afterwards is flat: the interpreter 26%, NumPy 18%,
 the cipher 16%, the kernel 14%, copies 13% and our C 7%. What the cache saved, the extra frames spent, the more so as the fault injector turns each frame into three.
-We kept the pieces, at 500 kB, for another reason: a step is now a few milliseconds on a host of any size, so pulses stay regular and no frame is large.
+We kept the pieces, at 500 kB, for another reason: a step is now a few milliseconds on a host of any size, so heartbeats stay regular and no frame is large.
 
 ## 4. Sending less
 

@@ -89,6 +89,6 @@ directories. Its first 20,000 frames found one fault: a record with a corrupt `l
 raised later when the bitmap was read. `parse_record` now refuses it. Then 1,000,000 frames (seed 0) ran in 52 s and 43 MB
 with no crash or hang; 56,765 passed as messages, 24,092 as records and 14,050 as directories.
 
-The fuzzer's frames are small, and missed a worse one that I found by reading: a valid 10 MB `Answer` that listed
+The fuzzer's frames are small, and missed a worse one that I found by reading: a valid 10 MB `RecoveryReply` that listed
 five million empty arrays took 10 s and 1.7 GB to decode. Lists in messages now have a greatest length, which is
 checked first, and that frame is refused in 0.1 ms.

@@ -30,7 +30,7 @@ fanout 4 and 240 at fanout 6.
 
 `sizes`: 50,000 homes on 32 hosts, gossip at fanout 4. The row in bold is what ships.
 
-| first mask, bits | decay, bits a round | largest will, kW | rounds until every device is within tolerance | until certified | gathering |
+| first mask, bits | decay, bits a round | largest masked input, kW | rounds until every device is within tolerance | until certified | gathering |
 |---|---|---|---|---|---|
 | 0 | 2 | 64 | 15 | 36 | 8 |
 | 30 | 2 | 170 | 18 | 36 | 8 |
@@ -51,10 +51,10 @@ fanout 4 and 240 at fanout 6.
 
 ## Gathering makes the masks' size free
 
-Gossip only ever approaches the total, so it pays for every bit between the mask and the tolerance. Gathering *adds*: each will
+Gossip only ever approaches the total, so it pays for every bit between the mask and the tolerance. Gathering *adds*: each masked input
 travels whole along a shortest path to one reader, and in 64-bit integers every secret meets its negative exactly. The rounds
 are the depth of the graph. In all ten rows above the reader had everything after 8 rounds, with a bound of exactly zero. The
-wills that it adds are the same ones that gossip would have averaged.
+masked inputs that it adds are the same ones that gossip would have averaged.
 
 ## A long graph
 
@@ -83,20 +83,20 @@ bound in brackets, in kW. A pass may have a bound of 40. To its neighbours a hos
 | who falls silent | not settled | settled |
 |---|---|---|
 | nobody | 0.004 (0.09) | 0.004 (0.09) |
-| one home, before its will | 4.5e8 (3.7e9) | 0.010 (0.09) |
+| one home, before its masked input | 4.5e8 (3.7e9) | 0.010 (0.09) |
 | one home, in round 1 | 1.9e8 (1.7e9) | 0.003 (0.08) |
 | one home, in round 20 | 480 (8,400) | 0.002 (0.07) |
 | one home, in round 40 | 0.006 (0.10) | 0.009 (0.10) |
 | 2% of homes, spread over 50 rounds | 1.3e9 (1.1e10) | 0.002 (0.10) |
-| a host, before its wills | 1.8e10 (9.8e10) | 0.003 (0.08) |
+| a host, before its masked inputs | 1.8e10 (9.8e10) | 0.003 (0.08) |
 | a host, in round 1 | 6.8e9 (4.3e10) | 0.003 (0.08) |
 | a host, in round 20 | 9,300 (130,000) | 0.001 (0.08) |
 
 The damage is the size of the masks that are still unmixed, and has nothing to do with the size of the home: one early crash
-invents hundreds of gigawatts. Settlement removes all of it, down to the rounding of a pass with no faults. Without settlement
+invents hundreds of gigawatts. Recovery removes all of it, down to the rounding of a pass with no faults. Without recovery
 the bound still covered the error, so every spoilt pass would have been refused.
 
-Gathering depends on settlement even more. One lost message can strand whole wills, and unsettled it was 8.8e6 kW off with no
+Gathering depends on recovery even more. One lost message can strand whole masked inputs, and unsettled it was 8.8e6 kW off with no
 crash at all. Settled, its error and its bound were exactly zero in all nine cases.
 
 ## The canaries' error is the real error

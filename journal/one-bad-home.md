@@ -14,7 +14,7 @@ detector asked only "is it alive?", and a heartbeat bought time without end.
 | the leader follows who waits for whom, and drops the root | not built. A liar can close a cycle or frame a neighbour, and on long paths everyone is always waiting |
 | **each host limits its own waiting; the leader limits the stragglers** | built |
 
-A host waits for a neighbour its usual patience, plus twice its own working time, plus a term if some host is much larger. Giving up is always safe: in the secret
+A host waits for a neighbour its usual timeout, plus twice its own working time, plus a term if some host is much larger. Giving up is always safe: in the secret
 rounds the edge is void, and in the open rounds the recovery collects what is left on it. In the secret rounds nobody waits before sending, so a host that is too
 slow for most of its receivers is at fault, and is dropped. The leader allows stragglers twice a host's limit, counted from when half have answered.
 
@@ -32,7 +32,7 @@ The last is not named. In the open rounds one wait spreads to every host, so acc
 |---|---|
 | halve the fleet until the liar is found | about 19 passes at 400,000 homes, and each total is a leak |
 | sign every message, so that a lie can be proved | a signature for each edge and round, in every pass, for a rare event |
-| **show the canaries' columns of every book** | built: one more exchange, only after a failure. Columns have independent masks, so nothing private is shown |
+| **show the canaries' columns of every running sum** | built: one more exchange, only after a failure. Columns have independent masks, so nothing private is shown |
 
 Without signatures, a disagreement between two ends of an edge is one word against another. Leaving both out would let a liar keep an honest neighbour out
 for ever. So only that link is dropped, and a host is left out once it is in dispute with two others. Each of the sixteen misdeeds in `hushgrid_testbed/faults/misdeeds.py`
@@ -42,5 +42,5 @@ ends in a fresh interval, with no honest home left out. The spoilers cost one or
 
 - We read the mass only of devices with positive weight. A neighbour can send mass with no weight, and the honest holder would then be blamed for hiding it.
 - A home could claim, in its `Hello`, to have joined pass 1,000 already, which left no numbers for the real passes. A lone claim now counts for at most 40.
-- A home that lied and then showed nothing was left out but not named. Its neighbours' books now stand in for its own.
+- A home that lied and then showed nothing was left out but not named. Its neighbours' running sums now stand in for its own.
 - Leaving a liar out makes a second total that differs by one home, which a small fleet refuses. A proven liar now gives up that protection.

@@ -24,7 +24,7 @@ Probes in all passes of an interval, mean / 99th percentile:
 | far probes evenly spaced, so that no jump lands in a huge gap | 61 / 83 | 54 / 65 | 3.2 to 3.3 s |
 | a grid search over the spacings, on three other fleets | 58 / 78 | 48 / 55 | see [performance](../docs/performance.md) |
 
-The first row's cluster figure is also without the C module and probation; the fourth includes sending in pieces, which gained little.
+The first row's cluster figure is also without the C module and suspicion; the fourth includes sending in pieces, which gained little.
 Lowering the margin from 4 to 3.5 standard deviations saved about one probe in seventy at 50,000 homes, so we kept 4.
 
 ## Wrong guesses

@@ -7,7 +7,7 @@ four edges, in lock-step, and voided any edge that missed the *last* total.
 
 ## What we noticed
 
-Only an edge's final total enters the wills, and the mask that is never taken back is its last one. So more rounds add no secrecy. What
+Only an edge's final total enters the masked inputs, and the mask that is never taken back is its last one. So more rounds add no secrecy. What
 they add is chances to get through. And nothing in these rounds depends on having heard the one before.
 
 | choice | edges void at 1% loss and 1% reordering (calculated) | rows sent by a home |

@@ -17,7 +17,7 @@ The first 100 seeds all passed, which proved little.
 |---|---|---|
 | 1,200 | 19 | shortages sized wrongly on a ramp at the cap; a new leader that did not wait for hosts to redial; homes left out because their neighbours had crashed; gossip too slow under loss |
 | 2,500 | 2 | rings that fell into pairs; a leader's jumped clock |
-| 2,500 more | 2 | pulses that slowed down when patience grew; gossip against the deadline |
+| 2,500 more | 2 | heartbeats that slowed down when timeout grew; gossip against the deadline |
 | 10,000 | 2 | a leader that counted its own pause against restarting hosts |
 | 10,000 more | 1 | too few homes used up all passes in 5 s, while hosts were restarting |
 | 10,000 more | 1 | a host whose homes' neighbours had crashed was taken for cut off, on the strength of one lost edge |
@@ -38,7 +38,7 @@ None was a wrong price, or a lost or forked record. Most of these seeds are now 
 Each patches the product. Two of the first four patched the simulator's own disk and ledger, and so said nothing about the real ones: see [testing the defences](defences.md).
 
 Two lessons. A deposed leader rarely gets as far as appending, so fencing has an aimed test. And a dropped correction was at first caught by only 35 seeds, those in which *every* retry failed, so a rare error in the
-books could have hidden behind retries. Now any gathered pass that is not exact is a finding by itself. In 10,000 seeds there was none.
+running sums could have hidden behind retries. Now any gathered pass that is not exact is a finding by itself. In 10,000 seeds there was none.
 
 ## What it can't find
 

@@ -72,7 +72,7 @@ median and the worst. Crashed homes are counted in or left out, whichever balanc
 
 A lost share is mismatch that nobody will ever correct, so the method settles on a wrong price and cannot tell. Running totals
 cure that, and hushgrid uses them too. They do not cure a crash under masks: the home takes away noise that it still owed or
-held. The repaired method survived churn only without its masks. Wills and settlement are what close that gap.
+held. The repaired method survived churn only without its masks. Masked inputs and recovery are what close that gap.
 
 ## Leakage
 

@@ -26,7 +26,7 @@ from hushgrid.fleet.names import Peer
 from hushgrid.fleet.wiring import Wiring
 from hushgrid.market.bids import Bids
 from hushgrid.market.units import Floats, Index
-from hushgrid.protocol.messages import Message, Pulse, Shares, pack, view
+from hushgrid.protocol.messages import Heartbeat, Message, Shares, pack, view
 from hushgrid.protocol.world import World
 from hushgrid_testbed.faults.injection import Faults, _LossyWire
 from hushgrid_testbed.simulator.machines import Network, Process
@@ -53,8 +53,10 @@ class Devices:
     def __init__(self, fleet: Fleet, wiring: Wiring, bids: Bids, method: Method, crash_round: Floats) -> None:
         self.wiring, self._fleet, self._method, self._crash_round = wiring, fleet, method, crash_round
         self._bids = bids.select(np.isin(bids.agent, wiring.agents))
-        self._row_seat = np.searchsorted(wiring.agents, self._bids.agent)
-        self._device = np.unique(self._row_seat * len(bids.names) + self._bids.device, return_inverse=True)[1]
+        self._row_local_index = np.searchsorted(wiring.agents, self._bids.agent)
+        self._device = np.unique(
+            self._row_local_index * len(bids.names) + self._bids.device, return_inverse=True
+        )[1]
         self.rounds, self.price = 0, np.full(len(wiring.agents), method.first_price)
         self.power_kw, self.demand_kw = self.respond(self.price)
         self._mismatch_kw, self._owed = self.power_kw.copy(), np.zeros((2, len(self.price)))
@@ -66,12 +68,14 @@ class Devices:
 
     def respond(self, price: Floats) -> tuple[Floats, Floats]:
         """Each agent's net power at its own price, and the sum of its devices that consume."""
-        bids, seat = self._bids, self._row_seat
+        bids, local_index = self._bids, self._row_local_index
         span = np.maximum(bids.price_hi - bids.price_lo, 1e-12)
-        share = np.clip((price[seat] - bids.price_lo) / span, 0, 1)
+        share = np.clip((price[local_index] - bids.price_lo) / span, 0, 1)
         rows_kw = bids.p_max_kw - share * (bids.p_max_kw - bids.p_min_kw)
         consuming = (np.bincount(self._device, rows_kw) > 0)[self._device]
-        return np.bincount(seat, rows_kw, len(price)), np.bincount(seat, rows_kw * consuming, len(price))
+        return np.bincount(local_index, rows_kw, len(price)), np.bincount(
+            local_index, rows_kw * consuming, len(price)
+        )
 
     def speak(self, draw: np.random.Generator) -> tuple[np.ndarray, Floats]:
         """The out-edges in use, and every out-edge's price and share of mismatch."""
@@ -79,26 +83,34 @@ class Devices:
         size = np.array([[_PRICE_MASK * bool(method.mask_kw)], [method.mask_kw]]) * method.decay**self.rounds
         noise = size * draw.uniform(-1, 1, self._owed.shape)
         mask, self._owed = noise - self._owed, noise
-        used = self.alive[out.seat]
+        used = self.alive[out.local_index]
         if method.repaired:
             used &= self._crash_round[out.neighbour] > self.rounds
         self._said_price = self.price + mask[0]
-        self._kept_kw = (self._mismatch_kw + mask[1]) / (1 + np.bincount(out.seat, used, len(self.price)))
-        shares_kw = self._kept_kw[out.seat] * used
+        self._kept_kw = (self._mismatch_kw + mask[1]) / (
+            1 + np.bincount(out.local_index, used, len(self.price))
+        )
+        shares_kw = self._kept_kw[out.local_index] * used
         self._sent_kw += shares_kw
         return used, np.column_stack(
-            [self._said_price[out.seat], self._sent_kw if method.repaired else shares_kw]
+            [self._said_price[out.local_index], self._sent_kw if method.repaired else shares_kw]
         )
 
     def update(self, edges: Index, rows: Floats) -> None:
         """End the round, having heard `rows` on the in-edges `edges`, oldest first."""
-        seat, agents, (prices, shares_kw) = self.wiring.into.seat[edges], len(self.price), rows.T
-        arrived_kw = np.bincount(seat, shares_kw, agents)
+        local_index, agents, (prices, shares_kw) = (
+            self.wiring.into.local_index[edges],
+            len(self.price),
+            rows.T,
+        )
+        arrived_kw = np.bincount(local_index, shares_kw, agents)
         if self._method.repaired:
             before_kw, self._heard_kw = self._heard_kw, self._heard_kw.copy()
             self._heard_kw[edges] = shares_kw
-            arrived_kw = np.bincount(self.wiring.into.seat, self._heard_kw - before_kw, agents)
-        mean = (self._said_price + np.bincount(seat, prices, agents)) / (1 + np.bincount(seat, None, agents))
+            arrived_kw = np.bincount(self.wiring.into.local_index, self._heard_kw - before_kw, agents)
+        mean = (self._said_price + np.bincount(local_index, prices, agents)) / (
+            1 + np.bincount(local_index, None, agents)
+        )
         moved = mean + self._method.step * self._mismatch_kw
         self.price = np.clip(moved, self._fleet.price_floor, self._fleet.price_cap)
         before_kw, (self.power_kw, self.demand_kw) = self.power_kw, self.respond(self.price)
@@ -107,7 +119,7 @@ class Devices:
 
 
 class TwoScalarHost:
-    """A `Node`. A pulse that is never lost ends each round on each link, so loss costs it no time."""
+    """A `Node`. A heartbeat that is never lost ends each round on each link, so loss costs it no time."""
 
     def __init__(self, world: World, devices: Devices, faults: Faults, number: int, rounds: int) -> None:
         self.devices, self._world = devices, world
@@ -123,7 +135,7 @@ class TwoScalarHost:
         self._steps = self._play(rounds)
 
     def receive(self, peer: Peer, message: Message) -> None:
-        if isinstance(message, Pulse):
+        if isinstance(message, Heartbeat):
             self._rounds_heard[peer.number] = message.rounds_sent
         elif isinstance(message, Shares):
             edges = view(message.edges, np.int32) + self.devices.wiring.into.links[peer.number].start
@@ -157,7 +169,7 @@ class TwoScalarHost:
             peer, edges = [Peer("host", host)], np.flatnonzero(used[link]).astype(np.int32)
             if len(edges):
                 self._lossy.send(peer, Shares(0, "open", round_number, pack(edges), pack(rows[link][edges])))
-            self._world.send(peer, Pulse(0, round_number + 1))
+            self._world.send(peer, Heartbeat(0, round_number + 1))
 
     def _heard(self, round_number: int) -> tuple[Index, Floats]:
         """Everything that is due, once. A message that was overtaken still counts, a round late."""
@@ -177,7 +189,8 @@ def play(
 ) -> list[TwoScalarHost]:
     """Clear one interval under `faults`' crashes of homes, loss, duplication and reordering.
 
-    `one_host` keeps the graph and seats everyone together, which is the same arithmetic for less work.
+    `one_host` keeps the graph and local indices everyone together, which is the same arithmetic for less
+    work.
     """
     edges, network = draw_edges(fleet), Network(faults.seed)
     victims, moments = faults.victims(1, 0, np.flatnonzero(fleet.homes).astype(np.int32), faults.agent_churn)

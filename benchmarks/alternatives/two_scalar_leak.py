@@ -45,9 +45,9 @@ def overhear_two_scalar(fleet: Fleet, bids: Bids, method: Method) -> Transcript:
 
 
 def overhear_hushgrid(case: Case, bids: Bids) -> Transcript:
-    """The secret rounds and the wills, of a pass that probes the clearing price itself."""
+    """The secret rounds and the masked inputs, of a pass that probes the clearing price itself."""
     run = LockStep(case, bids)
-    columns = (rows[:, 0] / UNITS_PER_KW for rows in (run.first_sent, run.secret_sent, run.wills))
+    columns = (rows[:, 0] / UNITS_PER_KW for rows in (run.first_sent, run.secret_sent, run.masked_inputs))
     return Transcript(draw_edges(run.fleet), *columns)
 
 

@@ -38,7 +38,7 @@ _UNTIL_HEALED_S = 1e9
 class Outcome:
     record: Record
     hosts_left_out: set[str]
-    on_standbys: bool
+    on_backups: bool
 
 
 def drills(campaign: Campaign) -> Iterator[tuple[str, Blow]]:
@@ -69,7 +69,7 @@ def drill(campaign: Campaign, blow: Blow) -> Outcome:
     passes = msgspec.msgpack.decode(journal.load("passes", interval) or b"", type=list[Announce])
     left_out = np.bincount(launcher.host[record.left_out], minlength=launcher.hosts)
     absent = {f"host-{host}" for host in np.flatnonzero(left_out == np.bincount(launcher.host))}
-    return Outcome(record, absent, any(one.standbys for one in passes if one.pass_id == record.pass_id))
+    return Outcome(record, absent, any(one.backups for one in passes if one.pass_id == record.pass_id))
 
 
 def main(folder: Path, homes: int = 50_000, hosts: int = 50, repeats: int = 3) -> int:
@@ -91,7 +91,7 @@ def main(folder: Path, homes: int = 50_000, hosts: int = 50, repeats: int = 3) -
         print(
             f"{name:25} {record.reason or record.status:9} {clearing_s[record.interval]:6.2f} s, "
             f"{record.passes} passes, {len(outcome.hosts_left_out)} hosts left out"
-            + (", on standbys" if outcome.on_standbys else "")
+            + (", on backup neighbours" if outcome.on_backups else "")
         )
     return int(not kept)
 

@@ -10,8 +10,8 @@ A first coordinator is dialled by all hosts at once, waits for a gate that is fa
 anew. A second one replaces it, and clears intervals back to back while 2% of the homes fall silent in each.
 The usual judge checks the answers.
 
-A host that owes an answer sends ten pulses in `silence_s`. Workers take longer the more hosts they carry, so
-`silence_s` grows with the fleet. Pulses are in every figure, and have a line of their own.
+A host that owes an answer sends ten heartbeats in `silence_s`. Workers take longer the more hosts they carry,
+so `silence_s` grows with the fleet. Heartbeats are in every figure, and have a line of their own.
 """
 
 import argparse

@@ -101,9 +101,9 @@ class Street:
 
 
 def fresh_setpoints(interval: int, price: float, bids: Bids, row_kw: Floats) -> Setpoints:
-    devices, seat = np.unique(bids.agent * len(bids.names) + bids.device, return_inverse=True)
+    devices, local_index = np.unique(bids.agent * len(bids.names) + bids.device, return_inverse=True)
     agent, device = np.divmod(devices, len(bids.names))
-    power_kw, zeros = np.bincount(seat, row_kw), np.zeros(len(devices))
+    power_kw, zeros = np.bincount(local_index, row_kw), np.zeros(len(devices))
     return Setpoints(
         interval, None, price, bids.names, agent, device, power_kw, zeros.astype(np.int32), zeros > 0, zeros
     )

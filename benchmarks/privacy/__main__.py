@@ -117,9 +117,15 @@ STUDIES = {
         promised=False,
     ),
     "delayed": Study(
-        "A host's wills are held up in the network until it has been evicted",
+        "A host's masked inputs are held up in the network until it has been evicted",
         Rehearsal(
-            3000, 4, 12, 4, LOSSY, plot=plots.wills_delayed, effort=Effort(classes=(plots.WILL_DELAYED,))
+            3000,
+            4,
+            12,
+            4,
+            LOSSY,
+            plot=plots.masked_inputs_delayed,
+            effort=Effort(classes=(plots.MASKED_INPUT_DELAYED,)),
         ),
         fleets=10,
         promised=False,

@@ -83,7 +83,7 @@ def sizes() -> Table:
     yield (
         "first mask, bits",
         "decay, bits",
-        "largest will, kW",
+        "largest masked input, kW",
         "gossip: real column",
         "certificate",
         "gather",
@@ -94,9 +94,16 @@ def sizes() -> Table:
         run = LockStep(replace(case, fanout=0, canaries=2))
         while run.rounds <= run.roll.depth.max() and np.count_nonzero(run.open.mass[:, -1]) > 1:
             run.step()
-        will_kw = np.abs(run.wills[:, 0]).max() / UNITS_PER_KW
+        masked_input_kw = np.abs(run.masked_inputs[:, 0]).max() / UNITS_PER_KW
         gathered = f"{run.rounds} (bound {run.totals()[0].bound_kw:g} kW)"
-        yield bits, decay, f"{will_kw:.1e}", descend(case, every=1)[1], certified_after(case)[1], gathered
+        yield (
+            bits,
+            decay,
+            f"{masked_input_kw:.1e}",
+            descend(case, every=1)[1],
+            certified_after(case)[1],
+            gathered,
+        )
 
 
 def budget() -> Table:
@@ -139,24 +146,24 @@ def passes() -> Table:
 
 
 def crashes() -> Table:
-    """Faults strike in the open rounds, as (round, agents, whether their wills were out)."""
+    """Faults strike in the open rounds, as (round, agents, whether their masked inputs were out)."""
     yield "fault", "open rounds", "error unsettled, kW", "its bound", "error settled, kW", "its bound"
     homes = np.random.default_rng(0).permutation(LARGE)
     host = np.flatnonzero(LockStep(Case(LARGE, 32)).fleet.host == 5)
     faults = {
         "none": [],
-        "one home, before its will": [(0, homes[:1], False)],
+        "one home, before its masked input": [(0, homes[:1], False)],
         **{f"one home, in round {at}": [(at, homes[:1], True)] for at in (1, 20, 40)},
         "2% of homes, evenly": [(at, part, at > 0) for at, part in enumerate(np.split(homes[:1000], 50))],
-        "a host, before its wills": [(0, host, False)],
+        "a host, before its masked inputs": [(0, host, False)],
         **{f"a host, in round {at}": [(at, host, True)] for at in (1, 20)},
     }
     for (name, strikes), (fanout, rounds) in itertools.product(faults.items(), ((4, 60), (0, 11))):
         run = LockStep(Case(LARGE, 32, fanout, loss=0.01, canaries=16 if fanout else 2))
         for round_number in range(rounds):
-            for at, agents, willed in strikes:
+            for at, agents, has_input in strikes:
                 if at * rounds // 60 + (at > 0 and not fanout) == round_number:
-                    run.crash(agents, willed)
+                    run.crash(agents, has_input)
             run.step()
         readings = [run.totals(settled) for settled in (False, True)]
         cells = [f"{kw:.1e}" for totals, errors_kw in readings for kw in (abs(errors_kw[0]), totals.bound_kw)]
@@ -181,7 +188,7 @@ def canaries(passes: int = 400, probes: int = 64) -> Table:
             run = LockStep(Case(240, 32, loss=0.01, probes=probes, seed=seed))
             moments = run.draw.integers(rounds // 2, size=math.ceil(crashing * run.case.homes / 1000))
             for round_number in range(rounds):
-                run.crash(np.flatnonzero(moments == round_number), leaving_wills=round_number > 0)
+                run.crash(np.flatnonzero(moments == round_number), leaving_masked_inputs=round_number > 0)
                 run.step()
             totals, errors_kw = run.totals(settled)
             ratios.append(np.abs(errors_kw) * FACTOR / totals.bound_kw)

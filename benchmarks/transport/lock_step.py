@@ -1,8 +1,8 @@
 """One pass of the real `consensus` code in lock-step, with no messages and no clock, so that it is cheap.
 
 The graph is drawn for the fleet's real hosts. Then all agents are seated on one host, where an edge has the
-same position at both ends and a round is a few array operations. The books can be settled and certified
-after any round without disturbing them, so one pass shows the whole course of its error.
+same position at both ends and a round is a few array operations. The running sums can be settled and
+certified after any round without disturbing them, so one pass shows the whole course of its error.
 """
 
 from collections.abc import Sequence
@@ -14,7 +14,7 @@ from hushgrid.consensus.certificate import Columns, Totals, certify
 from hushgrid.consensus.inputs import inputs
 from hushgrid.consensus.masks import DECAY_BITS, FIRST_MASK_BITS, KEY_BYTES, SECRET_ROUNDS, Masks
 from hushgrid.consensus.open_rounds import Gather, Gossip, OpenRounds
-from hushgrid.consensus.recovery import Fact, Reports, Settlement
+from hushgrid.consensus.recovery import Fact, Recovery, Reports
 from hushgrid.consensus.roll_call import call_roll
 from hushgrid.consensus.secret_rounds import SecretRounds
 from hushgrid.fleet.fleet import Fleet
@@ -99,7 +99,10 @@ class LockStep:
                 self.first_sent = totals
         self.roll = roll = call_roll(self._graph, self.alive, secret.heard.round, self._pass_id)
         self.wills, self.secret_sent = secret.close(roll.counted, roll.counted)
-        self._secret_books = {Fact.SECRET_SENT: self.secret_sent, Fact.SECRET_HEARD: secret.heard.total}
+        self._secret_running_sums = {
+            Fact.SECRET_SENT: self.secret_sent,
+            Fact.SECRET_HEARD: secret.heard.total,
+        }
         self.alive = roll.present.copy()
         self._will_held = np.zeros(len(self._graph), np.bool_)
         self._will_held[self._arriving(roll.counted >= 0)] = True
@@ -126,26 +129,30 @@ class LockStep:
 
     def totals(self, settled: bool = True) -> tuple[Totals, Floats]:
         """What the coordinator would certify now, and the true error at each probe."""
-        settlement = self._settle()
-        read, correction = settlement.sums()
-        counted = np.flatnonzero(settlement.participants if settled else self.roll.present).astype(np.int32)
+        recovery = self._settle()
+        read, correction = recovery.sums()
+        counted = np.flatnonzero(recovery.participants if settled else self.roll.present).astype(np.int32)
         totals = certify(self._columns, self._pass_id, counted, read, correction * settled)
         truth_kw = self.inputs[counted, : self.case.probes].sum(axis=0) / UNITS_PER_KW
         return totals, totals.at_probes_kw - truth_kw
 
-    def _settle(self) -> Settlement:
+    def _settle(self) -> Recovery:
         graph, rounds = self._graph, self.open
         sending, hearing = self.alive[graph.src], self.alive[graph.dst]
         sent, heard = np.where(sending, rounds.changed, -1), np.where(hearing, rounds.heard.round, -1)
         weight = rounds.mass[:, -1].astype(np.float32)
         reports = Reports(self.alive, weight, sent, heard, self._will_held & hearing)
-        settlement = Settlement(graph, self.roll, reports, self._columns, gossip=self.case.fanout > 0)
-        books = {Fact.MASS: rounds.mass, Fact.OPEN_SENT: rounds.sent, Fact.OPEN_HEARD: rounds.heard.total}
-        books |= self._secret_books
-        for fact, about in settlement.questions().items():
-            rows = self.wills[graph.src[about]] if fact is Fact.WILL else books[fact][about]
-            settlement.hand_in(fact, about, rows)
-        return settlement
+        recovery = Recovery(graph, self.roll, reports, self._columns, gossip=self.case.fanout > 0)
+        running_sums = {
+            Fact.MASS: rounds.mass,
+            Fact.OPEN_SENT: rounds.sent,
+            Fact.OPEN_HEARD: rounds.heard.total,
+        }
+        running_sums |= self._secret_running_sums
+        for fact, about in recovery.questions().items():
+            rows = self.wills[graph.src[about]] if fact is Fact.MASKED_INPUT else running_sums[fact][about]
+            recovery.hand_in(fact, about, rows)
+        return recovery
 
     def _arriving(self, sending: Flags) -> Index:
         if not self.alive.all():

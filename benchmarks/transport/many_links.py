@@ -22,7 +22,7 @@ import uvloop
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.identity import Identity
 from hushgrid.fleet.names import Peer
-from hushgrid.protocol.messages import Pulse
+from hushgrid.protocol.messages import Heartbeat
 from hushgrid.services.host.config import HostConfig
 from hushgrid.system.process import tune_process
 from hushgrid.transport.config import NodeConfig, load_config
@@ -56,13 +56,13 @@ class Hub:
             self.report("a message each way", ROUNDS)
             os.kill(os.getpid(), signal.SIGTERM)
         elif self.heard % self.hosts == 0:
-            self.world.send(self.up, Pulse(1, 1))
+            self.world.send(self.up, Heartbeat(1, 1))
 
     def poll(self):
         if self.heard is None and len(self.up) == self.hosts:
             self.report("connecting", 1)
             self.heard = 0
-            self.world.send(self.up, Pulse(1, 1))
+            self.world.send(self.up, Heartbeat(1, 1))
         return 1.0
 
     def report(self, what, repeats):

@@ -48,7 +48,7 @@ class Supervisor:
         self._lock = self._disk.lock()
         self._status = Status(number=config.number, peer_urls=config.peer_urls, state="starting")
         self._etcd: subprocess.Popen[bytes] | None = None
-        self._patience_s = _PATIENCE_S
+        self._timeout_s = _PATIENCE_S
         self._unheard: dict[int, str] = {}
         self._said = ""
         self._life: Path | None = None
@@ -88,7 +88,7 @@ class Supervisor:
                 return self._found(invitee, life, [one for one in (me, *others) if one])
             if rules.stuck(me, others):
                 self._say("the newest records may be only on damaged disks; see the runbook, under 'Damage'")
-                if self._out_of_patience(began_at):
+                if self._timed_out(began_at):
                     self._status = replace(me, damage=None)
                     raise Unavailable("trying this disk again, in case the fault lay elsewhere")
             if self._unheard:
@@ -169,7 +169,7 @@ class Supervisor:
     def _verify_founding(self, members: Sequence[Status]) -> None:
         began_at = time.monotonic()
         while not self._has_quorum():
-            if self._exited() or self._out_of_patience(began_at):
+            if self._exited() or self._timed_out(began_at):
                 raise Unavailable("etcd can't start from this disk; see its messages above")
             time.sleep(_LOOK_EVERY_S)
         # A log that ends before this member's own admission leaves it with etcd's default peer URL.
@@ -205,7 +205,7 @@ class Supervisor:
                 raise Unavailable("the other members have both restarted")
             elif not rules.adrift(me, others):
                 hopeful_at = time.monotonic()
-            elif self._out_of_patience(hopeful_at):
+            elif self._timed_out(hopeful_at):
                 raise Unavailable("all members are up, but find no quorum; are their peer ports open?")
             time.sleep(_LOOK_EVERY_S)
         raise Unavailable("etcd exited")
@@ -220,7 +220,7 @@ class Supervisor:
             self._life = folder
             self._verified = True
         self._status = replace(self._status, state="serving", failures=0)
-        self._patience_s = _PATIENCE_S
+        self._timeout_s = _PATIENCE_S
         self._say("caught up, and serving")
 
     def _walk_own_replica(self, folder: Path) -> Iterator[Record]:
@@ -272,10 +272,10 @@ class Supervisor:
                 self._found_damage("etcd crashed on it")
             self._etcd = None
 
-    def _out_of_patience(self, since: float) -> bool:
-        if time.monotonic() - since < self._patience_s:
+    def _timed_out(self, since: float) -> bool:
+        if time.monotonic() - since < self._timeout_s:
             return False
-        self._patience_s = min(2 * self._patience_s, _MAX_PATIENCE_S)
+        self._timeout_s = min(2 * self._timeout_s, _MAX_PATIENCE_S)
         return True
 
     def _exited(self) -> bool:

@@ -12,8 +12,8 @@ from hypothesis import strategies as st
 from hushgrid.consensus.certificate import Columns, Totals, canaries, certify
 from hushgrid.consensus.masks import SECRET_ROUNDS, Masks
 from hushgrid.consensus.open_rounds import Gather, Gossip, OpenRounds, gossip_rounds
-from hushgrid.consensus.recovery import Fact, Reports, Settlement
-from hushgrid.consensus.recovery_reply import Testimony
+from hushgrid.consensus.recovery import Fact, Recovery, Reports
+from hushgrid.consensus.recovery_reply import RecoveryReplies
 from hushgrid.consensus.roll_call import Roll, call_roll
 from hushgrid.consensus.secret_rounds import SecretRounds
 from hushgrid.fleet.graph import Edges, draw_edges
@@ -102,7 +102,7 @@ class Pass:
             self.open.hear(round_number, edges, self.open.sent[edges])
         self.crash(crashes)
 
-    def recover(self, crashes: Mapping[int, int] = {}) -> Settlement:
+    def recover(self, crashes: Mapping[int, int] = {}) -> Recovery:
         """`crashes` gives the step before which an agent crashes."""
         recovery = self.coordinator()
         devices = self.devices()
@@ -122,11 +122,11 @@ class Pass:
         self.recovery = recovery
         return recovery
 
-    def coordinator(self) -> Settlement:
+    def coordinator(self) -> Recovery:
         """The coordinator's side of the recovery."""
-        return Settlement(self.graph, self.roll, self._reports(), self.columns, gossip=self._fanout > 0)
+        return Recovery(self.graph, self.roll, self._reports(), self.columns, gossip=self._fanout > 0)
 
-    def devices(self) -> Testimony:
+    def devices(self) -> RecoveryReplies:
         """The devices' side of the recovery."""
         facts = {
             Fact.MASS: self.open.mass,
@@ -134,9 +134,9 @@ class Pass:
             Fact.SECRET_SENT: self.secret_sent,
             Fact.OPEN_HEARD: self.open.heard.total,
             Fact.SECRET_HEARD: self.secret.heard.total,
-            Fact.WILL: self.masked_inputs[self.graph.src] * self._held[:, None],
+            Fact.MASKED_INPUT: self.masked_inputs[self.graph.src] * self._held[:, None],
         }
-        return Testimony(self.wiring, facts, (self.counted, self.counted))
+        return RecoveryReplies(self.wiring, facts, (self.counted, self.counted))
 
     def certify(self) -> Totals:
         participants = np.flatnonzero(self.recovery.participants)
@@ -158,7 +158,7 @@ class Pass:
             weight=(self.open.mass[:, -1] * self.alive).astype(np.float32),
             sent=np.where(sender_alive, self.open.changed, -1),
             heard=np.where(receiver_alive, self.open.heard.round, -1),
-            wills=self._held & receiver_alive,
+            masked_inputs=self._held & receiver_alive,
         )
 
 

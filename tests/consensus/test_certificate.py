@@ -99,7 +99,7 @@ def test_gossip_that_runs_to_its_end_is_certified(crashes):
     assert error_kw(run, totals) <= totals.bound_kw < balance_tolerance_kw(demand_kw=2.5 * AGENTS) / 2
 
 
-@pytest.mark.parametrize("fact", [Fact.OPEN_SENT, Fact.OPEN_HEARD, Fact.WILL])
+@pytest.mark.parametrize("fact", [Fact.OPEN_SENT, Fact.OPEN_HEARD, Fact.MASKED_INPUT])
 def test_a_running_sum_that_is_counted_twice_fails_the_certificate(fact):
     run = finished(fanout=GOSSIP, crashes=[3])
     edge = np.array([min(run.handed_in[fact])], np.int32)

@@ -74,7 +74,7 @@ def test_mass_that_lost_messages_left_on_edges_is_collected():
 def test_a_silent_agent_is_recovered_from_its_masked_input_and_stays_in(agent):
     run = ready_to_recover(agents=8, crash_after=[agent])
     assert run.recover().participants.all()
-    assert run.graph.src[list(run.handed_in[Fact.WILL])].tolist() == [agent]
+    assert run.graph.src[list(run.handed_in[Fact.MASKED_INPUT])].tolist() == [agent]
     assert not secrets_shown(run)
     assert_exact(run)
 
@@ -117,10 +117,10 @@ def test_an_agent_that_dies_before_it_answers_extends_the_recovery():
 def test_a_masked_input_that_was_handed_in_still_counts_when_its_holder_falls_silent():
     run = in_a_ring(crash_after=[3])
     recovery = run.coordinator()
-    edge = recovery.questions()[Fact.WILL]
-    recovery.hand_in(Fact.WILL, edge, run.masked_inputs[[3]])
+    edge = recovery.questions()[Fact.MASKED_INPUT]
+    recovery.hand_in(Fact.MASKED_INPUT, edge, run.masked_inputs[[3]])
     recovery.unanswered(Fact.OPEN_HEARD, edge)
-    assert recovery.questions()[Fact.WILL].tolist() == [4]  # the holder's own
+    assert recovery.questions()[Fact.MASKED_INPUT].tolist() == [4]  # the holder's own
     assert recovery.participants.all()
 
 
@@ -158,7 +158,7 @@ def test_nothing_is_asked_for_twice(story):
 def test_no_agent_has_both_its_masked_input_and_all_its_secret_running_sums_shown(story):
     run = told(story)
     masked_input_shown = run.recovery.participants
-    masked_input_shown[run.graph.src[list(run.handed_in[Fact.WILL])]] = True
+    masked_input_shown[run.graph.src[list(run.handed_in[Fact.MASKED_INPUT])]] = True
     for agent in np.flatnonzero(masked_input_shown):
         edges = run.edges_of(agent)
         assert set(edges[run.counted[edges]]) - secrets_shown(run)
@@ -185,7 +185,7 @@ class TestDevices:
 
     @pytest.mark.parametrize(("fact", "neighbour"), [(Fact.SECRET_SENT, 4), (Fact.SECRET_HEARD, 3)])
     def test_a_secret_running_sum_is_shown_only_for_an_evicted_neighbour(self, fact, neighbour):
-        with pytest.raises(Improper, match="secret_books_of_a_live_neighbour"):
+        with pytest.raises(Improper, match="secret_running_sums_of_a_live_neighbour"):
             self.gives(fact, 3, evicted=[7])
         assert self.gives(fact, 3, evicted=[neighbour], step=1)
 
@@ -199,12 +199,12 @@ class TestDevices:
         assert not self.gives(Fact.SECRET_SENT, 3, evicted=[4])
 
     def test_the_masked_input_of_an_evicted_neighbour_is_withheld(self):
-        with pytest.raises(Improper, match="will_of_an_evicted_neighbour"):
-            self.gives(Fact.WILL, 3, evicted=[3])
+        with pytest.raises(Improper, match="masked_input_of_an_evicted_neighbour"):
+            self.gives(Fact.MASKED_INPUT, 3, evicted=[3])
 
     def test_a_recovery_does_not_start_again(self):
         assert self.gives(Fact.MASS, 3, step=1)
-        with pytest.raises(Improper, match="restarted_settlement"):
+        with pytest.raises(Improper, match="restarted_recovery"):
             self.gives(Fact.MASS, 4, step=0)
 
     @pytest.mark.parametrize("edge", [-1, 8])

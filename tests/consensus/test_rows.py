@@ -18,11 +18,11 @@ def both_ways(monkeypatch, call):
 
 def test_enter_is_the_same_in_c_even_off_the_wire(monkeypatch):
     def call(draw):
-        book, mass = table(draw, 50), table(draw, 9)
+        running_sum, mass = table(draw, 50), table(draw, 9)
         unaligned = np.frombuffer(b"x" + table(draw, 20).tobytes(), np.int64, offset=1).reshape(20, 7)
         edges = draw.permutation(50)[:20].astype(np.int32)
-        rows.enter(book, edges, unaligned, mass, draw.integers(0, 9, 20, np.int32))
-        return book, mass
+        rows.enter(running_sum, edges, unaligned, mass, draw.integers(0, 9, 20, np.int32))
+        return running_sum, mass
 
     both_ways(monkeypatch, call)
 
@@ -37,8 +37,10 @@ def test_charge_is_the_same_in_c(monkeypatch, first):
     both_ways(monkeypatch, call)
 
 
-@pytest.mark.parametrize(("edge", "seat", "count"), [(5, 0, 1), (-1, 0, 1), (0, 2, 1), (0, 0, 2)])
-def test_c_refuses_to_step_outside_an_array(edge, seat, count):
+@pytest.mark.parametrize(("edge", "local_index", "count"), [(5, 0, 1), (-1, 0, 1), (0, 2, 1), (0, 0, 2)])
+def test_c_refuses_to_step_outside_an_array(edge, local_index, count):
     draw = np.random.default_rng(1)
     with pytest.raises(ValueError, match="outside"):
-        rows.enter(table(draw, 5), np.int32([edge]), table(draw, count), table(draw, 2), np.int32([seat]))
+        rows.enter(
+            table(draw, 5), np.int32([edge]), table(draw, count), table(draw, 2), np.int32([local_index])
+        )

@@ -25,7 +25,7 @@ def framed(frame: bytes) -> bytes:
 
 def ammunition(kind: str) -> bytes:
     if kind == "tiny":
-        return framed(m.encode(m.Pulse(0, 0))) * 10_000
+        return framed(m.encode(m.Heartbeat(0, 0))) * 10_000
     if kind == "huge":
         return framed(m.encode(m.Shares(0, "secret", 0, memoryview(b""), memoryview(bytes(60 << 20)))))
     if kind == "rubbish":

@@ -9,8 +9,8 @@ from tests.findings.simulated import LEADER, outcomes, sending_through, steady
 from tests.protocol.simulated.support import cluster_for
 
 HOST = Peer("host", 0)
-TO_THE_HOST = ["Summon", "Announce", "RollCall", "Ask", "Propose", "Commit"]
-TO_THE_LEADER = ["Hello", "Present", "Report", "Answer", "Dispatch", "Acted"]
+TO_THE_HOST = ["Summon", "Announce", "RollCall", "RecoveryRequest", "Propose", "Commit"]
+TO_THE_LEADER = ["Hello", "Present", "Report", "RecoveryReply", "Dispatch", "Acted"]
 
 
 @pytest.mark.parametrize("times", [1, 3])

@@ -44,7 +44,7 @@ def test_a_home_that_sends_heartbeats_and_never_answers(withheld):
         if isinstance(message, withheld):
             return
         world.send([peer], message)
-        if peer == LEADER and type(message).__name__ in ("Pulse", "Progress"):
+        if peer == LEADER and type(message).__name__ in ("Heartbeat", "Progress"):
             heartbeats.append(message)
             if len(heartbeats) == 1 or heartbeats[-2].pass_id != message.pass_id:
                 beat(world, message.pass_id)

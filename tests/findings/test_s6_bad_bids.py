@@ -5,7 +5,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from hushgrid.services.host.file_gateway import DropFolder
+from hushgrid.services.host.file_gateway import FileGateway
 from tests.findings.enrolled import BID_HEADER, Enrolled, hushgrid
 from tests.support import eventually, free_port
 
@@ -13,7 +13,7 @@ _AGENTS = np.array([4, 7, 8], np.int32)
 
 
 def _assert_left_out(folder, left_out, said):
-    bids = DropFolder(folder).bids(3, _AGENTS)
+    bids = FileGateway(folder).bids(3, _AGENTS)
     assert bids.unsound_agents().tolist() == left_out
     assert bids.p_max_kw[bids.agent != 7].tolist() == [1, 3]
     (problem,) = (folder / "problems.txt").read_text().splitlines()

@@ -48,7 +48,7 @@ def test_a_record_from_a_later_release_says_to_upgrade():
         parse_record(msgspec.msgpack.encode([99, *range(60)]))
 
 
-@pytest.mark.parametrize("frame", [["Pulse", 1, 2], [99, ["Pulse", 1, 2]]], ids=["first", "later"])
+@pytest.mark.parametrize("frame", [["Heartbeat", 1, 2], [99, ["Heartbeat", 1, 2]]], ids=["first", "later"])
 def test_a_message_of_another_version_is_told_from_rubbish(frame):
     with pytest.raises(m.Malformed, match="version"):
         m.decode(msgspec.msgpack.encode(frame))

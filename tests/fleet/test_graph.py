@@ -42,7 +42,7 @@ def test_joining_or_leaving_moves_only_that_agents_edges():
     assert pairs(draw_edges(left)) == pairs(draw_edges(before))
 
 
-def test_standbys_replace_only_the_absent():
+def test_backup_neighbours_replace_only_the_absent():
     fleet = fleet_of([30] * 9)
     usual, standing_in = draw_edges(fleet), draw_edges(fleet, [0, 1, 2])
     assert pairs(usual.take((usual.src >= 90) & (usual.dst >= 90))) <= pairs(standing_in)
@@ -51,7 +51,7 @@ def test_standbys_replace_only_the_absent():
 
 
 @pytest.mark.parametrize("sizes", [[30] * 3, [1, 12, 2, 2, 16], [6, 6], [9, 3]])
-def test_standbys_join_up_whichever_host_is_left(sizes):
+def test_backup_neighbours_join_up_whichever_host_is_left(sizes):
     for left in range(len(sizes)):
         edges = draw_edges(fleet_of(sizes), [host for host in range(len(sizes)) if host != left])
         assert len(edges.src) == LAYERS * sizes[left] * (sizes[left] > 1)
@@ -71,4 +71,4 @@ def test_hosts_and_the_coordinator_number_edges_alike():
     for host in range(4):
         wiring = Wiring(fleet, edges, host)
         assert np.array_equal(wiring.out.neighbour, graph.dst[graph.out_of_host.of(host)])
-        assert np.array_equal(wiring.agents[wiring.into.seat], graph.dst[graph.into_host.of(host)])
+        assert np.array_equal(wiring.agents[wiring.into.local_index], graph.dst[graph.into_host.of(host)])

@@ -6,7 +6,7 @@ import pyarrow.parquet
 import pytest
 
 from hushgrid.market.setpoints import Setpoints
-from hushgrid.services.host.file_gateway import DropFolder
+from hushgrid.services.host.file_gateway import FileGateway
 
 AGENTS = np.array([4, 7], np.int32)
 HEADER = "agent,device,p_max_kw,p_min_kw,price_lo,price_hi"
@@ -19,7 +19,7 @@ def test_the_intervals_rows_are_read(tmp_path, parquet):
     if parquet:
         pyarrow.parquet.write_table(pyarrow.csv.read_csv(path), tmp_path / "bids.parquet")
         path.unlink()
-    bids = DropFolder(tmp_path).bids(3, AGENTS)
+    bids = FileGateway(tmp_path).bids(3, AGENTS)
     assert bids.agent.tolist() == [7, 4] and [bids.names[at] for at in bids.device] == ["battery", "base"]
     assert bids.power_kw(30).tolist() == [2.5, 0.8]
     assert not (tmp_path / "problems.txt").exists()
@@ -38,7 +38,7 @@ def test_the_intervals_rows_are_read(tmp_path, parquet):
     ],
 )
 def test_a_bad_row_is_named_until_it_is_fixed(tmp_path, row, left_out, said):
-    folder, good = DropFolder(tmp_path), f"{HEADER}\n4,base,1,1,0,0\n"
+    folder, good = FileGateway(tmp_path), f"{HEADER}\n4,base,1,1,0,0\n"
     (tmp_path / "bids.csv").write_text(f"{good}{row}\n")
     assert folder.bids(0, AGENTS).unsound_agents().tolist() == left_out
     assert f"bids.csv {said}" in (tmp_path / "problems.txt").read_text()
@@ -58,14 +58,14 @@ def test_a_bad_row_is_named_until_it_is_fixed(tmp_path, row, left_out, said):
 )
 def test_without_a_usable_file_nobody_bids_zero(tmp_path, name, text, said):
     (tmp_path / name).write_text(text)
-    assert DropFolder(tmp_path).bids(1, AGENTS).unsound_agents().tolist() == [4, 7]
+    assert FileGateway(tmp_path).bids(1, AGENTS).unsound_agents().tolist() == [4, 7]
     assert said in (tmp_path / "problems.txt").read_text()
 
 
 def test_setpoints_are_written_out(tmp_path):
     device, stale_for = np.array([1, 0], np.int32), np.array([0, 2], np.int32)
     columns = AGENTS, device, np.array([0.1, -2.5]), stale_for, np.array([False, True]), np.zeros(2)
-    DropFolder(tmp_path).act(Setpoints(3, "ab", 41.5, ("heat, pump", "ev"), *columns))
+    FileGateway(tmp_path).act(Setpoints(3, "ab", 41.5, ("heat, pump", "ev"), *columns))
     assert list(csv.reader((tmp_path / "setpoints.csv").read_text().splitlines())) == [
         ["interval", "agent", "device", "setpoint_kw", "stale_for", "expired", "price", "hash"],
         ["3", "4", "ev", "0.1", "0", "0", "41.5", "ab"],

@@ -15,7 +15,7 @@ from hushgrid.devices.adapters.settings import MqttConfig
 from hushgrid.devices.household import Household
 from hushgrid.devices.models.prices import PriceMemory
 from hushgrid.fleet.names import Peer
-from hushgrid.protocol.messages import Pulse, Shares, encode
+from hushgrid.protocol.messages import Heartbeat, Shares, encode
 from hushgrid.services.home.config import load_home
 from hushgrid.services.home.status import HomeStatus, describe
 from hushgrid.services.home.traffic import CountingWorld
@@ -101,7 +101,7 @@ def test_the_owner_and_home_assistant_see_problems_and_what_left(load):
     world.send(
         iter([Peer("host", 1), Peer("host", 2), own]), Shares(1, "open", 1, memoryview(b""), memoryview(b"1"))
     )
-    world.send([Peer("coordinator", 0)], Pulse(1, 1))
+    world.send([Peer("coordinator", 0)], Heartbeat(1, 1))
     world.close_interval()
     home.bids(0, AGENT)
     status = HomeStatus(home.status(), world.traffic, None)

@@ -5,7 +5,7 @@ import pytest
 
 from hushgrid.market.bids import Bids, Row
 from hushgrid.services.host.journal import FileJournal
-from hushgrid.services.host.store import Keeper
+from hushgrid.services.host.store import Store
 
 
 def bids_of(*rows_kw):
@@ -32,7 +32,7 @@ def test_a_rating_limits_net_power_either_way(rows_kw, unsound):
 def test_the_verdict_is_fixed_when_the_bid_is_frozen(tmp_path, first_kw, later_kw, unsound):
     equipment = mock.Mock(**{"bids.return_value": bids_of((5, 0))})
     membership = mock.Mock(**{"fleet.limits": (-10, 100)})
-    keeper = Keeper(FileJournal(tmp_path, None), equipment, mock.Mock(), membership, 12)
+    store = Store(FileJournal(tmp_path, None), equipment, mock.Mock(), membership, 12)
     for rating_kw in (first_kw, later_kw):
         membership.fleet.rating_kw = np.full(2, rating_kw)
-        assert keeper.freeze(0, np.array([1], np.int32))[1].tolist() == unsound
+        assert store.freeze(0, np.array([1], np.int32))[1].tolist() == unsound

@@ -7,7 +7,7 @@ from pathlib import Path
 from hushgrid.protocol.world import Membership, Node, World
 from hushgrid.services.host.config import HostConfig
 from hushgrid.services.host.equipment import Equipment
-from hushgrid.services.host.file_gateway import DropFolder
+from hushgrid.services.host.file_gateway import FileGateway
 from hushgrid.services.host.host import Host
 from hushgrid.services.host.journal import FileJournal
 from hushgrid.services.host.service import serve
@@ -37,7 +37,7 @@ def main(arguments: argparse.Namespace) -> int:
 
 def _equipment(config: HostConfig, membership: Membership) -> Equipment:
     if config.bids is not None and config.equipment is None:
-        return DropFolder(config.bids, lambda: membership.fleet.rating_kw)
+        return FileGateway(config.bids, lambda: membership.fleet.rating_kw)
     if config.bids is not None or config.equipment is None:
         raise BadInput(f'{config.source}: set one of `bids` = "folder" and `equipment` = "module:factory"')
     try:

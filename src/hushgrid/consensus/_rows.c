@@ -34,10 +34,10 @@ static PyObject *finish(int sound, Py_buffer *buffers, int count) {
     Py_RETURN_NONE;
 }
 
-VECTORISED static void enter_loop(Py_ssize_t count, Py_ssize_t width, cell *restrict book, const place *edge,
-                                  const cell *restrict totals, cell *restrict mass, const place *seat) {
+VECTORISED static void enter_loop(Py_ssize_t count, Py_ssize_t width, cell *restrict running_sum, const place *edge,
+                                  const cell *restrict totals, cell *restrict mass, const place *local_index) {
     for (Py_ssize_t i = 0; i < count; i++, totals += width) {
-        cell *held = book + edge[i] * width, *own = mass + seat[i] * width;
+        cell *held = running_sum + edge[i] * width, *own = mass + local_index[i] * width;
         for (Py_ssize_t c = 0; c < width; c++) {
             own[c] += totals[c] - held[c];
             held[c] = totals[c];
@@ -47,7 +47,7 @@ VECTORISED static void enter_loop(Py_ssize_t count, Py_ssize_t width, cell *rest
 
 static PyObject *enter(PyObject *self, PyObject *args) {
     Py_ssize_t width;
-    Py_buffer b[5]; /* book, edges, totals, mass, seats */
+    Py_buffer b[5]; /* running_sum, edges, totals, mass, local_indices */
     if (!PyArg_ParseTuple(args, "nw*y*y*w*y*", &width, b, b + 1, b + 2, b + 3, b + 4)) return NULL;
     Py_ssize_t count = b[1].len / 4;
     int sound = width > 0 && holds(b + 2, count, width) && b[4].len == b[1].len &&
@@ -56,11 +56,11 @@ static PyObject *enter(PyObject *self, PyObject *args) {
     return finish(sound, b, 5);
 }
 
-VECTORISED static void charge_loop(Py_ssize_t count, Py_ssize_t width, cell *restrict masks, const place *seat,
+VECTORISED static void charge_loop(Py_ssize_t count, Py_ssize_t width, cell *restrict masks, const place *local_index,
                                    cell *restrict debt, const cell *restrict share, const cell *restrict before) {
     for (Py_ssize_t i = 0; i < count; i++, masks += width) {
-        cell *owed = debt + seat[i] * width;
-        const cell *own = share + seat[i] * width;
+        cell *owed = debt + local_index[i] * width;
+        const cell *own = share + local_index[i] * width;
         for (Py_ssize_t c = 0; c < width; c++) {
             owed[c] += masks[c];
             masks[c] += own[c] + (before ? before[i * width + c] : 0);
@@ -70,7 +70,7 @@ VECTORISED static void charge_loop(Py_ssize_t count, Py_ssize_t width, cell *res
 
 static PyObject *charge(PyObject *self, PyObject *args) {
     Py_ssize_t width;
-    Py_buffer b[5]; /* masks, seats, debt, share, before */
+    Py_buffer b[5]; /* masks, local_indices, debt, share, before */
     if (!PyArg_ParseTuple(args, "nw*y*w*y*y*", &width, b, b + 1, b + 2, b + 3, b + 4)) return NULL;
     Py_ssize_t count = b[1].len / 4;
     int sound = width > 0 && holds(b, count, width) && (!b[4].len || holds(b + 4, count, width)) &&

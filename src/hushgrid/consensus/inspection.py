@@ -1,15 +1,16 @@
 """After a failed certificate: finding who spoiled it.
 
 The canaries and the weight start from public numbers, so every device may show those columns of all its
-books. If the tests below all pass, the canaries' total is right. So when it is not, one of them fails:
+running sums. If the tests below all pass, the canaries' total is right. So when it is not, one of them fails:
 
 1. A device holds what it started with, plus what it heard, less what it sent.
 2. What it shows now is what it reported, and handed in, before.
-3. A silent device's will is its canary plus the secret flow that its neighbours show.
-4. The two ends of an edge show the same book, unless the settlement took both ends' word for it.
+3. A silent device's masked input is its canary plus the secret flow that its neighbours show.
+4. The two ends of an edge show the same running sum, unless the recovery took both ends' word for it.
 
-For a device that shows nothing, its neighbours' books and what it handed in stand in. A device that fails one
-of the first three is *guilty*. The fourth is one word against another, so that edge is only *disputed*.
+For a device that shows nothing, its neighbours' running sums and what it handed in stand in. A device that
+fails one of the first three is *guilty*. The fourth is one word against another, so that edge is only
+*disputed*.
 """
 
 from dataclasses import dataclass
@@ -17,7 +18,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from hushgrid.consensus.certificate import Columns, canaries
-from hushgrid.consensus.recovery import Fact, Reports, Settlement
+from hushgrid.consensus.recovery import Fact, Recovery, Reports
 from hushgrid.consensus.roll_call import Roll
 from hushgrid.consensus.rows import add_rows
 from hushgrid.fleet.wiring import Graph
@@ -37,22 +38,22 @@ class Blame:
     guilty: Flags
     """By agent."""
     silent: Flags
-    """By agent: it was in the roll call, but has not shown its books."""
+    """By agent: it was in the roll call, but has not shown its running sums."""
     disputed: Index
     """Edges."""
 
 
 class Inspection:
     def __init__(
-        self, graph: Graph, roll: Roll, reports: Reports, settlement: Settlement, columns: Columns
+        self, graph: Graph, roll: Roll, reports: Reports, recovery: Recovery, columns: Columns
     ) -> None:
         self._graph = graph
         self._roll = roll
         self._reports = reports
-        self._settlement = settlement
+        self._recovery = recovery
         self._columns = columns
         self._shown = np.zeros(graph.fleet.agents, np.bool_)
-        self._books = {
+        self._running_sums = {
             fact: np.zeros(
                 (graph.fleet.agents if fact is Fact.MASS else len(graph), self.width(fact)), np.int64
             )
@@ -68,30 +69,30 @@ class Inspection:
             return self._graph.fleet.agents_of(host)
         return (self._graph.out_of_host if fact.at_sender else self._graph.into_host).of(host)
 
-    def enter(self, host: int, alive: Flags, books: list[Ints]) -> None:
-        for fact, rows in zip(SHOWN, books, strict=True):
-            self._books[fact][self.subjects(fact, host)] = rows
+    def enter(self, host: int, alive: Flags, running_sums: list[Ints]) -> None:
+        for fact, rows in zip(SHOWN, running_sums, strict=True):
+            self._running_sums[fact][self.subjects(fact, host)] = rows
         self._shown[self._graph.fleet.agents_of(host)] = alive
 
     def blame(self, pass_id: int) -> Blame:
-        live = self._settlement.live & self._shown
+        live = self._recovery.live & self._shown
         inputs = canaries(pass_id, np.arange(len(live), dtype=np.int32), self._columns.canaries)
-        hiding = self._settlement.live & ~self._shown
+        hiding = self._recovery.live & ~self._shown
         self._stand_in_for(hiding)
         unbalanced = self._unbalanced(inputs)
         guilty = live & (unbalanced | self._inconsistent())
-        guilty |= self._among(live) & ((hiding & unbalanced) | self._false_wills(inputs))
+        guilty |= self._among(live) & ((hiding & unbalanced) | self._false_masked_inputs(inputs))
         return Blame(guilty, self._roll.present & ~live, self._disputed(live & ~guilty))
 
     def _stand_in_for(self, hiding: Flags) -> None:
         edges = np.arange(len(self._graph), dtype=np.int32)
         for fact, other_end in _OTHER_END.items():
-            hidden = hiding[self._settlement.holders(fact, edges)]
-            self._books[fact][hidden] = self._books[other_end][hidden]
+            hidden = hiding[self._recovery.holders(fact, edges)]
+            self._running_sums[fact][hidden] = self._running_sums[other_end][hidden]
         for fact in SHOWN:
-            about, rows = self._settlement.counted_rows(fact)
-            hidden = hiding[self._settlement.holders(fact, about)]
-            self._books[fact][about[hidden]] = rows[hidden, self._columns.first_canary :]
+            about, rows = self._recovery.counted_rows(fact)
+            hidden = hiding[self._recovery.holders(fact, about)]
+            self._running_sums[fact][about[hidden]] = rows[hidden, self._columns.first_canary :]
 
     def _among(self, live: Flags) -> Flags:
         """The devices whose every counted neighbour is live."""
@@ -107,38 +108,38 @@ class Inspection:
         held[:, :-1] = inputs
         for fact in SHOWN[1:]:
             flow = np.zeros((len(counted), held.shape[1]), np.int64)
-            flow[:, : self.width(fact)] = self._books[fact][counted]
-            add_rows(held, self._settlement.holders(fact, counted), -flow if fact.at_sender else flow)
-        unbalanced: Flags = (held != self._books[Fact.MASS]).any(axis=1)
+            flow[:, : self.width(fact)] = self._running_sums[fact][counted]
+            add_rows(held, self._recovery.holders(fact, counted), -flow if fact.at_sender else flow)
+        unbalanced: Flags = (held != self._running_sums[Fact.MASS]).any(axis=1)
         return unbalanced
 
     def _inconsistent(self) -> Flags:
-        graph, reports, books = self._graph, self._reports, self._books
-        inconsistent: Flags = books[Fact.MASS].any(axis=1) & ~(reports.weight > 0)
-        inconsistent[graph.src[books[Fact.OPEN_SENT].any(axis=1) & (reports.sent < 0)]] = True
-        inconsistent[graph.dst[books[Fact.OPEN_HEARD].any(axis=1) & (reports.heard < 0)]] = True
+        graph, reports, running_sums = self._graph, self._reports, self._running_sums
+        inconsistent: Flags = running_sums[Fact.MASS].any(axis=1) & ~(reports.weight > 0)
+        inconsistent[graph.src[running_sums[Fact.OPEN_SENT].any(axis=1) & (reports.sent < 0)]] = True
+        inconsistent[graph.dst[running_sums[Fact.OPEN_HEARD].any(axis=1) & (reports.heard < 0)]] = True
         for fact in SHOWN:
-            about, rows = self._settlement.counted_rows(fact)
-            differs = (rows[:, self._columns.first_canary :] != books[fact][about]).any(axis=1)
-            inconsistent[self._settlement.holders(fact, about[differs])] = True
+            about, rows = self._recovery.counted_rows(fact)
+            differs = (rows[:, self._columns.first_canary :] != running_sums[fact][about]).any(axis=1)
+            inconsistent[self._recovery.holders(fact, about[differs])] = True
         return inconsistent
 
-    def _false_wills(self, inputs: Ints) -> Flags:
+    def _false_masked_inputs(self, inputs: Ints) -> Flags:
         graph = self._graph
         counted = np.flatnonzero(self._roll.counted >= 0)
         due = inputs.copy()
-        add_rows(due, graph.dst[counted], self._books[Fact.SECRET_SENT][counted])
-        add_rows(due, graph.src[counted], -self._books[Fact.SECRET_HEARD][counted])
-        edges, wills = self._settlement.counted_rows(Fact.WILL)
+        add_rows(due, graph.dst[counted], self._running_sums[Fact.SECRET_SENT][counted])
+        add_rows(due, graph.src[counted], -self._running_sums[Fact.SECRET_HEARD][counted])
+        edges, masked_inputs = self._recovery.counted_rows(Fact.MASKED_INPUT)
         authors = graph.src[edges]
         false = np.zeros(len(inputs), np.bool_)
-        false[authors] = (wills[:, self._columns.first_canary :] != due[authors]).any(axis=1)
+        false[authors] = (masked_inputs[:, self._columns.first_canary :] != due[authors]).any(axis=1)
         return false
 
     def _disputed(self, trusted: Flags) -> Index:
-        graph, books = self._graph, self._books
+        graph, running_sums = self._graph, self._running_sums
         settled = (self._reports.sent >= 0) & (self._reports.heard < self._reports.sent)
-        differs = (books[Fact.SECRET_SENT] != books[Fact.SECRET_HEARD]).any(axis=1)
-        differs |= (books[Fact.OPEN_SENT] != books[Fact.OPEN_HEARD]).any(axis=1) & ~settled
+        differs = (running_sums[Fact.SECRET_SENT] != running_sums[Fact.SECRET_HEARD]).any(axis=1)
+        differs |= (running_sums[Fact.OPEN_SENT] != running_sums[Fact.OPEN_HEARD]).any(axis=1) & ~settled
         differs &= (self._roll.counted >= 0) & trusted[graph.src] & trusted[graph.dst]
         return np.flatnonzero(differs).astype(np.int32)

@@ -1,4 +1,4 @@
-"""The open rounds: ratio consensus on the masked values, on fresh books.
+"""The open rounds: ratio consensus on the masked values, on fresh running sums.
 
 Any weights that conserve mass are valid, and there are two kinds.
 - `Gossip` splits a device's mass evenly with some neighbours. Every device's mass over weight tends to the
@@ -6,7 +6,7 @@ Any weights that conserve mass are valid, and there are two kinds.
 - `Gather` passes all of it one step along a shortest path to a reader, whose ratio is then exact after as
   many rounds as the graph is deep.
 
-Nobody repairs anything here. A dead neighbour is a sink, and the settlement accounts for it once, at the end.
+Nobody repairs anything here. A dead neighbour is a sink, and the recovery accounts for it once, at the end.
 """
 
 import math
@@ -14,7 +14,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from hushgrid.consensus.running_sums import InBooks
+from hushgrid.consensus.running_sums import HeardSums
 from hushgrid.fleet.graph import LAYERS
 from hushgrid.fleet.wiring import Side, Wiring
 from hushgrid.market.units import Flags, Index, Ints
@@ -28,11 +28,11 @@ class Gossip:
 
     def spend(self, round_number: int, mass: Ints, alive: Flags, out: Side) -> tuple[Ints, Ints]:
         turn = (out.layer - round_number * self.fanout) % LAYERS < self.fanout
-        edges = np.flatnonzero(turn & self.counted & alive[out.seat])
-        degree = np.bincount(out.seat[edges], minlength=len(mass))[:, None]
+        edges = np.flatnonzero(turn & self.counted & alive[out.local_index])
+        degree = np.bincount(out.local_index[edges], minlength=len(mass))[:, None]
         share = mass // (degree + 1)
         mass -= share * degree
-        return edges, share[out.seat[edges]]
+        return edges, share[out.local_index[edges]]
 
 
 @dataclass(frozen=True, eq=False)
@@ -42,11 +42,11 @@ class Gather:
     repeats = 1  # an edge may change only once, so a lost message would not be made good by the next
 
     def spend(self, round_number: int, mass: Ints, alive: Flags, out: Side) -> tuple[Ints, Ints]:
-        seats = np.flatnonzero(alive & (self.route >= 0) & (self.start <= round_number))
-        seats = seats[mass[seats, -1] > 0]
-        amounts = mass[seats]
-        mass[seats] = 0
-        return self.route[seats].astype(np.int64), amounts
+        local_indices = np.flatnonzero(alive & (self.route >= 0) & (self.start <= round_number))
+        local_indices = local_indices[mass[local_indices, -1] > 0]
+        amounts = mass[local_indices]
+        mass[local_indices] = 0
+        return self.route[local_indices].astype(np.int64), amounts
 
 
 def gossip_rounds(fanout: int, exact: bool) -> int:
@@ -65,7 +65,7 @@ class OpenRounds:
         self.mass = mass
         self.sent = np.zeros((len(wiring.out), mass.shape[1]), np.int64)
         self.changed = np.full(len(wiring.out), -1, np.int16)
-        self.heard = InBooks(wiring.into, mass.shape[1])
+        self.heard = HeardSums(wiring.into, mass.shape[1])
 
     def push(self, round_number: int, alive: Flags) -> Flags:
         """Play one round, and return the out-edges whose totals should be sent."""

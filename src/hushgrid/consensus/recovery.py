@@ -1,16 +1,17 @@
-"""The settlement: one exact correction for everything that went wrong in the open rounds.
+"""The recovery: one exact correction for everything that went wrong in the open rounds.
 
 The mass that live devices hold differs from the participants' total by
-- what is on edges to or from a silent device, or left on a *cut* edge between live ones (open books);
-- the will of each silent device that is *recovered*;
-- the secret flow to and from each device that is *evicted* (secret books).
+- what is on edges to or from a silent device, or left on a *cut* edge between live ones (open running sums);
+- the masked input of each silent device that is *recovered*;
+- the secret flow to and from each device that is *evicted* (secret running sums).
 
-A silent device with no will in live hands is evicted. So is any silent neighbour of an evicted device,
-unless the secret book between them is already in hand. The secret books inside an evicted group are never
-shown, and they, with the debt of the member that left no will, are what hides it.
+A silent device with no masked input in live hands is evicted. So is any silent neighbour of an evicted
+device, unless the secret running sum between them is already in hand. The secret running sums inside an
+evicted group are never shown, and they, with the debt of the member that left no masked input, are what hides
+it.
 
 Facts are asked for one edge at a time and never go out of date. A device that fails to answer is silent
-from then on, which adds questions for its neighbours: the settlement extends, and never restarts.
+from then on, which adds questions for its neighbours: the recovery extends, and never restarts.
 """
 
 from dataclasses import dataclass
@@ -31,7 +32,7 @@ class Fact(IntEnum):
     SECRET_SENT = 2
     OPEN_HEARD = 3
     SECRET_HEARD = 4
-    WILL = 5
+    MASKED_INPUT = 5
 
     @property
     def at_sender(self) -> bool:
@@ -43,10 +44,16 @@ class Fact(IntEnum):
 
     def width(self, columns: Columns) -> int:
         """Only the rows of the open rounds carry a weight."""
-        return columns.secret if self.secret or self is Fact.WILL else columns.open
+        return columns.secret if self.secret or self is Fact.MASKED_INPUT else columns.open
 
 
-_SIGNS = {Fact.OPEN_SENT: 1, Fact.SECRET_SENT: 1, Fact.OPEN_HEARD: -1, Fact.SECRET_HEARD: -1, Fact.WILL: 1}
+_SIGNS = {
+    Fact.OPEN_SENT: 1,
+    Fact.SECRET_SENT: 1,
+    Fact.OPEN_HEARD: -1,
+    Fact.SECRET_HEARD: -1,
+    Fact.MASKED_INPUT: 1,
+}
 
 
 @dataclass(frozen=True, eq=False)
@@ -57,7 +64,7 @@ class Reports:
     weight: np.ndarray
     sent: np.ndarray
     heard: np.ndarray
-    wills: Flags
+    masked_inputs: Flags
 
     @classmethod
     def blank(cls, graph: Graph) -> "Reports":
@@ -66,7 +73,7 @@ class Reports:
         return cls(np.zeros(agents, bool), np.zeros(agents, np.float32), sent, heard, np.zeros(edges, bool))
 
 
-class Settlement:
+class Recovery:
     def __init__(self, graph: Graph, roll: Roll, reports: Reports, columns: Columns, gossip: bool) -> None:
         self._graph, self._roll, self._reports = graph, roll, reports
         self._columns, self._gossip = columns, gossip
@@ -91,12 +98,12 @@ class Settlement:
         return self._live
 
     def questions(self) -> dict[Fact, Index]:
-        """What is still to be asked, given who is silent now. The settlement is done when that is nothing."""
+        """What is still to be asked, given who is silent now. The recovery is done when that is nothing."""
         graph, live, reports = self._graph, self._live, self._reports
         silent = np.flatnonzero(self._roll.present & ~live)
         leaving, entering = (self._counted(side.of_all(silent)) for side in (graph.out_of, graph.into))
-        wills = self._wills(leaving)
-        self._evict(silent, wills, leaving)
+        masked_inputs = self._masked_inputs(leaving)
+        self._evict(silent, masked_inputs, leaving)
         cut = self._behind[live[graph.src[self._behind]] & live[graph.dst[self._behind]]]
         sent = np.concatenate([entering[live[graph.src[entering]]], cut])
         heard = np.concatenate([leaving[live[graph.dst[leaving]]], cut])
@@ -108,7 +115,7 @@ class Settlement:
             ],
             Fact.OPEN_HEARD: heard[reports.heard[heard] >= 0],
             Fact.SECRET_HEARD: leaving[self.evicted[graph.src[leaving]] & ~self.evicted[graph.dst[leaving]]],
-            Fact.WILL: wills[~self.evicted[graph.src[wills]]],
+            Fact.MASKED_INPUT: masked_inputs[~self.evicted[graph.src[masked_inputs]]],
         }
         return {fact: needed[~self._known[fact][needed]] for fact, needed in self._needed.items()}
 
@@ -139,7 +146,7 @@ class Settlement:
         correction = np.zeros(self._columns.open, np.int64)
         for fact, sign in _SIGNS.items():
             correction += sign * self._sum(fact)
-        correction[-1] += len(self._needed[Fact.WILL]) * self._columns.weight_unit
+        correction[-1] += len(self._needed[Fact.MASKED_INPUT]) * self._columns.weight_unit
         return self._sum(Fact.MASS), correction
 
     def counted_rows(self, fact: Fact) -> tuple[Index, Ints]:
@@ -159,16 +166,16 @@ class Settlement:
     def _counted(self, edges: Index) -> Index:
         return edges[self._roll.counted[edges] >= 0]
 
-    def _wills(self, leaving: Index) -> Index:
-        """For each silent device that left a will, one edge that has it: if possible, one already asked."""
-        in_hand = self._known[Fact.WILL][leaving]
-        held = self._reports.wills[leaving] & self._live[self._graph.dst[leaving]]
+    def _masked_inputs(self, leaving: Index) -> Index:
+        """For each silent device, one edge that has its masked input: if possible, one already asked."""
+        in_hand = self._known[Fact.MASKED_INPUT][leaving]
+        held = self._reports.masked_inputs[leaving] & self._live[self._graph.dst[leaving]]
         edges = np.concatenate([leaving[in_hand], leaving[held]])
         return edges[np.unique(self._graph.src[edges], return_index=True)[1]]
 
-    def _evict(self, silent: Ints, wills: Index, leaving: Index) -> None:
+    def _evict(self, silent: Ints, masked_inputs: Index, leaving: Index) -> None:
         graph = self._graph
-        self.evicted[np.setdiff1d(silent, graph.src[wills], assume_unique=True)] = True
+        self.evicted[np.setdiff1d(silent, graph.src[masked_inputs], assume_unique=True)] = True
         inside = leaving[~self._live[graph.dst[leaving]]]
         src, dst = graph.src[inside], graph.dst[inside]
         src_told, dst_told = self._known[Fact.SECRET_SENT][inside], self._known[Fact.SECRET_HEARD][inside]

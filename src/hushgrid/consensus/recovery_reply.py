@@ -1,8 +1,8 @@
-"""A device's side of the settlement: what it hands in, and what it refuses.
+"""A device's side of the recovery: what it hands in, and what it refuses.
 
-Open books, wills and masses are safe to show. A secret book is shown only for an evicted neighbour, and only
-while the device keeps a counted edge to a neighbour that is not evicted. Otherwise it stays silent, and is
-evicted with them.
+Open running sums, masked inputs and masses are safe to show. A secret running sum is shown only for an
+evicted neighbour, and only while the device keeps a counted edge to a neighbour that is not evicted.
+Otherwise it stays silent, and is evicted with them.
 """
 
 import numpy as np
@@ -18,9 +18,9 @@ class Improper(Exception):
     """A request that would strip a device's cover. The argument says which kind."""
 
 
-class Testimony:
-    def __init__(self, wiring: Wiring, books: dict[Fact, Ints], counted: tuple[Flags, Flags]) -> None:
-        self._wiring, self._books = wiring, books
+class RecoveryReplies:
+    def __init__(self, wiring: Wiring, running_sums: dict[Fact, Ints], counted: tuple[Flags, Flags]) -> None:
+        self._wiring, self._running_sums = wiring, running_sums
         self._counted_in, self._counted_out = counted
         self._evicted = np.empty(0, np.int32)
         self._step = -1
@@ -30,38 +30,40 @@ class Testimony:
     ) -> tuple[list[Flags], list[Ints]]:
         """For each fact, which of the things wanted are given, and their rows."""
         if step <= self._step:
-            raise Improper("restarted_settlement")
+            raise Improper("restarted_recovery")
         self._step, self._evicted = step, np.union1d(self._evicted, evicted)
         into, out = self._wiring.into, self._wiring.out
         lost_in, lost_out = np.isin(into.neighbour, self._evicted), np.isin(out.neighbour, self._evicted)
         hidden = np.zeros_like(alive)
-        hidden[into.seat[self._counted_in & ~lost_in]] = hidden[out.seat[self._counted_out & ~lost_out]] = (
-            True
-        )
+        hidden[into.local_index[self._counted_in & ~lost_in]] = hidden[
+            out.local_index[self._counted_out & ~lost_out]
+        ] = True
         given = []
         for fact, about in wanted.items():
-            if len(about) and not 0 <= about.min() <= about.max() < len(self._books[fact]):
+            if len(about) and not 0 <= about.min() <= about.max() < len(self._running_sums[fact]):
                 raise Improper("unknown_edge")
             if fact.secret and not (lost_out if fact.at_sender else lost_in)[about].all():
-                raise Improper("secret_books_of_a_live_neighbour")
-            if fact is Fact.WILL and lost_in[about].any():
-                raise Improper("will_of_an_evicted_neighbour")
-            seats = self._seats(fact, about)
-            given.append(alive[seats] & hidden[seats] if fact.secret else alive[seats])
+                raise Improper("secret_running_sums_of_a_live_neighbour")
+            if fact is Fact.MASKED_INPUT and lost_in[about].any():
+                raise Improper("masked_input_of_an_evicted_neighbour")
+            local_indices = self._local_indices(fact, about)
+            given.append(
+                alive[local_indices] & hidden[local_indices] if fact.secret else alive[local_indices]
+            )
         return given, [
-            self._books[fact][wanted[fact][gives]] for fact, gives in zip(wanted, given, strict=True)
+            self._running_sums[fact][wanted[fact][gives]] for fact, gives in zip(wanted, given, strict=True)
         ]
 
     def public_columns(self, columns: Columns, alive: Flags) -> list[Ints]:
-        """The canaries and weight of every book. Each column has masks of its own, so these hide nothing."""
+        """Every running sum's canaries and weight. Each column has its own masks, so these reveal nothing."""
         shown = []
         for fact in SHOWN:
-            book = self._books[fact]
-            holders = self._seats(fact, np.arange(len(book), dtype=np.int32))
-            shown.append(book[:, columns.first_canary :] * alive[holders, None])
+            running_sum = self._running_sums[fact]
+            holders = self._local_indices(fact, np.arange(len(running_sum), dtype=np.int32))
+            shown.append(running_sum[:, columns.first_canary :] * alive[holders, None])
         return shown
 
-    def _seats(self, fact: Fact, about: Index) -> Index:
+    def _local_indices(self, fact: Fact, about: Index) -> Index:
         if fact is Fact.MASS:
             return about
-        return (self._wiring.out if fact.at_sender else self._wiring.into).seat[about]
+        return (self._wiring.out if fact.at_sender else self._wiring.into).local_index[about]

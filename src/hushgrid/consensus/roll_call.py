@@ -4,7 +4,7 @@ An edge counts if both ends are present and the receiver heard any secret round 
 it has too little cover, or if it is in an island, whose sum the total would otherwise show. With twelve edges
 and a need for two, one device sitting out almost never makes another do so.
 
-Routes are the coordinator's to choose. That gives it nothing: wills are safe to show to anyone.
+Routes are the coordinator's to choose. That gives it nothing: masked inputs are safe to show to anyone.
 """
 
 from dataclasses import dataclass

@@ -25,19 +25,21 @@ def add_rows(target: Ints, index: Index, rows: Ints) -> None:
     np.add.at(target.reshape(-1), cells.reshape(-1), rows.reshape(-1))
 
 
-def enter(book: Ints, edges: Index, totals: Ints, mass: Ints, seats: Index) -> None:
-    """Write the edges' new totals in the book, and add what they have grown by to the receivers' mass."""
+def enter(running_sum: Ints, edges: Index, totals: Ints, mass: Ints, local_indices: Index) -> None:
+    """Write down the edges' new running sums, and add what they have grown by to the receivers' mass."""
     if native:
-        native.enter(book.shape[1], book, edges.astype(np.int32, copy=False), totals, mass, seats)
+        native.enter(
+            running_sum.shape[1], running_sum, edges.astype(np.int32, copy=False), totals, mass, local_indices
+        )
     else:
-        add_rows(mass, seats, totals - book[edges])
-        book[edges] = totals
+        add_rows(mass, local_indices, totals - running_sum[edges])
+        running_sum[edges] = totals
 
 
-def charge(masks: Ints, seats: Index, debt: Ints, share: Ints, before: Ints | None) -> None:
+def charge(masks: Ints, local_indices: Index, debt: Ints, share: Ints, before: Ints | None) -> None:
     """Add each edge's mask to its sender's debt, then turn it into the edge's next running total."""
     if native:
-        native.charge(masks.shape[1], masks, seats, debt, share, b"" if before is None else before)
+        native.charge(masks.shape[1], masks, local_indices, debt, share, b"" if before is None else before)
     else:
-        add_rows(debt, seats, masks)
-        masks += share[seats] + (0 if before is None else before)
+        add_rows(debt, local_indices, masks)
+        masks += share[local_indices] + (0 if before is None else before)

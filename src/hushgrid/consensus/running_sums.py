@@ -1,4 +1,4 @@
-"""Edge books. A message carries its edge's running total and a round number, and the receiver keeps the
+"""A message holds the running sum of all that its edge has carried, and a round number. The receiver keeps the
 newest. Loss, duplication and reordering then can't create or destroy mass: they only leave some on the edge.
 """
 
@@ -9,9 +9,9 @@ from hushgrid.fleet.wiring import Side
 from hushgrid.market.units import Index, Ints
 
 
-class InBooks:
+class HeardSums:
     def __init__(self, side: Side, columns: int) -> None:
-        self._seat = side.seat
+        self._local_index = side.local_index
         self.total = np.zeros((len(side), columns), np.int64)
         self.round = np.full(len(side), -1, np.int16)
 
@@ -20,5 +20,5 @@ class InBooks:
         newer = self.round[edges] < round_number
         if not newer.all():
             edges, totals = edges[newer], totals[newer]
-        enter(self.total, edges, totals, mass, self._seat[edges])
+        enter(self.total, edges, totals, mass, self._local_index[edges])
         self.round[edges] = round_number

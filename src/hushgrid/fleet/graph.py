@@ -3,8 +3,8 @@
 The graph is `LAYERS` permutations. In each, the founding agents stand in a ring, host by host in a drawn
 order, and send one host's length ahead: neighbours land on other hosts, host links are few, and uneven
 hosts need no special case. A later cohort is spliced in, and an agent that has left is stepped over, so
-joining or leaving moves only that agent's own edges. An agent's *standbys* are the agents further along
-each ring: they are used when a pass steps over absent hosts in the same way.
+joining or leaving moves only that agent's own edges. An agent's *backup neighbours* are the agents further
+along each ring: they are used when a pass steps over absent hosts in the same way.
 
 Where the fleet names its own host links, each link gets drawn matchings instead, and only a host that
 is left with no link wires its agents to each other.
@@ -36,7 +36,7 @@ class Edges:
 
 
 def draw_edges(fleet: Fleet, standing_in_for: Sequence[int] = ()) -> Edges:
-    """All edges between active agents. Standbys replace the agents of the hosts `standing_in_for`."""
+    """All edges between active agents. Backup neighbours replace those of the hosts `standing_in_for`."""
     absent = np.zeros(fleet.hosts, np.bool_)
     absent[list(standing_in_for)] = True
     taking_part = fleet.active & ~absent[fleet.host]
@@ -73,7 +73,7 @@ def _rings(fleet: Fleet) -> list[Index]:
     founders = cohort_ends[0]
     _, host, sizes = np.unique(fleet.host[:founders], return_inverse=True, return_counts=True)
     stride = int(max(1, min(sizes.max(), founders - sizes.max())))
-    # Each lap ends a few places along, so that the ring is one cycle and standbys can reach everyone.
+    # Each lap ends a few places along, so that the ring is one cycle, and anyone can be a backup.
     twist = next(twist for twist in itertools.count() if math.gcd(founders - twist, stride) == 1)
     rings = []
     for layer, rank in enumerate(_host_orders(fleet.seed, len(sizes))):

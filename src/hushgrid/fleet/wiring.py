@@ -2,7 +2,7 @@
 
 Edges are numbered by source host, then destination host, then the order in which they were drawn. A host's
 out-edges and in-edges keep that order, so either end, and the coordinator, can name an edge by position.
-A *seat* is an agent's position among its host's agents.
+A *local index* is an agent's position among its host's agents.
 """
 
 from dataclasses import dataclass
@@ -18,14 +18,14 @@ from hushgrid.market.units import Index, Ints
 class Side:
     """A host's in-edges, or its out-edges."""
 
-    seat: Index
+    local_index: Index
     neighbour: Index
     layer: Index
     links: dict[int, slice]
     """The edges shared with each neighbouring host."""
 
     def __len__(self) -> int:
-        return len(self.seat)
+        return len(self.local_index)
 
     def pieces(self, size: int) -> list[tuple[int, slice]]:
         """Each link's edges, at most `size` at a time, with the links taking turns."""
@@ -51,8 +51,8 @@ class Wiring:
         order = sort_order(fleet.host[neighbour])
         hosts, first, count = np.unique(fleet.host[neighbour[order]], return_index=True, return_counts=True)
         links = {int(h): slice(int(a), int(a + n)) for h, a, n in zip(hosts, first, count, strict=True)}
-        seat = np.searchsorted(self.agents, own[order]).astype(np.int32)
-        return Side(seat, neighbour[order], layer[order], links)
+        local_index = np.searchsorted(self.agents, own[order]).astype(np.int32)
+        return Side(local_index, neighbour[order], layer[order], links)
 
 
 class Groups:
@@ -93,7 +93,9 @@ class Graph:
         self.out_of_host = Groups(fleet.host[self.src], fleet.hosts)
         self.into_host = Groups(fleet.host[self.dst], fleet.hosts)
         self.out_position, self.in_position = self.out_of_host.positions(), self.into_host.positions()
-        self.seat = Groups(np.where(fleet.active, fleet.host, fleet.hosts), fleet.hosts + 1).positions()
+        self.local_index = Groups(
+            np.where(fleet.active, fleet.host, fleet.hosts), fleet.hosts + 1
+        ).positions()
 
     def __len__(self) -> int:
         return len(self.src)

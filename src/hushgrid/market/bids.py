@@ -78,11 +78,11 @@ class Bids:
         sound = np.isfinite(self.price_lo) & np.isfinite(self.price_hi) & (self.price_lo <= self.price_hi)
         sound &= self.p_min_kw <= self.p_max_kw
         size_kw = np.where(sound, np.maximum(np.abs(self.p_max_kw), np.abs(self.p_min_kw)), np.inf)
-        agents, seat = np.unique(self.agent, return_inverse=True)
-        unsound = np.bincount(seat, size_kw, len(agents)) > MAX_AGENT_KW
+        agents, local_index = np.unique(self.agent, return_inverse=True)
+        unsound = np.bincount(local_index, size_kw, len(agents)) > MAX_AGENT_KW
         if rating_kw is not None:
-            drawn_kw = np.bincount(seat, self.p_max_kw, len(agents))
-            given_kw = -np.bincount(seat, self.p_min_kw, len(agents))
+            drawn_kw = np.bincount(local_index, self.p_max_kw, len(agents))
+            given_kw = -np.bincount(local_index, self.p_min_kw, len(agents))
             allowed_kw = rating_kw.take(agents, mode="clip")  # hosts ignore agents that are not enrolled
             unsound |= np.maximum(drawn_kw, given_kw) > allowed_kw + _ROUNDING_KW
         return agents[unsound]
@@ -93,16 +93,16 @@ class Bids:
 
     def responses(self, agents: Index, probes: Floats, limits: Limits) -> Ints:
         """Net power of each of `agents` (ascending) at each of `probes` (ascending), in fixed point."""
-        seat = np.searchsorted(agents, self.agent)
+        local_index = np.searchsorted(agents, self.agent)
         below = self.price_hi < min(max(probes[0], limits[0]), limits[1])
         above = self.price_lo > max(probes[-1], limits[0])
-        level_kw = np.bincount(seat, np.where(below, self.p_min_kw, self.p_max_kw), len(agents))
+        level_kw = np.bincount(local_index, np.where(below, self.p_min_kw, self.p_max_kw), len(agents))
         net_kw = np.tile(level_kw.astype(np.float64), (len(probes), 1))
         moving = np.flatnonzero(~below & ~above & (self.p_max_kw > self.p_min_kw))
         step = max(1, _CELLS_AT_ONCE // max(1, len(moving)))
         for first in range(0, len(probes), step):
             drop_kw = self._drop_kw(moving, probes[first : first + step], limits)
-            cell = np.arange(len(drop_kw))[:, None] * len(agents) + seat[moving]
+            cell = np.arange(len(drop_kw))[:, None] * len(agents) + local_index[moving]
             summed_kw = np.bincount(cell.ravel(), drop_kw.ravel(), len(drop_kw) * len(agents))
             net_kw[first : first + step] -= summed_kw.reshape(len(drop_kw), len(agents))
         return to_units(net_kw).T

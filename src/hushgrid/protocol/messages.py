@@ -106,16 +106,16 @@ class Announce(_Message, frozen=True):
     version: Count
     gate_closed_at: Seconds
     off_roster: Hosts
-    """Hosts that are not in this pass, ascending. Without `standbys`, perhaps only neighbouring ones."""
-    standbys: bool
+    """Hosts that are not in this pass, ascending. Without `backups`, perhaps only neighbouring ones."""
+    backups: bool
     probes: Annotated[list[Price], msgspec.Meta(min_length=1, max_length=MAX_PROBES)]
     exact: bool
     """Otherwise it only scouts, and each home adds noise that never cancels."""
     fanout: Annotated[int, msgspec.Meta(ge=0, le=64)]
     """Neighbours a round in gossip. Zero gathers along shortest paths instead."""
-    patience_s: Seconds
+    timeout_s: Seconds
     """How long to wait on a silent link."""
-    pulse_s: Annotated[float, msgspec.Meta(ge=0.001, le=3600)] = 0.1
+    heartbeat_s: Annotated[float, msgspec.Meta(ge=0.001, le=3600)] = 0.1
     """How often to show that a host which is waiting is still there."""
 
 
@@ -137,7 +137,7 @@ class Refusal(InPass, frozen=True):
 class Turn(NamedTuple):
     """Names one of the leader's requests in a pass, and the reply to it."""
 
-    request: Literal["Announce", "RollCall", "Ask", "Inspect", "Propose"]
+    request: Literal["Announce", "RollCall", "RecoveryRequest", "Inspect", "Propose"]
     step: Count = 0
 
 
@@ -165,16 +165,16 @@ class Repeat(InPass, frozen=True):
 class Shares(InPass, frozen=True):
     """One round's messages from the agents of one host to their neighbours on another."""
 
-    phase: Literal["secret", "will", "open"]
+    phase: Literal["secret", "masked_input", "open"]
     round: Round
-    """Counts through the pass: the secret rounds, one for the wills, then the open rounds."""
+    """Counts through the pass: the secret rounds, one for the masked inputs, then the open rounds."""
     edges: memoryview
     """int32, ascending: positions among the edges from the one host to the other."""
     totals: memoryview
-    """int64, a row for each of `edges`: the edge's running total, or its sender's will."""
+    """int64, a row for each of `edges`: the edge's running total, or its sender's masked input."""
 
 
-class Pulse(InPass, frozen=True):
+class Heartbeat(InPass, frozen=True):
     """Still here, and has sent this many rounds."""
 
     rounds_sent: Round
@@ -221,31 +221,31 @@ class Recheck(InPass, frozen=True):
 
 
 class Report(InPass, frozen=True):
-    """The open rounds are over, and the books are closed."""
+    """The open rounds are over, and the running sums are closed."""
 
     alive: memoryview
     """bool by agent."""
     weight: memoryview
     """float32 by agent: the weight that it holds."""
     sent: memoryview
-    """int16 by out-edge: the last round in which its book changed, or -1."""
+    """int16 by out-edge: the last round in which its running sum changed, or -1."""
     heard: memoryview
     """int16 by in-edge: the newest open round heard, or -1."""
-    wills: memoryview
-    """bool by in-edge: the sender's will is held."""
+    masked_inputs: memoryview
+    """bool by in-edge: the sender's masked input is held."""
 
 
-class Ask(InPass, frozen=True):
-    """One step of the settlement. Each array in `wanted` is int32: positions of agents or edges."""
+class RecoveryRequest(InPass, frozen=True):
+    """One step of the recovery. Each array in `wanted` is int32: positions of agents or edges."""
 
     step: Count
     evicted: memoryview
     """int32: this host's neighbours that are evicted."""
     wanted: Arrays
-    """One for each `consensus.settlement.Fact`."""
+    """One for each `consensus.recovery.Fact`."""
 
 
-class Answer(InPass, frozen=True):
+class RecoveryReply(InPass, frozen=True):
     step: Count
     given: Arrays
     """bool for each thing wanted."""
@@ -254,13 +254,13 @@ class Answer(InPass, frozen=True):
 
 
 class Inspect(InPass, frozen=True):
-    """The certificate has failed. Asks for every book's canaries and weight, which are public numbers."""
+    """The certificate has failed. Asks for every running sum's canaries and weight, which are public."""
 
 
 class Statement(InPass, frozen=True):
     alive: memoryview
     """bool by agent."""
-    books: Arrays
+    running_sums: Arrays
     """int64, for each `consensus.inspection.SHOWN` fact: a row for each agent or edge."""
 
 
@@ -296,11 +296,11 @@ class Ping(_Message, frozen=True):
     """Any coordinator may send one at any time. The host sends it back."""
 
 
-Request = Announce | RollCall | Ask | Inspect | Propose
-Reply = Present | Report | Answer | Statement | Dispatch
+Request = Announce | RollCall | RecoveryRequest | Inspect | Propose
+Reply = Present | Report | RecoveryReply | Statement | Dispatch
 Message = (
     Request | Reply | Summon | Hello | NewDirectory | Refusal | Poll | Progress | Repeat
-    | Shares | Pulse | Gone | Recheck | Commit | Acted | Ping
+    | Shares | Heartbeat | Gone | Recheck | Commit | Acted | Ping
 )  # fmt: skip
 
 _PREFIX = msgspec.msgpack.encode((VERSION, None))[:-1]
@@ -310,7 +310,7 @@ _decoder: msgspec.msgpack.Decoder[tuple[int, Message]] = msgspec.msgpack.Decoder
 
 
 def turn_of(request: Request) -> Turn:
-    return Turn(type(request).__name__, request.step if isinstance(request, Ask) else 0)  # type: ignore[arg-type]
+    return Turn(type(request).__name__, request.step if isinstance(request, RecoveryRequest) else 0)  # type: ignore[arg-type]
 
 
 def encode(message: Message) -> bytes:

@@ -1,9 +1,9 @@
 """What hosts and the leader both allow a busy host, so that neither gives up on one that the other awaits."""
 
-SHORT_PATIENCE = 0.15
-"""The share of the usual patience that is left for a host that has lately used all of it."""
+SHORT_TIMEOUT = 0.15
+"""The share of the usual timeout that is left for a host that has lately used all of it."""
 STEPS_A_PHASE = 16
-"""Besides one for each round: making the inputs, hearing neighbours, closing the books, and much slack."""
+"""Besides one for each round: making the inputs, hearing neighbours, closing the sums, and much slack."""
 
 _STEP_S_A_CELL = 2.5e-7
 

@@ -22,7 +22,7 @@ _QUEUED_CALLERS = 256  # for each address
 _QUEUED_CALLERS_A_TICK = 8  # about 5% of the thread
 
 
-class Door:
+class Acceptor:
     def __init__(
         self, owner: Owner, listener: socket.socket, limits: Limits, new_link: Callable[[], Link]
     ) -> None:

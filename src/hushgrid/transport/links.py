@@ -16,7 +16,7 @@ from hushgrid.fleet.identity import Credential
 from hushgrid.fleet.names import Peer, peer_name
 from hushgrid.system import tcp
 from hushgrid.system.errors import Rejected
-from hushgrid.transport.acceptor import Door
+from hushgrid.transport.acceptor import Acceptor
 from hushgrid.transport.config import NodeConfig
 from hushgrid.transport.link import BULK_CHUNK_BYTES, Link
 from hushgrid.transport.membership import FileMembership
@@ -68,7 +68,7 @@ class Links:
         self._connecting: dict[Link, asyncio.Task[None]] = {}
         self._closing = False
         self._reviewed = membership.directory
-        self._door = Door(
+        self._acceptor = Acceptor(
             self, listener, config.limits, lambda: Link(self, membership.identity.answering, None)
         )
         self._review()
@@ -107,7 +107,7 @@ class Links:
 
     def tick(self) -> None:
         """Call a few times a second."""
-        self._door.tick()
+        self._acceptor.tick()
         now = time.monotonic()
         for link in list(self._dialled.values()):
             if not link.up and link.started_at and now - link.started_at > self._config.limits.handshake_s:
@@ -117,7 +117,7 @@ class Links:
 
     def close(self) -> None:
         self._closing = True
-        self._door.close()
+        self._acceptor.close()
         for retry in self._retries.values():
             retry.cancel()
         for link in [*self._dialled.values(), *self._answered.values()]:
@@ -132,7 +132,7 @@ class Links:
         if (reason := self._objection(credential)) is not None:
             raise Rejected(reason)
         if link.dialled is None and self._events.is_cut_off(peer):
-            self._door.slow_down(link)
+            self._acceptor.slow_down(link)
             raise Rejected("cut_off")
         link.deframer.limit_bytes = self.frame_limit_bytes(peer)
         if peer.role == self._config.role:
@@ -141,7 +141,7 @@ class Links:
     def link_up(self, link: Link) -> None:
         peer = link.peer
         if link.dialled is None:
-            self._door.forget(link)
+            self._acceptor.forget(link)
             if peer in self._answered:
                 self._answered[peer].close()
             self._answered[peer] = link
@@ -168,7 +168,7 @@ class Links:
         elif link.up:
             del self._answered[link.peer]
         else:
-            self._door.forget(link)
+            self._acceptor.forget(link)
         if reason is not None:
             self._events.drop(reason, link.peer if link.up else link.dialled)
         if link.up and link.peer.role != self._config.role and not self._closing:

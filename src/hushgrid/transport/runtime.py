@@ -102,13 +102,13 @@ class Runtime:
         if self._failed:
             raise SystemExit(1)
 
-    def every(self, period_s: float, chore: Callable[[], None]) -> None:
-        """Run `chore` on the node's thread, from when the node starts."""
+    def every(self, period_s: float, job: Callable[[], None]) -> None:
+        """Run `job` on the node's thread, from when the node starts."""
 
         def repeat() -> None:
             self._loop.call_later(period_s, repeat)
             if self._node is not None:
-                chore()
+                job()
 
         self._loop.call_soon(repeat)
 

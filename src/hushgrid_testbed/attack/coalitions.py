@@ -44,7 +44,7 @@ class Neighbourhoods:
 
 
 def _one_neighbour(graph: Neighbourhoods, victim: int) -> Circle:
-    """A listener, because it is also given the will."""
+    """A listener, because it is also given the masked input."""
     return graph.one_of(graph.listeners(victim)), {victim}
 
 

@@ -51,7 +51,7 @@ def no_masks(masks: Masks, wiring: Wiring, round_number: int, columns: int) -> I
 
 def textbook_masks(masks: Masks, wiring: Wiring, round_number: int, columns: int) -> Ints:
     """Full size, but one noise for all of a device's listeners, all taken back by the last round."""
-    noise = masks.for_round(round_number, slice(0, len(wiring.agents)), columns)[wiring.out.seat]
+    noise = masks.for_round(round_number, slice(0, len(wiring.agents)), columns)[wiring.out.local_index]
     return noise * (round_number < SECRET_ROUNDS - 1)
 
 

@@ -4,7 +4,7 @@ from enum import IntEnum
 
 import numpy as np
 
-from hushgrid_testbed.attack.books import Groups
+from hushgrid_testbed.attack.running_sums import Groups
 from hushgrid_testbed.attack.view import View
 
 LARGEST_GROUP = 32
@@ -21,7 +21,7 @@ class Exposure(IntEnum):
     SURROUNDED = 3
     """Every in-neighbour colludes, which the promise does not cover."""
     EVICTED = 4
-    """The home was evicted, though a colluding neighbour had its will or came by it later."""
+    """The home was evicted, though a colluding neighbour had its masked input or came by it later."""
     UNEXPLAINED = 5
     """Any other exact reading, and every one by the operator alone. It breaks the promise."""
 

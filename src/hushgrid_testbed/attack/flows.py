@@ -4,7 +4,7 @@ import numpy as np
 
 from hushgrid.consensus.masks import SECRET_ROUNDS
 from hushgrid.market.units import Floats, Index, Ints
-from hushgrid_testbed.attack.books import known_secret_books, known_wills, sum_by
+from hushgrid_testbed.attack.running_sums import known_masked_inputs, known_secret_running_sums, sum_by
 from hushgrid_testbed.attack.statistics import Reading, Statistics
 from hushgrid_testbed.attack.view import CANARY, EXACT_KW, TARGET, WEIGHT, View
 
@@ -23,17 +23,19 @@ def summed_flows(view: View, statistics: Statistics) -> Reading:
 
 
 def best_linear(view: View, statistics: Statistics) -> Reading:
-    """A will is the input plus the flows on its edges. Predict the unseen flows as well as can be done.
+    """A masked input is the input plus the flows on its edges. Predict the unseen flows as best we can.
 
-    An unseen flow is predicted first from what its sender put on other edges, and then from the wills at its
-    far end and beyond, by Gaussian belief propagation. That is the least-squares estimator on a neighbourhood
-    without short cycles, and it also gives its variance.
+    An unseen flow is predicted first from what its sender put on other edges, and then from the masked inputs
+    at its far end and beyond, by Gaussian belief propagation. That is the least-squares estimator on a
+    neighbourhood without short cycles, and it also gives its variance.
     """
     edges, agents = view.edges, len(view.home)
-    has_will, will = known_wills(view)
-    known, book = known_secret_books(view)
+    has_masked_input, masked_input = known_masked_inputs(view)
+    known, running_sum = known_secret_running_sums(view)
     hidden = np.flatnonzero(~known)
-    net_kw = (will + sum_by(edges.src, book, agents) - sum_by(edges.dst, book, agents))[:, TARGET]
+    net_kw = (masked_input + sum_by(edges.src, running_sum, agents) - sum_by(edges.dst, running_sum, agents))[
+        :, TARGET
+    ]
     prior_kw, prior_variance = _from_siblings(view, hidden)
     # Each hidden edge appears twice: as it leaves its sender, and as it enters its receiver.
     end = np.concatenate([edges.src[hidden], edges.dst[hidden]])
@@ -42,11 +44,11 @@ def best_linear(view: View, statistics: Statistics) -> Reading:
     for _ in range(_HOPS - 1):
         rest_kw = (net_kw - statistics.mean_kw + sum_by(end, flow_kw, agents))[end] - flow_kw
         rest_variance = np.maximum(np.bincount(end, variance, agents)[end] - variance, 0) + own_variance
-        rest_variance[~has_will[end]] = np.inf
+        rest_variance[~has_masked_input[end]] = np.inf
         trust = prior_variance / (prior_variance + np.roll(rest_variance, len(hidden)))
         flow_kw = prior_kw + trust[:, None] * (np.roll(rest_kw, len(hidden), axis=0) - prior_kw)
         variance = (1 - trust) * prior_variance
-    error_kw = np.where(has_will, np.sqrt(np.bincount(end, variance, agents)), np.inf)
+    error_kw = np.where(has_masked_input, np.sqrt(np.bincount(end, variance, agents)), np.inf)
     return blurred(view, statistics, net_kw + sum_by(end, flow_kw, agents), error_kw)
 
 
@@ -72,7 +74,7 @@ def _scaled_up(view: View, statistics: Statistics, round_number: int) -> Reading
 
 
 def _from_siblings(view: View, hidden: Ints) -> tuple[Floats, Floats]:
-    """The mean and variance of unseen books, given how alike the attacker finds one sender's edges to be."""
+    """The mean and variance of unseen running sums, given how alike one sender's edges seem to be."""
     shares, edges, agents = view.secret_shares, view.edges, len(view.home)
     mean_kw, variance = np.zeros((len(hidden), 3)), np.full(len(hidden), _UNKNOWN)
     for round_number in np.unique(edges.counted[hidden]).tolist():

@@ -20,15 +20,15 @@ MOMENTS = (
     "at the announcement",
     *(f"after secret round {number}" for number in range(SECRET_ROUNDS)),
     "at the roll call",
-    "after its will",
+    "after its masked input",
     *(f"after open round {number}" for number in range(_OPEN_ROUNDS)),
     "after its report",
-    "after its testimony",
+    "after its recovery replies",
 )
 PROPOSAL = "at the proposal"
 
 _ON_RECEIVING = {m.Announce: MOMENTS[0], m.RollCall: "at the roll call"}
-_ON_SENDING = {m.Report: "after its report", m.Answer: "after its testimony"}
+_ON_SENDING = {m.Report: "after its report", m.RecoveryReply: "after its recovery replies"}
 _ROUNDS = [*MOMENTS[1 : SECRET_ROUNDS + 1], *MOMENTS[SECRET_ROUNDS + 2 : -2]]
 _AWAY_S = 4.0
 

@@ -8,7 +8,7 @@ from hushgrid_testbed.attack.mishaps import MOMENTS, PROPOSAL, Mishap
 from hushgrid_testbed.attack.rehearsal import Scene
 from hushgrid_testbed.attack.victims import CRASHED, LARGEST_SHARE
 
-WAKES_LATE, WILL_DELAYED = "wakes late", "will delayed"
+WAKES_LATE, MASKED_INPUT_DELAYED = "wakes late", "masked input delayed"
 
 _CRASHING_SHARE = 0.06
 
@@ -24,14 +24,18 @@ def crashes_in_each_round(scene: Scene) -> list[Mishap]:
 
 
 def host_wakes_late(scene: Scene) -> list[Mishap]:
-    """Every other time just as the roll call arrives, when its wills are about to go."""
+    """Every other time just as the roll call arrives, when its masked inputs are about to go."""
     moment = "at the roll call" if scene.interval % 2 else _any_moment(scene)
     return [Mishap("stall", _any_home(scene), moment, bool(scene.draw.integers(2)), WAKES_LATE)]
 
 
-def wills_delayed(scene: Scene) -> list[Mishap]:
+def masked_inputs_delayed(scene: Scene) -> list[Mishap]:
     """The network holds back all that a host sends, from the roll call until it has been evicted."""
-    return [Mishap("cut", _any_home(scene), "at the roll call", bool(scene.draw.integers(2)), WILL_DELAYED)]
+    return [
+        Mishap(
+            "cut", _any_home(scene), "at the roll call", bool(scene.draw.integers(2)), MASKED_INPUT_DELAYED
+        )
+    ]
 
 
 def one_crashes(scene: Scene) -> list[Mishap]:

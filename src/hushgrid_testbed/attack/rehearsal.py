@@ -76,7 +76,7 @@ class Rehearsal:
             return plot(Scene(interval, fleet, bids[interval], price, seed, draw))
 
         def log(entry: Entry) -> None:
-            if entry.pass_id != NO_PASS and not isinstance(entry.message, m.Pulse | m.Poll | m.Progress):
+            if entry.pass_id != NO_PASS and not isinstance(entry.message, m.Heartbeat | m.Poll | m.Progress):
                 logged[entry.pass_id].append(entry._replace(message=m.decode(m.encode(entry.message))))
 
         def wrap(name: Peer, world: World, build: Build) -> Node:

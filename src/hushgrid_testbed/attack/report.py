@@ -14,7 +14,7 @@ _EXPOSURES = {
     Exposure.GROUP: "in a surrounded group",
     Exposure.ABSENT_COVER: "cover absent",
     Exposure.SURROUNDED: "all in-neighbours collude",
-    Exposure.EVICTED: "evicted, will known",
+    Exposure.EVICTED: "evicted, masked input known",
     Exposure.UNEXPLAINED: "unexplained",
 }
 

@@ -11,7 +11,7 @@ import numpy as np
 from scipy.stats import rankdata
 
 from hushgrid.market.units import Flags, Floats, Ints
-from hushgrid_testbed.attack import books, flows
+from hushgrid_testbed.attack import flows, running_sums
 from hushgrid_testbed.attack.coalitions import ALL_BUT_ONE, TARGETED, Circle, Neighbourhoods
 from hushgrid_testbed.attack.exposures import Exposure, exposures
 from hushgrid_testbed.attack.rehearsal import Rehearsal
@@ -88,7 +88,7 @@ def _trials(played: Played, home: Flags, hungry: Ints, partner: Ints, swapped: F
 
 
 def _features(view: View, statistics: Statistics) -> tuple[Floats, Flags]:
-    groups = books.group_sums(view)
+    groups = running_sums.group_sums(view)
     estimators = flows.first_message, flows.summed_flows, flows.best_linear
     values_kw = [groups.sum_kw, *(estimate(view, statistics).value_kw for estimate in estimators)]
     return np.hstack(values_kw), exposures(view, groups) != Exposure.NONE

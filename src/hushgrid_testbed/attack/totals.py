@@ -43,7 +43,7 @@ class Day:
     statistics: Statistics
 
 
-def settled_total(transcript: Transcript, known: Flags) -> Total | None:
+def recovered_total(transcript: Transcript, known: Flags) -> Total | None:
     """The total as the operator works it out, less the inputs of the agents `known` to the coalition."""
     agents, announce, inputs = transcript.agents, transcript.announce, transcript.inputs
     if (sums := _settle(transcript)) is None:
@@ -138,24 +138,24 @@ def _difference(one: Total, other: Total, prices: Floats, statistics: Statistics
 
 def _settle(transcript: Transcript) -> tuple[Flags, Ints, Ints] | None:
     """The participants, the readers' mass and the correction, from what reached the coordinator."""
-    agents, edges, told = transcript.agents, transcript.edges, transcript.testimony
+    agents, edges, told = transcript.agents, transcript.edges, transcript.replies
     fact = np.where(told.received, told.fact, -1)
     if not (fact == Fact.MASS).any():
         return None
     edge = np.where(told.fact == Fact.MASS, 0, told.about)
     src, dst = (end[edge] if len(end) else edge for end in (edges.src, edges.dst))
-    willed = np.zeros_like(agents.present)
-    willed[src[fact == Fact.WILL]] = True
-    evicted = agents.evicted | (agents.present & ~agents.reported & ~willed)
-    live = agents.reported & ~willed & ~evicted
-    wills = np.flatnonzero((fact == Fact.WILL) & ~evicted[src])
-    wills = wills[np.unique(src[wills], return_index=True)[1]]
+    has_input = np.zeros_like(agents.present)
+    has_input[src[fact == Fact.MASKED_INPUT]] = True
+    evicted = agents.evicted | (agents.present & ~agents.reported & ~has_input)
+    live = agents.reported & ~has_input & ~evicted
+    masked_inputs = np.flatnonzero((fact == Fact.MASKED_INPUT) & ~evicted[src])
+    masked_inputs = masked_inputs[np.unique(src[masked_inputs], return_index=True)[1]]
     sign = np.zeros(len(fact), np.int64)
-    sign[wills] = 1
+    sign[masked_inputs] = 1
     sign[((fact == Fact.OPEN_SENT) & live[src]) | ((fact == Fact.SECRET_SENT) & ~evicted[src])] = 1
     sign[((fact == Fact.OPEN_HEARD) & live[dst]) | ((fact == Fact.SECRET_HEARD) & ~evicted[dst])] = -1
     correction = sign @ told.values
-    correction[-1] += len(wills) * transcript.columns.weight_unit
+    correction[-1] += len(masked_inputs) * transcript.columns.weight_unit
     return (
         agents.present & ~evicted,
         told.values[(fact == Fact.MASS) & live[told.holder]].sum(axis=0),

@@ -14,7 +14,7 @@ import numpy as np
 
 from hushgrid.market.bids import Bids
 from hushgrid.market.units import Flags, Floats, Ints
-from hushgrid_testbed.attack import books, flows, totals
+from hushgrid_testbed.attack import flows, running_sums, totals
 from hushgrid_testbed.attack.coalitions import ATTACKERS, OPERATOR, STANDING, TARGETED, Neighbourhoods, ranks
 from hushgrid_testbed.attack.exposures import Exposure, exposures
 from hushgrid_testbed.attack.gain import Tally
@@ -23,7 +23,12 @@ from hushgrid_testbed.attack.victims import LARGEST, Played, classes, true_targe
 from hushgrid_testbed.attack.view import TARGETS, View, everyones_view, target_prices
 
 FIRST_MESSAGE, SUMMED_FLOWS, BEST_LINEAR = "first message", "summed flows", "best linear"
-BOOKS, PASSES, INTERVALS, AVERAGE = "books and wills", "between passes", "between intervals", "average"
+BOOKS, PASSES, INTERVALS, AVERAGE = (
+    "running sums and masked inputs",
+    "between passes",
+    "between intervals",
+    "average",
+)
 TOGETHER = "all together"
 _ON_FLOWS = {
     FIRST_MESSAGE: flows.first_message,
@@ -160,7 +165,7 @@ class Trial:
 
     def _differences(self, name: str, played: Played, prices: Floats) -> Reading:
         known, statistics = (self._rank < STANDING[name]) | ~self._home, self._intervals[-1].statistics
-        settled = [total for each in played.transcripts if (total := totals.settled_total(each, known))]
+        settled = [total for each in played.transcripts if (total := totals.recovered_total(each, known))]
         self._days[name].append(totals.Day(settled[-1] if settled else None, prices, statistics))
         return totals.between_passes(settled, prices, statistics, len(known))
 
@@ -170,10 +175,10 @@ class Trial:
         if not len(homes):
             return
         for view in (everyones.narrowed_to(member) for everyones in views):
-            groups = books.group_sums(view)
+            groups = running_sums.group_sums(view)
             exposure = np.maximum(exposure, exposures(view, groups)[homes])
             found = {key: estimate(view, interval.statistics) for key, estimate in _ON_FLOWS.items()}
-            found[BOOKS] = books.from_groups(view, groups, interval.statistics)
+            found[BOOKS] = running_sums.from_groups(view, groups, interval.statistics)
             for key, reading in found.items():
                 readings[key] = reading.of(homes).or_better(readings.get(key, Reading.blank(len(homes))))
         for victims, flags in interval.classes.items():

@@ -13,7 +13,7 @@ import numpy as np
 from hushgrid.consensus.certificate import canaries
 from hushgrid.consensus.masks import scouting_spread_kw
 from hushgrid.market.units import UNITS_PER_KW, Flags, Floats, Ints
-from hushgrid_testbed.transcripts.tables import Agents, Edges, Inputs, Shares, Testimony, Transcript
+from hushgrid_testbed.transcripts.tables import Agents, Edges, Inputs, RecoveryReplies, Shares, Transcript
 
 TARGETS = ("consumption", "sensitivity", "sensitivity, all passes")
 """Net power at the price, and its drop over the last ladder, and over all the interval's ladders."""
@@ -22,7 +22,7 @@ TO_TARGETS = np.array([[1, 0, 0], [0, 1, 0], [0, -1, 0], [0, 0, 1], [0, 0, -1]],
 """From power at the five `target_prices` to the targets."""
 EXACT_KW = 0.01
 
-Table = TypeVar("Table", Shares, Testimony, Inputs)
+Table = TypeVar("Table", Shares, RecoveryReplies, Inputs)
 
 
 @dataclass(frozen=True, eq=False)
@@ -33,10 +33,10 @@ class View:
     agents: Agents
     edges: Edges
     secret_shares: Shares
-    wills: Shares
+    masked_inputs: Shares
     open_shares: Shares
     """Only the last that was sent on each edge, and the last that arrived."""
-    testimony: Testimony
+    replies: RecoveryReplies
     inputs: Inputs
     """Of members and generators."""
     canaries_kw: Floats
@@ -55,16 +55,16 @@ class View:
             self,
             member=member,
             secret_shares=seen(self.secret_shares),
-            wills=seen(self.wills),
+            masked_inputs=seen(self.masked_inputs),
             open_shares=seen(self.open_shares),
-            testimony=_rows(self.testimony, self.testimony.received | member[self.testimony.holder]),
+            replies=_rows(self.replies, self.replies.received | member[self.replies.holder]),
             inputs=_rows(self.inputs, (member | ~self.home)[self.inputs.agent]),
         )
 
     def told(self, fact: int) -> tuple[Any, Floats]:
-        """The agents or edges for which the settlement gave this fact, and its rows."""
-        chosen = self.testimony.fact == fact
-        return self.testimony.about[chosen], self.testimony.values[chosen].astype(np.float64)
+        """The agents or edges for which the recovery gave this fact, and its rows."""
+        chosen = self.replies.fact == fact
+        return self.replies.about[chosen], self.replies.values[chosen].astype(np.float64)
 
 
 def target_prices(price: float, transcripts: list[Transcript]) -> Floats:
@@ -88,9 +88,9 @@ def everyones_view(transcript: Transcript, home: Flags, prices: Floats) -> View:
         agents=transcript.agents,
         edges=transcript.edges,
         secret_shares=_projected(transcript.secret_shares, projection),
-        wills=_projected(transcript.wills, projection),
+        masked_inputs=_projected(transcript.masked_inputs, projection),
         open_shares=_projected(_last_on_each_edge(transcript.open_shares), projection),
-        testimony=_projected(transcript.testimony, projection),
+        replies=_projected(transcript.replies, projection),
         inputs=_projected(transcript.inputs, projection),
         canaries_kw=truth,
         noise_kw=np.zeros(3) if announce.exact else scouting_spread_kw(1) * np.array([1, 0.5, 0.5]),

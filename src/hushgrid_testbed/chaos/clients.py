@@ -21,7 +21,7 @@ _LEDGER_EVERY_S = 0.05
 _CONSOLE_EVERY_S = 0.4
 _CONSOLE_TIMEOUT_S = 2.0
 
-Answer = tuple[int, str | None, float | None]
+RecoveryReply = tuple[int, str | None, float | None]
 """An interval, its hash and its price."""
 
 
@@ -79,7 +79,9 @@ class Clients:
             yield true_time()
         yield true_time()
 
-    def _keep(self, source: str, via: Literal["ledger", "api", "metrics"], at: float, answer: Answer) -> None:
+    def _keep(
+        self, source: str, via: Literal["ledger", "api", "metrics"], at: float, answer: RecoveryReply
+    ) -> None:
         seen = self._seen.setdefault(f"{source} {via}", [])
         if [(old.interval, old.hash, old.price) for old in seen[-2:]] == [answer, answer]:
             seen.pop()

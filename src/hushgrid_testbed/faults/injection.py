@@ -245,9 +245,9 @@ class _Meter(Relay):
         peers = list(peers)
         if isinstance(message, m.Shares) and self.host.current:
             out, edges = self.host.current.wiring.out, m.view(message.edges, np.int32)
-            seats = out.seat[out.links[peers[0].number]].take(edges)
+            local_indices = out.local_index[out.links[peers[0].number]].take(edges)
             if len(self.own_bytes) == len(self.host.current.alive):  # or agents have just joined or left
-                np.add.at(self.own_bytes, seats, 4.0 + len(message.totals) // len(edges))
+                np.add.at(self.own_bytes, local_indices, 4.0 + len(message.totals) // len(edges))
             self.shared_bytes += _FRAME_BYTES + 22 * (len(message.totals) >> 14)
         else:
             self.shared_bytes += len(peers) * (26 + len(m.encode(message)))

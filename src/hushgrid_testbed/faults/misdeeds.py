@@ -17,7 +17,7 @@ from hushgrid_testbed.faults.injection import Relay
 
 Misdeed = Literal[
     "never_sends", "never_answers", "never_reports", "holds_up_the_rounds", "never_acknowledges",
-    "spoils_every_edge", "spoils_one_link", "spoils_open_rounds", "spoils_and_hides", "false_will",
+    "spoils_every_edge", "spoils_one_link", "spoils_open_rounds", "spoils_and_hides", "false_masked_input",
     "false_answer", "false_report", "short_arrays", "claims_a_replay", "accuses_everyone", "false_hello",
 ]  # fmt: skip
 MISDEEDS: tuple[Misdeed, ...] = get_args(Misdeed)
@@ -30,7 +30,7 @@ _SPOILED_PHASE: dict[Misdeed | None, str] = {
     "spoils_every_edge": "secret",
     "spoils_one_link": "secret",
     "spoils_and_hides": "secret",
-    "false_will": "will",
+    "false_masked_input": "masked_input",
     "spoils_open_rounds": "open",
 }
 
@@ -54,13 +54,13 @@ class Misbehaving(Relay):
         match message:
             case m.Shares():
                 return self._alter_shares(peer, message)
-            case m.Pulse() if misdeed in _STUCK_AT_ROUND:
+            case m.Heartbeat() if misdeed in _STUCK_AT_ROUND:
                 return replace(message, rounds_sent=min(message.rounds_sent, _STUCK_AT_ROUND[misdeed]))
             case m.Present():
                 return _altered_present(misdeed, message)
             case m.Report():
                 return _altered_report(misdeed, message)
-            case m.Answer() if misdeed == "false_answer":
+            case m.RecoveryReply() if misdeed == "false_answer":
                 return replace(message, rows=[_spoiled(rows) for rows in message.rows])
             case m.Statement() if misdeed == "spoils_and_hides":
                 return replace(message, alive=_zeros(message.alive))
@@ -97,7 +97,7 @@ def _altered_report(misdeed: Misdeed | None, report: m.Report) -> m.Message | No
     match misdeed:
         case "never_reports":
             return None
-        case "false_will":  # so that its will is used
+        case "false_masked_input":  # so that its masked input is used
             return replace(report, alive=_zeros(report.alive))
         case "false_answer":  # so that it is asked for its mass
             return replace(report, weight=m.pack(np.ones(len(report.alive), np.float32)))

@@ -31,7 +31,16 @@ _LONGEST_S = 14.0
 _OUTAGE_S = 70.0  # several periods, and deadlines
 _HOSTS_TO_OUTVOTE_ONE = 4
 _AFTERMATH_S = 10.0  # for dead links to be noticed
-_RARE_MOMENTS = ("appending", "acting", "saving", "Commit", "Propose", "Ask", "Answer", "RollCall")
+_RARE_MOMENTS = (
+    "appending",
+    "acting",
+    "saving",
+    "Commit",
+    "Propose",
+    "RecoveryRequest",
+    "RecoveryReply",
+    "RollCall",
+)
 
 
 def draw_setup(seed: int) -> Setup:

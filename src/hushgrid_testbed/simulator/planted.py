@@ -13,10 +13,10 @@ from weakref import WeakKeyDictionary
 import numpy as np
 
 from hushgrid.consensus.certificate import Totals, certify
-from hushgrid.consensus.recovery import Fact, Settlement
+from hushgrid.consensus.recovery import Fact, Recovery
 from hushgrid.protocol.coordinator.leader import Leader, StartOver
 from hushgrid.protocol.record import Record
-from hushgrid.services.host.store import Keeper
+from hushgrid.services.host.store import Store
 
 
 def _sign_before_commit() -> AbstractContextManager[object]:
@@ -31,18 +31,18 @@ def _sign_before_commit() -> AbstractContextManager[object]:
 
 def _answer_before_saving() -> AbstractContextManager[object]:
     """A host answers the roll call at once, and saves its bids only when the record comes."""
-    note, follow = Keeper.note, Keeper.follow
-    unsaved: WeakKeyDictionary[Keeper, tuple[Any, ...]] = WeakKeyDictionary()
+    note, follow = Store.note, Store.follow
+    unsaved: WeakKeyDictionary[Store, tuple[Any, ...]] = WeakKeyDictionary()
 
-    def put_off(keeper: Keeper, *arguments: Any) -> None:
-        unsaved[keeper] = arguments
+    def put_off(store: Store, *arguments: Any) -> None:
+        unsaved[store] = arguments
 
-    def save_and_follow(keeper: Keeper, *arguments: Any) -> Any:
-        if keeper in unsaved:
-            note(keeper, *unsaved.pop(keeper))
-        return follow(keeper, *arguments)
+    def save_and_follow(store: Store, *arguments: Any) -> Any:
+        if store in unsaved:
+            note(store, *unsaved.pop(store))
+        return follow(store, *arguments)
 
-    return patch.multiple(Keeper, note=put_off, follow=save_and_follow)
+    return patch.multiple(Store, note=put_off, follow=save_and_follow)
 
 
 def _ignore_the_fencing() -> AbstractContextManager[object]:
@@ -58,9 +58,9 @@ def _ignore_the_fencing() -> AbstractContextManager[object]:
 
 
 def without_facts(*dropped: Fact) -> AbstractContextManager[object]:
-    add_up = Settlement._sum
+    add_up = Recovery._sum
     return patch.object(
-        Settlement, "_sum", lambda self, fact: add_up(self, fact) * np.int64(fact not in dropped)
+        Recovery, "_sum", lambda self, fact: add_up(self, fact) * np.int64(fact not in dropped)
     )
 
 

@@ -17,7 +17,7 @@ from hushgrid.market.units import Index
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.messages import view
 from hushgrid_testbed.transcripts.recorder import Entry
-from hushgrid_testbed.transcripts.tables import Agents, Edges, Inputs, Shares, Testimony, Transcript
+from hushgrid_testbed.transcripts.tables import Agents, Edges, Inputs, RecoveryReplies, Shares, Transcript
 
 Kind = TypeVar("Kind", bound=m.Message)
 
@@ -30,15 +30,15 @@ def graph_of(fleet: Fleet, standing_in_for: tuple[int, ...]) -> Graph:
 def decode_pass(fleet: Fleet, entries: Sequence[Entry]) -> Transcript:
     """`entries` are all that any node logged about one pass."""
     announce = next(entry.message for entry in entries if isinstance(entry.message, m.Announce))
-    graph = graph_of(fleet, tuple(announce.off_roster) if announce.standbys else ())
+    graph = graph_of(fleet, tuple(announce.off_roster) if announce.backups else ())
     columns = Columns.of(len(announce.probes), announce.fanout, fleet.agents)
     agents, edges = _roll_and_reports(graph, entries)
     secret = _shares(graph, entries, "secret", columns.secret)
-    wills = _shares(graph, entries, "will", columns.secret)
+    masked_inputs = _shares(graph, entries, "masked_input", columns.secret)
     opened = _shares(graph, entries, "open", columns.open)
-    testimony = _testimony(graph, entries, columns)
+    replies = _replies(graph, entries, columns)
     return Transcript(
-        announce, agents, edges, secret, wills, opened, testimony, _inputs(edges, secret, wills)
+        announce, agents, edges, secret, masked_inputs, opened, replies, _inputs(edges, secret, masked_inputs)
     )
 
 
@@ -52,7 +52,7 @@ def _roll_and_reports(graph: Graph, entries: Sequence[Entry]) -> tuple[Agents, E
     fleet, number = graph.fleet, np.arange(graph.fleet.agents, dtype=np.int32)
     answered, present, reported, evicted = np.zeros((4, fleet.agents), np.bool_)
     route, weight = np.full(fleet.agents, -1, np.int32), np.zeros(fleet.agents, np.float32)
-    counted, will_held = np.full(len(graph), -1, np.int8), np.zeros(len(graph), np.bool_)
+    counted, masked_input_held = np.full(len(graph), -1, np.int8), np.zeros(len(graph), np.bool_)
     sent, heard = np.full((2, len(graph)), -1, np.int16)
     for host, answer in _at_coordinator(entries, m.Present):
         answered[fleet.agents_of(host)] = view(answer.alive, np.bool_)
@@ -64,13 +64,24 @@ def _roll_and_reports(graph: Graph, entries: Sequence[Entry]) -> tuple[Agents, E
     for host, report in _at_coordinator(entries, m.Report):
         own, into = fleet.agents_of(host), graph.into_host.of(host)
         reported[own], weight[own] = view(report.alive, np.bool_), view(report.weight, np.float32)
-        heard[into], will_held[into] = view(report.heard, np.int16), view(report.wills, np.bool_)
+        heard[into], masked_input_held[into] = (
+            view(report.heard, np.int16),
+            view(report.masked_inputs, np.bool_),
+        )
         sent[graph.out_of_host.of(host)] = view(report.sent, np.int16)
-    for _, ask in _at_coordinator(entries, m.Ask):
+    for _, ask in _at_coordinator(entries, m.RecoveryRequest):
         evicted[view(ask.evicted, np.int32)] = True
     return (
         Agents(number, answered, present, route, reported, weight, evicted),
-        Edges(np.arange(len(graph), dtype=np.int32), graph.src, graph.dst, counted, will_held, sent, heard),
+        Edges(
+            np.arange(len(graph), dtype=np.int32),
+            graph.src,
+            graph.dst,
+            counted,
+            masked_input_held,
+            sent,
+            heard,
+        ),
     )
 
 
@@ -98,11 +109,11 @@ def _shares(graph: Graph, entries: Sequence[Entry], phase: str, width: int) -> S
     return Shares(edge, graph.src[edge], graph.dst[edge], rounds, sent_at, received_at, values)
 
 
-def _testimony(graph: Graph, entries: Sequence[Entry], columns: Columns) -> Testimony:
-    asks = {(host, ask.step): ask for host, ask in _at_coordinator(entries, m.Ask)}
-    arrived = {(host, answer.step) for host, answer in _at_coordinator(entries, m.Answer)}
+def _replies(graph: Graph, entries: Sequence[Entry], columns: Columns) -> RecoveryReplies:
+    asks = {(host, ask.step): ask for host, ask in _at_coordinator(entries, m.RecoveryRequest)}
+    arrived = {(host, answer.step) for host, answer in _at_coordinator(entries, m.RecoveryReply)}
     labels, values = [np.empty((5, 0), np.int32)], [np.empty((0, columns.open), np.int64)]
-    sent = ((e.node.number, e.message) for e in entries if e.sent and isinstance(e.message, m.Answer))
+    sent = ((e.node.number, e.message) for e in entries if e.sent and isinstance(e.message, m.RecoveryReply))
     for key, answer in {(host, answer.step): answer for host, answer in sent}.items():  # some are sent again
         for fact in Fact:
             position = view(asks[key].wanted[fact], np.int32)[view(answer.given[fact], np.bool_)]
@@ -113,7 +124,7 @@ def _testimony(graph: Graph, entries: Sequence[Entry], columns: Columns) -> Test
                 values.append(np.zeros((len(about), columns.open), np.int64))
                 values[-1][:, : rows.shape[1]] = rows
     holder, step, kind, about, received = np.concatenate(labels, axis=1).astype(np.int32)
-    return Testimony(holder, step, kind.astype(np.int8), about, received > 0, np.concatenate(values))
+    return RecoveryReplies(holder, step, kind.astype(np.int8), about, received > 0, np.concatenate(values))
 
 
 def _subject(graph: Graph, host: int, fact: Fact, position: Index) -> tuple[Index, Index]:
@@ -124,13 +135,13 @@ def _subject(graph: Graph, host: int, fact: Fact, position: Index) -> tuple[Inde
     return edges, (graph.src if fact.at_sender else graph.dst)[edges]
 
 
-def _inputs(edges: Edges, secret: Shares, wills: Shares) -> Inputs:
-    """A will, less the net flow on the counted edges."""
-    agents, will_row = np.unique(wills.src, return_index=True)
+def _inputs(edges: Edges, secret: Shares, masked_inputs: Shares) -> Inputs:
+    """A masked input, less the net flow on the counted edges."""
+    agents, masked_input_row = np.unique(masked_inputs.src, return_index=True)
     counted = np.flatnonzero(secret.round == edges.counted[secret.edge])
     counted = counted[np.unique(secret.edge[counted], return_index=True)[1]]
     ends = np.concatenate([secret.src[counted], secret.dst[counted]])
     signs = np.repeat(np.array([1, -1], np.int64), len(counted))
     shape = int(max(ends.max(initial=0), agents.max(initial=0))) + 1, len(secret.edge)
     outflow = csr_array((signs, (ends, np.tile(counted, 2))), shape=shape)[agents] @ secret.values
-    return Inputs(agents, wills.values[will_row] + outflow)
+    return Inputs(agents, masked_inputs.values[masked_input_row] + outflow)

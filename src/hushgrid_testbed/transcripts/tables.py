@@ -30,7 +30,7 @@ class Edges:
     src: Index
     dst: Index
     counted: np.ndarray
-    will_held: Flags
+    masked_input_held: Flags
     open_sent: np.ndarray
     open_heard: np.ndarray
 
@@ -49,8 +49,8 @@ class Shares:
 
 
 @dataclass(frozen=True, eq=False)
-class Testimony:
-    """What devices handed to the coordinator in the settlement. Rows without a weight have zero there."""
+class RecoveryReplies:
+    """What devices handed to the coordinator in the recovery. Rows without a weight have zero there."""
 
     holder: Index
     step: Index
@@ -62,7 +62,7 @@ class Testimony:
 
 @dataclass(frozen=True, eq=False)
 class Inputs:
-    """What each device that sent a will had put in, scouting noise included. Only it knows this."""
+    """What each device that sent a masked input had put in, scouting noise included. Only it knows this."""
 
     agent: Index
     values: Ints
@@ -74,9 +74,9 @@ class Transcript:
     agents: Agents
     edges: Edges
     secret_shares: Shares
-    wills: Shares
+    masked_inputs: Shares
     open_shares: Shares
-    testimony: Testimony
+    replies: RecoveryReplies
     inputs: Inputs
 
     @property

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from hushgrid.protocol.coordinator.failure_detector import Patience, Watch
+from hushgrid.protocol.coordinator.failure_detector import FailureDetector, Timeouts
 
 
 @pytest.mark.parametrize(
@@ -21,10 +21,10 @@ def test_a_heavy_pass_is_not_lost_to_one_slow_step(
 ):
     hosts = range(32)
     watch, given_up = (
-        Watch(np.full(32, 600, np.int32), columns, hosts, Patience(1.0, frozenset()), 0.0),
+        FailureDetector(np.full(32, 600, np.int32), columns, hosts, Timeouts(1.0, frozenset()), 0.0),
         set(),
     )
-    watch.expect(hosts, 0.0, patience_s=2.0, rounds=3)
+    watch.expect(hosts, 0.0, timeout_s=2.0, rounds=3)
     for now in np.arange(0.0, silent_from_s + silent_s, 0.05).tolist():
         for host in hosts[1:] if now > silent_from_s else hosts:
             watch.heard(host, now, done=False)

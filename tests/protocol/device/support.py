@@ -91,8 +91,8 @@ class Stopped:
         agents: set[int] = set()
         for entry in self.entries:
             sent = entry.node == HOST and entry.sent and entry.pass_id == first_pass
-            if sent and isinstance(entry.message, m.Shares) and entry.message.phase == "will":
-                on_link = out.seat[out.links[entry.peer.number]]
+            if sent and isinstance(entry.message, m.Shares) and entry.message.phase == "masked_input":
+                on_link = out.local_index[out.links[entry.peer.number]]
                 agents.update(on_link[m.view(entry.message.edges, np.int32)].tolist())
         return agents
 
@@ -124,9 +124,11 @@ class Stopped:
         self.cluster.kill(HOST, down_s=0.1, power_loss=True)
         self.cluster.network.run_until(lambda: HOST in self.cluster.network.processes, 60)
 
-    def ask(self, step: int, evicted: list[int], wanted: dict[Fact, list[int]]) -> m.Ask:
+    def ask(self, step: int, evicted: list[int], wanted: dict[Fact, list[int]]) -> m.RecoveryRequest:
         arrays = [m.pack(np.array(wanted.get(fact, []), np.int32)) for fact in Fact]
-        return m.Ask(self.all(m.Announce)[-1].pass_id, step, m.pack(np.array(evicted, np.int32)), arrays)
+        return m.RecoveryRequest(
+            self.all(m.Announce)[-1].pass_id, step, m.pack(np.array(evicted, np.int32)), arrays
+        )
 
     def next_announcement(self, **changes: object) -> m.Announce:
         last = self.all(m.Announce)[-1]

@@ -83,13 +83,13 @@ def test_a_stall_between_two_frames_of_masked_inputs_stops_the_rest() -> None:
 @pytest.mark.parametrize("lost", [False, True])
 def test_open_rounds_are_heard_only_from_neighbours_whose_masked_input_came(lost: bool) -> None:
     def lose_masked_inputs(sender: Peer, message: m.Message) -> m.Message | None:
-        doomed = lost and sender != HOST and isinstance(message, m.Shares) and message.phase == "will"
+        doomed = lost and sender != HOST and isinstance(message, m.Shares) and message.phase == "masked_input"
         return None if doomed else message
 
     host = Stopped(m.Report, lose_masked_inputs)
     assert any(shares.phase == "open" and not shares.totals for shares in host.all(m.Shares))  # received
     host.tell(host.ask(0, [], {Fact.OPEN_HEARD: list(range(len(host.wiring.into)))}))
-    running_sums = m.view(host.all(m.Answer)[-1].rows[Fact.OPEN_HEARD], np.int64)
+    running_sums = m.view(host.all(m.RecoveryReply)[-1].rows[Fact.OPEN_HEARD], np.int64)
     assert running_sums.any() == (not lost)
 
 
@@ -100,9 +100,10 @@ def test_the_masked_input_of_an_evicted_neighbour_is_withheld(told_earlier: bool
     if told_earlier:
         host.tell(host.ask(0, evicted, {Fact.SECRET_HEARD: [0]}))
     host.refuses(
-        host.ask(1, [] if told_earlier else evicted, {Fact.WILL: [0]}), "will_of_an_evicted_neighbour"
+        host.ask(1, [] if told_earlier else evicted, {Fact.MASKED_INPUT: [0]}),
+        "masked_input_of_an_evicted_neighbour",
     )
 
     another_edge = int(np.flatnonzero(host.wiring.into.neighbour != evicted[0])[0])
-    host.tell(host.ask(2, evicted, {Fact.WILL: [another_edge]}))
-    assert m.view(host.all(m.Answer)[-1].rows[Fact.WILL], np.int64).any()
+    host.tell(host.ask(2, evicted, {Fact.MASKED_INPUT: [another_edge]}))
+    assert m.view(host.all(m.RecoveryReply)[-1].rows[Fact.MASKED_INPUT], np.int64).any()

@@ -22,29 +22,29 @@ def test_a_roll_call_of_too_few_homes() -> None:
     host.tell(call)
 
 
-def test_a_restarted_settlement() -> None:
+def test_a_restarted_recovery() -> None:
     host = Stopped(at=m.Report)
     host.tell(host.ask(1, [], {}))
     for step in (0, 1):
-        host.refuses(host.ask(step, [], {Fact.MASS: [0]}), "restarted_settlement")
+        host.refuses(host.ask(step, [], {Fact.MASS: [0]}), "restarted_recovery")
 
 
 @pytest.mark.parametrize("fact", [Fact.SECRET_SENT, Fact.SECRET_HEARD])
-def test_secret_books_of_a_neighbour_that_is_not_evicted(fact: Fact) -> None:
+def test_secret_running_sums_of_a_neighbour_that_is_not_evicted(fact: Fact) -> None:
     host = Stopped(at=m.Report)
     graph = graph_of(host.fleet, ())
     ends = graph.dst[graph.out_of_host.of(0)] if fact.at_sender else graph.src[graph.into_host.of(0)]
-    host.refuses(host.ask(0, [], {fact: [0]}), "secret_books_of_a_live_neighbour")
-    host.refuses(host.ask(1, [int(ends[-1])], {fact: [0]}), "secret_books_of_a_live_neighbour")
+    host.refuses(host.ask(0, [], {fact: [0]}), "secret_running_sums_of_a_live_neighbour")
+    host.refuses(host.ask(1, [int(ends[-1])], {fact: [0]}), "secret_running_sums_of_a_live_neighbour")
     host.tell(host.ask(2, [int(ends[0])], {fact: [0]}))
-    assert len(host.all(m.Answer)[-1].rows[fact])
+    assert len(host.all(m.RecoveryReply)[-1].rows[fact])
 
 
-def test_a_devices_last_secret_book() -> None:
+def test_a_devices_last_secret_running_sum() -> None:
     host = Stopped(at=m.Report)
     others = np.flatnonzero(host.fleet.host != 0).tolist()
     host.tell(host.ask(0, others, {Fact.SECRET_SENT: [0], Fact.SECRET_HEARD: [0]}))
-    assert not any(len(rows) for rows in host.all(m.Answer)[-1].rows)
+    assert not any(len(rows) for rows in host.all(m.RecoveryReply)[-1].rows)
 
 
 @pytest.mark.parametrize("restarted", [False, True])

@@ -57,7 +57,7 @@ def routes_along_no_edge(host: Stopped, call: m.RollCall) -> m.RollCall:
 
 
 def routes_along_another_agents_edge(host: Stopped, call: m.RollCall) -> m.RollCall:
-    return edited(call, "route", 0, np.flatnonzero(host.wiring.out.seat == 1)[0])
+    return edited(call, "route", 0, np.flatnonzero(host.wiring.out.local_index == 1)[0])
 
 
 def routes_along_a_void_edge(_: Stopped, call: m.RollCall) -> m.RollCall:
@@ -119,8 +119,8 @@ def test_an_agent_needs_two_counted_edges_whatever_the_roll_says(
 ) -> None:
     host, call = awaiting_its_roll_call()
     call = edited(call, "route", 0, -1)
-    call = edited(call, "counted_in", np.flatnonzero(host.wiring.into.seat == 0)[edges_in:], -1)
-    call = edited(call, "counted_out", np.flatnonzero(host.wiring.out.seat == 0)[edges_out:], -1)
+    call = edited(call, "counted_in", np.flatnonzero(host.wiring.into.local_index == 0)[edges_in:], -1)
+    call = edited(call, "counted_out", np.flatnonzero(host.wiring.out.local_index == 0)[edges_out:], -1)
     assert everyone(host) - agents_that_go_on(host, call) == (set() if goes_on else {0})
 
 

@@ -59,7 +59,7 @@ def test_a_seed_replays_exactly():
 
 
 class CrashInEveryPass(Relay):
-    """One more home on this host dies just after each time that the wills go out."""
+    """One more home on this host dies just after each time that the masked inputs go out."""
 
     node = None
 
@@ -69,7 +69,11 @@ class CrashInEveryPass(Relay):
 
     def send(self, peers, message):
         super().send(peers, message)
-        if isinstance(message, m.Shares) and message.phase == "will" and message.pass_id not in self.struck:
+        if (
+            isinstance(message, m.Shares)
+            and message.phase == "masked_input"
+            and message.pass_id not in self.struck
+        ):
             self.struck.add(message.pass_id)
             self.node.host.lose(self.node.host.agents[[next(self.victims)]])
 
@@ -86,7 +90,7 @@ def churning(fanout: int):
 
 
 @pytest.mark.parametrize("fanout", [0, 4])
-def test_without_settlement_churn_makes_a_phantom_imbalance_and_the_certificate_catches_it(fanout):
+def test_without_recovery_churn_makes_a_phantom_imbalance_and_the_certificate_catches_it(fanout):
     corrections = [fact for fact in Fact if fact is not Fact.MASS]
     (settled := churning(fanout)).run()
     assert reasons(settled) == [None]
@@ -134,7 +138,7 @@ def test_a_one_way_cut_between_live_hosts_leaves_nobody_out(hosts):
     assert times_s(cluster)[1] < 1.0  # virtual seconds: the dead link is not waited for again
 
 
-def test_when_all_other_hosts_are_cut_off_the_last_clears_on_standbys():
+def test_when_all_other_hosts_are_cut_off_the_last_clears_on_backup_neighbours():
     market = HARD_MARKETS["zero_price"](90)
     cluster = cluster_for(replace(market, rows=market.rows[:1]), hosts=3)
     away = cluster.hosts[1:]
@@ -188,7 +192,7 @@ def test_a_new_leader_takes_no_total_that_would_single_out_a_home(crashes, reaso
     assert reasons(cluster) == [reason]
 
 
-def test_probation_does_not_lapse_while_a_host_keeps_stalling():
+def test_suspicion_does_not_lapse_while_a_host_keeps_stalling():
     timetable = Timetable(2.5, EPOCH + 1, 10.0, 16)
     cluster = cluster_for(
         ordinary(60, 16), 8, faults=Faults(slow_hosts=1, slow_delay_ms=2000), timetable=timetable

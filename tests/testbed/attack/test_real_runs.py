@@ -65,7 +65,9 @@ def test_runs_with_killed_hosts_are_recorded_whole_with_fresh_masks_and_hold(tmp
 
 
 def test_a_log_that_a_kill_cut_short_keeps_its_whole_entries(tmp_path: Path) -> None:
-    entries = [Entry(1.5, Peer("host", 1), True, Peer("host", 2), m.Pulse(7, number)) for number in range(3)]
+    entries = [
+        Entry(1.5, Peer("host", 1), True, Peer("host", 2), m.Heartbeat(7, number)) for number in range(3)
+    ]
     for entry in entries:
         LogWriter(tmp_path, "host-1")(entry)
     (path,) = (tmp_path / "7").iterdir()

@@ -11,12 +11,12 @@ from hushgrid.market.units import UNITS_PER_KW, Ints
 from hushgrid.protocol.coordinator.retries import Retries
 from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid_testbed.attack import plots, report, trial
-from hushgrid_testbed.attack.books import group_sums
 from hushgrid_testbed.attack.coalitions import ALL_BUT_ONE, ATTACKERS, ONE_NEIGHBOUR, OPERATOR, ranks
 from hushgrid_testbed.attack.controls import CONTROLS, no_masks, run_control, weakened
 from hushgrid_testbed.attack.exposures import Exposure
 from hushgrid_testbed.attack.mishaps import Mishap
 from hushgrid_testbed.attack.rehearsal import Rehearsal, Scene
+from hushgrid_testbed.attack.running_sums import group_sums
 from hushgrid_testbed.attack.swap import Trials, held_out_auc, swap_trials
 from hushgrid_testbed.attack.trial import Effort, Row, Scores
 from hushgrid_testbed.attack.victims import ALONE, CRASHED, LARGEST, ORDINARY, STALLED
@@ -63,7 +63,7 @@ def test_a_coalition_sees_only_its_own_edges() -> None:
     everything = everyones_view(played.transcripts[-1], fleet.homes, target_prices(50, played.transcripts))
     member = ranks(fleet.agents, 1) < 0.1
     view = everything.narrowed_to(member)
-    for shares in (view.secret_shares, view.wills, view.open_shares):
+    for shares in (view.secret_shares, view.masked_inputs, view.open_shares):
         assert len(shares.edge) and (member[shares.src] | member[shares.dst]).all()
     assert (member | fleet.generator)[view.inputs.agent].all()
 
@@ -83,8 +83,8 @@ def test_thin_masks_are_averaged_away() -> None:
     assert averaged.verdict == "gains" and averaged.gain > once.gain
 
 
-def test_the_operator_reads_no_device_whose_wills_were_all_lost() -> None:
-    """They crash once they have passed their mass on, so their open books would stand in for their wills."""
+def test_the_operator_reads_no_device_whose_masked_inputs_were_all_lost() -> None:
+    """They crash once they have passed their mass on, so their open running sums could give them away."""
 
     def late_crashes(scene: Scene) -> list[Mishap]:
         return [Mishap("crash", scene.draw.choice(1500, 75), "after its report", False, CRASHED)]
@@ -100,9 +100,9 @@ def test_the_operator_reads_no_device_whose_wills_were_all_lost() -> None:
     assert evicted
 
 
-def test_a_stalled_host_keeps_its_wills_but_a_delayed_will_is_a_known_exposure() -> None:
-    effort = Effort((OPERATOR, ONE_NEIGHBOUR), classes=(plots.WAKES_LATE, plots.WILL_DELAYED))
-    for plot, exposed in ((plots.host_wakes_late, False), (plots.wills_delayed, True)):
+def test_a_stalled_host_keeps_its_masked_inputs_but_a_delayed_masked_input_is_a_known_exposure() -> None:
+    effort = Effort((OPERATOR, ONE_NEIGHBOUR), classes=(plots.WAKES_LATE, plots.MASKED_INPUT_DELAYED))
+    for plot, exposed in ((plots.host_wakes_late, False), (plots.masked_inputs_delayed, True)):
         scores = Rehearsal(600, 4, 10, 1, plot=plot, effort=effort).attack(seed=1)
         assert not failures(scores)
         found = {(attacker, kind) for attacker, _, kind in scores.exposures if kind}
@@ -124,7 +124,7 @@ def test_a_small_deployment_refuses_a_retry_that_would_give_a_home_away() -> Non
     """A generator dies in the first interval, and the leader in the second."""
     for played in RETRY.play(replace(RETRY.fleet(1), min_homes=100), RETRY.bids(1)[:2], 1):
         assert played.record["reason"] == "too_little_cover"
-        assert not len(played.transcripts[-1].testimony.fact)
+        assert not len(played.transcripts[-1].replies.fact)
 
 
 def test_a_swap_shows_only_without_masks() -> None:

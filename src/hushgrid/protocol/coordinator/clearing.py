@@ -21,16 +21,16 @@ from hushgrid.market.units import UNITS_PER_KW, Flags, balance_tolerance_kw
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.coordinator.coordinator_pass import CoordinatorPass
 from hushgrid.protocol.coordinator.exchange import Steps
-from hushgrid.protocol.coordinator.failure_detector import Patience
+from hushgrid.protocol.coordinator.failure_detector import Timeouts
 from hushgrid.protocol.coordinator.health import Complaint
+from hushgrid.protocol.coordinator.offenders import Offenders
 from hushgrid.protocol.coordinator.retries import Retries, SinglesOut
-from hushgrid.protocol.coordinator.suspects import Suspects
 from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid.protocol.world import World
 
 log = logging.getLogger(__name__)
 
-_STANDBYS_BEYOND = 0.1  # of the agents off the roster
+_BACKUPS_BEYOND = 0.1  # of the agents off the roster
 _LEAST_DRIFT = 0.004
 _RETRY_S = 0.25
 
@@ -56,7 +56,7 @@ class Gate:
     """Run by an earlier leader."""
     exact_rolls: dict[int, bytes]
     last_price: float | None
-    on_probation: Set[int]
+    suspected: Set[int]
 
 
 class Clearing:
@@ -75,7 +75,7 @@ class Clearing:
         self._hosts = set(np.flatnonzero(fleet.host_sizes).tolist())
         self.current: CoordinatorPass | None = None
         self.dropped: set[int] = set()
-        self.suspects = Suspects(fleet)
+        self.offenders = Offenders(fleet)
         self._complaints: dict[int, Complaint] = {}
         self._renumbered_for: set[int] = set()
         self._welcomed_back: set[int] = set()
@@ -87,7 +87,7 @@ class Clearing:
         """What to record if time runs out."""
         self._fanout, self._retries = tuning.fanout, Retries(fleet, inherited=gate.passes_before > 0)
         self._retries.inherit(gate.exact_rolls)
-        self._patience = Patience(tuning.silence_s, gate.on_probation)
+        self._timeouts = Timeouts(tuning.silence_s, gate.suspected)
         self._thin_rolls = self._short_rolls = 0
 
     @property
@@ -98,7 +98,7 @@ class Clearing:
     def complaints(self) -> dict[int, Complaint]:
         """Against the hosts that lost their place, or whose agents did."""
         dropped = {host: self._complaints.get(host, "isolated") for host in self.dropped}
-        return dropped | (self.current.exchange.gone if self.current else {}) | self.suspects.complaints
+        return dropped | (self.current.exchange.gone if self.current else {}) | self.offenders.complaints
 
     def run(self) -> Steps[Verdict]:
         if self._fleet.homes.sum() < self._fleet.fewest_homes:
@@ -137,7 +137,7 @@ class Clearing:
         }
 
     def _available(self) -> set[int]:
-        return (self._ready() & self._hosts) - self.suspects.banned
+        return (self._ready() & self._hosts) - self.offenders.banned
 
     def _roster(self) -> Steps[set[int]]:
         """After an outage hosts come back one by one, so do not start with the first few."""
@@ -167,7 +167,7 @@ class Clearing:
             self._fanout = 0
         fleet, off_roster = self._fleet, sorted(self._hosts - roster)
         missing = fleet.host_sizes[off_roster].sum() / fleet.host_sizes.sum()
-        standbys = bool(off_roster) and bool(missing > _STANDBYS_BEYOND or self._thin_rolls)
+        backups = bool(off_roster) and bool(missing > _BACKUPS_BEYOND or self._thin_rolls)
         self._ladder = self._search.ladder(self.passes)
         announce = m.Announce(
             interval=self._gate.interval,
@@ -176,16 +176,16 @@ class Clearing:
             version=fleet.version,
             gate_closed_at=self._gate.closed_at,
             off_roster=off_roster,
-            standbys=standbys,
+            backups=backups,
             probes=self._ladder.probes.tolist(),
             exact=self._ladder.exact,
             fanout=self._fanout,
-            patience_s=2 * self._tuning.silence_s * min(1 + self._thin_rolls, 4),
-            pulse_s=max(0.001, self._tuning.silence_s / 10),
+            timeout_s=2 * self._tuning.silence_s * min(1 + self._thin_rolls, 4),
+            heartbeat_s=max(0.001, self._tuning.silence_s / 10),
         )
-        self._graph = self._graphs(fleet, tuple(off_roster) if standbys else ())
+        self._graph = self._graphs(fleet, tuple(off_roster) if backups else ())
         return CoordinatorPass(
-            self._world, self._graph, announce, roster, self._patience, self._retries, self.suspects
+            self._world, self._graph, announce, roster, self._timeouts, self._retries, self.offenders
         )
 
     def _play(self, current: CoordinatorPass) -> Steps[Verdict | None]:
@@ -202,7 +202,7 @@ class Clearing:
         if ladder.exact and (roll.present & fleet.generator & ~reports.alive).any():
             return None  # it could not report its setpoint, so do not take a total that can't be used
         try:
-            settled = yield from current.settle(roll, reports)
+            settled = yield from current.recover(roll, reports)
         except SinglesOut:
             return None if self._retries.can_bench else Verdict("too_little_cover")
         if settled is None:
@@ -272,17 +272,17 @@ class Clearing:
             return None
         while not self._available() - tried:
             tried &= self._ready()
-            if tried == self._hosts - self.suspects.banned:
+            if tried == self._hosts - self.offenders.banned:
                 return Verdict("too_few_homes")
             yield from self._pause()
         return None
 
     def _forgive(self) -> None:
         self.dropped.clear()
-        self._patience = Patience(self._tuning.silence_s, frozenset())
+        self._timeouts = Timeouts(self._tuning.silence_s, frozenset())
 
     def _too_thin(self, roll: Roll) -> bool:
-        """Whether so many lack cover that the pass should be run again, on standbys and with more patience.
+        """Whether so many lack cover that the pass should be run again, with backups and a longer timeout.
 
         If it happens twice, the rest go on without any host or agent that is cut off from its neighbours. But
         homes are not left out for what befell their neighbours: that interval is refused.
@@ -298,7 +298,7 @@ class Clearing:
                 np.bincount(host[some], minlength=hosts) for some in (bare & unheard, roll.answered)
             )
             self.dropped |= set(np.flatnonzero(2 * cut_off > up).tolist())
-            self.suspects.excluded |= self._mute(roll) & bare & (2 * cut_off <= up)[host]
+            self.offenders.excluded |= self._mute(roll) & bare & (2 * cut_off <= up)[host]
         self._thin_rolls, self.refusal = self._thin_rolls + 1, "too_little_cover"
         return True
 

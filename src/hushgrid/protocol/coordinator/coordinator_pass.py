@@ -1,6 +1,6 @@
 """The coordinator's side of one pass: announce, call the roll, settle and certify.
 
-It sees who answered, and masked books. Its steps are generators that yield while they wait for hosts.
+It sees who answered, and masked running sums. Its steps are generators that yield while they wait for hosts.
 """
 
 from collections import Counter
@@ -11,24 +11,24 @@ from msgspec.structs import replace
 from hushgrid.consensus.certificate import Columns, Totals, certify
 from hushgrid.consensus.inspection import SHOWN, Inspection
 from hushgrid.consensus.masks import SECRET_ROUNDS
-from hushgrid.consensus.recovery import Fact, Reports, Settlement
+from hushgrid.consensus.recovery import Fact, Recovery, Reports
 from hushgrid.consensus.roll_call import MAY_SIT_OUT, Roll, call_roll
 from hushgrid.fleet.wiring import Graph, Groups
 from hushgrid.market.ladder import Bracket
 from hushgrid.market.units import Flags, Index
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.coordinator.exchange import Exchange, Steps
-from hushgrid.protocol.coordinator.failure_detector import Patience
+from hushgrid.protocol.coordinator.failure_detector import Timeouts
 from hushgrid.protocol.coordinator.neighbourhood import by_neighbour
+from hushgrid.protocol.coordinator.offenders import Offenders
 from hushgrid.protocol.coordinator.retries import Retries, SinglesOut
-from hushgrid.protocol.coordinator.suspects import Suspects
 from hushgrid.protocol.messages import pack, view
 from hushgrid.protocol.world import World
 from hushgrid.system.errors import Rejected
 
 _OFF_ROSTER_FOR_ALL = 32  # a list this short costs less to send to all than to divide
 _MOST_STEPS_WITHHELD = (
-    12  # a host whose agents fall silent one after another could extend a settlement for ever
+    12  # a host whose agents fall silent one after another could extend a recovery for ever
 )
 
 
@@ -39,15 +39,15 @@ class CoordinatorPass:
         graph: Graph,
         announce: m.Announce,
         roster: set[int],
-        patience: Patience,
+        timeouts: Timeouts,
         retries: Retries,
-        suspects: Suspects,
+        offenders: Offenders,
     ) -> None:
-        self.announce, self.roster, self._retries, self._suspects = announce, roster, retries, suspects
+        self.announce, self.roster, self._retries, self._offenders = announce, roster, retries, offenders
         self.rounds = 0
         self._graph, self._fleet = graph, graph.fleet
         self._columns = Columns.of(len(announce.probes), announce.fanout, self._fleet.agents)
-        self.exchange = Exchange(world, graph, announce, self._columns.open, roster, patience)
+        self.exchange = Exchange(world, graph, announce, self._columns.open, roster, timeouts)
         self._withheld: Counter[int] = Counter()
 
     @property
@@ -71,8 +71,8 @@ class CoordinatorPass:
         self.rounds = SECRET_ROUNDS
         for host in self.gone:
             answered[fleet.agents_of(host)] = False
-        answered &= ~self._suspects.excluded
-        self._suspects.void_disputed(graph, heard)
+        answered &= ~self._offenders.excluded
+        self._offenders.void_disputed(graph, heard)
         if self.announce.exact:
             answered[self._retries.bench(answered, self.announce.pass_id)] = False
         return call_roll(graph, answered, heard, self.announce.pass_id)
@@ -105,7 +105,7 @@ class CoordinatorPass:
             reports.weight[agents] = np.nan_to_num(view(report.weight, np.float32, len(agents)))
             reports.sent[out] = view(report.sent, np.int16, len(out))
             reports.heard[into] = view(report.heard, np.int16, len(into))
-            reports.wills[into] = view(report.wills, np.bool_, len(into))
+            reports.masked_inputs[into] = view(report.masked_inputs, np.bool_, len(into))
             reports.alive[agents] = view(report.alive, np.bool_, len(agents))
 
         yield from self.exchange.collect(calls, m.Report, enter, rounds)
@@ -114,48 +114,48 @@ class CoordinatorPass:
             reports.alive[fleet.agents_of(host)] = False
         return reports
 
-    def settle(self, roll: Roll, reports: Reports) -> Steps[tuple[Flags, Totals] | None]:
+    def recover(self, roll: Roll, reports: Reports) -> Steps[tuple[Flags, Totals] | None]:
         """The participants and their totals. None, and nothing more is asked, if too few would be in them."""
-        settlement = Settlement(self._graph, roll, reports, self._columns, gossip=self.announce.fanout > 0)
-        self._settlement, step = settlement, 0
+        recovery = Recovery(self._graph, roll, reports, self._columns, gossip=self.announce.fanout > 0)
+        self._recovery, step = recovery, 0
         while True:
-            questions = settlement.questions()
-            if (settlement.participants & self._fleet.homes).sum() < self._fleet.fewest_homes:
+            questions = recovery.questions()
+            if (recovery.participants & self._fleet.homes).sum() < self._fleet.fewest_homes:
                 return None
-            if self.announce.exact and self._retries.singles_out(settlement.participants):
+            if self.announce.exact and self._retries.singles_out(recovery.participants):
                 raise SinglesOut
-            if settlement.stripped() > MAY_SIT_OUT * roll.present.sum():
+            if recovery.stripped() > MAY_SIT_OUT * roll.present.sum():
                 return None
             if not any(len(about) for about in questions.values()):
                 break
-            yield from self._ask(settlement, questions, step)
+            yield from self._ask(recovery, questions, step)
             for fact, about in questions.items():
-                settlement.unanswered(fact, about)
+                recovery.unanswered(fact, about)
             step += 1
         if self.announce.exact:
-            self._retries.totalled(settlement.participants)
-        participants = np.flatnonzero(settlement.participants).astype(np.int32)
-        return settlement.participants, certify(
-            self._columns, self.announce.pass_id, participants, *settlement.sums()
+            self._retries.totalled(recovery.participants)
+        participants = np.flatnonzero(recovery.participants).astype(np.int32)
+        return recovery.participants, certify(
+            self._columns, self.announce.pass_id, participants, *recovery.sums()
         )
 
     def inspect(self, roll: Roll, reports: Reports) -> Steps[None]:
-        """Find who spoiled the certificate of the settlement just made, and tell `Suspects`."""
-        inspection = Inspection(self._graph, roll, reports, self._settlement, self._columns)
+        """Find who spoiled the certificate of the recovery just made, and tell `Offenders`."""
+        inspection = Inspection(self._graph, roll, reports, self._recovery, self._columns)
 
         def enter(host: int, statement: m.Statement) -> None:
-            if len(statement.books) != len(SHOWN):
+            if len(statement.running_sums) != len(SHOWN):
                 raise Rejected("impossible_statement")
-            books = [
-                view(book, np.int64, len(inspection.subjects(fact, host)), inspection.width(fact))
-                for fact, book in zip(SHOWN, statement.books, strict=True)
+            running_sums = [
+                view(running_sum, np.int64, len(inspection.subjects(fact, host)), inspection.width(fact))
+                for fact, running_sum in zip(SHOWN, statement.running_sums, strict=True)
             ]
-            inspection.enter(host, view(statement.alive, np.bool_, len(books[0])), books)
+            inspection.enter(host, view(statement.alive, np.bool_, len(running_sums[0])), running_sums)
 
         requests = dict.fromkeys(self._hosts_of(roll.present), m.Inspect(self.announce.pass_id))
         yield from self.exchange.collect(requests, m.Statement, enter)
-        self._suspects.note(self._graph, inspection.blame(self.announce.pass_id))
-        self._retries.disregard(self._suspects.guilty)
+        self._offenders.note(self._graph, inspection.blame(self.announce.pass_id))
+        self._retries.disregard(self._offenders.guilty)
 
     def schedule_generators(self, participants: Flags, bracket: Bracket) -> Steps[dict[int, float] | None]:
         """Every participating generator's setpoint, or None if one is silent."""
@@ -173,16 +173,16 @@ class CoordinatorPass:
         return dict(sorted(setpoints_kw.items())) if len(setpoints_kw) == generators.sum() else None
 
     def _announcements(self) -> dict[int, m.Announce]:
-        """Without standbys the graph is the usual one, and a host needs to know only of its neighbours."""
+        """Without backups the graph is the usual one, and a host needs to know only of its neighbours."""
         announce, hosts = self.announce, sorted(self.roster)
-        if announce.standbys or len(announce.off_roster) <= _OFF_ROSTER_FOR_ALL:
+        if announce.backups or len(announce.off_roster) <= _OFF_ROSTER_FOR_ALL:
             return dict.fromkeys(hosts, announce)
         news = by_neighbour(self._graph, announce.off_roster)
         return {host: replace(announce, off_roster=news.get(host, [])) for host in hosts}
 
-    def _ask(self, settlement: Settlement, questions: dict[Fact, Index], step: int) -> Steps[None]:
+    def _ask(self, recovery: Recovery, questions: dict[Fact, Index], step: int) -> Steps[None]:
         graph, fleet = self._graph, self._fleet
-        holders = {fact: fleet.host[settlement.holders(fact, about)] for fact, about in questions.items()}
+        holders = {fact: fleet.host[recovery.holders(fact, about)] for fact, about in questions.items()}
         by_host = {fact: Groups(hosts, fleet.hosts) for fact, hosts in holders.items()}
         asked: dict[int, list[Index]] = {}
         asks = {}
@@ -192,9 +192,9 @@ class CoordinatorPass:
                 [graph.dst[about[Fact.SECRET_SENT]], graph.src[about[Fact.SECRET_HEARD]]]
             )
             wanted = [pack(self._positions(fact)[about[fact]]) for fact in Fact]
-            asks[host] = m.Ask(self.announce.pass_id, step, pack(evicted), wanted)
+            asks[host] = m.RecoveryRequest(self.announce.pass_id, step, pack(evicted), wanted)
 
-        def enter(host: int, answer: m.Answer) -> None:
+        def enter(host: int, answer: m.RecoveryReply) -> None:
             if not len(answer.given) == len(answer.rows) == len(Fact):
                 raise Rejected("impossible_answer")
             facts = []
@@ -205,15 +205,15 @@ class CoordinatorPass:
                     facts.append((fact, about, view(answer.rows[fact], np.int64, len(about), width)))
             self._withheld[host] += sum(len(about) for _, about, _ in facts) < sum(map(len, asked[host]))
             if self._withheld[host] > _MOST_STEPS_WITHHELD:
-                raise Rejected("endless_settlement")
+                raise Rejected("endless_recovery")
             for entry in facts:
-                settlement.hand_in(*entry)
+                recovery.hand_in(*entry)
 
-        yield from self.exchange.collect(asks, m.Answer, enter)
+        yield from self.exchange.collect(asks, m.RecoveryReply, enter)
 
     def _positions(self, fact: Fact) -> Index:
         if fact is Fact.MASS:
-            return self._graph.seat
+            return self._graph.local_index
         return self._graph.out_position if fact.at_sender else self._graph.in_position
 
     def _hosts_of(self, agents: Flags) -> list[int]:

@@ -104,8 +104,8 @@ class Delivery:
 
     def spread_directory(self) -> None:
         version, now = self._membership.fleet.version, self._world.now()
-        suspects = self._may_lack_directory if version == self._version else self.hosts.keys()
-        lacking = {h: at for h in suspects if (at := self.hosts.get(h)) and at.said.version < version}
+        candidates = self._may_lack_directory if version == self._version else self.hosts.keys()
+        lacking = {h: at for h in candidates if (at := self.hosts.get(h)) and at.said.version < version}
         self._version, self._may_lack_directory = version, set(lacking)
         due = []
         for host, standing in lacking.items():
@@ -136,8 +136,8 @@ class Delivery:
                 self._send_batch(*future.result(), audience)
         if self._reading is not None:
             return
-        suspects = self._may_lack_records if next_interval == self._next_interval else self.hosts.keys()
-        lacking = {h: at for h in suspects if (at := self.hosts.get(h)) and at.acted < next_interval}
+        candidates = self._may_lack_records if next_interval == self._next_interval else self.hosts.keys()
+        lacking = {h: at for h in candidates if (at := self.hosts.get(h)) and at.acted < next_interval}
         self._next_interval, self._may_lack_records = next_interval, set(lacking)
         if due := {host: at for host, at in lacking.items() if self._world.now() >= at.records_again.due_at}:
             anchor = min(due.values(), key=lambda at: (at.records_again.due_at, -at.acted)).acted

@@ -13,7 +13,7 @@ import numpy as np
 from hushgrid.fleet.names import Peer
 from hushgrid.fleet.wiring import Graph
 from hushgrid.protocol import messages as m
-from hushgrid.protocol.coordinator.failure_detector import Patience, Watch
+from hushgrid.protocol.coordinator.failure_detector import FailureDetector, Timeouts
 from hushgrid.protocol.coordinator.health import Complaint
 from hushgrid.protocol.coordinator.neighbourhood import by_neighbour, receivers_of
 from hushgrid.protocol.world import World
@@ -25,8 +25,8 @@ FromHost = m.Reply | m.Refusal | m.Progress | m.Recheck
 
 _WATCH_EVERY_S = 0.02
 _WATCH_EVERY_S_A_HOST = 1e-5
-_PULSES_BEFORE_A_POLL = 1.25
-_PULSES_BETWEEN_RESENDS = 0.25
+_HEARTBEATS_BEFORE_A_POLL = 1.25
+_HEARTBEATS_BETWEEN_RESENDS = 0.25
 _SOON_PUT_RIGHT = ("not_caught_up", "other_directory")  # what the host lacks is being sent again
 
 
@@ -40,7 +40,7 @@ class Exchange:
         announce: m.Announce,
         columns: int,
         roster: set[int],
-        patience: Patience,
+        timeouts: Timeouts,
     ) -> None:
         self.gone: dict[int, Complaint] = {}
         self.refusals: dict[int, m.Refusal] = {}
@@ -50,9 +50,9 @@ class Exchange:
         self._graph = graph
         self._announce = announce
         self._roster = roster
-        self._silence_s = patience.silence_s
+        self._silence_s = timeouts.silence_s
         self._began_at = world.now()
-        self._watch = Watch(graph.fleet.host_sizes, columns, roster, patience, world.now())
+        self._detector = FailureDetector(graph.fleet.host_sizes, columns, roster, timeouts, world.now())
         self._untold: list[int] = []
         self._awaited: dict[int, m.Request] = {}
         self._expected: tuple[m.Turn, type[m.Reply], Callable[[int, Any], None]] | None = None
@@ -82,7 +82,7 @@ class Exchange:
         self._resent_at.clear()
         self._send_requests(self._awaited)
         watched_at = self._world.now()
-        self._watch.expect(self._awaited.keys(), watched_at, self._announce.patience_s, rounds)
+        self._detector.expect(self._awaited.keys(), watched_at, self._announce.timeout_s, rounds)
         self._contact_at[:] = watched_at
         from_s = watched_at - self._began_at
         every_s = max(_WATCH_EVERY_S, _WATCH_EVERY_S_A_HOST * self._graph.fleet.hosts)
@@ -90,7 +90,7 @@ class Exchange:
             yield
             if self._world.now() - watched_at >= every_s or not self._awaited:
                 watched_at = self._world.now()
-                for host, complaint in self._watch.give_up(watched_at):
+                for host, complaint in self._detector.give_up(watched_at):
                     self.lose(host, complaint)
                 self._tell_gone()
                 self._poll_the_silent()
@@ -121,13 +121,13 @@ class Exchange:
             except (Rejected, m.Malformed):
                 self.lose(host, "nonsense")
                 raise
-            self._watch.heard(host, self._world.now(), done=True)
+            self._detector.heard(host, self._world.now(), done=True)
             self._awaited.pop(host, None)
             self._on_disk.discard(host)
 
     def lose(self, host: int, complaint: Complaint) -> None:
         if host in self._roster and host not in self.gone:
-            self._watch.heard(host, self._world.now(), done=True)
+            self._detector.heard(host, self._world.now(), done=True)
             self._awaited.pop(host, None)
             hangs = host in self._on_disk and complaint in ("silent", "overdue", "slow_to_send")
             self.gone[host] = "bids_or_disk_hang" if hangs else complaint
@@ -161,7 +161,7 @@ class Exchange:
         since_s = self._world.now() - self._resent_at.get(host, -np.inf)
         if (
             progress.state in ("missing", "answered")
-            and since_s >= _PULSES_BETWEEN_RESENDS * self._announce.pulse_s
+            and since_s >= _HEARTBEATS_BETWEEN_RESENDS * self._announce.heartbeat_s
         ):
             self._resent_at[host] = self._world.now()
             if progress.state == "missing":
@@ -171,7 +171,7 @@ class Exchange:
 
     def _alive(self, host: int) -> None:
         self._contact_at[host] = self._world.now()
-        self._watch.heard(host, self._world.now(), done=False)
+        self._detector.heard(host, self._world.now(), done=False)
 
     def _send_requests(self, requests: Mapping[int, m.Request]) -> None:
         """A request that goes to many hosts is encoded once."""
@@ -185,7 +185,7 @@ class Exchange:
     def _poll_the_silent(self) -> None:
         awaited = np.fromiter(self._awaited, np.int64)
         silent_s = self._world.now() - self._contact_at[awaited]
-        silent = awaited[silent_s > _PULSES_BEFORE_A_POLL * self._announce.pulse_s]
+        silent = awaited[silent_s > _HEARTBEATS_BEFORE_A_POLL * self._announce.heartbeat_s]
         if len(silent):
             self._contact_at[silent] = self._world.now()
             self._poll(silent.tolist(), quiet=False)

@@ -1,16 +1,16 @@
 """Telling a host that has stalled from one that is only busy.
 
-A host that owes an answer sends pulses. Any gap longer than is normal for a host of its size adds to its
+A host that owes an answer sends heartbeats. Any gap longer than is normal for a host of its size adds to its
 *lateness* in this pass, so many short stalls count like one long one. It is given up on when its lateness
 stands out from that of the promptest third. When everything is slow, as on an overloaded machine or a long
 path, all lateness grows together and nobody stands out. Time that the coordinator itself lost is not counted.
 A wide or long pass allows more, since its steps are heavy and running it again would cost as long.
 
-Pulses do not buy time without end. Once half of the hosts have answered, the others are *overdue* after a
+Heartbeats do not buy time without end. Once half of the hosts have answered, the others are *overdue* after a
 limit that follows from how long that half took, and from nothing that they say.
 
 Waiting for the same stalled host in every interval would set the clearing time. So a host that was given up
-on last time, and has not since said that it runs freely, is *on probation*: it is invited like any other, and
+on last time, and has not since said that it runs freely, is *suspected*: it is invited like any other, and
 takes part if it keeps up, but is allowed no lateness beyond the crowd's.
 """
 
@@ -21,9 +21,9 @@ import numpy as np
 
 from hushgrid.market.units import Index
 from hushgrid.protocol.coordinator.health import Complaint
-from hushgrid.protocol.timeouts import SHORT_PATIENCE, STEPS_A_PHASE, step_s
+from hushgrid.protocol.timeouts import SHORT_TIMEOUT, STEPS_A_PHASE, step_s
 
-_NORMAL_SHARE = 0.2  # of the silence allowed: two pulses
+_NORMAL_SHARE = 0.2  # of the silence allowed: two heartbeats
 _WIDE_PASS = 100  # columns; beyond it, allow for hosts that share cores waiting for each other's steps
 _CROWD_FACTOR = 4
 _OVERDUE_FACTOR = 2  # twice what a host allows a neighbour, since it may itself have been kept waiting
@@ -32,9 +32,9 @@ _LONGEST_SILENCE = 10  # times the usual, when most hosts fall silent at once
 
 
 @dataclass(frozen=True)
-class Patience:
+class Timeouts:
     silence_s: float
-    on_probation: Set[int]
+    suspected: Set[int]
     """It may shrink at any time."""
 
     @staticmethod
@@ -42,33 +42,33 @@ class Patience:
         return seconds > _NORMAL_SHARE * silence_s
 
 
-class Watch:
+class FailureDetector:
     def __init__(
-        self, sizes: Index, columns: int, roster: Collection[int], patience: Patience, now: float
+        self, sizes: Index, columns: int, roster: Collection[int], timeouts: Timeouts, now: float
     ) -> None:
-        self._roster, self._silence_s = np.array(sorted(roster), np.int64), patience.silence_s
-        self._normal_s = _NORMAL_SHARE * patience.silence_s + step_s(1, columns) * sizes
-        self._on_probation = patience.on_probation
+        self._roster, self._silence_s = np.array(sorted(roster), np.int64), timeouts.silence_s
+        self._normal_s = _NORMAL_SHARE * timeouts.silence_s + step_s(1, columns) * sizes
+        self._suspected = timeouts.suspected
         self._wide_s = step_s(int(sizes.sum()), max(0, columns - _WIDE_PASS))
         self._step_s = step_s(sizes[self._roster].max() - np.median(sizes[self._roster]), columns)
         self._sizes, self._columns = sizes, columns
         self._asked_at, self._half_in_at = now, np.inf
         self._until_half = 0
-        self._patience_s = self._work_s = 0.0
+        self._timeout_s = self._work_s = 0.0
         self._heard_at = np.full(len(sizes), now)
         self._lateness_s = np.zeros(len(sizes))
         self._owing = np.zeros(len(sizes), np.bool_)
-        self._awake_at, self._tick_s = now, patience.silence_s / 10
-        self._long_at = now + _LONG_PASS * patience.silence_s
+        self._awake_at, self._tick_s = now, timeouts.silence_s / 10
+        self._long_at = now + _LONG_PASS * timeouts.silence_s
 
-    def expect(self, hosts: Collection[int], now: float, patience_s: float, rounds: int) -> None:
+    def expect(self, hosts: Collection[int], now: float, timeout_s: float, rounds: int) -> None:
         self._owing[list(hosts)], self._heard_at[list(hosts)], self._awake_at = True, now, now
         self._asked_at, self._until_half = now, len(hosts) // 2
         self._half_in_at = now if len(hosts) == 1 and len(self._roster) > 1 else np.inf
         work_s = self._step_s * (STEPS_A_PHASE + rounds)
         if len(hosts) == 1:  # there is no crowd to show how long the work takes
             work_s = step_s(int(self._sizes.max()), self._columns) * (STEPS_A_PHASE + rounds)
-        self._patience_s, self._work_s = patience_s, work_s
+        self._timeout_s, self._work_s = timeout_s, work_s
 
     def heard(self, host: int, now: float, done: bool) -> None:
         self._wake(now)
@@ -81,13 +81,13 @@ class Watch:
 
     def give_up(self, now: float) -> list[tuple[int, Complaint]]:
         self._wake(now)
-        suspected = np.zeros_like(self._owing)
-        suspected[list(self._on_probation)] = True
-        patience_s = self._patience_s * np.where(suspected, SHORT_PATIENCE, _OVERDUE_FACTOR)
+        under_suspicion = np.zeros_like(self._owing)
+        under_suspicion[list(self._suspected)] = True
+        timeout_s = self._timeout_s * np.where(under_suspicion, SHORT_TIMEOUT, _OVERDUE_FACTOR)
         crowd_took_s = self._half_in_at - self._asked_at
-        overdue_at = self._half_in_at + patience_s + _OVERDUE_FACTOR * (crowd_took_s + self._work_s)
+        overdue_at = self._half_in_at + timeout_s + _OVERDUE_FACTOR * (crowd_took_s + self._work_s)
         overdue = self._owing & (now > overdue_at)
-        allowed_s = np.where(suspected, 0.0, (1 - _NORMAL_SHARE) * self._silence_s) + self._wide_s
+        allowed_s = np.where(under_suspicion, 0.0, (1 - _NORMAL_SHARE) * self._silence_s) + self._wide_s
         silent_s = np.maximum(0, now - self._heard_at - self._normal_s) * self._owing
         lateness_s, third = self._lateness_s + silent_s, (len(self._roster) - 1) // 3
         crowd_s = np.partition(lateness_s[self._roster], third)[third]

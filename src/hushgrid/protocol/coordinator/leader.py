@@ -25,7 +25,7 @@ from hushgrid.protocol.coordinator.clearing import Clearing, Gate, Verdict
 from hushgrid.protocol.coordinator.coordinator_pass import CoordinatorPass
 from hushgrid.protocol.coordinator.delivery import Delivery
 from hushgrid.protocol.coordinator.exchange import Steps
-from hushgrid.protocol.coordinator.failure_detector import Patience
+from hushgrid.protocol.coordinator.failure_detector import Timeouts
 from hushgrid.protocol.coordinator.health import Complaint
 from hushgrid.protocol.coordinator.lost_records import LostRecords
 from hushgrid.protocol.coordinator.resend import Resend
@@ -51,7 +51,7 @@ _GUILTY_NAMED = 100
 _ACTS_WITHIN_S = 2.0
 _KEEPS_OTHERS_WAITING = ("overdue", "slow_to_send", "bids_or_disk_hang")
 _CLOCK_VOTE_S_A_HOST = 1e-4  # between two votes
-_SILENCE_S_A_HOST = 1e-3  # at least: hosts pulse ten times in `silence_s`, and one thread hears them all
+_SILENCE_S_A_HOST = 1e-3  # at least: hosts heartbeat ten times in `silence_s`, and one thread hears them all
 
 
 class _Summons(NamedTuple):
@@ -104,7 +104,7 @@ class Leader:
         """When a host last answered for the first time since all were summoned."""
         self._has_cleared = False
         self._woke_at = -np.inf
-        self._on_probation: set[int] = set()
+        self._suspected: set[int] = set()
         """Shared with the clearing, since a host's word that it runs freely may come after the gate."""
         self._idle_judged_from = -np.inf
         self.steps = self._lead()
@@ -153,8 +153,8 @@ class Leader:
         standing = self.delivery.hosts.get(host)
         if standing and standing.said.life == acted.life:
             self.delivery.acted(host, acted)
-            if host in self._on_probation and not self._likely_to_stall(host):
-                self._on_probation.discard(host)
+            if host in self._suspected and not self._likely_to_stall(host):
+                self._suspected.discard(host)
         elif host not in self._summonses:
             self.summon([host])
 
@@ -212,9 +212,9 @@ class Leader:
             self.complaints = {
                 host: complaint
                 for host, complaint in clearing.complaints.items()
-                if self._left_at.get(host, -np.inf) < began_at or host in clearing.suspects.complaints
+                if self._left_at.get(host, -np.inf) < began_at or host in clearing.offenders.complaints
             }
-            self.guilty = np.flatnonzero(clearing.suspects.guilty)[:_GUILTY_NAMED].tolist()
+            self.guilty = np.flatnonzero(clearing.offenders.guilty)[:_GUILTY_NAMED].tolist()
             self.clearing, self._has_cleared = None, True
             yield from self._commit(partial(self._record, gate, fleet, clearing), verdict, began_at)
 
@@ -273,9 +273,9 @@ class Leader:
         else:
             yield from self._await_absent_hosts()
         # Hosts that are a few records behind are a moment from being ready.
-        hosts, patience_at = self.delivery.hosts, self._world.now() + self._tuning.takeover_s
+        hosts, give_up_at = self.delivery.hosts, self._world.now() + self._tuning.takeover_s
         yield from _while_any(
-            lambda h: h in hosts and hosts[h].told < interval and self._world.now() < patience_at, hosts.keys
+            lambda h: h in hosts and hosts[h].told < interval and self._world.now() < give_up_at, hosts.keys
         )
         begun = self._begun()
         if closed_at is None:
@@ -283,8 +283,8 @@ class Leader:
         *_, second, highest = sorted([0, 0, *(hello.pass_number for hello in begun.values())])
         passes_before = min(highest, second + self._tuning.max_passes)  # or one host could use them all up
         exact_rolls = {host: hello.exact_roll for host, hello in begun.items()}
-        self._on_probation = {host for host in self.complaints if self._likely_to_stall(host)}
-        return Gate(interval, closed_at, passes_before, exact_rolls, last_price, self._on_probation)
+        self._suspected = {host for host in self.complaints if self._likely_to_stall(host)}
+        return Gate(interval, closed_at, passes_before, exact_rolls, last_price, self._suspected)
 
     def _may_be_dialling(self, host: int) -> bool:
         return self._world.now() < self._woke_at + self._tuning.takeover_s and host not in self.delivery.hosts
@@ -299,7 +299,7 @@ class Leader:
         return standing is not None and (
             self.complaints.get(host) in _KEEPS_OTHERS_WAITING
             or standing.acted < standing.told
-            or Patience.is_stall(standing.said.stall_s, self._tuning.silence_s)
+            or Timeouts.is_stall(standing.said.stall_s, self._tuning.silence_s)
         )
 
     def _begun(self) -> dict[int, m.Hello]:

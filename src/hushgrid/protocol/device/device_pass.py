@@ -1,7 +1,7 @@
 """One pass, for all the agents of one host.
 
-The agents are rows of arrays, but each has its own masks, books and edges. One that is not `alive` sends,
-hears and answers nothing, and if none is alive the whole host is silent.
+The agents are rows of arrays, but each has its own masks, running sums and edges. One that is not `alive`
+sends, hears and answers nothing, and if none is alive the whole host is silent.
 
 `_play` is the pass from top to bottom. It yields True when it has more to do at once, and False when it
 is waiting for a message or the disk.
@@ -17,7 +17,7 @@ from hushgrid.consensus.inputs import inputs
 from hushgrid.consensus.masks import KEY_BYTES, SECRET_ROUNDS, Masks
 from hushgrid.consensus.open_rounds import Gather, Gossip, OpenRounds
 from hushgrid.consensus.recovery import Fact
-from hushgrid.consensus.recovery_reply import Improper, Testimony
+from hushgrid.consensus.recovery_reply import Improper, RecoveryReplies
 from hushgrid.consensus.roll_call import covered
 from hushgrid.consensus.secret_rounds import SecretRounds
 from hushgrid.fleet.fleet import Fleet
@@ -36,8 +36,8 @@ from hushgrid.protocol.world import World
 from hushgrid.system.errors import Rejected
 
 _FIRST_OPEN_ROUND = SECRET_ROUNDS + 1
-_PULSES_IN_A_STALL = 3
-_DISK_PATIENCES = 5
+_HEARTBEATS_IN_A_STALL = 3
+_DISK_TIMEOUTS = 5
 _PIECE_BYTES = 500_000
 _MAX_EARLY_FRAMES_A_PIECE = 32
 
@@ -66,7 +66,7 @@ class HostPass:
         # Memory, not arithmetic, limits a busy machine. A piece stays in cache from its mask to its socket.
         size = max(1, _PIECE_BYTES // (8 * self._columns.secret))
         self._pieces = [(host, p, 2 * (p.stop - p.start) > size) for host, p in wiring.out.pieces(size)]
-        self._pulse_s = announce.pulse_s
+        self._heartbeat_s = announce.heartbeat_s
         self._began_at = self._polled_at = world.now()
         self._told_leader_at = -np.inf
         self._stalled, self._rechecks = False, 0
@@ -74,8 +74,8 @@ class HostPass:
         self._secret: SecretRounds | None = None
         self._open: OpenRounds | None = None
         self._roll: m.RollCall | None = None
-        self._testimony: Testimony | None = None
-        self._hearing: tuple[str, ...] = ("secret", "will", "open")
+        self._replier: RecoveryReplies | None = None
+        self._hearing: tuple[str, ...] = ("secret", "masked_input", "open")
         self._steps = self._play()
 
     @property
@@ -88,26 +88,26 @@ class HostPass:
     def poll(self) -> float:
         if not self.alive.any():
             return np.inf
-        if (away_s := self._world.now() - self._polled_at) > _PULSES_IN_A_STALL * self._pulse_s:
+        if (away_s := self._world.now() - self._polled_at) > _HEARTBEATS_IN_A_STALL * self._heartbeat_s:
             self._neighbours.excuse(away_s)
             self._note_stall()
         self._polled_at = self._world.now()
-        self._pulse()
+        self._send_heartbeats()
         busy = next(self._steps, False)
-        self._pulse()
+        self._send_heartbeats()
         if busy:
             return 0.0
-        lingering = self._world.now() - self._told_leader_at < self.announce.patience_s
-        pulsed_at = min(self._neighbours.sent_at, self._told_leader_at if self._replies.owing else np.inf)
-        due_s = max(pulsed_at + self._pulse_s - self._world.now(), self._pulse_s / 10)
+        lingering = self._world.now() - self._told_leader_at < self.announce.timeout_s
+        heartbeat_at = min(self._neighbours.sent_at, self._told_leader_at if self._replies.owing else np.inf)
+        due_s = max(heartbeat_at + self._heartbeat_s - self._world.now(), self._heartbeat_s / 10)
         return due_s if self._hearing or lingering else np.inf
 
-    def from_neighbour(self, host: int, message: m.Shares | m.Pulse) -> None:
-        if isinstance(message, m.Pulse):
+    def from_neighbour(self, host: int, message: m.Shares | m.Heartbeat) -> None:
+        if isinstance(message, m.Heartbeat):
             self._neighbours.heard(host, message.rounds_sent)
             return
         self._neighbours.heard(host, message.round + (message.phase == "open"))
-        if message.phase != ("secret", "will", "open")[np.sign(message.round - SECRET_ROUNDS) + 1]:
+        if message.phase != ("secret", "masked_input", "open")[np.sign(message.round - SECRET_ROUNDS) + 1]:
             raise Rejected("wrong_phase")
         if message.phase not in self._hearing:
             return
@@ -126,7 +126,7 @@ class HostPass:
                 self._tell_leader(m.Progress(message.pass_id, message.turn, "missing"))
             case m.Poll():
                 if not message.quiet:
-                    self._heartbeat()
+                    self._send_progress()
             case m.Repeat():
                 self._replies.repeat(message.turn)
             case m.RollCall():
@@ -135,7 +135,7 @@ class HostPass:
                 self._replies.owe(message)
             case m.Recheck():
                 self._stalled &= message.nonce != self._rechecks
-            case m.Ask():
+            case m.RecoveryRequest():
                 self._reply(message, self._answer(message))
             case m.Inspect():
                 self._reply(message, self._statement())
@@ -157,15 +157,15 @@ class HostPass:
         for _ in range(SECRET_ROUNDS):
             yield True
             yield from self._send_secret_round(secret)
-        self._neighbours.pulse()  # no secret frame says that it is the last, so say it twice
+        self._neighbours.heartbeat()  # no secret frame says that it is the last, so say it twice
         yield from self._finish_phase()
         too_slow = self._neighbours.end_secret_rounds()
         while not self._noted.done():
             yield False
         if self._noted.exception():
             return self._refuse("journal_failed")
-        self._hearing = ("will", "open")
-        heard = np.where(self.alive[self.wiring.into.seat], secret.heard.round, -1).astype(np.int8)
+        self._hearing = ("masked_input", "open")
+        heard = np.where(self.alive[self.wiring.into.local_index], secret.heard.round, -1).astype(np.int8)
         self._replies.give(m.Present(self.announce.pass_id, pack(self.alive.copy()), pack(heard), too_slow))
         while self._roll is None:
             yield False
@@ -185,7 +185,10 @@ class HostPass:
     def _send_secret_round(self, secret: SecretRounds) -> Iterator[bool]:
         secret.begin()
         for host, piece, pause in self._pieces:
-            totals, alive = secret.push(piece), np.flatnonzero(self.alive.take(self.wiring.out.seat[piece]))
+            totals, alive = (
+                secret.push(piece),
+                np.flatnonzero(self.alive.take(self.wiring.out.local_index[piece])),
+            )
             if len(alive) < len(totals):
                 totals = totals.take(alive, axis=0)
             self._neighbours.send("secret", host, alive + piece.start, totals)
@@ -193,12 +196,12 @@ class HostPass:
                 yield True
         self._neighbours.rounds_sent += 1
 
-    def _send_wills(self, wills: Ints, counted: Flags) -> Iterator[bool]:
-        seat = self.wiring.out.seat
+    def _send_masked_inputs(self, masked_inputs: Ints, counted: Flags) -> Iterator[bool]:
+        local_index = self.wiring.out.local_index
         for host, piece, pause in self._pieces:
             yield from self._confirm_roll()
-            edges = np.flatnonzero(counted[piece] & self.alive.take(seat[piece])) + piece.start
-            self._neighbours.send("will", host, edges, wills.take(seat[edges], axis=0))
+            edges = np.flatnonzero(counted[piece] & self.alive.take(local_index[piece])) + piece.start
+            self._neighbours.send("masked_input", host, edges, masked_inputs.take(local_index[edges], axis=0))
             if pause:
                 yield True
         self._neighbours.rounds_sent += 1
@@ -207,57 +210,64 @@ class HostPass:
         into, out = self.wiring.into, self.wiring.out
         rounds_in, rounds_out = view(roll.counted_in, np.int8), view(roll.counted_out, np.int8)
         self._counted_in, counted_out = rounds_in >= 0, rounds_out >= 0
-        wills, secret_sent = secret.close(rounds_in, rounds_out)
-        rounds = self._start_open_rounds(wills, roll, counted_out)
-        self._hear_early("will")
+        masked_inputs, secret_sent = secret.close(rounds_in, rounds_out)
+        rounds = self._start_open_rounds(masked_inputs, roll, counted_out)
+        self._hear_early("masked_input")
         self._hear_early("open")
-        yield from self._send_wills(wills, counted_out)
+        yield from self._send_masked_inputs(masked_inputs, counted_out)
         for round_number in range(roll.rounds):
             yield True
             while round_number and not self._neighbours.caught_up():
                 yield False
             sending = rounds.push(round_number, self.alive)
-            self._neighbours.send_open_round(sending & self.alive[out.seat], rounds.sent)
+            self._neighbours.send_open_round(sending & self.alive[out.local_index], rounds.sent)
         yield from self._finish_phase()
         self._hearing = ()
-        books = [rounds.mass, rounds.sent, secret_sent, rounds.heard.total, secret.heard.total, self._wills]
-        self._testimony = Testimony(
-            self.wiring, dict(zip(Fact, books, strict=True)), (self._counted_in, counted_out)
+        running_sums = [
+            rounds.mass,
+            rounds.sent,
+            secret_sent,
+            rounds.heard.total,
+            secret.heard.total,
+            self._masked_inputs,
+        ]
+        self._replier = RecoveryReplies(
+            self.wiring, dict(zip(Fact, running_sums, strict=True)), (self._counted_in, counted_out)
         )
         weight = (rounds.weights() * self.alive).astype(np.float32)
-        sent = np.where(self.alive[out.seat], rounds.changed, -1).astype(np.int16)
-        heard = np.where(self.alive[into.seat], rounds.heard.round, -1).astype(np.int16)
-        held = self._will_held & self.alive[into.seat]
+        sent = np.where(self.alive[out.local_index], rounds.changed, -1).astype(np.int16)
+        heard = np.where(self.alive[into.local_index], rounds.heard.round, -1).astype(np.int16)
+        held = self._masked_input_held & self.alive[into.local_index]
         arrays = self.alive.copy(), weight, sent, heard, held
         self._replies.give(m.Report(self.announce.pass_id, *map(pack, arrays)))
 
-    def _start_open_rounds(self, wills: Ints, roll: m.RollCall, counted_out: Flags) -> OpenRounds:
+    def _start_open_rounds(self, masked_inputs: Ints, roll: m.RollCall, counted_out: Flags) -> OpenRounds:
         into, out, agents = self.wiring.into, self.wiring.out, len(self.alive)
-        in_edges = np.bincount(into.seat[self._counted_in], minlength=agents)
-        out_edges = np.bincount(out.seat[counted_out], minlength=agents)
+        in_edges = np.bincount(into.local_index[self._counted_in], minlength=agents)
+        out_edges = np.bincount(out.local_index[counted_out], minlength=agents)
         self.alive &= view(roll.present, np.bool_) & covered(in_edges + out_edges, roll.agents)
         self._neighbours.keep_counted(self._counted_in, counted_out)
-        self._wills = np.zeros((len(into), self._columns.secret), np.int64)
-        self._will_held = np.zeros(len(into), np.bool_)
+        self._masked_inputs = np.zeros((len(into), self._columns.secret), np.int64)
+        self._masked_input_held = np.zeros(len(into), np.bool_)
         weights: Gossip | Gather = Gossip(self.announce.fanout, counted_out)
         if not self.announce.fanout:
             weights = Gather(view(roll.route, np.int32), view(roll.start, np.int16))
-        mass = np.column_stack([wills, np.full(agents, self._columns.weight_unit)])
+        mass = np.column_stack([masked_inputs, np.full(agents, self._columns.weight_unit)])
         self._open = OpenRounds(self.wiring, mass, weights)
         return self._open
 
     def _confirm_roll(self) -> Iterator[bool]:
-        """A will that arrives after its device was evicted exposes it. So after a stall, ask first."""
-        self._pulse()
+        """A masked input that arrives after its device's eviction exposes it. So after a stall, ask first."""
+        self._send_heartbeats()
         while self._stalled:
             nonce = self._rechecks
             self._tell_leader(m.Recheck(self.announce.pass_id, nonce))
-            again_at = self._world.now() + self._pulse_s  # it may be lost, and so may its echo
+            again_at = self._world.now() + self._heartbeat_s  # it may be lost, and so may its echo
             while self._stalled and nonce == self._rechecks and self._world.now() < again_at:
                 yield False
 
     def _finish_phase(self) -> Iterator[bool]:
-        self._neighbours.pulse()  # the last round has no next one to show that it was lost
+        self._neighbours.heartbeat()  # the last round has no next one to show that it was lost
         yield True
         while not self._neighbours.caught_up():
             yield False
@@ -281,12 +291,12 @@ class HostPass:
         assert self._open
         if not self._counted_in[edges].all():
             raise Rejected("void_edge")
-        if shares.phase == "will":
-            self._wills[edges], self._will_held[edges] = rows, True
+        if shares.phase == "masked_input":
+            self._masked_inputs[edges], self._masked_input_held[edges] = rows, True
             return
-        # Books that show what a device passed on would expose it, if it were evicted for want of a will.
-        if not (willed := self._will_held[edges]).all():
-            edges, rows = edges[willed], rows[willed]
+        # What a device passed on would expose it, if it were evicted for want of a masked input.
+        if not (has_input := self._masked_input_held[edges]).all():
+            edges, rows = edges[has_input], rows[has_input]
         self._open.hear(shares.round - _FIRST_OPEN_ROUND, edges, rows)
 
     def _check_roll(self, roll: m.RollCall) -> None:
@@ -304,30 +314,30 @@ class HostPass:
             ((counted_in >= 0) & (counted_in != self._secret.heard.round)).any()
             or (counted_out >= SECRET_ROUNDS).any()
             or (route >= len(out)).any()
-            or ((out.seat[route[routed]] != routed) | (counted_out[route[routed]] < 0)).any()
+            or ((out.local_index[route[routed]] != routed) | (counted_out[route[routed]] < 0)).any()
             or _FIRST_OPEN_ROUND + roll.rounds >= m.MAX_ROUNDS
         ):
             raise Rejected("impossible_roll_call")
 
-    def _answer(self, ask: m.Ask) -> m.Answer:
-        if self._testimony is None or len(ask.wanted) != len(Fact):
-            raise Rejected("early_settlement")
+    def _answer(self, ask: m.RecoveryRequest) -> m.RecoveryReply:
+        if self._replier is None or len(ask.wanted) != len(Fact):
+            raise Rejected("early_recovery")
         wanted = {fact: view(about, np.int32) for fact, about in zip(Fact, ask.wanted, strict=True)}
         try:
-            given, rows = self._testimony.answer(ask.step, view(ask.evicted, np.int32), wanted, self.alive)
+            given, rows = self._replier.answer(ask.step, view(ask.evicted, np.int32), wanted, self.alive)
         except Improper as error:
             raise Rejected(*error.args) from error
-        return m.Answer(self.announce.pass_id, ask.step, [*map(pack, given)], [*map(pack, rows)])
+        return m.RecoveryReply(self.announce.pass_id, ask.step, [*map(pack, given)], [*map(pack, rows)])
 
     def _statement(self) -> m.Statement:
-        if self._testimony is None:
+        if self._replier is None:
             raise Rejected("early_inspection")
-        books = self._testimony.public_columns(self._columns, self.alive)
-        return m.Statement(self.announce.pass_id, pack(self.alive.copy()), [*map(pack, books)])
+        running_sums = self._replier.public_columns(self._columns, self.alive)
+        return m.Statement(self.announce.pass_id, pack(self.alive.copy()), [*map(pack, running_sums)])
 
     def _dispatch(self, propose: m.Propose) -> m.Dispatch:
         """Only generators answer. Their setpoints are public, and a home's never is."""
-        if self._testimony is None or not self.announce.exact:
+        if self._replier is None or not self.announce.exact:
             raise Rejected("early_proposal")
         generators = self.wiring.agents[self.wiring.generator & self.alive]
         bids = self._frozen.result()[0]
@@ -337,16 +347,16 @@ class HostPass:
         answer = dict(zip(generators.tolist(), map(float, setpoints_kw), strict=True))
         return m.Dispatch(self.announce.pass_id, answer)
 
-    def _pulse(self) -> None:
+    def _send_heartbeats(self) -> None:
         now = self._world.now()
-        if now - self._neighbours.sent_at >= self._pulse_s:
-            self._neighbours.pulse()
-        if self._replies.owing and now - self._told_leader_at >= self._pulse_s:
-            self._heartbeat()
+        if now - self._neighbours.sent_at >= self._heartbeat_s:
+            self._neighbours.heartbeat()
+        if self._replies.owing and now - self._told_leader_at >= self._heartbeat_s:
+            self._send_progress()
 
-    def _heartbeat(self) -> None:
+    def _send_progress(self) -> None:
         on_disk = not self._noted.done()
-        if not on_disk or self._world.now() - self._began_at <= _DISK_PATIENCES * self.announce.patience_s:
+        if not on_disk or self._world.now() - self._began_at <= _DISK_TIMEOUTS * self.announce.timeout_s:
             self._replies.heartbeat(on_disk, self._neighbours.waiting_for)
 
     def _note_stall(self) -> None:
@@ -355,7 +365,7 @@ class HostPass:
 
     def _tell_leader(self, message: m.Message) -> None:
         now = self._world.now()
-        if self._replies.owing and now - self._told_leader_at > _PULSES_IN_A_STALL * self._pulse_s:
+        if self._replies.owing and now - self._told_leader_at > _HEARTBEATS_IN_A_STALL * self._heartbeat_s:
             self._note_stall()
         self._told_leader_at = now
         self._world.send([self.leader], message)

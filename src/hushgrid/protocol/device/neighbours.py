@@ -1,10 +1,10 @@
 """A host's links to its neighbours in one pass: sending a round, and knowing when one has been heard.
 
 Every link carries something in every open round, so that its receiver need not guess. While a host waits, it
-sends pulses instead: a host that is held up then looks different from one that is gone, and one silence
-does not spread through the graph. But pulses do not buy time without end: the waiting in each phase has a
+sends heartbeats instead: a host that is held up then looks different from one that is gone, and one silence
+does not spread through the graph. But heartbeats do not buy time without end: the waiting in each phase has a
 limit, and a neighbour that runs it out is no longer waited for. That never costs exactness. In the secret
-rounds its unheard edges are void, and in the open rounds the settlement collects what is left on them.
+rounds its unheard edges are void, and in the open rounds the recovery collects what is left on them.
 """
 
 from collections.abc import Collection, Iterable
@@ -16,21 +16,21 @@ import numpy as np
 from hushgrid.fleet.names import Peer
 from hushgrid.fleet.wiring import Wiring
 from hushgrid.market.units import Flags, Index, Ints
-from hushgrid.protocol.messages import Announce, Pulse, Shares, pack, view
-from hushgrid.protocol.timeouts import SHORT_PATIENCE, STEPS_A_PHASE
+from hushgrid.protocol.messages import Announce, Heartbeat, Shares, pack, view
+from hushgrid.protocol.timeouts import SHORT_TIMEOUT, STEPS_A_PHASE
 from hushgrid.protocol.world import World
 from hushgrid.system.errors import Rejected
 
-Phase = Literal["secret", "will", "open"]
+Phase = Literal["secret", "masked_input", "open"]
 
-_PULSES_FOR_A_DEAD_LINK = 3
-_PULSES_A_ROUND = 2  # a lost frame is made good by the next pulse
+_HEARTBEATS_FOR_A_DEAD_LINK = 3
+_HEARTBEATS_A_ROUND = 2  # a lost frame is made good by the next heartbeat
 _OWN_TIME_FACTOR = 2  # a neighbour may be three times as slow as this host
 
 
 @dataclass
 class LinkHistory:
-    """Neighbours that have cost this host its patience, and get little of it in later passes."""
+    """Neighbours that have cost this host its timeout, and get little of it in later passes."""
 
     dead: set[int] = field(default_factory=set)
     """Their link timed out, and has carried nothing since."""
@@ -62,20 +62,20 @@ class Neighbours:
             shares = Shares(self._announce.pass_id, phase, self.rounds_sent, pack(on_link), pack(totals))
             self._world.send([Peer("host", host)], shares)
 
-    def send_open_round(self, sending: Flags, books: Ints) -> None:
+    def send_open_round(self, sending: Flags, running_sums: Ints) -> None:
         """One frame a link, which also says that the round is over."""
         idle = []
         for host, link in self._out.items():
             edges = np.flatnonzero(sending[link]) + link.start
-            self.send("open", host, edges, books.take(edges, axis=0))
+            self.send("open", host, edges, running_sums.take(edges, axis=0))
             idle += [host] * (not len(edges))
         self.rounds_sent += 1
-        self.pulse(idle)
+        self.heartbeat(idle)
 
-    def pulse(self, hosts: Iterable[int] | None = None) -> None:
+    def heartbeat(self, hosts: Iterable[int] | None = None) -> None:
         peers = [Peer("host", host) for host in (self._out if hosts is None else hosts)]
         if peers:
-            self._world.send(peers, Pulse(self._announce.pass_id, self.rounds_sent))
+            self._world.send(peers, Heartbeat(self._announce.pass_id, self.rounds_sent))
         self.sent_at = self._world.now()
 
     def heard(self, host: int, rounds: int) -> None:
@@ -126,14 +126,14 @@ class Neighbours:
 
     def _silence_allowed_s(self, host: int) -> float:
         dead = host in self._history.dead
-        return _PULSES_FOR_A_DEAD_LINK * self._announce.pulse_s if dead else self._announce.patience_s
+        return _HEARTBEATS_FOR_A_DEAD_LINK * self._announce.heartbeat_s if dead else self._announce.timeout_s
 
     def _wait_allowed_s(self, host: int) -> float:
         rounds = self.rounds_sent - self._first_round
         own_s = self._world.now() - self._phase_began_at - self._waited_s
-        patience_s = self._announce.patience_s * (SHORT_PATIENCE if host in self._history.slow else 1.0)
-        lost_s = _PULSES_A_ROUND * self._announce.pulse_s * (rounds if self._first_round else 1)
-        return patience_s + lost_s + _OWN_TIME_FACTOR * own_s + self._step_s * (STEPS_A_PHASE + rounds)
+        timeout_s = self._announce.timeout_s * (SHORT_TIMEOUT if host in self._history.slow else 1.0)
+        lost_s = _HEARTBEATS_A_ROUND * self._announce.heartbeat_s * (rounds if self._first_round else 1)
+        return timeout_s + lost_s + _OWN_TIME_FACTOR * own_s + self._step_s * (STEPS_A_PHASE + rounds)
 
     def _begin_phase(self) -> None:
         self._phase_began_at = self._world.now()

@@ -10,7 +10,7 @@ class HostConfig(NodeConfig, frozen=True, kw_only=True):
     role = "host"
 
     bids: Path | None = None
-    """A drop folder that bids are read from and setpoints written to."""
+    """A file gateway that bids are read from and setpoints written to."""
     equipment: str | None = None
     """Or "module:factory", where `factory(config)` returns an `Equipment`."""
     keep_intervals: Positive | None = 288

@@ -32,7 +32,7 @@ _NO_NUMBER = -1
 log = logging.getLogger(__name__)
 
 
-class DropFolder:
+class FileGateway:
     def __init__(self, folder: Path, ratings: Callable[[], Floats | None] = lambda: None) -> None:
         """`ratings` gives the fleet's `rating_kw`. The host enforces them, and this only says so."""
         try:

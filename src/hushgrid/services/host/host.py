@@ -33,7 +33,7 @@ from hushgrid.protocol.signing import open_record
 from hushgrid.protocol.world import Membership, World
 from hushgrid.services.host.equipment import Equipment
 from hushgrid.services.host.journal import Journal
-from hushgrid.services.host.store import Arrival, Keeper
+from hushgrid.services.host.store import Arrival, Store
 from hushgrid.system.errors import Rejected
 
 log = logging.getLogger(__name__)
@@ -41,7 +41,7 @@ log = logging.getLogger(__name__)
 _IDLE_S = 0.5
 _STALL_MEMORY_S = 10.0
 _RECORD_SLACK_S = 2.0
-_MAX_CHORES = 4096
+_MAX_JOBS = 4096
 
 
 class Host:
@@ -56,9 +56,9 @@ class Host:
         expire_after: int = 12,
     ) -> None:
         self._world, self._number, self._membership, self._timetable = world, number, membership, timetable
-        self._keeper = Keeper(journal, equipment, world, membership, expire_after)
+        self._store = Store(journal, equipment, world, membership, expire_after)
         self._life = self._new_life()
-        signed, self._passes = self._keeper.recover()
+        signed, self._passes = self._store.recover()
         self._head: tuple[Record, m.SignedRecord] | None = None
         self._take_head(signed)
         self._clock = MarketClock(world)
@@ -68,7 +68,7 @@ class Host:
         self._links = LinkHistory()
         self._down: Index = np.empty(0, np.int32)
         self._early = EarlyFrames()
-        self._chores: deque[tuple[Future[Any], Callable[[Any], None] | None]] = deque()
+        self._jobs: deque[tuple[Future[Any], Callable[[Any], None] | None]] = deque()
         self._held_through, self._waiting_since = -1, world.now()
         self._retried_at = self._due_at = world.now()
         self._stall_s = self._stalled_at = 0.0
@@ -104,10 +104,10 @@ class Host:
 
     def receive(self, peer: Peer, message: m.Message) -> None:
         self._due_at = min(self._due_at, self._world.now())
-        if len(self._chores) > _MAX_CHORES:
+        if len(self._jobs) > _MAX_JOBS:
             raise Rejected("disk_backlog")
         match peer.role, message:
-            case "host", m.Shares() | m.Pulse():
+            case "host", m.Shares() | m.Heartbeat():
                 self._from_neighbour(peer.number, message)
             case "coordinator", m.Announce():
                 self._join(peer, message)
@@ -116,7 +116,7 @@ class Host:
             case "coordinator", m.Commit():
                 self._follow(peer, message)
             case "coordinator", m.Summon():
-                records = partial(self._keeper.records_from, message.records_from)
+                records = partial(self._store.records_from, message.records_from)
                 self._later(records, partial(self._hello, peer, message.nonce))
             case "coordinator", m.Ping():
                 self._world.send([peer], message)
@@ -132,17 +132,17 @@ class Host:
         # A stall about as long as the one remembered renews the memory.
         if 2 * (now - self._due_at) >= self._stall_s or now - self._stalled_at > _STALL_MEMORY_S:
             self._stall_s, self._stalled_at = max(0.0, now - self._due_at), now
-        while self._chores and self._chores[0][0].done():
-            future, then = self._chores.popleft()
+        while self._jobs and self._jobs[0][0].done():
+            future, then = self._jobs.popleft()
             if error := future.exception():
                 log.error("the equipment or the journal failed: %r", error)
             if then:
                 then(None if error else future.result())
         self._follow_directory()
         self._hold_if_overdue()
-        if self._keeper.behind and not self._chores and self._world.now() - self._retried_at >= _IDLE_S:
+        if self._store.behind and not self._jobs and self._world.now() - self._retried_at >= _IDLE_S:
             self._retried_at = self._world.now()
-            self._later(self._keeper.retry)
+            self._later(self._store.retry)
         due_s = min(_IDLE_S, self.current.poll()) if self.current else _IDLE_S
         self._due_at = self._world.now() + due_s
         return due_s
@@ -161,7 +161,7 @@ class Host:
                 open_record(self._head[1], self._membership)
         except Rejected:
             self._head, self._life = None, self._new_life()
-            self._later(lambda: self._keeper.recover()[0], self._take_head)
+            self._later(lambda: self._store.recover()[0], self._take_head)
 
     def _take_head(self, signed: m.SignedRecord | None) -> None:
         self._head = (parse_record(signed.body), signed) if signed else None
@@ -178,7 +178,7 @@ class Host:
             next_interval=next_interval,
             idle=self.agents[~np.isin(self.agents, followed)].tobytes(),
             stall_s=self._stall_s,
-            damaged=self._keeper.damaged,
+            damaged=self._store.damaged,
         )
 
     def _acknowledge(self, leader: Peer) -> None:
@@ -188,13 +188,13 @@ class Host:
         def send(followed: Index) -> None:
             self._world.send([leader], self._standing(min(next_interval, self.next_interval), followed))
 
-        self._later(lambda: self._keeper.followed, send)
+        self._later(lambda: self._store.followed, send)
 
     def _hello(self, leader: Peer, nonce: int, records: list[m.SignedRecord] | None) -> None:
         last = self._passes[-1] if self._passes else None
         hello = m.Hello(
             nonce=nonce,
-            standing=self._standing(self.next_interval, self._keeper.followed),
+            standing=self._standing(self.next_interval, self._store.followed),
             head_hash=self._head[0].hash if self._head else None,
             records=records or [],
             pass_interval=last.interval if last else 0,
@@ -221,9 +221,9 @@ class Host:
         self._passes = [*earlier, announce]
         if not earlier:
             self._waiting_since, self._exact_roll = self._world.now(), b""
-        wiring = self._wiring(fleet, tuple(announce.off_roster) if announce.standbys else ())
-        frozen = self._later(partial(self._keeper.freeze, announce.interval, wiring.agents))
-        noted = self._later(partial(self._keeper.note, self._passes))
+        wiring = self._wiring(fleet, tuple(announce.off_roster) if announce.backups else ())
+        frozen = self._later(partial(self._store.freeze, announce.interval, wiring.agents))
+        noted = self._later(partial(self._store.note, self._passes))
         self.current = HostPass(self._world, leader, announce, fleet, wiring, frozen, noted, self._links)
         self.lose(self._down)
         for host, frame in self._early.take(announce.pass_id):
@@ -262,7 +262,7 @@ class Host:
             return "second_exact_total"
         return None
 
-    def _from_neighbour(self, host: int, message: m.Shares | m.Pulse) -> None:
+    def _from_neighbour(self, host: int, message: m.Shares | m.Heartbeat) -> None:
         self._links.dead.discard(host)
         if self.current and message.pass_id == self.current.announce.pass_id:
             self.current.from_neighbour(host, message)
@@ -309,7 +309,7 @@ class Host:
                     raise Rejected("record_off_the_chain")
                 self._clock.hear(commit)
                 arrival = self._arrival(record, signed, commit.newest and signed is commit.records[-1])
-                self._later(partial(self._keeper.follow, arrival, self.agents, self._down))
+                self._later(partial(self._store.follow, arrival, self.agents, self._down))
                 self._head = record, signed
                 self._held_through, self._waiting_since = -1, self._world.now()
                 self._leave_pass()
@@ -340,9 +340,9 @@ class Host:
         if settled and overdue >= self.next_interval and overdue != self._held_through:
             self._held_through = overdue
             log.warning("no record for interval %d: holding the last setpoints, marked stale", overdue)
-            self._later(partial(self._keeper.hold, overdue, self.agents))
+            self._later(partial(self._store.hold, overdue, self.agents))
 
     def _later(self, work: Callable[[], Any], then: Callable[[Any], None] | None = None) -> Future[Any]:
         future = self._world.submit(work)
-        self._chores.append((future, then))
+        self._jobs.append((future, then))
         return future

@@ -71,7 +71,7 @@ class Arrival:
     """A later interval is overdue already, so the devices have moved on."""
 
 
-class Keeper:
+class Store:
     def __init__(
         self, journal: Journal, equipment: Equipment, world: World, membership: Membership, expire_after: int
     ) -> None:

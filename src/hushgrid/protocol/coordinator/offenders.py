@@ -15,7 +15,7 @@ from hushgrid.market.units import Flags
 from hushgrid.protocol.coordinator.health import Complaint
 
 
-class Suspects:
+class Offenders:
     def __init__(self, fleet: Fleet) -> None:
         self.excluded: Flags = np.zeros(fleet.agents, np.bool_)
         self.guilty: Flags = np.zeros(fleet.agents, np.bool_)

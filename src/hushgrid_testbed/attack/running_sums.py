@@ -1,4 +1,4 @@
-"""Exact linear algebra on wills, secret books, open books and masses.
+"""Exact linear algebra on masked inputs, secret running sums, open running sums and masses.
 
 Each device keeps two balances. In the secret rounds, input = will - flows in + flows out. In the open rounds,
 will + flows in - flows out = the mass it ends with. Every unknown is in two balances with opposite signs, so
@@ -31,17 +31,17 @@ class Groups:
 
 def group_sums(view: View) -> Groups:
     agents, edges = len(view.home), view.edges
-    has_will, will = known_wills(view)
-    secret_known, secret = known_secret_books(view)
-    open_known, sent, heard = _known_open_books(view)
-    first = will + sum_by(edges.src, secret, agents) - sum_by(edges.dst, secret, agents)
-    second = sum_by(edges.src, sent, agents) - sum_by(edges.dst, heard, agents) - will
+    has_masked_input, masked_input = known_masked_inputs(view)
+    secret_known, secret = known_secret_running_sums(view)
+    open_known, sent, heard = _known_open_running_sums(view)
+    first = masked_input + sum_by(edges.src, secret, agents) - sum_by(edges.dst, secret, agents)
+    second = sum_by(edges.src, sent, agents) - sum_by(edges.dst, heard, agents) - masked_input
     holders, masses = view.told(Fact.MASS)
     second[holders] += masses
     second[:, WEIGHT] -= view.agents.present
     first[:, CANARY] -= view.canaries_kw
     first[view.inputs.agent, TARGET] -= view.inputs.values[:, TARGET]
-    group = _components(view, ~has_will, ~secret_known, ~open_known)
+    group = _components(view, ~has_masked_input, ~secret_known, ~open_known)
     sums = sum_by(group, np.concatenate([first, second]), 2 * agents)
     if view.gossip and masses[:, WEIGHT].sum() > 0:
         sums -= sums[:, WEIGHT, None] * masses.sum(axis=0) / masses[:, WEIGHT].sum()
@@ -60,23 +60,26 @@ def from_groups(view: View, groups: Groups, statistics: Statistics) -> Reading:
     return Reading(groups.sum_kw - others[:, None] * statistics.mean_kw, np.sqrt(variance))
 
 
-def known_wills(view: View) -> tuple[Flags, Floats]:
-    known, will = np.zeros(len(view.home), np.bool_), np.zeros((len(view.home), WIDTH))
-    edges, rows = view.told(Fact.WILL)
-    for agents, values in ((view.edges.src[edges], rows), (view.wills.src, view.wills.values)):
-        known[agents], will[agents] = True, values
-    return known, will
+def known_masked_inputs(view: View) -> tuple[Flags, Floats]:
+    known, masked_input = np.zeros(len(view.home), np.bool_), np.zeros((len(view.home), WIDTH))
+    edges, rows = view.told(Fact.MASKED_INPUT)
+    for agents, values in (
+        (view.edges.src[edges], rows),
+        (view.masked_inputs.src, view.masked_inputs.values),
+    ):
+        known[agents], masked_input[agents] = True, values
+    return known, masked_input
 
 
-def known_secret_books(view: View) -> tuple[Flags, Floats]:
+def known_secret_running_sums(view: View) -> tuple[Flags, Floats]:
     """A void edge is known, to be zero."""
     shares, counted = view.secret_shares, view.edges.counted
-    known, book = counted < 0, np.zeros((len(counted), WIDTH))
+    known, running_sum = counted < 0, np.zeros((len(counted), WIDTH))
     rows = np.flatnonzero(shares.round == counted[shares.edge])
     seen = shares.edge[rows], shares.values[rows]
     for edges, values in (seen, view.told(Fact.SECRET_SENT), view.told(Fact.SECRET_HEARD)):
-        known[edges], book[edges] = True, values
-    return known, book
+        known[edges], running_sum[edges] = True, values
+    return known, running_sum
 
 
 def sum_by(key: Index | Ints, rows: np.ndarray, keys: int) -> Floats:
@@ -85,7 +88,7 @@ def sum_by(key: Index | Ints, rows: np.ndarray, keys: int) -> Floats:
     return sums
 
 
-def _known_open_books(view: View) -> tuple[Flags, Floats, Floats]:
+def _known_open_running_sums(view: View) -> tuple[Flags, Floats, Floats]:
     """What each edge's sender had sent and its receiver heard. One stands in for the other if need be."""
     edges, agents, shares = view.edges, view.agents, view.open_shares
     has_sent = agents.reported[edges.src] & (edges.open_sent < 0)
@@ -98,19 +101,19 @@ def _known_open_books(view: View) -> tuple[Flags, Floats, Floats]:
     sent[shares.edge[order]] = shares.values[order]
     heard[shares.edge[arrived]] = shares.values[arrived]
     heard[agents.reported[edges.dst] & (edges.open_heard < 0)] = 0
-    for fact, known, book in ((Fact.OPEN_SENT, has_sent, sent), (Fact.OPEN_HEARD, has_heard, heard)):
+    for fact, known, running_sum in ((Fact.OPEN_SENT, has_sent, sent), (Fact.OPEN_HEARD, has_heard, heard)):
         about, rows = view.told(fact)
-        known[about], book[about] = True, rows
+        known[about], running_sum[about] = True, rows
     unused = edges.counted < 0 if view.gossip else agents.route[edges.src] != edges.edge
     sent, heard = np.where(has_sent[:, None], sent, heard), np.where(has_heard[:, None], heard, sent)
     return has_sent | has_heard | unused, sent, heard
 
 
-def _components(view: View, no_will: Flags, secret: Flags, opened: Flags) -> Ints:
+def _components(view: View, no_masked_input: Flags, secret: Flags, opened: Flags) -> Ints:
     """A label for each agent's secret balance, then for each one's open balance."""
-    agents, edges, willless = len(view.home), view.edges, np.flatnonzero(no_will)
-    one = np.concatenate([willless, edges.src[secret], agents + edges.src[opened]])
-    other = np.concatenate([agents + willless, edges.dst[secret], agents + edges.dst[opened]])
+    agents, edges, no_input = len(view.home), view.edges, np.flatnonzero(no_masked_input)
+    one = np.concatenate([no_input, edges.src[secret], agents + edges.src[opened]])
+    other = np.concatenate([agents + no_input, edges.dst[secret], agents + edges.dst[opened]])
     joins = coo_array((np.ones(len(one), np.bool_), (one, other)), shape=(2 * agents, 2 * agents))
     labels: Ints = connected_components(joins, directed=False)[1]
     return labels
