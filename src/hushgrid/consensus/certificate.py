@@ -71,7 +71,9 @@ def certify(columns: Columns, pass_id: int, participants: Index, read: Ints, cor
     *mass, weight = read.tolist()
     *corrected, corrected_weight = correction.tolist()
     in_play = len(participants) * columns.weight_unit - corrected_weight
-    scaled = [(2 * value * in_play + weight) // (2 * weight) if weight > 0 else 0 for value in mass]
+    scaled = mass  # if all the weight has been read, as it is in a tree
+    if _signed(in_play - weight):
+        scaled = [(2 * value * in_play + weight) // (2 * weight) if weight > 0 else 0 for value in mass]
     total = [_signed(value + extra) for value, extra in zip(scaled, corrected, strict=True)]
     truth = canaries(pass_id, participants, columns.canaries).sum(axis=0).tolist()
     errors = [_signed(got - due) for got, due in zip(total[columns.probes + 1 :], truth, strict=True)]

@@ -9,8 +9,8 @@ running sums. If the tests below all pass, the canaries' total is right. So when
 4. The two ends of an edge show the same running sum, unless the recovery took both ends' word for it.
 
 For a device that shows nothing, its neighbours' running sums and what it handed in stand in. A device that
-fails one of the first three is *guilty*. The fourth is one word against another, so that edge is only
-*disputed*.
+fails one of the first two is *guilty*. The others are one word against another, since a masked input is
+handed in by a neighbour. So that edge is only *disputed*.
 """
 
 from dataclasses import dataclass
@@ -81,8 +81,11 @@ class Inspection:
         self._stand_in_for(hiding)
         unbalanced = self._unbalanced(inputs)
         guilty = live & (unbalanced | self._inconsistent())
-        guilty |= self._among(live) & ((hiding & unbalanced) | self._false_masked_inputs(inputs))
-        return Blame(guilty, self._roll.present & ~live, self._disputed(live & ~guilty))
+        among_live = self._among(live)
+        guilty |= hiding & unbalanced & among_live
+        false = self._false_masked_inputs(inputs)
+        disputed = np.concatenate([self._disputed(live & ~guilty), false[among_live[self._graph.src[false]]]])
+        return Blame(guilty, self._roll.present & ~live, disputed)
 
     def _stand_in_for(self, hiding: Flags) -> None:
         edges = np.arange(len(self._graph), dtype=np.int32)
@@ -124,16 +127,17 @@ class Inspection:
             inconsistent[self._recovery.holders(fact, about[differs])] = True
         return inconsistent
 
-    def _false_masked_inputs(self, inputs: Ints) -> Flags:
+    def _false_masked_inputs(self, inputs: Ints) -> Index:
+        """The edges by which they came."""
         graph = self._graph
         counted = np.flatnonzero(self._roll.counted >= 0)
         due = inputs.copy()
         add_rows(due, graph.dst[counted], self._running_sums[Fact.SECRET_SENT][counted])
         add_rows(due, graph.src[counted], -self._running_sums[Fact.SECRET_HEARD][counted])
         edges, masked_inputs = self._recovery.counted_rows(Fact.MASKED_INPUT)
-        authors = graph.src[edges]
-        false = np.zeros(len(inputs), np.bool_)
-        false[authors] = (masked_inputs[:, self._columns.first_canary :] != due[authors]).any(axis=1)
+        false: Index = edges[
+            (masked_inputs[:, self._columns.first_canary :] != due[graph.src[edges]]).any(axis=1)
+        ]
         return false
 
     def _disputed(self, trusted: Flags) -> Index:

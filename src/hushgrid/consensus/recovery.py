@@ -83,7 +83,7 @@ class Recovery:
         self._handed_in: dict[Fact, list[tuple[Index, Ints]]] = {fact: [] for fact in Fact}
         self._needed: dict[Fact, Index] = {}
         # Mass that gossip sent in its last turn on an edge is already at the agreed ratio.
-        behind = (reports.sent >= 0) & (reports.heard < reports.sent)
+        behind = (reports.sent >= 0) & (reports.heard < reports.sent) & (roll.counted >= 0)
         if gossip:
             behind &= (reports.heard < 0) | (reports.heard < reports.sent - LAYERS)
         self._behind = np.flatnonzero(behind).astype(np.int32)

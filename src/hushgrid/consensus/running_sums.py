@@ -1,5 +1,6 @@
-"""A message holds the running sum of all that its edge has carried, and a round number. The receiver keeps the
-newest. Loss, duplication and reordering then can't create or destroy mass: they only leave some on the edge.
+"""A message holds the running sum of all that its edge has carried, and a round number. The receiver
+keeps the newest. Loss, duplication and reordering then can't create or destroy mass: they only leave some on
+the edge.
 """
 
 import numpy as np

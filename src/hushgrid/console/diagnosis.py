@@ -32,6 +32,7 @@ _MOST_NAMED = 8
 _COMPLAINTS = {
     "silent": "fell silent",
     "overdue": "kept sending heartbeats, but did not answer",
+    "kept_waiting": "was waiting for a neighbour, and had been too slow before",
     "slow_to_send": "was too slow in sending to its neighbours",
     "bids_or_disk_hang": "hangs while reading its bids or writing its journal",
     "isolated": "can't reach its neighbours",

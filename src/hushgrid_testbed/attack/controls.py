@@ -14,7 +14,7 @@ from hushgrid.consensus.masks import SECRET_ROUNDS, Masks
 from hushgrid.consensus.secret_rounds import SecretRounds
 from hushgrid.fleet.wiring import Wiring
 from hushgrid.market.units import Ints
-from hushgrid.protocol.device import device_pass as host_pass
+from hushgrid.protocol.device import device_pass
 from hushgrid_testbed.attack import trial
 from hushgrid_testbed.attack.coalitions import ALL_BUT_ONE, EVERY_NEIGHBOUR, ONE_NEIGHBOUR
 from hushgrid_testbed.attack.gain import Tally
@@ -41,7 +41,7 @@ def weakened(noise: Weakening) -> Iterator[None]:
 
         return SecretRounds(wiring, inputs, Weak(bytes(16)))
 
-    with patch.object(host_pass, "SecretRounds", rounds):
+    with patch.object(device_pass, "SecretRounds", rounds):
         yield
 
 

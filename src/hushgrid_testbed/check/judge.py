@@ -80,7 +80,9 @@ class _Trial:
 
         ignored = _judge_rows(entry, taking_part, offers, conduct, disk_lost, blame)
         self._memory.judge_holding(offers, conduct, disk_lost, blame)
-        if terms.fresh_for_s == np.inf:
+        if terms.clocks_jumped:  # times prove nothing, so a late record needs a fault to explain it
+            ignored &= ~self._excuses.may_hear_late(interval)[offers.agent]
+        if terms.clocks_jumped or terms.fresh_for_s == np.inf:
             blame.devices(3, ignored, "a participant's device ignored its setpoint")
         if not terms.clocks_jumped:
             self._memory.judge_order(entry.committed_at, conduct, blame)

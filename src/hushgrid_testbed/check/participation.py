@@ -31,6 +31,8 @@ class Excuses:
         for fault in faults:
             agents, slow = np.array(fault.agents, np.int32), fault.kind == "slow_host"
             agents = agents[agents < self._agents]
+            if fault.kind == "clock_jump" and not len(agents):
+                continue
             if slow and fault.until is None:
                 self._always_slow[agents] = True
                 continue
@@ -45,6 +47,13 @@ class Excuses:
         for slow, agents in self._hit.get(interval, ()):
             (quick if slow else up)[agents] = False
         return up, up & quick
+
+    def may_hear_late(self, interval: int) -> Flags:
+        """A fault that names no agents befell a coordinator or the ledger, and can delay any record."""
+        late = self._always_slow.copy()
+        for _, agents in [*self._hit.get(interval, ()), *self._hit.get(interval + 1, ())]:
+            late[agents if len(agents) else slice(None)] = True
+        return late
 
     def disk_lost(self, interval: int) -> Flags:
         """Agents whose journal of this interval was later wiped or rolled back."""

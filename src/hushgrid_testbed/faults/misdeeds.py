@@ -33,6 +33,8 @@ _SPOILED_PHASE: dict[Misdeed | None, str] = {
     "false_masked_input": "masked_input",
     "spoils_open_rounds": "open",
 }
+SPOILERS = {*_SPOILED_PHASE, "false_answer", "false_report"}
+"""Those that can make a certificate fail."""
 
 
 class Misbehaving(Relay):

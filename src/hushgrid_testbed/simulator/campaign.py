@@ -20,7 +20,7 @@ from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid_testbed.faults.damage import damaged
 from hushgrid_testbed.faults.injection import Faults
-from hushgrid_testbed.faults.misdeeds import MISDEEDS, Misdeed, misbehaving
+from hushgrid_testbed.faults.misdeeds import MISDEEDS, SPOILERS, Misdeed, misbehaving
 from hushgrid_testbed.scenario.markets import nasty_market
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.cluster import LEDGER, Cluster, Setup, make_fleet
@@ -43,7 +43,7 @@ _RARE_MOMENTS = (
 )
 
 
-def draw_setup(seed: int) -> Setup:
+def draw_setup(seed: int, plain: bool = False) -> Setup:
     draw = random.Random(seed)
     market = nasty_market(seed, draw.choice([2, 5, 12, 30, 60]), _INTERVALS)
     agents = len(market.roles)
@@ -66,16 +66,15 @@ def draw_setup(seed: int) -> Setup:
         slow_hosts=int(hosts > 3 and draw.random() < 0.3),
         slow_delay_ms=draw.choice([400, 2000]),
     )
-    more = random.Random(
-        f"control faults {seed}"
-    )  # a draw of its own, so that older seeds keep their stories
-    faults = replace(
-        faults,
-        control_loss=more.choice([0, 0.01, 0.05, 0.1]),
-        control_duplicate=more.choice([0, 0.1]),
-        late=more.choice([0, 0.001, 0.02]),
-        late_ms=more.choice([300, 3000, 30_000]),
-    )
+    if not plain:
+        more = random.Random(f"control faults {seed}")
+        faults = replace(
+            faults,
+            control_loss=more.choice([0, 0.01, 0.05, 0.1]),
+            control_duplicate=more.choice([0, 0.1]),
+            late=more.choice([0, 0.001, 0.02]),
+            late_ms=more.choice([300, 3000, 30_000]),
+        )
     paced = Timetable(20.0, EPOCH + 3, 15.0, _INTERVALS)
     return Setup(
         make_fleet(generator, host, market.price_floor, market.price_cap, seed, cohort=cohort, links=links),
@@ -97,7 +96,7 @@ def draw_liar(seed: int, setup: Setup) -> tuple[Peer, Misdeed] | None:
 
 
 class Nemesis:
-    def __init__(self, cluster: Cluster, seed: int) -> None:
+    def __init__(self, cluster: Cluster, seed: int, plain: bool) -> None:
         self._cluster, self._draw = cluster, random.Random(f"nemesis {seed}")
         self._left = self._draw.randint(2, 8)
         self._open: list[tuple[dict[str, object], float]] = []
@@ -105,6 +104,7 @@ class Nemesis:
         self.quiet_from = 0.0
         self.struck: list[str] = []
         self._more = random.Random(f"more strikes {seed}")
+        self._more_often = 0.0 if plain else 0.2
         cluster.on_moment = self._moment
 
     def _moment(self, peer: Peer, name: str) -> None:
@@ -121,14 +121,14 @@ class Nemesis:
             self._left -= 1
             seconds = self._draw.choice([0.3, 1.5, 4.0, _LONGEST_S])
             strike = self._draw.choice(self._strikes(peer))
-            if self._more.random() < 0.2:
+            if self._more.random() < self._more_often:
                 strike = self._damage_disk if peer.role == "host" else self._lose_quorum
                 if "appending" in name or "Commit" in name:
                     strike, seconds = (
                         self._more.choice([self._lose_quorum, self._pause, self._partition]),
                         _OUTAGE_S,
                     )
-            elif name == "before appending" and self._more.random() < 0.2:
+            elif name == "before appending" and self._more.random() < self._more_often:
                 strike = self._expire_lease
             self.struck.append(
                 f"{now:.3f} s: {strike.__name__[1:]} {peer.role} {peer.number} for {seconds} s, {name}"
@@ -226,6 +226,7 @@ class Nemesis:
         self._cluster.disks[peer].full_until = self._cluster.network.now + seconds
 
     def _lose_quorum(self, _: Peer, seconds: float) -> None:
+        self._excuse([], "no_quorum", seconds)
         self._cluster.ledger.down_until = self._cluster.network.now + seconds
 
     def _expire_lease(self, _: Peer, seconds: float) -> None:
@@ -256,19 +257,22 @@ def _watched_certify(inexact: list[str], columns: Columns, *arguments: Any) -> T
     return totals
 
 
-def play(seed: int) -> tuple[Cluster, list[str], list[str]]:
-    """The finished cluster, the faults that struck it, and every promise that it broke."""
-    setup = draw_setup(seed)
-    liar = draw_liar(seed, setup)
+def play(seed: int, plain: bool = False) -> tuple[Cluster, list[str], list[str]]:
+    """The finished cluster, the faults that struck it, and every promise that it broke.
+
+    A `plain` story has no lost or late control messages, liar, damaged disk or long outage.
+    """
+    setup = draw_setup(seed, plain)
+    liar = None if plain else draw_liar(seed, setup)
     cluster = Cluster(dataclasses.replace(setup, wrap=misbehaving(*liar)) if liar else setup, seed)
-    nemesis = Nemesis(cluster, seed)
+    nemesis = Nemesis(cluster, seed, plain)
     if liar:
         agents = setup.fleet.agents_of(liar[0].number).tolist()
         cluster.notes.append({"interval": 0, "until": _INTERVALS, "kind": "misbehaving", "agents": agents})
     inexact: list[str] = []
     with patch("hushgrid.protocol.coordinator.coordinator_pass.certify", partial(_watched_certify, inexact)):
         cluster.run(limit_s=600.0)
-    findings = audit(cluster) + ([] if liar else inexact)
+    findings = audit(cluster) + ([] if liar and liar[1] in SPOILERS else inexact)
     if any(record.reason == "no_certificate" for record in cluster.ledger.records):
         findings.append("an interval used up its passes without a certificate")
     for record in cluster.ledger.records:

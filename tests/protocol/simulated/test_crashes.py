@@ -67,9 +67,11 @@ def test_seeds_with_every_kind_of_fault_keep_the_promises(first):
 
 
 @pytest.mark.parametrize(
-    "seed", [60, 161, 261, 281, 320, 413, 482, 531, 740, 847, 2864, 3314, 6792, 9112, 11341, 27669]
+    "seed",
+    [60, 161, 261, 281, 320, 413, 482, 531, 740, 847, 2864, 3314, 6792, 9112, 11341, 27669, 26, 77, 1352],
 )
 def test_seeds_that_once_failed(seed):
+    assert play(seed, plain=True)[2] == []
     assert play(seed)[2] == []
 
 

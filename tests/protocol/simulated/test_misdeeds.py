@@ -18,7 +18,11 @@ LIAR = 4
 def test_the_interval_is_fresh_and_a_liar_that_is_left_out_is_named(misdeed, homes, hosts, fanout):
     wrap = misbehaving(Peer("host", LIAR), misdeed)
     cluster = cluster_for(
-        steady(homes, 2), hosts, wrap=wrap, tuning=Tuning(fanout=fanout), fleet={"min_share": 0.5}
+        steady(homes, 2),
+        hosts,
+        wrap=wrap,
+        tuning=Tuning(fanout=fanout),
+        fleet={"min_share": 0.5, "min_homes": 10},
     )
     agents = cluster.setup.fleet.agents_of(LIAR).tolist()
     cluster.notes.append({"interval": 0, "until": 1, "kind": "misbehaving", "agents": agents})
@@ -26,7 +30,10 @@ def test_the_interval_is_fresh_and_a_liar_that_is_left_out_is_named(misdeed, hom
     assert all(reason == "fresh" and left_out <= {LIAR} for reason, left_out in outcomes(cluster))
     assert audit(cluster) == []
     if len(cluster.ledger.records[-1].left_out):
-        assert [host.host for host in health(cluster).hosts if host.complaint] == [LIAR]
+        named = {host.host: host.complaint for host in health(cluster).hosts if host.complaint}
+        assert named.pop(LIAR)
+        # A false masked input is handed in by a neighbour, so it is one word against another.
+        assert set(named.values()) <= ({"disputed_a_sum"} if misdeed == "false_masked_input" else set())
 
 
 def test_a_fraction_of_the_fleet_gets_no_fresh_record():

@@ -296,3 +296,14 @@ def test_no_healthy_home_is_left_out_again_and_again():
     assert_clean(without({0: [1], 1: [1], 3: [1]}, intervals=8))
     assert_breaks(without({1: [1], 2: [1], 3: [1]}, intervals=8), 5, 3, "3 times running")
     assert_breaks(without({0: [1], 2: [1], 4: [1], 6: [1]}, intervals=8), 5, None, "again and again")
+
+
+@pytest.mark.parametrize("clocks_jumped", [False, True])
+def test_check_sees_a_participant_that_ignored_a_timely_record(clocks_jumped):
+    from tests.testbed.check.test_judge import assert_breaks
+
+    run = without({}, intervals=2)
+    run.row(1, 400, "base")["stale"] = True
+    assert_breaks(
+        run, 3, 1, "ignored its setpoint", deadline_s=240.0, period_s=300.0, clocks_jumped=clocks_jumped
+    )

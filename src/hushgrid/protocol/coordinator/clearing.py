@@ -208,8 +208,7 @@ class Clearing:
         if settled is None:
             return None
         participants, totals = settled
-        if totals.bound_kw and not current.announce.fanout:  # gathering is exact, so somebody has lied
-            log.warning("pass %d of interval %d was spoiled", self.passes, self._gate.interval)
+        if not self._certified(totals, self._allowed_kw(totals, participants) if self._fanout else 0.0):
             yield from current.inspect(roll, reports)
             return None
         if not ladder.exact:
@@ -256,6 +255,11 @@ class Clearing:
         back = {host for host in back if fleet.host_sizes[host] > fleet.host_homes[host]}
         self._welcomed_back |= back
         return bool(back)
+
+    def _allowed_kw(self, totals: Totals, participants: Flags) -> float:
+        if self._ladder.exact:
+            return balance_tolerance_kw(totals.size_kw - totals.bound_kw) / 2
+        return scouting_spread_kw(int((participants & self._fleet.homes).sum()))
 
     def _certified(self, totals: Totals, allowed_kw: float) -> bool:
         if totals.bound_kw > allowed_kw:

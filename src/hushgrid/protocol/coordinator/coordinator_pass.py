@@ -155,7 +155,7 @@ class CoordinatorPass:
         requests = dict.fromkeys(self._hosts_of(roll.present), m.Inspect(self.announce.pass_id))
         yield from self.exchange.collect(requests, m.Statement, enter)
         self._offenders.note(self._graph, inspection.blame(self.announce.pass_id))
-        self._retries.disregard(self._offenders.guilty)
+        self._retries.disregard(self._offenders.guilty | self._offenders.disputants)
 
     def schedule_generators(self, participants: Flags, bracket: Bracket) -> Steps[dict[int, float] | None]:
         """Every participating generator's setpoint, or None if one is silent."""

@@ -59,7 +59,8 @@ class Exchange:
         self._contact_at = np.zeros(graph.fleet.hosts)
         """When each host last spoke, or was polled."""
         self._resent_at: dict[int, float] = {}
-        self._on_disk: set[int] = set()
+        self._suspected = timeouts.suspected
+        self._last_progress: dict[int, m.Progress] = {}
         self._accusations: Counter[int] = Counter()
 
     @property
@@ -123,15 +124,23 @@ class Exchange:
                 raise
             self._detector.heard(host, self._world.now(), done=True)
             self._awaited.pop(host, None)
-            self._on_disk.discard(host)
+            self._last_progress.pop(host, None)
 
     def lose(self, host: int, complaint: Complaint) -> None:
         if host in self._roster and host not in self.gone:
             self._detector.heard(host, self._world.now(), done=True)
             self._awaited.pop(host, None)
-            hangs = host in self._on_disk and complaint in ("silent", "overdue", "slow_to_send")
-            self.gone[host] = "bids_or_disk_hang" if hangs else complaint
+            self.gone[host] = self._explained(host, complaint)
             self._untold.append(host)
+
+    def _explained(self, host: int, complaint: Complaint) -> Complaint:
+        """In the light of what the host last said that it was doing."""
+        progress = self._last_progress.get(host)
+        if progress and progress.state == "on_disk" and complaint in ("silent", "overdue", "slow_to_send"):
+            return "bids_or_disk_hang"
+        if progress and progress.waiting_for and complaint == "overdue" and host in self._suspected:
+            return "kept_waiting"  # it needs its full timeout once, to learn that a link is dead
+        return complaint
 
     def accuse(self, accuser: int, too_slow: list[int]) -> None:
         """Give up on a host that is too slow for most of those that it sends to. One's word is not enough."""
@@ -152,10 +161,7 @@ class Exchange:
 
     def _progress(self, host: int, progress: m.Progress) -> None:
         self._alive(host)
-        if progress.state == "on_disk":
-            self._on_disk.add(host)
-        else:
-            self._on_disk.discard(host)
+        self._last_progress[host] = progress
         if unaware_of := [other for other in progress.waiting_for if other in self.gone]:
             self._send(host, m.Gone(progress.pass_id, unaware_of))
         since_s = self._world.now() - self._resent_at.get(host, -np.inf)

@@ -8,6 +8,7 @@ Complaint = Literal[
     "disconnected",
     "silent",
     "overdue",
+    "kept_waiting",
     "slow_to_send",
     "bids_or_disk_hang",
     "isolated",
@@ -17,7 +18,14 @@ Complaint = Literal[
     "disputed_a_sum",
 ]
 """Why a host, or some of its agents, lost their place in an interval."""
-TOO_SLOW: tuple[Complaint, ...] = ("silent", "overdue", "slow_to_send", "bids_or_disk_hang", "isolated")
+TOO_SLOW: tuple[Complaint, ...] = (
+    "silent",
+    "overdue",
+    "kept_waiting",
+    "slow_to_send",
+    "bids_or_disk_hang",
+    "isolated",
+)
 
 
 class HostHealth(msgspec.Struct, frozen=True):

@@ -20,6 +20,7 @@ class Offenders:
         self.excluded: Flags = np.zeros(fleet.agents, np.bool_)
         self.guilty: Flags = np.zeros(fleet.agents, np.bool_)
         """Those of the excluded that are shown to have lied. The others only fell silent."""
+        self.disputants: Flags = np.zeros(fleet.agents, np.bool_)
         self.banned: set[int] = set()
         """Whole hosts."""
         self.complaints: dict[int, Complaint] = {}
@@ -37,6 +38,7 @@ class Offenders:
             self.complaints[liar] = "spoiled_the_total"
             if before[liar] or 2 * now[liar] > self._fleet.host_sizes[liar]:
                 self._ban(liar)
+        self.disputants[graph.src[blame.disputed]] = self.disputants[graph.dst[blame.disputed]] = True
         ends = host[graph.src[blame.disputed]].tolist(), host[graph.dst[blame.disputed]].tolist()
         links = set(zip(*ends, strict=True))
         self._void_links |= links

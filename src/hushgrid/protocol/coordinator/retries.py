@@ -33,7 +33,8 @@ class Retries:
         """Hosts' parts of an earlier leader's exact roll call. Other hosts may or may not be in it."""
         fleet = self._fleet
         known = {host: roll for host, roll in rolls.items() if 0 < len(roll) == len(fleet.agents_of(host))}
-        for others_present in (False, True) if known else ():
+        corroborated = len(known) >= min(2, int((fleet.host_sizes > 0).sum()))  # or one could invent it
+        for others_present in (False, True) if corroborated else ():
             present = np.full(fleet.agents, others_present)
             for host, roll in known.items():
                 present[fleet.agents_of(host)] = np.frombuffer(roll, np.uint8) > 0
@@ -43,7 +44,7 @@ class Retries:
         self._totalled.append(participants & self._fleet.homes)
 
     def disregard(self, liars: Flags) -> None:
-        """A home that spoils a total gives up its cover. Otherwise it could have every interval refused."""
+        """A home that may have spoiled a total gives up its cover, or it could get intervals refused."""
         self._protected = self._fleet.homes & ~liars
 
     def bench(self, answered: Flags, draw: int) -> Ints:

@@ -30,3 +30,7 @@ class MarketClock:
         earliest = self._world.now() + self._least_offset_s
         latest = self._world.now() + self._most_offset_s
         return max(own, earliest) if earliest - _SLACK_S <= own <= latest + _SLACK_S else latest
+
+    def latest(self) -> float:
+        """What the market's time may have reached by now, even if the wall clock is behind."""
+        return max(self.read(), self._world.now() + self._most_offset_s)

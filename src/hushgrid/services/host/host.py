@@ -318,7 +318,7 @@ class Host:
 
     def _arrival(self, record: Record, signed: m.SignedRecord, newest: bool) -> Arrival:
         gate_at = self._timetable.gate_at(record.interval)
-        age_s = self._clock.read() - (record.gate_closed_at if gate_at is None else gate_at)
+        age_s = self._clock.latest() - (record.gate_closed_at if gate_at is None else gate_at)
         fresh_until = self._world.now() + self._timetable.fresh_for_s - age_s
         superseded = gate_at is not None and self._overdue() > record.interval
         return Arrival(record, signed, newest, fresh_until, superseded)
