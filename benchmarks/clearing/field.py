@@ -105,7 +105,7 @@ class Home:
             if isinstance(message, m.Announce) and message.interval > self.interval:
                 self.interval = message.interval
                 self.sends_left = self.worker.silences[self.interval].get(self.peer.number, np.inf)
-                self.host.regain()
+                self.host.device.regain()
         with contextlib.suppress(Rejected):
             self.host.receive(peer, message)
         self.worker.due[self] = None
@@ -119,7 +119,7 @@ class Home:
     def poll(self):
         if self.sends_left <= 0:
             self.sends_left = np.inf
-            self.host.lose(self.host.agents)
+            self.host.device.lose(self.host.device.agents)
             self.worker.faults.append(Fault(self.interval, "agent_crash", [self.peer.number]))
         wait_s = self.host.poll()
         if wait_s <= 0:
@@ -215,7 +215,10 @@ class Meter:
         return wait_s
 
     def all_greeted(self):
-        return self.node.leader is not None and len(self.node.leader.delivery.hosts) == self.hosts
+        return (
+            self.node.machine.leader is not None
+            and len(self.node.machine.leader.delivery.hosts) == self.hosts
+        )
 
     def stage(self, name, done):
         began_at, cpu_s = time.monotonic(), time.process_time()
@@ -238,7 +241,7 @@ def waiting(meter):
     yield from meter.stage("connecting", meter.all_greeted)
     until = time.monotonic() + IDLE_S
     yield from meter.stage(f"{IDLE_S:.0f} s of waiting", lambda: time.monotonic() > until)
-    meter.node.leader = None  # as a follower is: its links are up, and it knows nothing of the hosts
+    meter.node.machine.leader = None  # as a follower is: its links are up, and it knows nothing of the hosts
     yield from meter.stage("taking over", meter.all_greeted)
     yield from meter.finish()
 
@@ -246,7 +249,9 @@ def waiting(meter):
 def clearing(intervals, meter):
     yield from meter.stage("reconnecting", meter.all_greeted)
     for interval in range(intervals):
-        yield from meter.stage(f"interval {interval}", lambda i=interval: i in meter.node.leader.clearing_s)
+        yield from meter.stage(
+            f"interval {interval}", lambda i=interval: i in meter.node.machine.leader.clearing_s
+        )
     yield from meter.finish()
 
 

@@ -75,7 +75,7 @@ class _SizedMasks(Masks):
 
 
 class LockStep:
-    """Constructing it plays the secret rounds, the roll call and the wills. `step` plays an open round."""
+    """Constructing it plays the secret rounds, the roll call and the masked inputs."""
 
     def __init__(self, case: Case, bids: Bids | None = None) -> None:
         self.case, self.draw, self.rounds = case, np.random.default_rng(case.seed), 0
@@ -98,18 +98,20 @@ class LockStep:
             if not round_number:
                 self.first_sent = totals
         self.roll = roll = call_roll(self._graph, self.alive, secret.heard.round, self._pass_id)
-        self.wills, self.secret_sent = secret.close(roll.counted, roll.counted)
+        self.masked_inputs, self.secret_sent = secret.close(roll.counted, roll.counted)
         self._secret_running_sums = {
             Fact.SECRET_SENT: self.secret_sent,
             Fact.SECRET_HEARD: secret.heard.total,
         }
         self.alive = roll.present.copy()
-        self._will_held = np.zeros(len(self._graph), np.bool_)
-        self._will_held[self._arriving(roll.counted >= 0)] = True
+        self._masked_input_held = np.zeros(len(self._graph), np.bool_)
+        self._masked_input_held[self._arriving(roll.counted >= 0)] = True
         weights: Gossip | Gather = Gossip(case.fanout, roll.counted >= 0)
         if not case.fanout:
             weights = Gather(roll.route, roll.depth.max() - roll.depth)
-        mass = np.column_stack([self.wills, np.full(len(self.wills), self._columns.weight_unit)])
+        mass = np.column_stack(
+            [self.masked_inputs, np.full(len(self.masked_inputs), self._columns.weight_unit)]
+        )
         self.open = OpenRounds(wiring, mass, weights)
 
     def step(self) -> None:
@@ -117,9 +119,9 @@ class LockStep:
         self.open.hear(self.rounds, arriving, self.open.sent.take(arriving, axis=0))
         self.rounds += 1
 
-    def crash(self, agents: Sequence[int] | Ints, leaving_wills: bool = True) -> None:
+    def crash(self, agents: Sequence[int] | Ints, leaving_masked_inputs: bool = True) -> None:
         self.alive[agents] = False
-        self._will_held[self._graph.out_of.of_all(np.asarray(agents))] &= leaving_wills
+        self._masked_input_held[self._graph.out_of.of_all(np.asarray(agents))] &= leaving_masked_inputs
 
     def device_errors_kw(self) -> Floats:
         """By live device and column: its own ratio times the head count, less the truth, unsettled."""
@@ -141,7 +143,7 @@ class LockStep:
         sending, hearing = self.alive[graph.src], self.alive[graph.dst]
         sent, heard = np.where(sending, rounds.changed, -1), np.where(hearing, rounds.heard.round, -1)
         weight = rounds.mass[:, -1].astype(np.float32)
-        reports = Reports(self.alive, weight, sent, heard, self._will_held & hearing)
+        reports = Reports(self.alive, weight, sent, heard, self._masked_input_held & hearing)
         recovery = Recovery(graph, self.roll, reports, self._columns, gossip=self.case.fanout > 0)
         running_sums = {
             Fact.MASS: rounds.mass,
@@ -150,7 +152,11 @@ class LockStep:
         }
         running_sums |= self._secret_running_sums
         for fact, about in recovery.questions().items():
-            rows = self.wills[graph.src[about]] if fact is Fact.MASKED_INPUT else running_sums[fact][about]
+            rows = (
+                self.masked_inputs[graph.src[about]]
+                if fact is Fact.MASKED_INPUT
+                else running_sums[fact][about]
+            )
             recovery.hand_in(fact, about, rows)
         return recovery
 

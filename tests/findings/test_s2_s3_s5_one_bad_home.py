@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from hushgrid.fleet.names import Peer
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
+from hushgrid.protocol.device.jobs import FreezeBids
 from hushgrid_testbed.faults.injection import Relay
 from hushgrid_testbed.simulator.machines import EPOCH
 from tests.findings.simulated import LEADER, clearing_s, health, outcomes, sending_through, steady
@@ -72,7 +73,7 @@ def test_a_host_whose_bid_read_hangs():
         hung = False
 
         def submit(self, work):
-            self.hung |= getattr(getattr(work, "func", work), "__name__", "") == "freeze"
+            self.hung |= isinstance(work.args[0], FreezeBids)
             return Future() if self.hung else super().submit(work)
 
     cluster = play(lambda peer, world, build: build(Hanging(world) if peer == BAD else world), [])

@@ -14,6 +14,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from hushgrid.consensus.conservation import assert_conserved, checksum
 from hushgrid.consensus.running_sums import HeardSums
 from hushgrid.fleet.graph import LAYERS
 from hushgrid.fleet.wiring import Side, Wiring
@@ -66,6 +67,7 @@ class OpenRounds:
         self.sent = np.zeros((len(wiring.out), mass.shape[1]), np.int64)
         self.changed = np.full(len(wiring.out), -1, np.int16)
         self.heard = HeardSums(wiring.into, mass.shape[1])
+        self._began_with = checksum(mass)
 
     def push(self, round_number: int, alive: Flags) -> Flags:
         """Play one round, and return the out-edges whose totals should be sent."""
@@ -73,6 +75,9 @@ class OpenRounds:
         self.sent[edges] += amounts
         self.changed[edges] = round_number
         return self.changed >= max(0, round_number - self._weights.repeats)
+
+    def assert_mass_is_conserved(self) -> None:
+        assert_conserved(self._began_with, self.mass, self.sent, self.heard.total)
 
     def weights(self) -> Ints:
         """Each device's weight, and at least 1 if it holds any mass: a neighbour may have sent it rubbish."""

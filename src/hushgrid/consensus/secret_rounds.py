@@ -11,6 +11,7 @@ the newest that got through, and an edge is void only if every round was lost.
 
 import numpy as np
 
+from hushgrid.consensus.conservation import assert_conserved, checksum
 from hushgrid.consensus.masks import SECRET_ROUNDS, Masks
 from hushgrid.consensus.rows import add_rows, charge
 from hushgrid.consensus.running_sums import HeardSums
@@ -26,6 +27,7 @@ class SecretRounds:
         # NumPy divides by one number several times faster than by a column of them.
         self._degree = degree[:, None] if len(degree) == 0 or np.ptp(degree) else degree[0]
         self._sent: list[Ints] = []
+        self._began_with = checksum(inputs)
         self.heard = HeardSums(wiring.into, inputs.shape[1])
 
     def begin(self) -> None:
@@ -68,4 +70,5 @@ class SecretRounds:
         add_rows(masked_inputs, self._wiring.into.local_index[void], -self.heard.total[void])
         self.heard.total[void] = 0
         self._sent.clear()
+        assert_conserved(self._began_with, masked_inputs, sent, self.heard.total)
         return masked_inputs, sent

@@ -54,6 +54,11 @@ class Fleet:
         return np.bincount(self.host[self.active], minlength=self.hosts).astype(np.int32)
 
     @cached_property
+    def carrying(self) -> frozenset[int]:
+        """The hosts that have any agents."""
+        return frozenset(np.flatnonzero(self.host_sizes).tolist())
+
+    @cached_property
     def host_homes(self) -> Index:
         return np.bincount(self.host[self.homes], minlength=self.hosts).astype(np.int32)
 

@@ -162,10 +162,13 @@ class Repeat(InPass, frozen=True):
     turn: Turn
 
 
+SharesKind = Literal["secret", "masked_input", "open"]
+
+
 class Shares(InPass, frozen=True):
     """One round's messages from the agents of one host to their neighbours on another."""
 
-    phase: Literal["secret", "masked_input", "open"]
+    phase: SharesKind
     round: Round
     """Counts through the pass: the secret rounds, one for the masked inputs, then the open rounds."""
     edges: memoryview

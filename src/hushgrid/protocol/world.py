@@ -1,6 +1,6 @@
 """The seam between a node's logic and everything outside it.
 
-Hosts and coordinators import no socket, loop or clock. They are `Node`s, driven from one thread, that act
+A host or a coordinator is a `Node`: a state machine (see `step`) and its driver, on one thread, which acts
 through a `World`. A real process supplies one world and the simulator another.
 """
 
@@ -11,20 +11,12 @@ from typing import Protocol, TypeVar
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.names import Peer
 from hushgrid.protocol.messages import Message
+from hushgrid.protocol.step import Senses
 
 T = TypeVar("T")
 
 
-class World(Protocol):
-    def now(self) -> float:
-        """Monotonic seconds. Every timeout uses this."""
-
-    def wall(self) -> float:
-        """Unix seconds. May jump."""
-
-    def entropy(self, size: int) -> bytes:
-        """Fresh secret random bytes."""
-
+class World(Senses, Protocol):
     def send(self, peers: Iterable[Peer], message: Message) -> None:
         """Encode once and send to each, without blocking. May be lost. A host may send to itself."""
 

@@ -74,11 +74,11 @@ class Script:
                 self._due[number, mishap.moment].append(mishap)
 
     def _strike(self, host: Peer, node: FaultyHost, mishap: Mishap) -> None:
-        cluster, agents = self.cluster, node.host.agents
+        cluster, agents = self.cluster, node.device.agents
         if mishap.kind == "leader":
             return cluster.kill(cluster.coordinators[0], down_s=0.5)
         if mishap.kind == "crash":
-            node.host.lose(agents := np.intersect1d(agents, mishap.agents))
+            node.device.lose(agents := np.intersect1d(agents, mishap.agents))
         elif mishap.kind == "stall":
             cluster.network.processes[host].pause(_AWAY_S)
         else:
@@ -122,5 +122,5 @@ class Scripted(Relay):
     def _tell(self) -> None:
         passed, self._passed = self._passed, []
         for moment in dict.fromkeys(passed):
-            if current := self._node.host.current:
+            if current := self._node.device.current:
                 self._script.reached(self._name, self._node, current.announce, moment)

@@ -24,6 +24,7 @@ from hushgrid.fleet.names import Peer
 from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import Flags, Index
 from hushgrid.protocol import messages as m
+from hushgrid.protocol.device.device import Device
 from hushgrid.protocol.record import parse_record
 from hushgrid.protocol.world import Membership, Node, World
 from hushgrid.services.host.equipment import Equipment
@@ -234,7 +235,7 @@ def _reaches(commit: m.Commit, interval: int) -> bool:
 class _Meter(Relay):
     """Counts what each agent sends. Frame headers and reports are shared evenly among a host's agents."""
 
-    host: Host
+    device: Device
 
     def __init__(self, world: World, sent: Callable[[m.Message], None]) -> None:
         super().__init__(world)
@@ -243,10 +244,10 @@ class _Meter(Relay):
 
     def send(self, peers: Iterable[Peer], message: m.Message) -> None:
         peers = list(peers)
-        if isinstance(message, m.Shares) and self.host.current:
-            out, edges = self.host.current.wiring.out, m.view(message.edges, np.int32)
+        if isinstance(message, m.Shares) and self.device.current:
+            out, edges = self.device.current.wiring.out, m.view(message.edges, np.int32)
             local_indices = out.local_index[out.links[peers[0].number]].take(edges)
-            if len(self.own_bytes) == len(self.host.current.alive):  # or agents have just joined or left
+            if len(self.own_bytes) == len(self.device.current.alive):  # or agents have just joined or left
                 np.add.at(self.own_bytes, local_indices, 4.0 + len(message.totals) // len(edges))
             self.shared_bytes += _FRAME_BYTES + 22 * (len(message.totals) >> 14)
         else:
@@ -290,7 +291,8 @@ class FaultyHost:
         self._control_wire = _ControlWire(self._slow_wire, faults, faults.generator(7, number), "host")
         self._lossy_wire = _LossyWire(self._control_wire, faults, faults.generator(5, number))
         self._meter = _Meter(self._lossy_wire, self._sent)
-        self.host = self._meter.host = Host(self._meter, number, membership, timetable, journal, equipment)
+        self.host = Host(self._meter, number, membership, timetable, journal, equipment)
+        self.device = self._meter.device = self.host.device
         self.connected = self.host.connected
         self._slow = number in faults.slow(membership.fleet)
         self._stalled_for: tuple[int, int] | None = None
@@ -309,13 +311,13 @@ class FaultyHost:
         if isinstance(message, m.Commit) and self._interval is not None and _reaches(message, self._interval):
             self._crash(1.0)
         self.host.receive(peer, message)
-        if self._interval is not None and self.host.next_interval > self._interval:
+        if self._interval is not None and self.device.next_interval > self._interval:
             self._close()
-        if self._interval is None and self.host.current:
-            self._open(self.host.current.announce)
+        if self._interval is None and self.device.current:
+            self._open(self.device.current.announce)
 
     def poll(self) -> float:
-        current = self.host.current
+        current = self.device.current
         if self._slow and current and current.next_round is not None:
             before, self._stalled_for = self._stalled_for, (current.announce.pass_id, current.next_round)
             if before != self._stalled_for:
@@ -333,13 +335,13 @@ class FaultyHost:
         return min(due_s, 4 * _CRASH_EVERY_S) if pending else due_s
 
     def _sent(self, message: m.Message) -> None:
-        current = self.host.current
+        current = self.device.current
         self._settling |= isinstance(message, m.Report) and current is not None and current.announce.exact
 
     def _open(self, announce: m.Announce) -> None:
         fleet, faults, interval = self._membership.fleet, self._faults, announce.interval
         self._interval, self._opened_at, self._settling = interval, self._world.now(), False
-        self._meter.own_bytes, self._meter.shared_bytes = np.zeros(len(self.host.agents)), 0
+        self._meter.own_bytes, self._meter.shared_bytes = np.zeros(len(self.device.agents)), 0
         victims, moments = faults.victims(
             1, interval, np.flatnonzero(fleet.homes).astype(np.int32), faults.agent_churn
         )
@@ -351,7 +353,7 @@ class FaultyHost:
         if self._number in hosts and not self._stage.noted(interval):
             self._kill_moment = moments[hosts == self._number][0]
         if self._slow:
-            self._note("slow_host", self.host.agents, announce.gate_closed_at)
+            self._note("slow_host", self.device.agents, announce.gate_closed_at)
             self._crash_agents(len(self._victims), announce.gate_closed_at)
 
     def _crash(self, progress: float) -> None:
@@ -359,19 +361,19 @@ class FaultyHost:
         self._crash_agents(int(np.searchsorted(self._moments, progress)), self._world.wall())
         if self._kill_moment <= progress:
             self._kill_moment = np.inf
-            self._note("host_kill", self.host.agents, self._world.wall())
+            self._note("host_kill", self.device.agents, self._world.wall())
             self._stage.die()
 
     def _crash_agents(self, count: int, at: float) -> None:
         if count:
-            self.host.lose(self._victims[:count])
+            self.device.lose(self._victims[:count])
             self._note("agent_crash", self._victims[:count], at)
             self._victims, self._moments = self._victims[count:], self._moments[count:]
 
     def _close(self) -> None:
-        self.host.regain()
+        self.device.regain()
         self._lengths_s.append(max(0.01, self._world.now() - self._opened_at))
-        agents, meter = self.host.agents, self._meter
+        agents, meter = self.device.agents, self._meter
         sent = meter.own_bytes[: len(agents)] + meter.shared_bytes / max(1, len(agents))
         sent = sent[self._membership.fleet.homes[agents[: len(sent)]]]
         traffic = {"homes": len(sent), "bytes": float(sent.sum()), "bytes_max": float(sent.max(initial=0))}

@@ -4,8 +4,8 @@ Each patches the product, and only while in use. A bug in the simulator's own di
 nothing about the code that is shipped.
 """
 
-from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, suppress
+from collections.abc import Callable
+from contextlib import AbstractContextManager
 from typing import Any
 from unittest.mock import patch
 from weakref import WeakKeyDictionary
@@ -14,7 +14,8 @@ import numpy as np
 
 from hushgrid.consensus.certificate import Totals, certify
 from hushgrid.consensus.recovery import Fact, Recovery
-from hushgrid.protocol.coordinator.leader import Leader, StartOver
+from hushgrid.protocol.coordinator.handover import StartOver
+from hushgrid.protocol.coordinator.leader import Leader
 from hushgrid.protocol.record import Record
 from hushgrid.services.host.store import Store
 
@@ -22,9 +23,10 @@ from hushgrid.services.host.store import Store
 def _sign_before_commit() -> AbstractContextManager[object]:
     append = Leader._append
 
-    def hasty(leader: Leader, record: Record, *instead: Any) -> Iterator[None]:
-        leader.delivery.broadcast(record, dict(leader.delivery.hosts), newest=True)
-        yield from append(leader, record, *instead)
+    def hasty(leader: Leader, record: Callable[[], Record]) -> None:
+        chosen = record()
+        leader.delivery.broadcast(chosen, dict(leader.delivery.hosts), newest=True)
+        append(leader, lambda: chosen)
 
     return patch.object(Leader, "_append", hasty)
 
@@ -47,14 +49,16 @@ def _answer_before_saving() -> AbstractContextManager[object]:
 
 def _ignore_the_fencing() -> AbstractContextManager[object]:
     """A leader whose append the ledger has refused carries on as if it had been accepted."""
-    append = Leader._append
+    appended = Leader._appended
 
-    def deaf(leader: Leader, record: Record, *instead: Any) -> Iterator[None]:
-        with suppress(StartOver):
-            yield from append(leader, record, *instead)
-        leader.head = record
+    def deaf(leader: Leader) -> bool:
+        try:
+            return appended(leader)
+        except StartOver:
+            leader.head = leader._tried[-1]
+            return True
 
-    return patch.object(Leader, "_append", deaf)
+    return patch.object(Leader, "_appended", deaf)
 
 
 def without_facts(*dropped: Fact) -> AbstractContextManager[object]:

@@ -75,7 +75,7 @@ class CrashInEveryPass(Relay):
             and message.pass_id not in self.struck
         ):
             self.struck.add(message.pass_id)
-            self.node.host.lose(self.node.host.agents[[next(self.victims)]])
+            self.node.device.lose(self.node.device.agents[[next(self.victims)]])
 
 
 def churning(fanout: int):
@@ -183,7 +183,7 @@ def test_a_new_leader_takes_no_total_that_would_single_out_a_home(crashes, reaso
     def strike(peer, name):
         if name == "before appending" and not struck:
             struck.append(peer)
-            host = cluster.network.processes[Peer("host", 3)].node.host
+            host = cluster.network.processes[Peer("host", 3)].node.device
             host.lose(host.agents[:crashes])
             cluster.kill(peer, down_s=30)
 

@@ -25,7 +25,7 @@ def start(send, homes=20, hosts=21, intervals=2, **setup):
 
 
 def pass_of(cluster, peer):
-    return cluster.network.processes[peer].node.host.current
+    return cluster.network.processes[peer].node.device.current
 
 
 def assert_fine(cluster):
@@ -43,7 +43,7 @@ def test_a_running_sum_on_a_void_edge(lie):
             if isinstance(message, m.Shares) and peer.number == victim:
                 return
             if isinstance(message, m.Report) and lie:
-                own._open.sent[edges.start] = 1 << 40
+                own.open.rounds.sent[edges.start] = 1 << 40
                 sent = m.view(message.sent, np.int16).copy()
                 sent[edges.start] = 0
                 message = replace(message, sent=m.pack(sent))
@@ -59,7 +59,7 @@ def test_balanced_running_sums_with_a_negative_weight():
 
     def send(cluster, world, peer, message):
         if isinstance(message, m.Report):
-            rounds = pass_of(cluster, LIAR)._open
+            rounds = pass_of(cluster, LIAR).open.rounds
             rounds.sent[0, -1] += 1 << 62
             rounds.mass[0, -1] -= 1 << 62
             sent = m.view(message.sent, np.int16).copy()
@@ -78,9 +78,12 @@ def test_spoil_one_link_of_the_exact_pass_and_then_sit_out(min_homes):
 
     def send(cluster, world, peer, message):
         own = pass_of(cluster, LIAR)
-        if own and own.announce.exact and isinstance(message, m.Shares) and message.phase == "secret":
-            if spoiled.setdefault(own.announce.interval, (message.pass_id, peer)) == (message.pass_id, peer):
-                message = replace(message, totals=m.pack(m.view(message.totals, np.int64) + (1 << 40)))
+        secret = own and own.announce.exact and isinstance(message, m.Shares) and message.phase == "secret"
+        if secret and spoiled.setdefault(own.announce.interval, (message.pass_id, peer)) == (
+            message.pass_id,
+            peer,
+        ):
+            message = replace(message, totals=m.pack(m.view(message.totals, np.int64) + (1 << 40)))
         if (
             isinstance(message, m.Present)
             and spoiled.get(own.announce.interval, [message.pass_id])[0] != message.pass_id

@@ -1,94 +1,106 @@
 """Clearing one interval: passes, until one proves an answer or the interval has to be refused.
 
-A pass that can't be certified costs another pass, never a wrong answer. A host that falls silent is left
-out of the rest of the interval, and gets a fresh chance in the next.
+`phases.CLEARING_MOVES` is its outline. Each phase has one method, which is called once the hosts have
+replied. A pass that can't be certified costs another pass, never a wrong answer.
 """
 
 import logging
-from collections.abc import Callable, Set
-from dataclasses import dataclass, field
+from collections.abc import Callable
+from enum import StrEnum, auto
+from typing import ClassVar
 
 import numpy as np
 
 from hushgrid.consensus.certificate import Totals
 from hushgrid.consensus.masks import scouting_spread_kw
-from hushgrid.consensus.open_rounds import gossip_rounds
-from hushgrid.consensus.roll_call import MAY_SIT_OUT, Roll
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.wiring import Graph
 from hushgrid.market.ladder import Bracket, Imbalance, Ladder, Search
 from hushgrid.market.units import UNITS_PER_KW, Flags, balance_tolerance_kw
 from hushgrid.protocol import messages as m
+from hushgrid.protocol import timeouts
 from hushgrid.protocol.coordinator.coordinator_pass import CoordinatorPass
-from hushgrid.protocol.coordinator.exchange import Steps
 from hushgrid.protocol.coordinator.failure_detector import Timeouts
 from hushgrid.protocol.coordinator.health import Complaint
-from hushgrid.protocol.coordinator.offenders import Offenders
-from hushgrid.protocol.coordinator.retries import Retries, SinglesOut
+from hushgrid.protocol.coordinator.retries import Retries
+from hushgrid.protocol.coordinator.roster import Roster, is_too_thin
 from hushgrid.protocol.coordinator.tuning import Tuning
-from hushgrid.protocol.world import World
+from hushgrid.protocol.coordinator.verdict import Gate, Verdict
+from hushgrid.protocol.phases import CLEARING_MOVES, ClearingPhase, Phases
+from hushgrid.protocol.step import Context
 
 log = logging.getLogger(__name__)
 
+Graphs = Callable[[Fleet, tuple[int, ...]], Graph]
+"""Given the hosts that backup neighbours step over."""
+
 _BACKUPS_BEYOND = 0.1  # of the agents off the roster
 _LEAST_DRIFT = 0.004
-_RETRY_S = 0.25
+_TRIES_FOR_STALLED_HOSTS = 3
 
 
-@dataclass(frozen=True, eq=False)
-class Verdict:
-    """A bracket, or the reason that there is none."""
+class Outcome(StrEnum):
+    """How a pass ended. It is logged."""
 
-    reason: str | None = None
-    bracket: Bracket | None = None
-    imbalance_kw: float | None = None
-    participants: Flags | None = None
-    generators: dict[int, float] = field(default_factory=dict)
-    pass_id: int | None = None
-    bound_kw: float | None = None
-
-
-@dataclass(frozen=True)
-class Gate:
-    interval: int
-    closed_at: float
-    passes_before: int
-    """Run by an earlier leader."""
-    exact_rolls: dict[int, bytes]
-    last_price: float | None
-    suspected: Set[int]
+    DECIDED = auto()
+    SCOUTED = auto()
+    PRICE_MISSED = auto()
+    """The ladder does not bracket the price, or not closely enough."""
+    OVERTAKEN = auto()
+    """Another leader has used this pass's number."""
+    TOO_FEW_HOMES = auto()
+    TOO_LITTLE_COVER = auto()
+    LINKS_RESET = auto()
+    """By a new directory. The hosts are about to be back."""
+    GENERATOR_SILENT = auto()
+    GENERATOR_BACK = auto()
+    """There is an imbalance, but a generator that missed the pass could change that."""
+    SINGLES_OUT = auto()
+    """Its total would differ from an earlier one by too few homes."""
+    FAILED_CERTIFICATE = auto()
 
 
 class Clearing:
+    _ladder: Ladder
+    _pass: CoordinatorPass
+    """Both from the first `SECRET_ROUNDS` on."""
+    _found: tuple[Bracket, Totals]
+    """In `PROPOSING`."""
+
     def __init__(
         self,
-        world: World,
-        fleet: Fleet,
-        graphs: Callable[[Fleet, tuple[int, ...]], Graph],
-        ready: Callable[[], set[int]],
-        tuning: Tuning,
+        context: Context,
         gate: Gate,
+        tuning: Tuning,
+        graphs: Graphs,
+        roster: Roster,
+        may_be_dialling: Callable[[int], bool],
     ) -> None:
-        self._world, self._fleet, self._graphs, self._ready = world, fleet, graphs, ready
-        self._tuning, self._gate = tuning, gate
-        self._search = Search(fleet.price_floor, fleet.price_cap, int(fleet.active.sum()), gate.last_price)
-        self._hosts = set(np.flatnonzero(fleet.host_sizes).tolist())
+        self.phase = Phases(CLEARING_MOVES)
+        self.gate = gate
+        self.roster = roster
+        self.verdict = Verdict("deadline")
+        """Until it is `DECIDED`: what to record if time runs out."""
         self.current: CoordinatorPass | None = None
-        self.dropped: set[int] = set()
-        self.offenders = Offenders(fleet)
-        self._complaints: dict[int, Complaint] = {}
-        self._renumbered_for: set[int] = set()
-        self._welcomed_back: set[int] = set()
-        self._reset_before: set[int] = set()
-        self.passes, self._rounds = gate.passes_before, 0
-        self.hurry_at = np.inf
-        """When there is no more time for gossip."""
-        self.refusal = "deadline"
-        """What to record if time runs out."""
-        self._fanout, self._retries = tuning.fanout, Retries(fleet, inherited=gate.passes_before > 0)
+        self.passes = gate.passes_before
+        self._rounds = 0
+        self._context = context
+        self._fleet = fleet = gate.fleet
+        self._tuning = tuning
+        self._graphs = graphs
+        self._may_be_dialling = may_be_dialling
+        self._silence_s = max(tuning.silence_s, timeouts.SILENCE_S_A_HOST * len(fleet.carrying))
+        last_price = gate.previous.price if gate.previous else None
+        self._search = Search(fleet.price_floor, fleet.price_cap, int(fleet.active.sum()), last_price)
+        self._retries = Retries(fleet, inherited=gate.passes_before > 0)
         self._retries.inherit(gate.exact_rolls)
-        self._timeouts = Timeouts(tuning.silence_s, gate.suspected)
-        self._thin_rolls = self._short_rolls = 0
+        self._fanout = tuning.fanout
+        self._passes_left = tuning.max_passes
+        self._thin_rolls = 0
+        self._short_rolls = 0
+        self._look_again_at = self._hosts_settled_at = context.now()
+        self._hosts_seen: set[int] | None = None
+        """Since it has had too few."""
 
     @property
     def rounds(self) -> int:
@@ -97,217 +109,252 @@ class Clearing:
     @property
     def complaints(self) -> dict[int, Complaint]:
         """Against the hosts that lost their place, or whose agents did."""
-        dropped = {host: self._complaints.get(host, "isolated") for host in self.dropped}
-        return dropped | (self.current.exchange.gone if self.current else {}) | self.offenders.complaints
+        gone = self.current.exchange.gone if self.current else {}
+        return self.roster.dropped | gone | self.roster.offenders.complaints
 
-    def run(self) -> Steps[Verdict]:
-        if self._fleet.homes.sum() < self._fleet.fewest_homes:
-            return Verdict("too_few_homes")
-        for _ in range(self._tuning.max_passes):
-            if self.refusal == "too_little_cover" and self._thin_rolls > 1:
-                yield from self._pause()  # the missing neighbours may be restarting
-            roster = yield from self._roster()
-            self.current = current = self._announce(roster)
-            verdict = yield from self._play(current)
-            fields = {"interval": self._gate.interval, "pass": self.passes, "exact": self._ladder.exact}
-            fields |= {"probes": len(self._ladder.probes), "gone": len(current.gone)}
-            log.info("pass", extra={"fields": fields | {"waits_s": current.exchange.waits_s}})
-            if verdict:
-                return verdict
-            self._rounds, self.current = self.rounds, None
-            self.dropped |= current.exchange.given_up & self._ready()
-            self._complaints |= current.exchange.gone
-            reset = current.gone - current.exchange.given_up
-            self.dropped |= reset & self._reset_before & self._ready()  # one that restarts is welcome back
-            self._reset_before |= reset
-            for host, number in self._seen_later_passes(current).items():
-                self.passes = max(self.passes, min(number, current.announce.number + self._tuning.max_passes))
-                self.dropped.discard(host)
-                self._renumbered_for.add(host)
-        return Verdict("no_certificate" if self.refusal == "deadline" else self.refusal)
+    def is_outdated(self, newest: Fleet) -> bool:
+        """Whether there is a newer directory, and a host has refused this clearing's."""
+        if self.current is None or newest.version == self._fleet.version:
+            return False
+        return any(refusal.reason == "other_directory" for refusal in self.current.exchange.refusals.values())
 
-    def _seen_later_passes(self, current: CoordinatorPass) -> dict[int, int]:
-        """Hosts that have joined another leader's passes, and the newest number. Each is believed once."""
-        return {
-            host: refusal.pass_number
-            for host, refusal in current.exchange.refusals.items()
-            if refusal.reason == "replayed_announcement"
-            and refusal.pass_number >= current.announce.number
-            and host not in self._renumbered_for
-        }
+    def advance(self) -> None:
+        while (
+            self.phase.now is not ClearingPhase.DECIDED
+            and self._context.now() >= self._look_again_at
+            and (self.current is None or self.current.exchange.is_complete())
+        ):
+            self._WORK[self.phase.now](self)
 
-    def _available(self) -> set[int]:
-        return (self._ready() & self._hosts) - self.offenders.banned
+    # The phases.
 
-    def _roster(self) -> Steps[set[int]]:
+    def _muster(self) -> None:
         """After an outage hosts come back one by one, so do not start with the first few."""
-        roster = self._available() - self.dropped
-        settled_at, seen = self._world.now(), set(roster)
-        while not self._enough(roster) or (self._world.now() < settled_at and roster != self._hosts):
-            self.refusal = "too_few_homes"
-            self._forgive()
-            yield from self._pause()
-            roster = self._available()
-            if roster - seen:  # only the first time, or one host could put it off for ever
-                seen |= roster
-                settled_at = self._world.now() + self._tuning.takeover_s
-        return roster
+        if self._fleet.homes.sum() < self._fleet.fewest_homes:
+            return self._decide(Verdict("too_few_homes"))
+        hosts = self.roster.invited()
+        absent = self._fleet.carrying - hosts
+        if (
+            self._hosts_seen is not None and hosts - self._hosts_seen
+        ):  # only once each, so none can put it off
+            self._hosts_seen |= hosts
+            self._hosts_settled_at = self._context.now() + self._tuning.takeover_s
+        if not self.roster.has_enough_homes(hosts) or (
+            absent and self._context.now() < self._hosts_settled_at
+        ):
+            self.verdict = Verdict("too_few_homes")
+            self._hosts_seen = self._hosts_seen or hosts
+            self.roster.forgive()
+            return self._pause()
+        if any(map(self._may_be_dialling, absent - self.roster.dropped.keys())):
+            return self._pause()
+        self._hosts_seen = None
+        self._announce(hosts)
 
-    def _pause(self) -> Steps[None]:
-        until = self._world.now() + _RETRY_S
-        while self._world.now() < until:
-            yield
+    def _call_the_roll(self) -> None:
+        """Nothing has been revealed yet, so the pass may be dropped here."""
+        roll = self._pass.take_roll()
+        if self.roster.seen_later_passes(self._pass.exchange):
+            return self._end_pass(Outcome.OVERTAKEN)
+        if self._too_few_homes(roll.answered):
+            return self._look_for_more_homes()
+        if is_too_thin(roll):
+            if self._thin_rolls:
+                self.roster.drop_the_isolated(self._pass.graph, roll)
+                self._pause()  # the missing neighbours may be restarting
+            self._thin_rolls += 1
+            self.verdict = Verdict("too_little_cover")
+            return self._end_pass(Outcome.TOO_LITTLE_COVER)
+        if self._too_few_homes(roll.present):
+            return self._end_pass(Outcome.TOO_FEW_HOMES)
+        self.verdict = Verdict("deadline")
+        self._pass.send_roll_call()
+        self.phase.enter(ClearingPhase.OPEN_ROUNDS)
 
-    def _enough(self, roster: set[int]) -> bool:
-        return bool(roster and self._fleet.host_homes[sorted(roster)].sum() >= self._fleet.fewest_homes)
+    def _await_newcomers(self) -> None:
+        """`_hosts_seen` are those that were asked, and have stayed connected since."""
+        assert self._hosts_seen is not None
+        available = self.roster.available()
+        if available - self._hosts_seen:
+            self._hosts_seen = None
+            return self._end_pass(Outcome.TOO_FEW_HOMES)
+        self._hosts_seen &= available
+        if self._hosts_seen == self._fleet.carrying - self.roster.offenders.banned:
+            return self._decide(Verdict("too_few_homes"))
+        self._pause()
 
-    def _announce(self, roster: set[int]) -> CoordinatorPass:
+    def _take_reports(self) -> None:
+        silent = self._pass.begin_recovery()
+        if self._ladder.exact and (silent & self._fleet.generator).any():
+            # It could not report its setpoint, so do not take a total that can't be used.
+            return self._end_pass(Outcome.GENERATOR_SILENT)
+        self.phase.enter(ClearingPhase.RECOVERING)
+
+    def _recover(self) -> None:
+        """Before each question, check that the total which it leads to may be taken."""
+        more_to_ask = self._pass.take_recovery_replies()
+        participants = self._pass.recovery.participants
+        if self._too_few_homes(participants):
+            return self._end_pass(Outcome.TOO_FEW_HOMES)
+        if self._ladder.exact and self._retries.singles_out(participants):
+            if self._retries.can_bench:
+                return self._end_pass(Outcome.SINGLES_OUT)
+            return self._decide(Verdict("too_little_cover"))
+        if self._pass.strips_too_many():
+            return self._end_pass(Outcome.TOO_LITTLE_COVER)
+        if more_to_ask and any(map(self._may_be_dialling, self._pass.exchange.reset)):
+            return self._end_pass(Outcome.LINKS_RESET)
+        if more_to_ask:
+            return self._pass.ask()
+        if self._ladder.exact:
+            self._retries.totalled(participants)
+        self._read(self._pass.certify(), participants)
+
+    def _blame(self) -> None:
+        offenders = self.roster.offenders
+        offenders.note(self._pass.graph, self._pass.blame())
+        self._retries.disregard(offenders.guilty | offenders.disputants)
+        self._end_pass(Outcome.FAILED_CERTIFICATE)
+
+    def _take_dispatches(self) -> None:
+        generators = self._pass.generators_kw()
+        if generators is None:
+            return self._end_pass(Outcome.GENERATOR_SILENT)
+        bracket, totals = self._found
+        verdict = Verdict(
+            bracket=bracket,
+            participants=self._pass.recovery.participants,
+            generators=generators,
+            pass_id=self._pass.announce.pass_id,
+            bound_kw=totals.bound_kw,
+        )
+        self._decide(verdict)
+
+    _WORK: ClassVar[dict[ClearingPhase, Callable[["Clearing"], None]]] = {
+        ClearingPhase.MUSTERING: _muster,
+        ClearingPhase.SECRET_ROUNDS: _call_the_roll,
+        ClearingPhase.AWAITING_NEWCOMERS: _await_newcomers,
+        ClearingPhase.OPEN_ROUNDS: _take_reports,
+        ClearingPhase.RECOVERING: _recover,
+        ClearingPhase.INSPECTING: _blame,
+        ClearingPhase.PROPOSING: _take_dispatches,
+    }
+
+    # Beginning and ending a pass.
+
+    def _announce(self, hosts: set[int]) -> None:
         self.passes += 1
-        if self._world.now() > self.hurry_at:
+        self._passes_left -= 1
+        if self._context.now() > self.gate.began_at + timeouts.GOSSIP_SHARE * self.gate.deadline_s:
             self._fanout = 0
-        fleet, off_roster = self._fleet, sorted(self._hosts - roster)
-        missing = fleet.host_sizes[off_roster].sum() / fleet.host_sizes.sum()
-        backups = bool(off_roster) and bool(missing > _BACKUPS_BEYOND or self._thin_rolls)
+        fleet = self._fleet
+        off_roster = sorted(fleet.carrying - hosts)
+        missing_share = fleet.host_sizes[off_roster].sum() / fleet.host_sizes.sum()
+        backups = bool(off_roster) and bool(missing_share > _BACKUPS_BEYOND or self._thin_rolls)
         self._ladder = self._search.ladder(self.passes)
         announce = m.Announce(
-            interval=self._gate.interval,
+            interval=self.gate.interval,
             number=self.passes,
-            pass_id=int.from_bytes(self._world.entropy(8)) >> 1,
+            pass_id=self._context.nonce(),
             version=fleet.version,
-            gate_closed_at=self._gate.closed_at,
+            gate_closed_at=self.gate.closed_at,
             off_roster=off_roster,
             backups=backups,
             probes=self._ladder.probes.tolist(),
             exact=self._ladder.exact,
             fanout=self._fanout,
-            timeout_s=2 * self._tuning.silence_s * min(1 + self._thin_rolls, 4),
-            heartbeat_s=max(0.001, self._tuning.silence_s / 10),
+            timeout_s=timeouts.SILENCES_IN_A_TIMEOUT
+            * self._silence_s
+            * min(1 + self._thin_rolls, timeouts.LONGEST_TIMEOUT),
+            heartbeat_s=max(
+                timeouts.SHORTEST_HEARTBEAT_S, self._silence_s / timeouts.HEARTBEATS_IN_A_SILENCE
+            ),
         )
-        self._graph = self._graphs(fleet, tuple(off_roster) if backups else ())
-        return CoordinatorPass(
-            self._world, self._graph, announce, roster, self._timeouts, self._retries, self.offenders
+        graph = self._graphs(fleet, tuple(off_roster) if backups else ())
+        limits = Timeouts(self._silence_s, self.roster.suspected)
+        self.current = self._pass = CoordinatorPass(
+            self._context, graph, announce, hosts, limits, self._retries, self.roster.offenders
         )
+        self.phase.enter(ClearingPhase.SECRET_ROUNDS)
 
-    def _play(self, current: CoordinatorPass) -> Steps[Verdict | None]:
-        fleet, ladder = self._fleet, self._ladder
-        roll = yield from current.call_roll()
-        if self._seen_later_passes(current):
-            return None
-        if (roll.answered & fleet.homes).sum() < fleet.fewest_homes:
-            return (yield from self._too_few(current))
-        if self._too_thin(roll) or (roll.present & fleet.homes).sum() < fleet.fewest_homes:
-            return None
-        self.refusal = "deadline"
-        reports = yield from current.open_rounds(roll, gossip_rounds(self._fanout or 1, ladder.exact))
-        if ladder.exact and (roll.present & fleet.generator & ~reports.alive).any():
-            return None  # it could not report its setpoint, so do not take a total that can't be used
-        try:
-            settled = yield from current.recover(roll, reports)
-        except SinglesOut:
-            return None if self._retries.can_bench else Verdict("too_little_cover")
-        if settled is None:
-            return None
-        participants, totals = settled
-        if not self._certified(totals, self._allowed_kw(totals, participants) if self._fanout else 0.0):
-            yield from current.inspect(roll, reports)
-            return None
-        if not ladder.exact:
-            self._scouted(ladder, totals, participants, reports.alive, current.roster - current.gone)
-            return None
-        return (yield from self._conclude(current, ladder, totals, participants))
-
-    def _scouted(
-        self, ladder: Ladder, totals: Totals, participants: Flags, alive: Flags, hosts: set[int]
-    ) -> None:
-        """Allow for the noise, and for as many homes again to crash as have so far."""
-        noise_kw = scouting_spread_kw(int((participants & self._fleet.homes).sum()))
-        if self._certified(totals, noise_kw):
-            crashed = 1 - alive.sum() / max(1, self._fleet.host_sizes[sorted(hosts)].sum())
-            drift_kw = max(0.0, totals.size_kw) * (_LEAST_DRIFT + max(0.0, crashed))
-            self._search.scouted(ladder, totals.at_probes_kw, noise_kw, drift_kw + totals.bound_kw)
-
-    def _conclude(
-        self, current: CoordinatorPass, ladder: Ladder, totals: Totals, participants: Flags
-    ) -> Steps[Verdict | None]:
-        allowed_kw = balance_tolerance_kw(totals.size_kw - totals.bound_kw) / 2
-        if not self._certified(totals, allowed_kw):
-            return None
-        resolution_kw = min(0.5 * participants.sum() / UNITS_PER_KW, allowed_kw / 2)  # each agent rounds
-        found = self._search.totalled(ladder, totals.at_probes_kw, totals.bound_kw, resolution_kw)
-        if isinstance(found, Imbalance):
-            if self._generators_are_back(current):
-                return None
-            return Verdict(found.reason, imbalance_kw=found.imbalance_kw, participants=participants)
-        if found is None:
-            if (np.abs(totals.at_probes_kw) <= totals.bound_kw).any():
-                self._fanout = 0  # gossip's own rounding is too coarse to tell; gathering is exact
-            return None
-        generators = yield from current.schedule_generators(participants, found)
-        if generators is None:
-            return None
-        return Verdict(None, found, None, participants, generators, current.announce.pass_id, totals.bound_kw)
-
-    def _generators_are_back(self, current: CoordinatorPass) -> bool:
-        """A shortage is not certain if a generator only missed the pass, as when its link was reset."""
-        fleet = self._fleet
-        missed = self._available() - (current.roster - current.gone)
-        back = missed - self.dropped - current.exchange.given_up - self._welcomed_back
-        back = {host for host in back if fleet.host_sizes[host] > fleet.host_homes[host]}
-        self._welcomed_back |= back
-        return bool(back)
-
-    def _allowed_kw(self, totals: Totals, participants: Flags) -> float:
-        if self._ladder.exact:
-            return balance_tolerance_kw(totals.size_kw - totals.bound_kw) / 2
-        return scouting_spread_kw(int((participants & self._fleet.homes).sum()))
-
-    def _certified(self, totals: Totals, allowed_kw: float) -> bool:
-        if totals.bound_kw > allowed_kw:
-            log.warning("pass %d of interval %d failed its certificate", self.passes, self._gate.interval)
-            self._fanout = 0  # if gossip was only too slow on this graph, gathering will not be
-        return totals.bound_kw <= allowed_kw
-
-    def _too_few(self, current: CoordinatorPass) -> Steps[Verdict | None]:
+    def _look_for_more_homes(self) -> None:
         """Stalled hosts get two more tries, and those that are down have until the deadline."""
-        self.refusal, self._short_rolls = "too_few_homes", self._short_rolls + 1
-        tried, silent = set(current.roster), current.gone | self.dropped
-        self._forgive()
-        if silent and self._short_rolls < 3:
-            return None
-        while not self._available() - tried:
-            tried &= self._ready()
-            if tried == self._hosts - self.offenders.banned:
-                return Verdict("too_few_homes")
-            yield from self._pause()
-        return None
+        self.verdict = Verdict("too_few_homes")
+        self._short_rolls += 1
+        any_stalled = bool(self._pass.exchange.gone or self.roster.dropped)
+        self.roster.forgive()
+        if any_stalled and self._short_rolls < _TRIES_FOR_STALLED_HOSTS:
+            return self._end_pass(Outcome.TOO_FEW_HOMES)
+        self._hosts_seen = set(self._pass.exchange.roster)
+        self.phase.enter(ClearingPhase.AWAITING_NEWCOMERS)
 
-    def _forgive(self) -> None:
-        self.dropped.clear()
-        self._timeouts = Timeouts(self._tuning.silence_s, frozenset())
+    def _end_pass(self, outcome: Outcome) -> None:
+        self._log(outcome)
+        highest = max(self.roster.seen_later_passes(self._pass.exchange).values(), default=self.passes)
+        self.passes = min(highest, self.passes + self._tuning.max_passes)
+        self.roster.note_losses(self._pass.exchange)
+        self._rounds = self.rounds
+        self.current = None
+        if self._passes_left:
+            self.phase.enter(ClearingPhase.MUSTERING)
+        else:
+            self._decide(Verdict("no_certificate") if self.verdict.reason == "deadline" else self.verdict)
 
-    def _too_thin(self, roll: Roll) -> bool:
-        """Whether so many lack cover that the pass should be run again, with backups and a longer timeout.
+    def _decide(self, verdict: Verdict) -> None:
+        if self.current:
+            self._log(Outcome.DECIDED)
+        self.verdict = verdict
+        self.phase.enter(ClearingPhase.DECIDED)
 
-        If it happens twice, the rest go on without any host or agent that is cut off from its neighbours. But
-        homes are not left out for what befell their neighbours: that interval is refused.
-        """
-        bare = roll.answered & ~roll.present
-        if bare.sum() <= MAY_SIT_OUT * roll.answered.sum():
-            return False
-        if self._thin_rolls:
-            unheard = np.zeros_like(bare)
-            unheard[self._graph.src[roll.unheard]] = unheard[self._graph.dst[roll.unheard]] = True
-            host, hosts = self._fleet.host, self._fleet.hosts
-            cut_off, up = (
-                np.bincount(host[some], minlength=hosts) for some in (bare & unheard, roll.answered)
-            )
-            self.dropped |= set(np.flatnonzero(2 * cut_off > up).tolist())
-            self.offenders.excluded |= self._mute(roll) & bare & (2 * cut_off <= up)[host]
-        self._thin_rolls, self.refusal = self._thin_rolls + 1, "too_little_cover"
-        return True
+    def _pause(self) -> None:
+        self._look_again_at = self._context.now() + timeouts.MUSTER_EVERY_S
 
-    def _mute(self, roll: Roll) -> Flags:
-        """Agents on most of whose edges nothing got through, although the other end was there."""
-        ends = np.concatenate([self._graph.src[roll.unheard], self._graph.dst[roll.unheard]])
-        mute: Flags = 2 * np.bincount(ends, minlength=self._fleet.agents) > self._graph.degree
-        return mute
+    def _log(self, outcome: Outcome) -> None:
+        fields = {
+            "interval": self.gate.interval,
+            "pass": self.passes,
+            "outcome": outcome.value,
+            "exact": self._ladder.exact,
+            "probes": len(self._ladder.probes),
+            "gone": len(self._pass.exchange.gone),
+            "waits_s": self._pass.exchange.waits_s,
+        }
+        log.info("pass", extra={"fields": fields})
+
+    # Reading the totals.
+
+    def _read(self, totals: Totals, participants: Flags) -> None:
+        if self._ladder.exact:
+            allowed_kw = balance_tolerance_kw(totals.size_kw - totals.bound_kw) / 2
+        else:
+            allowed_kw = scouting_spread_kw(int((participants & self._fleet.homes).sum()))
+        if totals.bound_kw > (allowed_kw if self._fanout else 0.0):  # a tree is exact
+            log.warning("pass %d of interval %d failed its certificate", self.passes, self.gate.interval)
+            self._fanout = 0  # if gossip was only too slow on this graph, the tree will not be
+            self._pass.inspect()
+            self.phase.enter(ClearingPhase.INSPECTING)
+        elif self._ladder.exact:
+            resolution_kw = min(0.5 * participants.sum() / UNITS_PER_KW, allowed_kw / 2)  # each agent rounds
+            self._conclude(totals, participants, resolution_kw)
+        else:  # allow for the noise, and for as many homes again to crash as have so far
+            drift_kw = max(0.0, totals.size_kw) * (_LEAST_DRIFT + self._pass.crashed_share())
+            self._search.scouted(self._ladder, totals.at_probes_kw, allowed_kw, drift_kw + totals.bound_kw)
+            self._end_pass(Outcome.SCOUTED)
+
+    def _conclude(self, totals: Totals, participants: Flags, resolution_kw: float) -> None:
+        match self._search.totalled(self._ladder, totals.at_probes_kw, totals.bound_kw, resolution_kw):
+            case Bracket() as bracket:
+                self._found = bracket, totals
+                self._pass.propose(bracket)
+                self.phase.enter(ClearingPhase.PROPOSING)
+            case Imbalance() if self.roster.welcome_back_generators(self._pass.exchange):
+                self._end_pass(Outcome.GENERATOR_BACK)
+            case Imbalance(reason, imbalance_kw):
+                self._decide(Verdict(reason, imbalance_kw=imbalance_kw, participants=participants))
+            case None:
+                if (np.abs(totals.at_probes_kw) <= totals.bound_kw).any():
+                    self._fanout = 0  # gossip's own rounding is too coarse to tell
+                self._end_pass(Outcome.PRICE_MISSED)
+
+    def _too_few_homes(self, agents: Flags) -> bool:
+        return bool((agents & self._fleet.homes).sum() < self._fleet.fewest_homes)

@@ -10,7 +10,6 @@ All hosts are looked at once for each new record or directory. In between, only 
 
 import statistics
 from collections.abc import Iterable
-from concurrent.futures import Future
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -18,15 +17,16 @@ import numpy as np
 from hushgrid.fleet.names import Peer
 from hushgrid.market.units import Flags
 from hushgrid.protocol import messages as m
+from hushgrid.protocol import timeouts
+from hushgrid.protocol.coordinator.jobs import ReadPage
 from hushgrid.protocol.coordinator.resend import Resend
-from hushgrid.protocol.ledger import LedgerReader
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.signing import sign_record
-from hushgrid.protocol.world import Membership, World
+from hushgrid.protocol.step import Context
+from hushgrid.protocol.world import Membership
 
 _BATCH = 64
 _HISTORY_FOR_AN_EMPTY_HOST = 288
-_CLOCK_SLACK_S = 10.0
 _CLOCK_DRIFT = 1e-3
 
 
@@ -36,7 +36,7 @@ class Standing:
     said: m.Acted
     """Its newest word."""
     version: int
-    """Of the newest directory that it has been sent."""
+    """Of the newest directory that it has, or has been sent."""
     told: int
     """The first interval whose record it has not been sent."""
     acted: int
@@ -55,8 +55,10 @@ class Standing:
 class Delivery:
     """Lasts for one spell as leader."""
 
-    def __init__(self, world: World, number: int, membership: Membership, ledger: LedgerReader) -> None:
-        self._world, self._number, self._membership, self._ledger = world, number, membership, ledger
+    def __init__(self, context: Context, number: int, membership: Membership) -> None:
+        self._context = context
+        self._number = number
+        self._membership = membership
         self.hosts: dict[int, Standing] = {}
         self.forked: set[int] = set()
         """Connected, but their newest record is not the ledger's. They are sent nothing."""
@@ -66,15 +68,20 @@ class Delivery:
         self._may_lack_directory: set[int] = set()
         self._may_lack_records: set[int] = set()
         self._version = self._next_interval = -1
-        self._reading: tuple[Future[tuple[Record | None, list[Record]]], dict[int, Standing]] | None = None
+        self._reading: tuple[ReadPage, dict[int, Standing]] | None = None
 
     def greet(self, host: int, hello: m.Hello, next_interval: int) -> None:
+        self.forked.discard(host)
         said = hello.standing
         first = said.next_interval if hello.head_hash else max(0, next_interval - _HISTORY_FOR_AN_EMPTY_HOST)
         self.hosts[host] = Standing(hello, said, said.version, first, first)
         self._note(host, said)
         self._may_lack_directory.add(host)
         self._may_lack_records.add(host)
+
+    def forget(self, host: int) -> None:
+        self.hosts.pop(host, None)
+        self.forked.discard(host)
 
     def acted(self, host: int, said: m.Acted) -> None:
         """From a host that is in `hosts`, in the same life."""
@@ -84,26 +91,28 @@ class Delivery:
         if said.next_interval > standing.acted:
             standing.acted = said.next_interval
             if standing.acted >= standing.told:
-                standing.told, standing.records_again = standing.acted, Resend(self._world.now())
+                standing.told, standing.records_again = standing.acted, Resend(self._context.now())
         self._note(host, said)
 
     def ready(self, interval: int, version: int) -> set[int]:
         return {host for host, at in self.hosts.items() if at.told == interval and at.version >= version}
 
-    def not_acted(self, record: Record) -> Flags:
+    def not_acted(self, record: Record | None) -> Flags:
         """By agent: the participants of a record that have not said that they acted on it."""
         fleet = self._membership.fleet
         acted = np.zeros(fleet.agents, np.bool_)
+        if record is None or record.status == "stale":
+            return acted
         for host, said in self._last_words.items():
             if said.next_interval == record.interval + 1:
                 agents = fleet.agents_of(host)
                 acted[agents] = ~np.isin(agents, np.frombuffer(said.idle, np.int32, len(said.idle) // 4))
         left_out = record.left_out
         acted[left_out[left_out < fleet.agents]] = True
-        return fleet.active & ~acted & (record.status == "fresh")
+        return fleet.active & ~acted
 
     def spread_directory(self) -> None:
-        version, now = self._membership.fleet.version, self._world.now()
+        version, now = self._membership.fleet.version, self._context.now()
         candidates = self._may_lack_directory if version == self._version else self.hosts.keys()
         lacking = {h: at for h in candidates if (at := self.hosts.get(h)) and at.said.version < version}
         self._version, self._may_lack_directory = version, set(lacking)
@@ -115,7 +124,7 @@ class Delivery:
                 standing.directory_again.sent(now)
                 due.append(Peer("host", host))
         if due:
-            self._world.send(due, m.NewDirectory(self._membership.signed))
+            self._context.send(due, m.NewDirectory(self._membership.signed))
 
     def broadcast(self, record: Record, audience: dict[int, Standing], newest: bool) -> None:
         """`audience` is `hosts` as it was before the append.
@@ -130,20 +139,21 @@ class Delivery:
 
     def catch_up(self, next_interval: int) -> None:
         """Send one batch to hosts that are behind, starting with the one that has waited longest."""
-        if self._reading and self._reading[0].done():
-            (future, audience), self._reading = self._reading, None
-            if future.exception() is None:
-                self._send_batch(*future.result(), audience)
+        if self._reading and self._reading[0].done:
+            (read, audience), self._reading = self._reading, None
+            if not read.error:
+                self._send_batch(*read.result(), audience)
         if self._reading is not None:
             return
         candidates = self._may_lack_records if next_interval == self._next_interval else self.hosts.keys()
         lacking = {h: at for h in candidates if (at := self.hosts.get(h)) and at.acted < next_interval}
         self._next_interval, self._may_lack_records = next_interval, set(lacking)
-        if due := {host: at for host, at in lacking.items() if self._world.now() >= at.records_again.due_at}:
+        if due := {
+            host: at for host, at in lacking.items() if self._context.now() >= at.records_again.due_at
+        }:
             anchor = min(due.values(), key=lambda at: (at.records_again.due_at, -at.acted)).acted
             first = min(at.acted for at in due.values() if at.acted > anchor - _BATCH)
-            read = self._world.submit(lambda: (self._ledger.head(), self._ledger.read(first, _BATCH)))
-            self._reading = read, due
+            self._reading = self._context.do(ReadPage(first, _BATCH)), due
 
     def clock(self) -> tuple[float, bool]:
         """Unix time, and whether it is our own. A clock that has jumped is outvoted by the hosts'.
@@ -151,13 +161,14 @@ class Delivery:
         A clock that is ahead would give stale records to intervals that are still to come, and that can't be
         undone. So hosts that have gone keep their votes, and a tie goes to the earlier time.
         """
-        own, now = self._world.wall(), self._world.now()
+        own, now = self._context.wall(), self._context.now()
         voted = statistics.median_low([own, *(now + offset_s for offset_s in self._clock_offsets_s.values())])
-        return (own, True) if abs(own - voted) <= _CLOCK_SLACK_S else (voted, False)
+        return (own, True) if abs(own - voted) <= timeouts.CLOCK_SLACK_S else (voted, False)
 
     def _note(self, host: int, said: m.Acted) -> None:
-        standing, now = self.hosts[host], self._world.now()
+        standing, now = self.hosts[host], self._context.now()
         standing.said = self._last_words[host] = said
+        standing.version = max(standing.version, said.version)
         if standing.uptime_reading is None or said.uptime_s > standing.uptime_at(now):
             standing.uptime_reading = said.uptime_s, now
         in_transit_s = standing.uptime_at(now) - said.uptime_s
@@ -182,12 +193,12 @@ class Delivery:
     def _send_records(
         self, batches: Iterable[tuple[int, list[m.SignedRecord]]], last: int, newest: bool
     ) -> None:
-        now = self._world.now()
+        now = self._context.now()
         clock = self.clock()[0]
         for host, signed in batches:
             standing = self.hosts[host]
             uptime_s = standing.uptime_at(now)
-            self._world.send(
+            self._context.send(
                 [Peer("host", host)], m.Commit(signed, newest, standing.said.life, clock, uptime_s)
             )
             standing.told = max(standing.told, last + 1)

@@ -20,15 +20,8 @@ from dataclasses import dataclass
 import numpy as np
 
 from hushgrid.market.units import Index
+from hushgrid.protocol import timeouts
 from hushgrid.protocol.coordinator.health import Complaint
-from hushgrid.protocol.timeouts import SHORT_TIMEOUT, STEPS_A_PHASE, step_s
-
-_NORMAL_SHARE = 0.2  # of the silence allowed: two heartbeats
-_WIDE_PASS = 100  # columns; beyond it, allow for hosts that share cores waiting for each other's steps
-_CROWD_FACTOR = 4
-_OVERDUE_FACTOR = 2  # twice what a host allows a neighbour, since it may itself have been kept waiting
-_LONG_PASS, _LONG_PASS_SHARE = 3, 0.25  # beyond so many silences, this share of the time is allowed
-_LONGEST_SILENCE = 10  # times the usual, when most hosts fall silent at once
 
 
 @dataclass(frozen=True)
@@ -39,18 +32,18 @@ class Timeouts:
 
     @staticmethod
     def is_stall(seconds: float, silence_s: float) -> bool:
-        return seconds > _NORMAL_SHARE * silence_s
+        return seconds > timeouts.NORMAL_GAP * silence_s
 
 
 class FailureDetector:
     def __init__(
-        self, sizes: Index, columns: int, roster: Collection[int], timeouts: Timeouts, now: float
+        self, sizes: Index, columns: int, roster: Collection[int], limits: Timeouts, now: float
     ) -> None:
-        self._roster, self._silence_s = np.array(sorted(roster), np.int64), timeouts.silence_s
-        self._normal_s = _NORMAL_SHARE * timeouts.silence_s + step_s(1, columns) * sizes
-        self._suspected = timeouts.suspected
-        self._wide_s = step_s(int(sizes.sum()), max(0, columns - _WIDE_PASS))
-        self._step_s = step_s(sizes[self._roster].max() - np.median(sizes[self._roster]), columns)
+        self._roster, self._silence_s = np.array(sorted(roster), np.int64), limits.silence_s
+        self._normal_s = timeouts.NORMAL_GAP * limits.silence_s + timeouts.step_s(1, columns) * sizes
+        self._suspected = limits.suspected
+        self._wide_s = timeouts.step_s(int(sizes.sum()), max(0, columns - timeouts.WIDE_PASS))
+        self._step_s = timeouts.step_s(sizes[self._roster].max() - np.median(sizes[self._roster]), columns)
         self._sizes, self._columns = sizes, columns
         self._asked_at, self._half_in_at = now, np.inf
         self._until_half = 0
@@ -58,16 +51,18 @@ class FailureDetector:
         self._heard_at = np.full(len(sizes), now)
         self._lateness_s = np.zeros(len(sizes))
         self._owing = np.zeros(len(sizes), np.bool_)
-        self._awake_at, self._tick_s = now, timeouts.silence_s / 10
-        self._long_at = now + _LONG_PASS * timeouts.silence_s
+        self._awake_at, self._tick_s = now, limits.silence_s / timeouts.HEARTBEATS_IN_A_SILENCE
+        self._long_at = now + timeouts.LONG_PASS * limits.silence_s
 
     def expect(self, hosts: Collection[int], now: float, timeout_s: float, rounds: int) -> None:
         self._owing[list(hosts)], self._heard_at[list(hosts)], self._awake_at = True, now, now
         self._asked_at, self._until_half = now, len(hosts) // 2
         self._half_in_at = now if len(hosts) == 1 and len(self._roster) > 1 else np.inf
-        work_s = self._step_s * (STEPS_A_PHASE + rounds)
+        work_s = self._step_s * (timeouts.STEPS_A_PHASE + rounds)
         if len(hosts) == 1:  # there is no crowd to show how long the work takes
-            work_s = step_s(int(self._sizes.max()), self._columns) * (STEPS_A_PHASE + rounds)
+            work_s = timeouts.step_s(int(self._sizes.max()), self._columns) * (
+                timeouts.STEPS_A_PHASE + rounds
+            )
         self._timeout_s, self._work_s = timeout_s, work_s
 
     def heard(self, host: int, now: float, done: bool) -> None:
@@ -83,17 +78,19 @@ class FailureDetector:
         self._wake(now)
         under_suspicion = np.zeros_like(self._owing)
         under_suspicion[list(self._suspected)] = True
-        timeout_s = self._timeout_s * np.where(under_suspicion, SHORT_TIMEOUT, _OVERDUE_FACTOR)
+        timeout_s = self._timeout_s * np.where(
+            under_suspicion, timeouts.SHORT_TIMEOUT, timeouts.OVERDUE_FACTOR
+        )
         crowd_took_s = self._half_in_at - self._asked_at
-        overdue_at = self._half_in_at + timeout_s + _OVERDUE_FACTOR * (crowd_took_s + self._work_s)
+        overdue_at = self._half_in_at + timeout_s + timeouts.OVERDUE_FACTOR * (crowd_took_s + self._work_s)
         overdue = self._owing & (now > overdue_at)
-        allowed_s = np.where(under_suspicion, 0.0, (1 - _NORMAL_SHARE) * self._silence_s) + self._wide_s
+        allowed_s = np.where(under_suspicion, 0.0, (1 - timeouts.NORMAL_GAP) * self._silence_s) + self._wide_s
         silent_s = np.maximum(0, now - self._heard_at - self._normal_s) * self._owing
         lateness_s, third = self._lateness_s + silent_s, (len(self._roster) - 1) // 3
         crowd_s = np.partition(lateness_s[self._roster], third)[third]
-        grace_s = _LONG_PASS_SHARE * max(0.0, now - self._long_at)
-        stands_out = lateness_s > allowed_s + grace_s + _CROWD_FACTOR * crowd_s
-        lost = self._owing & (stands_out | (silent_s > _LONGEST_SILENCE * self._silence_s))
+        grace_s = timeouts.LONG_PASS_SHARE * max(0.0, now - self._long_at)
+        stands_out = lateness_s > allowed_s + grace_s + timeouts.CROWD_FACTOR * crowd_s
+        lost = self._owing & (stands_out | (silent_s > timeouts.LONGEST_SILENCE * self._silence_s))
         return [
             (host, "silent" if lost[host] else "overdue") for host in np.flatnonzero(lost | overdue).tolist()
         ]

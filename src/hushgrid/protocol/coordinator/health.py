@@ -4,6 +4,8 @@ from typing import Literal
 
 import msgspec
 
+from hushgrid.protocol.phases import LeaderPhase
+
 Complaint = Literal[
     "disconnected",
     "silent",
@@ -27,6 +29,19 @@ TOO_SLOW: tuple[Complaint, ...] = (
     "isolated",
 )
 
+ShownPhase = Literal["following", "recovering", "waiting", "clearing", "committing", "delivering"]
+SHOWN_AS: dict[LeaderPhase, ShownPhase] = {
+    LeaderPhase.READING_HEAD: "recovering",
+    LeaderPhase.SUMMONING: "recovering",
+    LeaderPhase.HEALING: "recovering",
+    LeaderPhase.AWAITING_GATE: "waiting",
+    LeaderPhase.AWAITING_HOSTS: "waiting",
+    LeaderPhase.CLEARING: "clearing",
+    LeaderPhase.DOUBTING: "clearing",
+    LeaderPhase.COMMITTING: "committing",
+    LeaderPhase.DELIVERING: "delivering",
+}
+
 
 class HostHealth(msgspec.Struct, frozen=True):
     host: int
@@ -42,7 +57,7 @@ class HostHealth(msgspec.Struct, frozen=True):
 class Health(msgspec.Struct, frozen=True):
     coordinator: int
     leading: bool
-    phase: Literal["following", "recovering", "waiting", "clearing", "committing", "delivering"]
+    phase: ShownPhase
     problem: str | None
     """What keeps this coordinator from working, and what to do about it."""
     next_interval: int

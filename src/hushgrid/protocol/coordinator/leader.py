@@ -1,483 +1,426 @@
-"""One spell as leader: recover, then close each gate, clear, commit and deliver, in order.
+"""One spell as leader: take over, then close each gate, clear, commit and deliver, in order.
 
+`phases.LEADER_MOVES` is its outline. Each phase has one method, which says whether the phase is over.
 - A record goes into the ledger first. Only then is it signed and sent.
 - Hosts hold signed records, so a ledger that has lost some is healed from them before anything is added.
   If the gap is more than they can fill, the leader refuses to serve, and says so.
 - Every interval gets a record. One whose deadline has passed, for whatever reason, gets a stale one.
-- It is polled after every message, so no wait looks at all the hosts each time.
 - Every wait has a limit that no one host can stretch.
 """
 
 import logging
-from collections.abc import Callable, Collection, Iterable
-from functools import lru_cache, partial
-from typing import Literal, NamedTuple, TypeVar
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+from typing import ClassVar
 
 import numpy as np
-from msgspec.structs import replace
 
-from hushgrid.fleet.fleet import Fleet
-from hushgrid.fleet.names import Peer
-from hushgrid.fleet.wiring import Graph
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
-from hushgrid.protocol.coordinator.clearing import Clearing, Gate, Verdict
-from hushgrid.protocol.coordinator.coordinator_pass import CoordinatorPass
-from hushgrid.protocol.coordinator.delivery import Delivery
-from hushgrid.protocol.coordinator.exchange import Steps
-from hushgrid.protocol.coordinator.failure_detector import Timeouts
-from hushgrid.protocol.coordinator.health import Complaint
+from hushgrid.protocol import timeouts
+from hushgrid.protocol.coordinator.attendance import Attendance
+from hushgrid.protocol.coordinator.clearing import Clearing, Graphs
+from hushgrid.protocol.coordinator.conduct import Conduct
+from hushgrid.protocol.coordinator.delivery import Delivery, Standing
+from hushgrid.protocol.coordinator.exchange import FromHost
+from hushgrid.protocol.coordinator.handover import Doubt, Handover, StartOver
+from hushgrid.protocol.coordinator.inheritance import Inheritance, has_begun
+from hushgrid.protocol.coordinator.jobs import Append, ReadHead, Retried
 from hushgrid.protocol.coordinator.lost_records import LostRecords
-from hushgrid.protocol.coordinator.resend import Resend
+from hushgrid.protocol.coordinator.roster import Roster
 from hushgrid.protocol.coordinator.tuning import Tuning
-from hushgrid.protocol.ledger import Conflict, Ledger, Unavailable
-from hushgrid.protocol.record import Record, pack_agents
-from hushgrid.protocol.world import Membership, World
+from hushgrid.protocol.coordinator.verdict import Gate, Verdict, record_of
+from hushgrid.protocol.coordinator.waiting import Waiting
+from hushgrid.protocol.phases import LEADER_MOVES, ClearingPhase, LeaderPhase, Phases
+from hushgrid.protocol.record import Record
+from hushgrid.protocol.step import Context
+from hushgrid.protocol.world import Membership
 from hushgrid.system.errors import Rejected
 
 log = logging.getLogger(__name__)
 
-T = TypeVar("T")
-Phase = Literal["recovering", "waiting", "clearing", "committing", "delivering"]
-
-_RETRY_S = 0.2
-_REDIAL_S = 10.0  # after a power loss, hosts take up to this long to notice that their link is dead
-_PAUSE_S = 3.0
-_SUMMON_EVERY_S = 3.0
-_SUMMON_EVERY_S_A_HOST = 1e-3
-_PROMPT_HELLO_S = 8.0
 _TIMES_KEPT = 288
-_GUILTY_NAMED = 100
-_ACTS_WITHIN_S = 2.0
-_KEEPS_OTHERS_WAITING = ("overdue", "slow_to_send", "bids_or_disk_hang")
-_CLOCK_VOTE_S_A_HOST = 1e-4  # between two votes
-_SILENCE_S_A_HOST = 1e-3  # at least: hosts heartbeat ten times in `silence_s`, and one thread hears them all
 
 
-class _Summons(NamedTuple):
-    message: m.Summon
-    first_sent_at: float
-    resend: Resend
+@dataclass(frozen=True)
+class Office:
+    """What a coordinator lends to each of its spells as leader."""
 
-
-class StartOver(Exception):
-    """What this leader knows of the ledger can no longer be trusted."""
+    context: Context
+    number: int
+    membership: Membership
+    timetable: Timetable
+    tuning: Tuning
+    graphs: Graphs
+    handover: Handover
+    connected: set[int]
+    listening_since: float
 
 
 class Leader:
-    def __init__(
-        self,
-        world: World,
-        number: int,
-        membership: Membership,
-        timetable: Timetable,
-        ledger: Ledger,
-        tuning: Tuning,
-        graphs: Callable[[Fleet, tuple[int, ...]], Graph],
-        connected: set[int],
-        listening_since: float,
-        clear: Callable[[Clearing, float], Steps[Verdict]],
-    ) -> None:
-        self._clear = clear
-        self._world, self._membership, self._timetable = world, membership, timetable
-        self._ledger, self._tuning, self._graphs, self._connected = ledger, tuning, graphs, connected
-        self.delivery = Delivery(world, number, membership, ledger)
-        self.clearing: Clearing | None = None
+    _clearing: Clearing
+    """From the first `CLEARING` on."""
+    _waiting: Waiting
+    """In `AWAITING_HOSTS` and `DELIVERING`."""
+    _doubt: Doubt
+    """In `DOUBTING`."""
+
+    def __init__(self, office: Office) -> None:
+        self.phase = Phases(LEADER_MOVES)
+        self._office = office
+        self._context = context = office.context
+        self._timetable = office.timetable
+        self._tuning = office.tuning
+        self._attendance = Attendance(
+            context, office.membership, office.tuning, office.connected, office.listening_since
+        )
+        self._lost_records = LostRecords(office.membership)
+        self.delivery = Delivery(context, office.number, office.membership)
+        self.conduct = Conduct(self.delivery, office.tuning)
         self.head: Record | None = None
-        self.phase: Phase = "recovering"
-        self.problem: str | None = None
-        self.complaints: dict[int, Complaint] = {}
-        """From the latest interval, against hosts that stayed connected."""
-        self.guilty: list[int] = []
         self.clearing_s: dict[int, float] = {}
-        self.wake_at = np.inf
-        self._awake_since = self._polled_at = self._tended_at = world.now()
-        self._redialled_at = listening_since + _REDIAL_S
-        self._summoned_at: float | None = None
-        self._left_at: dict[int, float] = {}
-        self._newest_begun = -1
-        self._lost_records = LostRecords(membership)
-        self._summonses: dict[int, _Summons] = {}
-        """Those that are not answered yet."""
-        self._greeted: set[int] = set()
-        self._greeted_at = world.now()
-        """When a host last answered for the first time since all were summoned."""
-        self._has_cleared = False
-        self._woke_at = -np.inf
-        self._suspected: set[int] = set()
-        """Shared with the clearing, since a host's word that it runs freely may come after the gate."""
-        self._idle_judged_from = -np.inf
-        self.steps = self._lead()
+        self._ledger = Retried(context, lambda: context.do(ReadHead()))
+        """What it is waiting for the ledger to do, or last was."""
+        self._tried: list[Record] = []
+        """The records that it has tried to append as the next."""
+        self._audience: dict[int, Standing] = {}
+        self._problem: str | None = None
+        self._inherits = True
+        """Until it has cleared an interval itself, an earlier leader may have begun the next."""
+        self._gate_due_at = math.inf
+        self._vote_at = self._tended_at = self._committed_at = context.now()
 
     @property
     def next_interval(self) -> int:
         return self.head.interval + 1 if self.head else 0
 
     @property
-    def current_pass(self) -> CoordinatorPass | None:
-        return self.clearing.current if self.clearing else None
+    def problem(self) -> str | None:
+        waits_for_ledger = self.phase.now in (
+            LeaderPhase.READING_HEAD,
+            LeaderPhase.HEALING,
+            LeaderPhase.COMMITTING,
+        )
+        return (self._ledger.problem if waits_for_ledger else None) or self._problem
 
     def idle_generators(self) -> list[int]:
         """Those in the newest schedule that have had time to say that they acted on it, and have not."""
-        if self.head is None or self.phase == "recovering" or self._world.now() < self._idle_judged_from:
+        too_soon = self._context.now() < self._committed_at + timeouts.ACTS_WITHIN_S
+        if self.head is None or self.phase.before(LeaderPhase.AWAITING_GATE) or too_soon:
             return []
-        idle = self.delivery.not_acted(self.head) & self._membership.fleet.generator
+        idle = self.delivery.not_acted(self.head) & self._office.membership.fleet.generator
         return [agent for agent in np.flatnonzero(idle).tolist() if agent in self.head.generators]
 
-    def summon(self, hosts: list[int]) -> None:
-        if self._summoned_at is not None:
-            summons = m.Summon(self.next_interval, int.from_bytes(self._world.entropy(8)) >> 1)
-            self._summonses |= {host: _Summons(summons, self._world.now(), Resend()) for host in hosts}
-            self._send_summonses(hosts)
+    def tick(self) -> float:
+        """Returns the seconds until the next is due. Raises `StartOver`."""
+        self._attendance.tick()
+        if self._context.now() - self._tended_at >= timeouts.LEADER_TICK_S:
+            self._tended_at = self._context.now()
+            self._tend()
+        while self._WORK[self.phase.now](self):
+            pass
+        until_gate_s = self._gate_due_at - self._context.now()
+        return until_gate_s if 0 < until_gate_s < timeouts.LEADER_TICK_S else timeouts.LEADER_TICK_S
 
-    def hello(self, host: int, hello: m.Hello) -> None:
-        if host not in self._summonses or hello.nonce != self._summonses[host].message.nonce:
-            return  # a duplicate, or the answer to an earlier summons
-        self._lost_records.offer(host, hello.records)
-        if self._world.now() - self._summonses.pop(host).first_sent_at > _PROMPT_HELLO_S:
-            self.summon([host])  # its reading of the clock may be that old
-            return
-        if host not in self._greeted:
-            self._greeted.add(host)
-            self._greeted_at = self._world.now()
-        at_head = self.head and hello.standing.next_interval == self.next_interval
-        if self.head and at_head and hello.head_hash != self.head.hash:
-            self.delivery.forked.add(host)
-            raise Rejected("other_chain")
-        self.delivery.forked.discard(host)
-        self.delivery.greet(host, hello, self.next_interval)
-        if hello.pass_number and not self._has_cleared:
-            self._newest_begun = max(self._newest_begun, hello.pass_interval)
-
-    def acted(self, host: int, acted: m.Acted) -> None:
-        standing = self.delivery.hosts.get(host)
-        if standing and standing.said.life == acted.life:
-            self.delivery.acted(host, acted)
-            if host in self._suspected and not self._likely_to_stall(host):
-                self._suspected.discard(host)
-        elif host not in self._summonses:
-            self.summon([host])
-
-    def left(self, host: int) -> None:
-        self.delivery.hosts.pop(host, None)
-        self.delivery.forked.discard(host)
-        self._summonses.pop(host, None)
-        self.complaints.pop(host, None)
-        self._left_at[host] = self._world.now()
-        if self.current_pass:
-            self.current_pass.exchange.lose(host, "disconnected")
-
-    def tend(self) -> None:
+    def _tend(self) -> None:
         """Keep hosts up to date, whatever else is going on."""
-        if self._world.now() - self._polled_at > _PAUSE_S:  # no host could dial us meanwhile
-            self._awake_since = self._woke_at = self._world.now()
-        self._polled_at = self._world.now()
-        if self._world.now() - self._tended_at < _RETRY_S / 4:
+        self._attendance.summon_again()
+        if self.phase.before(LeaderPhase.AWAITING_GATE):
             return
-        self._tended_at = self._world.now()
-        self._send_summonses(self._summonses)
-        if self.phase == "recovering":
-            return
-        if self.phase != "committing" and self._lost_records.from_interval(self.next_interval):
-            raise StartOver
+        if self.phase.now is not LeaderPhase.COMMITTING and self._lost_records.from_interval(
+            self.next_interval
+        ):
+            raise StartOver("a host holds records that the ledger has lost")
         self.delivery.spread_directory()
         self.delivery.catch_up(self.next_interval)
 
-    def _send_summonses(self, hosts: Iterable[int]) -> None:
-        for host in hosts:
-            summons, _, resend = self._summonses[host]
-            if self._world.now() >= resend.due_at:
-                resend.sent(self._world.now())
-                self._world.send([Peer("host", host)], summons)
+    # Hosts.
 
-    def _lead(self) -> Steps[None]:
-        yield from self._recover()
-        while True:
-            self.phase = "waiting"
-            gate = yield from self._close_gate()
-            fleet = self._membership.fleet
-            self.phase = "clearing"
-            self.delivery.spread_directory()
-            began_at = self._world.now() - max(0.0, self.delivery.clock()[0] - gate.closed_at)
-            silence_s = max(self._tuning.silence_s, _SILENCE_S_A_HOST * len(_carrying(fleet)))
-            self.clearing = clearing = Clearing(
-                self._world,
-                fleet,
-                self._graphs,
-                partial(self.delivery.ready, gate.interval, fleet.version),
-                replace(self._tuning, silence_s=silence_s),
-                gate,
-            )
-            verdict = yield from self._by_deadline(clearing, began_at + self._timetable.deadline_s)
-            self.complaints = {
-                host: complaint
-                for host, complaint in clearing.complaints.items()
-                if self._left_at.get(host, -np.inf) < began_at or host in clearing.offenders.complaints
-            }
-            self.guilty = np.flatnonzero(clearing.offenders.guilty)[:_GUILTY_NAMED].tolist()
-            self.clearing, self._has_cleared = None, True
-            yield from self._commit(partial(self._record, gate, fleet, clearing), verdict, began_at)
+    def connected(self, host: int) -> None:
+        if self.phase.now is not LeaderPhase.READING_HEAD:
+            self._attendance.summon([host], self.next_interval)
 
-    def _recover(self) -> Steps[None]:
-        self.head = yield from self._with_ledger(self._ledger.head)
+    def disconnected(self, host: int) -> None:
+        self.delivery.forget(host)
+        self._attendance.left(host)
+        self.conduct.forget(host)
+        if self.phase.now is LeaderPhase.CLEARING and self._clearing.current:
+            self._clearing.current.exchange.lose(host, "disconnected")
+
+    def receive(self, host: int, message: FromHost | m.Hello | m.Acted) -> None:
+        if isinstance(message, m.Hello):
+            self._greet(host, message)
+        elif isinstance(message, m.Acted):
+            self._acted(host, message)
+        elif self.phase.now is LeaderPhase.CLEARING and self._clearing.current:
+            self._clearing.current.exchange.receive(host, message)
+
+    def _greet(self, host: int, hello: m.Hello) -> None:
+        if not self._attendance.awaits(host, hello.nonce):
+            return  # a duplicate, or the answer to an earlier summons
+        self._lost_records.offer(host, hello.records)
+        if not self._attendance.answered_promptly(host):
+            return self._attendance.summon([host], self.next_interval)
+        if (
+            self.head
+            and hello.standing.next_interval == self.next_interval
+            and hello.head_hash != self.head.hash
+        ):
+            self.delivery.forked.add(host)
+            raise Rejected("other_chain")
+        self.delivery.greet(host, hello, self.next_interval)
+
+    def _acted(self, host: int, acted: m.Acted) -> None:
+        standing = self.delivery.hosts.get(host)
+        if standing and standing.said.life == acted.life:
+            self.delivery.acted(host, acted)
+            self.conduct.reconsider(host)
+        elif not self._attendance.awaits(host):
+            self.connected(host)
+
+    # The phases of taking over.
+
+    def _read_head(self) -> bool:
+        if not self._ledger.succeeded():
+            return False
+        self.head = self._ledger.result()
         self._summon_all()
-        while True:
-            while not self._heard_enough():
-                yield
-            lost_records = self._lost_records.from_interval(self.next_interval)
-            if not lost_records:
-                self.problem, self._idle_judged_from = None, self._world.now() + _ACTS_WITHIN_S
-                return
-            lost = lost_records.get(self.next_interval)
-            if lost and lost.follows(self.head):
-                log.warning("the ledger had lost interval %d; restoring it from a host", lost.interval)
-                yield from self._append(lost)
-                if self.next_interval not in lost_records:
-                    self._summon_all()
-                continue
-            self.problem = (
-                f"hosts hold newer records than the ledger, but not {self.next_interval}; restore a backup"
-            )
-            if self._world.now() - (self._summoned_at or 0) > _SUMMON_EVERY_S:
-                log.error(self.problem)
-                self.head = yield from self._with_ledger(self._ledger.head)
-                self._summon_all()
-            yield
+        return self._enter(LeaderPhase.SUMMONING)
+
+    def _hear_hosts(self) -> bool:
+        if not self._attendance.is_enough(self.delivery.hosts.keys()):
+            return False
+        lost_records = self._lost_records.from_interval(self.next_interval)
+        if not lost_records:
+            self._problem = None
+            self._committed_at = self._context.now()
+            return self._enter(LeaderPhase.AWAITING_GATE)
+        lost = lost_records.get(self.next_interval)
+        if lost and lost.follows(self.head):
+            log.warning("the ledger had lost interval %d; restoring it from a host", lost.interval)
+            self._append(lambda: lost)
+            return self._enter(LeaderPhase.HEALING)
+        self._problem = (
+            f"hosts hold newer records than the ledger, but not {self.next_interval}; restore a backup"
+        )
+        if self._context.now() - self._attendance.summoned_all_at <= timeouts.SUMMON_EVERY_S:
+            return False
+        log.error(self._problem)
+        self._ledger = Retried(self._context, lambda: self._context.do(ReadHead()))
+        return self._enter(LeaderPhase.READING_HEAD)
+
+    def _heal(self) -> bool:
+        if not self._appended():
+            return False
+        if self.next_interval not in self._lost_records.from_interval(self.next_interval):
+            self._summon_all()
+        return self._enter(LeaderPhase.SUMMONING)
+
+    # The phases of an interval.
+
+    def _await_gate(self) -> bool:
+        if self._timetable.intervals is not None and self.next_interval >= self._timetable.intervals:
+            return False
+        if self._timetable.period_s is not None and not self._gate_has_closed():
+            return False
+        self._waiting = Waiting(lambda: self._office.membership.fleet.carrying, self._worth_waiting_for())
+        return self._enter(LeaderPhase.AWAITING_HOSTS)
+
+    def _await_hosts(self) -> bool:
+        if not self._waiting.is_over():
+            return False
+        self.delivery.spread_directory()
+        gate = self._gate()
+        roster = Roster(gate, partial(self.delivery.ready, gate.interval, gate.fleet.version))
+        self._clearing = Clearing(
+            self._context, gate, self._tuning, self._office.graphs, roster, self._attendance.may_be_dialling
+        )
+        return self._enter(LeaderPhase.CLEARING)
+
+    def _clear(self) -> bool:
+        clearing = self._clearing
+        if clearing.is_outdated(self._office.membership.fleet):
+            raise StartOver("starting the interval again, with the new directory")
+        if not self._past_the_deadline():
+            clearing.advance()
+        if clearing.phase.now is not ClearingPhase.DECIDED and not self._past_the_deadline():
+            return False
+        if doubt := self._office.handover.doubt(clearing):
+            self._doubt = doubt
+            return self._enter(LeaderPhase.DOUBTING)
+        return self._begin_commit()
+
+    def _await_offers(self) -> bool:
+        return self._doubt.is_over() and self._begin_commit()
+
+    def _commit(self) -> bool:
+        if not self._appended():
+            return False
+        assert self.head
+        self._committed_at = self._context.now()
+        self.delivery.spread_directory()  # it may name the key that is about to sign
+        until_next_gate_s = self._until_gate_s()
+        self.delivery.broadcast(
+            self.head, self._audience, newest=until_next_gate_s >= -self._timetable.deadline_s
+        )
+        fields = {
+            name: getattr(self.head, name) for name in ("interval", "status", "reason", "price", "passes")
+        }
+        log.info("committed", extra={"fields": fields})
+        give_up_at = self._context.now() + min(self._tuning.delivery_s, until_next_gate_s)
+        self._waiting = Waiting(self._audience.keys, partial(self._owes_an_acknowledgement, give_up_at))
+        return self._enter(LeaderPhase.DELIVERING)
+
+    def _deliver(self) -> bool:
+        if not self._waiting.is_over():
+            return False
+        gate = self._clearing.gate
+        self.clearing_s[gate.interval] = self._context.now() - gate.began_at
+        self.clearing_s.pop(gate.interval - _TIMES_KEPT, None)
+        return self._enter(LeaderPhase.AWAITING_GATE)
+
+    _WORK: ClassVar[dict[LeaderPhase, Callable[["Leader"], bool]]] = {
+        LeaderPhase.READING_HEAD: _read_head,
+        LeaderPhase.SUMMONING: _hear_hosts,
+        LeaderPhase.HEALING: _heal,
+        LeaderPhase.AWAITING_GATE: _await_gate,
+        LeaderPhase.AWAITING_HOSTS: _await_hosts,
+        LeaderPhase.CLEARING: _clear,
+        LeaderPhase.DOUBTING: _await_offers,
+        LeaderPhase.COMMITTING: _commit,
+        LeaderPhase.DELIVERING: _deliver,
+    }
+
+    def _enter(self, phase: LeaderPhase) -> bool:
+        self.phase.enter(phase)
+        return True
 
     def _summon_all(self) -> None:
-        self._summoned_at = self._greeted_at = self._world.now()
-        self._greeted.clear()
-        if self.phase == "recovering":
-            self.delivery.hosts.clear()
-        self.summon(sorted(self._connected))
+        self.delivery.hosts.clear()
+        self._attendance.summon_all(self.next_interval)
 
-    def _heard_enough(self) -> bool:
-        hosts, heard = _carrying(self._membership.fleet), len(self.delivery.hosts)
-        if self.delivery.hosts.keys() >= hosts:
-            return True
-        if self._world.now() < self._redialled_at:
+    # The gate.
+
+    def _gate_has_closed(self) -> bool:
+        now = self._context.now()
+        if now < self._vote_at:
             return False
-        if 2 * heard > len(hosts) and heard >= len(self._connected):
-            return True  # we have long been listening, so the rest are down, and not just slow to dial
-        wait_s = self._tuning.takeover_s if 2 * heard > len(hosts) else self._tuning.rejoin_s
-        return heard > 0 and self._world.now() - self._greeted_at >= wait_s
+        _, own = self.delivery.clock()
+        self._problem = None if own else "this machine's clock disagrees with the hosts'; using theirs"
+        every_s = max(timeouts.SUMMON_EVERY_S, timeouts.SUMMON_EVERY_S_A_HOST * len(self._office.connected))
+        if not own and now - self._attendance.summoned_all_at > every_s:
+            self._attendance.summon_all(
+                self.next_interval
+            )  # or their clocks have been set since they last spoke
+        self._gate_due_at = now + self._until_gate_s()
+        self._vote_at = min(self._gate_due_at, now + timeouts.CLOCK_VOTE_S_A_HOST * len(self.delivery.hosts))
+        return self._gate_due_at <= now
 
-    def _close_gate(self) -> Steps[Gate]:
-        interval, last_price = self.next_interval, self.head.price if self.head else None
-        while self._timetable.intervals is not None and interval >= self._timetable.intervals:
-            yield
-        closed_at = self._timetable.gate_at(interval)
-        if closed_at is not None:
-            yield from self._until(closed_at)
-            yield from _while_any(self._may_be_dialling, lambda: _carrying(self._membership.fleet))
-        else:
-            yield from self._await_absent_hosts()
-        # Hosts that are a few records behind are a moment from being ready.
-        hosts, give_up_at = self.delivery.hosts, self._world.now() + self._tuning.takeover_s
-        yield from _while_any(
-            lambda h: h in hosts and hosts[h].told < interval and self._world.now() < give_up_at, hosts.keys
-        )
-        begun = self._begun()
-        if closed_at is None:
-            closed_at = self._inherited_gate([hello.gate_closed_at for hello in begun.values()])
-        *_, second, highest = sorted([0, 0, *(hello.pass_number for hello in begun.values())])
-        passes_before = min(highest, second + self._tuning.max_passes)  # or one host could use them all up
-        exact_rolls = {host: hello.exact_roll for host, hello in begun.items()}
-        self._suspected = {host for host in self.complaints if self._likely_to_stall(host)}
-        return Gate(interval, closed_at, passes_before, exact_rolls, last_price, self._suspected)
-
-    def _may_be_dialling(self, host: int) -> bool:
-        return self._world.now() < self._woke_at + self._tuning.takeover_s and host not in self.delivery.hosts
-
-    def _inherited_gate(self, claims: list[float]) -> float:
-        """The second earliest of the hosts' claims and the present, so that no one host can date it back."""
-        times = sorted([*(at for at in claims if at < self.delivery.clock()[0]), self.delivery.clock()[0]])
-        return times[min(1, len(times) - 1, len(_carrying(self._membership.fleet)) - 1)]
-
-    def _likely_to_stall(self, host: int) -> bool:
-        standing = self.delivery.hosts.get(host)
-        return standing is not None and (
-            self.complaints.get(host) in _KEEPS_OTHERS_WAITING
-            or standing.acted < standing.told
-            or Timeouts.is_stall(standing.said.stall_s, self._tuning.silence_s)
-        )
-
-    def _begun(self) -> dict[int, m.Hello]:
-        """From hosts that had joined this interval under an earlier leader."""
-        if self._has_cleared:
-            return {}
-        hellos = ((host, standing.hello) for host, standing in self.delivery.hosts.items())
-        return {
-            h: hello for h, hello in hellos if hello.pass_number and hello.pass_interval == self.next_interval
-        }
-
-    def _await_absent_hosts(self) -> Steps[None]:
-        """With intervals back to back, wait for hosts that have only just gone, or have yet to start."""
-        wait_s = self._tuning.rejoin_s if self.head else self._tuning.start_s
-        began_at = self._world.now()
-
-        def expected(host: int) -> bool:
-            if host in self.delivery.hosts or self._newest_begun >= self.next_interval:
-                return False
-            left_at = min(self._left_at.get(host, 0.0), began_at + wait_s)  # however often it comes and goes
-            recent = self._world.now() - max(left_at, self._awake_since) < wait_s
-            return recent and host in _carrying(self._membership.fleet)
-
-        yield from _while_any(expected, lambda: _carrying(self._membership.fleet))
-
-    def _until(self, gate_at: float) -> Steps[None]:
-        while True:
-            clock, own = self.delivery.clock()
-            self.problem = None if own else "this machine's clock disagrees with the hosts'; using theirs"
-            every_s = max(_SUMMON_EVERY_S, _SUMMON_EVERY_S_A_HOST * len(self._connected))
-            if not own and self._world.now() - (self._summoned_at or 0) > every_s:
-                self._summon_all()  # or their clocks have been set since they last spoke
-            if clock >= gate_at:
-                return
-            self.wake_at = self._world.now() + gate_at - clock
-            vote_at = min(self.wake_at, self._world.now() + _CLOCK_VOTE_S_A_HOST * len(self.delivery.hosts))
-            yield
-            while self._world.now() < vote_at:
-                yield
-
-    def _by_deadline(self, clearing: Clearing, deadline_at: float) -> Steps[Verdict]:
-        steps, self.wake_at = self._clear(clearing, deadline_at), deadline_at
-        clearing.hurry_at = deadline_at - 0.8 * self._timetable.deadline_s
-        try:
-            while self._world.now() < deadline_at:
-                next(steps)
-                yield
-        except StopIteration as end:
-            verdict: Verdict = end.value
-            if self._world.now() < deadline_at:
-                return verdict
-        return Verdict(clearing.refusal)
-
-    def _record(self, gate: Gate, fleet: Fleet, clearing: Clearing, verdict: Verdict) -> Record:
-        head, taking_part, bracket = self.head, verdict.participants, verdict.bracket
-        record = Record(
-            interval=gate.interval,
-            status="stale",
-            reason=verdict.reason,
-            price=head.price if head else None,
-            homes_kw=head.homes_kw if head else 0.0,
-            generators=head.generators if head else {},
-            imbalance_kw=verdict.imbalance_kw,
-            passes=clearing.passes,
-            rounds=clearing.rounds,
-            gate_closed_at=float(gate.closed_at),
-            committed_at=float(self.delivery.clock()[0]),
-            prev_hash=head.hash if head else None,
-            homes_enrolled=int(fleet.homes.sum()),
-        )
-        if head:
-            not_acted = np.flatnonzero(self.delivery.not_acted(head)).astype(np.int32)
-            record = replace(record, packed_not_acted=pack_agents(not_acted))
-        if taking_part is not None:
-            left_out = pack_agents(np.flatnonzero(fleet.active & ~taking_part).astype(np.int32))
-            record = replace(record, packed_left_out=left_out, homes=int((taking_part & fleet.homes).sum()))
-        if bracket is None:
-            return record
-        return replace(
-            record,
-            status="fresh",
-            price=float(bracket.price),
-            homes_kw=bracket.net_kw - sum(verdict.generators.values()),
-            generators=verdict.generators,
-            price_lo=bracket.price_lo,
-            price_hi=bracket.price_hi,
-            fill=bracket.fill,
-            pass_id=verdict.pass_id,
-            total_lo_kw=bracket.total_lo_kw,
-            total_hi_kw=bracket.total_hi_kw,
-            bound_kw=verdict.bound_kw,
-        )
-
-    def _commit(
-        self, record_of: Callable[[Verdict], Record], verdict: Verdict, began_at: float
-    ) -> Steps[None]:
-        self.phase, audience = "committing", dict(self.delivery.hosts)
-        # If the ledger is away until after the deadline, the answer that waited for it is no longer one.
-        deadline_at = began_at + self._timetable.deadline_s if verdict.bracket else np.inf
-        yield from self._append(record_of(verdict), (deadline_at, lambda: record_of(Verdict("deadline"))))
-        assert self.head
-        record = self.head
-        self._idle_judged_from = self._world.now() + _ACTS_WITHIN_S
-        self.phase = "delivering"
-        self.delivery.spread_directory()  # it may name the key that is about to sign
-        next_overdue = self._until_gate_s(record.interval + 1) < -self._timetable.deadline_s
-        self.delivery.broadcast(record, audience, newest=not next_overdue)
-        fields = {"interval": record.interval, "status": record.status, "reason": record.reason}
-        log.info("committed", extra={"fields": fields | {"price": record.price, "passes": record.passes}})
-        owing = [
-            (h, at) for h, at in audience.items() if at.told > record.interval and h not in self.complaints
-        ]
-        give_up_at = self._world.now() + min(self._tuning.delivery_s, self._until_gate_s(record.interval + 1))
-        while owing and self._world.now() < give_up_at:
-            host, standing = owing[-1]
-            if standing.acted > record.interval or self.delivery.hosts.get(host) is not standing:
-                owing.pop()
-            else:
-                yield
-        self.clearing_s[record.interval] = self._world.now() - began_at
-        self.clearing_s.pop(record.interval - _TIMES_KEPT, None)
-
-    def _until_gate_s(self, interval: int) -> float:
-        """Infinite if no clock closes that gate."""
-        gate_at, intervals = self._timetable.gate_at(interval), self._timetable.intervals
-        if gate_at is None or (intervals is not None and interval >= intervals):
-            return np.inf
+    def _until_gate_s(self) -> float:
+        """Of the next interval. Infinite if no clock closes it."""
+        gate_at = self._timetable.gate_at(self.next_interval)
+        intervals = self._timetable.intervals
+        if gate_at is None or (intervals is not None and self.next_interval >= intervals):
+            return math.inf
         return gate_at - self.delivery.clock()[0]
 
-    def _append(
-        self, record: Record, instead: tuple[float, Callable[[], Record]] | None = None
-    ) -> Steps[None]:
-        """`instead` is a time after which to try another record, and how to make that."""
-        tried = [record]
+    def _worth_waiting_for(self) -> Callable[[int], bool]:
+        """With intervals back to back, that includes hosts that have only just gone, or have yet to start."""
+        began_at = self._context.now()
+        rejoin_s = self._tuning.rejoin_s if self.head else self._tuning.start_s
+        begun = any(has_begun(hello, self.next_interval) for hello in self._inherited_hellos().values())
+        behind_since: dict[int, float] = {}
 
-        def append() -> Record | None:
-            try:
-                self._ledger.append(tried[-1])
-            except Conflict:  # perhaps with our own earlier try
-                return self._ledger.head()
-            return tried[-1]
+        def worth_waiting_for(host: int) -> bool:
+            if standing := self.delivery.hosts.get(
+                host
+            ):  # a few records behind, it is a moment from being ready
+                behind = standing.told < self.next_interval
+                return (
+                    behind
+                    and self._context.now()
+                    < behind_since.setdefault(host, self._context.now()) + self._tuning.takeover_s
+                )
+            if self._timetable.period_s is not None:
+                return self._attendance.may_be_dialling(host)
+            return not begun and self._attendance.has_just_gone(host, rejoin_s, began_at)
 
-        def reconsider() -> None:
-            if instead and len(tried) == 1 and self._world.now() > instead[0]:
-                tried.append(instead[1]())
+        return worth_waiting_for
 
-        head = yield from self._with_ledger(append, reconsider)
-        if head not in tried:
-            raise StartOver
-        self.head = head
+    def _inherited_hellos(self) -> dict[int, m.Hello]:
+        return (
+            {host: standing.hello for host, standing in self.delivery.hosts.items()} if self._inherits else {}
+        )
 
-    def _with_ledger(
-        self, work: Callable[[], T], before_each_try: Callable[[], None] = lambda: None
-    ) -> Steps[T]:
-        while True:
-            before_each_try()
-            future = self._world.submit(work)
-            while not future.done():
-                yield
-            try:
-                result = future.result()
-            except Unavailable as error:
-                self.problem, retry_at = f"the ledger is unavailable: {error}", self._world.now() + _RETRY_S
-                while self._world.now() < retry_at:
-                    yield
-            else:
-                self.problem = None
-                return result
+    def _gate(self) -> Gate:
+        fleet = self._office.membership.fleet
+        inheritance = Inheritance(self._inherited_hellos(), self.next_interval)
+        self._inherits = False
+        clock, _ = self.delivery.clock()
+        closed_at = self._timetable.gate_at(self.next_interval)
+        if closed_at is None:
+            closed_at = inheritance.gate_closed_at(clock, len(fleet.carrying))
+        return Gate(
+            interval=self.next_interval,
+            fleet=fleet,
+            previous=self.head,
+            closed_at=closed_at,
+            began_at=self._context.now() - max(0.0, clock - closed_at),
+            deadline_s=self._timetable.deadline_s,
+            passes_before=inheritance.passes(self._tuning.max_passes),
+            exact_rolls=inheritance.exact_rolls,
+            suspected=self.conduct.suspect(),
+        )
 
+    def _past_the_deadline(self) -> bool:
+        return self._context.now() >= self._clearing.gate.deadline_at
 
-@lru_cache(maxsize=2)
-def _carrying(fleet: Fleet) -> frozenset[int]:
-    return frozenset(np.flatnonzero(fleet.host_sizes).tolist())
+    # The commit.
 
+    def _begin_commit(self) -> bool:
+        began_at = self._clearing.gate.began_at
+        self.conduct.note(self._clearing, restarted=lambda host: self._attendance.left_since(host, began_at))
+        self._audience = dict(self.delivery.hosts)
+        self._append(self._record_to_try)
+        return self._enter(LeaderPhase.COMMITTING)
 
-def _while_any(awaited: Callable[[int], bool], hosts: Callable[[], Collection[int]]) -> Steps[None]:
-    """Wait until no host is `awaited`. While one still is, a step looks at that one alone."""
-    while waiting := [host for host in hosts() if awaited(host)]:
-        for host in waiting:
-            while awaited(host):
-                yield
+    def _record_to_try(self) -> Record:
+        """If the ledger is away until after the deadline, the answer that waited for it is no longer one."""
+        clearing, verdict = self._clearing, self._clearing.verdict
+        if self._past_the_deadline() and verdict.bracket:
+            verdict = Verdict("deadline")
+        if self._tried and (self._tried[-1].reason == verdict.reason):
+            return self._tried[-1]
+        not_acted = self.delivery.not_acted(self.head)
+        return record_of(
+            clearing.gate, verdict, clearing.passes, clearing.rounds, not_acted, self.delivery.clock()[0]
+        )
+
+    def _append(self, record: Callable[[], Record]) -> None:
+        def start() -> Append:
+            if (chosen := record()) not in self._tried:
+                self._tried.append(chosen)
+            return self._context.save(Append(chosen))
+
+        self._tried = []
+        self._ledger = Retried(self._context, start)
+
+    def _appended(self) -> bool:
+        """A refusal may be because of our own earlier try, whose answer was lost."""
+        if not self._ledger.succeeded():
+            return False
+        if self._ledger.result() not in self._tried:
+            raise StartOver("the ledger is not as this leader left it")
+        self.head = self._ledger.result()
+        return True
+
+    def _owes_an_acknowledgement(self, give_up_at: float, host: int) -> bool:
+        standing = self._audience[host]
+        stayed = self.delivery.hosts.get(host) is standing and host not in self.conduct.complaints
+        return (
+            stayed
+            and standing.acted < self.next_interval <= standing.told
+            and self._context.now() < give_up_at
+        )

@@ -46,6 +46,6 @@ class LostRecords:
         except Rejected:
             del self._shown_by[signed]
             return
-        witnesses_needed = min(2, int((self._membership.fleet.host_sizes > 0).sum()))
+        witnesses_needed = min(2, len(self._membership.fleet.carrying))
         if len(self._shown_by[signed]) >= witnesses_needed or not by_revoked_key(signed, self._membership):
             self._believed[record.interval] = record

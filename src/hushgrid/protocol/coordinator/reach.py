@@ -8,27 +8,25 @@ from collections.abc import Iterable
 
 from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
-from hushgrid.protocol.world import Membership, World
-
-ANSWER_S = 1.0
-"""How long a host has to answer a ping."""
-_PING_AGAIN_S = 0.5
+from hushgrid.protocol import timeouts
+from hushgrid.protocol.step import Context
+from hushgrid.protocol.world import Membership
 
 
 class Reach:
-    def __init__(self, world: World, membership: Membership, connected: set[int]) -> None:
-        self._world = world
+    def __init__(self, context: Context, membership: Membership, connected: set[int]) -> None:
+        self._context = context
         self._membership = membership
         self._connected = connected
         self._unanswered_since: dict[int, float] = {}
-        self._pinged_at = world.now()
+        self._pinged_at = context.now()
 
     @property
     def enrolled(self) -> int:
         return int(self._membership.fleet.host_sizes.sum())
 
     def agents(self) -> int:
-        overdue_at = self._world.now() - ANSWER_S
+        overdue_at = self._context.now() - timeouts.PING_ANSWER_S
         silent = {host for host, since in self._unanswered_since.items() if since <= overdue_at}
         return self.agents_on(self._connected - silent)
 
@@ -37,9 +35,9 @@ class Reach:
         return int(sizes[[host for host in hosts if host < len(sizes)]].sum())
 
     def check(self) -> None:
-        """Ping every host. `agents` is exact once `ANSWER_S` has passed."""
+        """Ping every host. `agents` is exact once `PING_ANSWER_S` has passed."""
         for host in self._connected:
-            self._unanswered_since.setdefault(host, self._world.now())
+            self._unanswered_since.setdefault(host, self._context.now())
         self._ping()
 
     def heard(self, host: int) -> None:
@@ -47,10 +45,10 @@ class Reach:
 
     def tend(self) -> None:
         """A ping or its answer may have been lost."""
-        if self._world.now() - self._pinged_at >= _PING_AGAIN_S:
+        if self._context.now() - self._pinged_at >= timeouts.PING_AGAIN_S:
             self._ping()
 
     def _ping(self) -> None:
-        self._pinged_at = self._world.now()
+        self._pinged_at = self._context.now()
         if hosts := self._connected & self._unanswered_since.keys():
-            self._world.send([Peer("host", host) for host in sorted(hosts)], m.Ping())
+            self._context.send([Peer("host", host) for host in sorted(hosts)], m.Ping())

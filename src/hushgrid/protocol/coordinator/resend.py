@@ -2,9 +2,7 @@
 
 from dataclasses import dataclass
 
-_FIRST_WAIT_S = 0.15
-_GROWTH = 1.3
-_LONGEST_WAIT_S = 5.0
+from hushgrid.protocol import timeouts
 
 
 @dataclass
@@ -12,8 +10,8 @@ class Resend:
     """A new one is due at once."""
 
     due_at: float = -float("inf")
-    wait_s: float = _FIRST_WAIT_S
+    wait_s: float = timeouts.FIRST_RESEND_S
 
     def sent(self, now: float) -> None:
         self.due_at = now + self.wait_s
-        self.wait_s = min(_GROWTH * self.wait_s, _LONGEST_WAIT_S)
+        self.wait_s = min(timeouts.RESEND_GROWTH * self.wait_s, timeouts.LONGEST_RESEND_S)

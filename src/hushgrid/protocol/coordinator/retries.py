@@ -16,10 +16,6 @@ _MAY_BENCH = 0.0025  # with those that sit out for want of cover, under the 0.5%
 _FEWEST_HIDDEN, _MOST_BENCHED = 10, 100
 
 
-class SinglesOut(Exception):
-    """The total that is being settled must not be taken."""
-
-
 class Retries:
     def __init__(self, fleet: Fleet, inherited: bool) -> None:
         """`inherited` if an earlier leader ran passes, and so may have taken a total."""
@@ -33,7 +29,7 @@ class Retries:
         """Hosts' parts of an earlier leader's exact roll call. Other hosts may or may not be in it."""
         fleet = self._fleet
         known = {host: roll for host, roll in rolls.items() if 0 < len(roll) == len(fleet.agents_of(host))}
-        corroborated = len(known) >= min(2, int((fleet.host_sizes > 0).sum()))  # or one could invent it
+        corroborated = len(known) >= min(2, len(fleet.carrying))  # or one could invent it
         for others_present in (False, True) if corroborated else ():
             present = np.full(fleet.agents, others_present)
             for host, roll in known.items():

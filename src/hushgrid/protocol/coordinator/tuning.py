@@ -4,22 +4,24 @@ from typing import Annotated
 
 import msgspec
 
+from hushgrid.protocol import timeouts
+
 Positive = Annotated[float, msgspec.Meta(gt=0, le=3600)]
 
 
 class Tuning(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     fanout: Annotated[int, msgspec.Meta(ge=0, le=6)] = 0
     """Neighbours a round in gossip. Zero gathers along shortest paths instead, which is far quicker."""
-    silence_s: Positive = 1.0
+    silence_s: Positive = timeouts.SILENCE_S
     """A host that is silent for about this long, while the others are not, is left out of the interval.
 
     It is never less than a millisecond for each host in the fleet: see docs/field.md."""
-    takeover_s: Positive = 2.0
+    takeover_s: Positive = timeouts.TAKEOVER_S
     """A new leader starts once most hosts have answered it and no more have for this long."""
-    rejoin_s: Positive = 15.0
+    rejoin_s: Positive = timeouts.REJOIN_S
     """With intervals back to back, how long a gate waits for a host that has just gone."""
-    start_s: Positive = 120.0
+    start_s: Positive = timeouts.START_S
     """With intervals back to back, how long the first gate waits for all hosts."""
-    delivery_s: Positive = 10.0
+    delivery_s: Positive = timeouts.DELIVERY_S
     """How long to wait for hosts to say that they have acted."""
     max_passes: Annotated[int, msgspec.Meta(ge=1, le=500)] = 40

@@ -1,30 +1,46 @@
-"""Secret rounds from neighbours that heard of a pass before this host did."""
+"""Frames from neighbours that are ahead of this host, kept until it can hear them."""
 
-from collections import deque
+from collections import Counter, deque
 
 from hushgrid.protocol.messages import Shares
-
-_MAX_FRAMES = 512
-_MAX_FRAME_BYTES = 1 << 19
 
 
 class EarlyFrames:
     """When it is full, the neighbour that has sent the most loses its oldest: none can crowd out another."""
 
-    def __init__(self) -> None:
-        self._by_host: dict[int, deque[Shares]] = {}
+    def __init__(self, most_frames: int, most_bytes: int) -> None:
+        self._most_frames = most_frames
+        self._most_bytes = most_bytes
+        self._frames: dict[int, deque[Shares]] = {}
+        self._bytes: Counter[int] = Counter()
         self._count = 0
 
     def keep(self, host: int, frame: Shares) -> None:
-        if len(frame.edges) + len(frame.totals) > _MAX_FRAME_BYTES:
-            return
-        self._by_host.setdefault(host, deque()).append(frame)
-        if self._count < _MAX_FRAMES:
-            self._count += 1
-        else:
-            max(self._by_host.values(), key=len).popleft()
+        self._frames.setdefault(host, deque()).append(frame)
+        self._bytes[host] += _size(frame)
+        self._count += 1
+        if self._count > self._most_frames:
+            self._drop_from(max(self._frames, key=lambda host: len(self._frames[host])))
+        while self._bytes.total() > self._most_bytes:
+            self._drop_from(self._bytes.most_common(1)[0][0])
 
     def take(self, pass_id: int) -> list[tuple[int, Shares]]:
         """Those of one pass. The rest are dropped."""
-        by_host, self._by_host, self._count = self._by_host, {}, 0
-        return [(host, f) for host, frames in by_host.items() for f in frames if f.pass_id == pass_id]
+        taken = [
+            (host, frame)
+            for host, frames in self._frames.items()
+            for frame in frames
+            if frame.pass_id == pass_id
+        ]
+        self._frames.clear()
+        self._bytes.clear()
+        self._count = 0
+        return taken
+
+    def _drop_from(self, host: int) -> None:
+        self._bytes[host] -= _size(self._frames[host].popleft())
+        self._count -= 1
+
+
+def _size(frame: Shares) -> int:
+    return len(frame.edges) + len(frame.totals)

@@ -8,29 +8,32 @@ clock, and believes its own wall clock only while that is near them.
 
 import math
 
+from hushgrid.protocol import timeouts
 from hushgrid.protocol.messages import Commit
-from hushgrid.protocol.world import World
-
-_SLACK_S = 10.0
+from hushgrid.protocol.step import Context
 
 
 class MarketClock:
-    def __init__(self, world: World) -> None:
-        self._world = world
+    def __init__(self, context: Context) -> None:
+        self._context = context
         self._least_offset_s = -math.inf
         self._most_offset_s = math.inf
 
     def hear(self, commit: Commit) -> None:
-        now = self._world.now()
+        now = self._context.now()
         self._least_offset_s = commit.clock - now
         self._most_offset_s = commit.clock - min(now, commit.uptime_s)
 
     def read(self) -> float:
-        own = self._world.wall()
-        earliest = self._world.now() + self._least_offset_s
-        latest = self._world.now() + self._most_offset_s
-        return max(own, earliest) if earliest - _SLACK_S <= own <= latest + _SLACK_S else latest
+        own = self._context.wall()
+        earliest = self._context.now() + self._least_offset_s
+        latest = self._context.now() + self._most_offset_s
+        return (
+            max(own, earliest)
+            if earliest - timeouts.CLOCK_SLACK_S <= own <= latest + timeouts.CLOCK_SLACK_S
+            else latest
+        )
 
     def latest(self) -> float:
         """What the market's time may have reached by now, even if the wall clock is behind."""
-        return max(self.read(), self._world.now() + self._most_offset_s)
+        return max(self.read(), self._context.now() + self._most_offset_s)

@@ -9,28 +9,21 @@ rounds its unheard edges are void, and in the open rounds the recovery collects 
 
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
-from typing import Literal
 
 import numpy as np
 
 from hushgrid.fleet.names import Peer
 from hushgrid.fleet.wiring import Wiring
 from hushgrid.market.units import Flags, Index, Ints
-from hushgrid.protocol.messages import Announce, Heartbeat, Shares, pack, view
-from hushgrid.protocol.timeouts import SHORT_TIMEOUT, STEPS_A_PHASE
-from hushgrid.protocol.world import World
+from hushgrid.protocol import timeouts
+from hushgrid.protocol.messages import Announce, Heartbeat, Shares, SharesKind, pack, view
+from hushgrid.protocol.step import Context
 from hushgrid.system.errors import Rejected
-
-Phase = Literal["secret", "masked_input", "open"]
-
-_HEARTBEATS_FOR_A_DEAD_LINK = 3
-_HEARTBEATS_A_ROUND = 2  # a lost frame is made good by the next heartbeat
-_OWN_TIME_FACTOR = 2  # a neighbour may be three times as slow as this host
 
 
 @dataclass
 class LinkHistory:
-    """Neighbours that have cost this host its timeout, and get little of it in later passes."""
+    """Neighbours that have used up this host's timeout, and get little of it in later passes."""
 
     dead: set[int] = field(default_factory=set)
     """Their link timed out, and has carried nothing since."""
@@ -40,52 +33,57 @@ class LinkHistory:
 
 class Neighbours:
     def __init__(
-        self, world: World, wiring: Wiring, announce: Announce, history: LinkHistory, step_s: float
+        self, context: Context, wiring: Wiring, announce: Announce, history: LinkHistory, step_s: float
     ) -> None:
         """`step_s` is how much longer than this host the largest one may need for a step."""
-        self._history, self._step_s = history, step_s
-        self._world, self._wiring, self._announce = world, wiring, announce
+        self._context = context
+        self._wiring = wiring
+        self._announce = announce
+        self._history = history
+        self._step_s = step_s
         off_roster = set(announce.off_roster)
         self._out = {host: edges for host, edges in wiring.out.links.items() if host not in off_roster}
         self._rounds_heard = {host: 0 for host in wiring.into.links if host not in off_roster}
-        self._heard_at = dict.fromkeys(self._rounds_heard, world.now())
+        self._heard_at = dict.fromkeys(self._rounds_heard, context.now())
         self.rounds_sent = 0
-        self.sent_at = world.now()
+        self.sent_at = context.now()
         self.too_slow: list[int] = []
         self._blocked_at: float | None = None
         self._begin_phase()
 
-    def send(self, phase: Phase, host: int, edges: Ints, totals: Ints) -> None:
+    def send(self, phase: SharesKind, host: int, edges: Ints, totals: Ints) -> None:
         """Some of this round's messages on one link. `edges` are out-edges, ascending."""
         if host in self._out and len(edges):
             on_link = (edges - self._out[host].start).astype(np.int32)
             shares = Shares(self._announce.pass_id, phase, self.rounds_sent, pack(on_link), pack(totals))
-            self._world.send([Peer("host", host)], shares)
+            self._context.send([Peer("host", host)], shares)
 
     def send_open_round(self, sending: Flags, running_sums: Ints) -> None:
         """One frame a link, which also says that the round is over."""
         idle = []
         for host, link in self._out.items():
             edges = np.flatnonzero(sending[link]) + link.start
-            self.send("open", host, edges, running_sums.take(edges, axis=0))
-            idle += [host] * (not len(edges))
+            if len(edges):
+                self.send("open", host, edges, running_sums.take(edges, axis=0))
+            else:
+                idle.append(host)
         self.rounds_sent += 1
         self.heartbeat(idle)
 
     def heartbeat(self, hosts: Iterable[int] | None = None) -> None:
         peers = [Peer("host", host) for host in (self._out if hosts is None else hosts)]
         if peers:
-            self._world.send(peers, Heartbeat(self._announce.pass_id, self.rounds_sent))
-        self.sent_at = self._world.now()
+            self._context.send(peers, Heartbeat(self._announce.pass_id, self.rounds_sent))
+        self.sent_at = self._context.now()
 
     def heard(self, host: int, rounds: int) -> None:
         if host not in self._wiring.into.links:
             raise Rejected("not_a_neighbour")
         if host in self._rounds_heard:
             self._rounds_heard[host] = max(self._rounds_heard[host], rounds)
-            self._heard_at[host] = self._world.now()
+            self._heard_at[host] = self._context.now()
 
-    def open(self, host: int, shares: Shares, columns: int) -> tuple[Index, Ints]:
+    def unpack(self, host: int, shares: Shares, columns: int) -> tuple[Index, Ints]:
         """The in-edges that a frame speaks of, and their rows."""
         link, edges = self._wiring.into.links[host], view(shares.edges, np.int32)
         in_range = len(edges) and edges[0] >= 0 and edges[-1] < link.stop - link.start
@@ -99,7 +97,7 @@ class Neighbours:
 
     def caught_up(self) -> bool:
         """Whether every link has delivered as many rounds as this host has sent, or has been given up on."""
-        now = self._world.now()
+        now = self._context.now()
         if self._blocked_at is not None:
             self._waited_s += now - self._blocked_at
         for host in self.waiting_for:
@@ -122,21 +120,32 @@ class Neighbours:
         """This host was not listening for so long, which is no neighbour's fault."""
         self._heard_at = {host: at + seconds for host, at in self._heard_at.items()}
         if self._blocked_at is not None:
-            self._blocked_at = min(self._blocked_at + seconds, self._world.now())
+            self._blocked_at = min(self._blocked_at + seconds, self._context.now())
 
     def _silence_allowed_s(self, host: int) -> float:
         dead = host in self._history.dead
-        return _HEARTBEATS_FOR_A_DEAD_LINK * self._announce.heartbeat_s if dead else self._announce.timeout_s
+        return (
+            timeouts.HEARTBEATS_FOR_A_DEAD_LINK * self._announce.heartbeat_s
+            if dead
+            else self._announce.timeout_s
+        )
 
     def _wait_allowed_s(self, host: int) -> float:
         rounds = self.rounds_sent - self._first_round
-        own_s = self._world.now() - self._phase_began_at - self._waited_s
-        timeout_s = self._announce.timeout_s * (SHORT_TIMEOUT if host in self._history.slow else 1.0)
-        lost_s = _HEARTBEATS_A_ROUND * self._announce.heartbeat_s * (rounds if self._first_round else 1)
-        return timeout_s + lost_s + _OWN_TIME_FACTOR * own_s + self._step_s * (STEPS_A_PHASE + rounds)
+        own_s = self._context.now() - self._phase_began_at - self._waited_s
+        timeout_s = self._announce.timeout_s * (timeouts.SHORT_TIMEOUT if host in self._history.slow else 1.0)
+        lost_s = (
+            timeouts.HEARTBEATS_A_ROUND * self._announce.heartbeat_s * (rounds if self._first_round else 1)
+        )
+        return (
+            timeout_s
+            + lost_s
+            + timeouts.OWN_TIME_FACTOR * own_s
+            + self._step_s * (timeouts.STEPS_A_PHASE + rounds)
+        )
 
     def _begin_phase(self) -> None:
-        self._phase_began_at = self._world.now()
+        self._phase_began_at = self._context.now()
         self._first_round = self.rounds_sent
         self._waited_s = 0.0
         self._blocked_at = None
@@ -151,5 +160,5 @@ class Neighbours:
         into = self._wiring.into.links
         self._out = {host: link for host, link in self._out.items() if counted_out[link].any()}
         self._rounds_heard = {h: n for h, n in self._rounds_heard.items() if counted_in[into[h]].any()}
-        self._heard_at = dict.fromkeys(self._heard_at, self._world.now())
+        self._heard_at = dict.fromkeys(self._heard_at, self._context.now())
         self._begin_phase()

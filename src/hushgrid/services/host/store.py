@@ -1,4 +1,4 @@
-"""The part of a host that blocks: it freezes bids, keeps the journal and moves the equipment.
+"""Carries out a device's jobs: it freezes bids, keeps the journal and moves the equipment.
 
 After construction every method runs on the worker thread, in the order submitted. The rules:
 - Bids and the note of a pass are on disk before the host answers that pass's roll call.
@@ -21,10 +21,12 @@ from hushgrid.market.bids import Bids
 from hushgrid.market.dispatch import Schedule, dispatch
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.units import Index
+from hushgrid.protocol.device.jobs import Account, FollowRecord, FrozenBids, Recovered
 from hushgrid.protocol.messages import Announce, SignedRecord
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.signing import open_record
-from hushgrid.protocol.world import Membership, World
+from hushgrid.protocol.step import Senses
+from hushgrid.protocol.world import Membership
 from hushgrid.services.host.equipment import Equipment
 from hushgrid.services.host.journal import Journal, Kind
 from hushgrid.services.host.journal_entry import Damaged
@@ -57,27 +59,18 @@ class Frozen:
         return cls(interval, bids, bids.select(~np.isin(bids.agent, unsound)), unsound)
 
 
-@dataclass(frozen=True, eq=False)
-class Arrival:
-    """A committed record, and what the host may do with it."""
-
-    record: Record
-    signed: SignedRecord
-    newest: bool
-    """The leader says that it is the ledger's head."""
-    fresh_until: float
-    """On the monotonic clock: when both its deadline and its period are over."""
-    superseded: bool
-    """A later interval is overdue already, so the devices have moved on."""
-
-
 class Store:
     def __init__(
-        self, journal: Journal, equipment: Equipment, world: World, membership: Membership, expire_after: int
+        self,
+        journal: Journal,
+        equipment: Equipment,
+        senses: Senses,
+        membership: Membership,
+        expire_after: int,
     ) -> None:
         self._journal = journal
         self._equipment = equipment
-        self._world = world
+        self._senses = senses
         self._membership = membership
         self._limits = membership.fleet.limits
         self._expire_after = expire_after
@@ -88,20 +81,19 @@ class Store:
         """What the devices hold."""
         self._unfinished: Setpoints | None = None
         """Of a record that was saved just before a crash. It may or may not have been acted on."""
-        self.followed: Index = _NOBODY
+        self._followed: Index = _NOBODY
         """The agents that moved to a fresh setpoint on the newest record."""
 
     @property
     def behind(self) -> bool:
         return bool(self._unsaved)
 
-    @property
-    def damaged(self) -> int:
-        """How many entries were set aside in the last day."""
-        return sum(at > self._world.now() - _REPORT_DAMAGE_FOR_S for at in self._set_aside_at)
+    def account(self, records_from: int | None) -> Account:
+        records = [] if records_from is None else self._records_from(records_from)
+        damaged = sum(at > self._senses.now() - _REPORT_DAMAGE_FOR_S for at in self._set_aside_at)
+        return Account(self._followed, damaged, records)
 
-    def recover(self) -> tuple[SignedRecord | None, list[Announce]]:
-        """The newest record that has been dealt with, and the passes of the newest interval."""
+    def recover(self) -> Recovered:
         self._last = self._unfinished = None
         for interval in self._journal.intervals("setpoints")[-self._expire_after - 1 :]:
             if (data := self._load("setpoints", interval)) is not None:
@@ -113,14 +105,13 @@ class Store:
                 self._unfinished = self._dispatch(frozen.sound, record, in_time=True)
                 self._last = self._unfinished.remembering(self._last)
                 head = self._newest_record(before=record.interval)  # so that it is sent again
-        self.followed = _NOBODY
+        self._followed = _NOBODY
         if head and self._last and self._last.hash == head[0].hash:
-            self.followed = self._last.agent[(self._last.stale_for == 0) & ~np.isnan(self._last.acted_at)]
+            self._followed = self._last.agent[(self._last.stale_for == 0) & ~np.isnan(self._last.acted_at)]
         passes = [self._passes(interval) for interval in self._journal.intervals("passes")[-1:]]
-        return head[1] if head else None, passes[0] if passes else []
+        return Recovered(head[1] if head else None, passes[0] if passes else [])
 
-    def freeze(self, interval: int, agents: Index) -> tuple[Bids, Index]:
-        """The interval's sound bids, which never change once asked for, and the agents that bid nonsense."""
+    def freeze(self, interval: int, agents: Index) -> FrozenBids:
         frozen = self._saved_bids(interval)
         if frozen is None:
             if self._passes(interval):
@@ -128,7 +119,7 @@ class Store:
             frozen = self._read_bids(interval, agents)
         self._frozen = frozen
         enrolled = np.isin(frozen.sound.agent, agents)
-        return frozen.sound if enrolled.all() else frozen.sound.select(enrolled), frozen.unsound
+        return FrozenBids(frozen.sound if enrolled.all() else frozen.sound.select(enrolled), frozen.unsound)
 
     def note(self, passes: list[Announce]) -> None:
         interval = passes[-1].interval
@@ -139,29 +130,27 @@ class Store:
             self._journal.save("bids", interval, self._frozen.whole.to_bytes())
         self._journal.save("passes", interval, msgspec.msgpack.encode(passes))
 
-    def follow(self, arrival: Arrival, agents: Index, down: Index) -> None:
-        """Work out a committed record's setpoints. Act on them if it is the newest, except those `down`."""
-        record, entry = arrival.record, msgspec.msgpack.encode(arrival.signed)
-        self.followed = _NOBODY
+    def follow(self, job: FollowRecord) -> None:
+        record, entry = job.record, msgspec.msgpack.encode(job.signed)
+        self._followed = _NOBODY
         if self._dealt_with(record):
             self._save("record", record.interval, entry)
-        elif self._world.now() <= arrival.fresh_until:
+        elif self._senses.now() <= job.fresh_until:
             self._save("record", record.interval, entry)
-            self._apply(arrival, agents, down)
+            self._apply(job)
         else:  # a record saved without its setpoints would be taken for one that may have been acted on
             try:
-                self._apply(arrival, agents, down)
+                self._apply(job)
             finally:
                 self._save("record", record.interval, entry)
 
     def hold(self, interval: int, agents: Index) -> None:
-        """No record came in time: the devices mark their last setpoint stale themselves."""
         bids = self._read_bids(interval, agents).sound
         schedule = Schedule(interval, None, self._last.price if self._last else None)
         held = dispatch(bids, schedule, agents, self._last, self._limits, self._expire_after)
-        self._equipment.act(replace(held, acted_at=np.full(len(held.agent), self._world.wall())))
+        self._equipment.act(replace(held, acted_at=np.full(len(held.agent), self._senses.wall())))
 
-    def records_from(self, first: int) -> list[SignedRecord]:
+    def _records_from(self, first: int) -> list[SignedRecord]:
         unsaved = {interval: data for kind, interval, data in self._unsaved if kind == "record"}
         held = sorted(i for i in {*self._journal.intervals("record"), *unsaved} if i >= first)
         entries = (unsaved.get(i) or self._load("record", i) for i in held[:_RECORDS_AT_ONCE])
@@ -181,37 +170,37 @@ class Store:
             return False
         return record.interval < last.interval or record.hash == last.hash
 
-    def _apply(self, arrival: Arrival, agents: Index, down: Index) -> None:
-        record = arrival.record
-        bids = self._bids_for(arrival, agents)
+    def _apply(self, job: FollowRecord) -> None:
+        record = job.record
+        bids = self._bids_for(job)
         if bids is None:
             return
         unfinished = self._unfinished is not None and self._unfinished.hash == record.hash
         setpoints = self._dispatch(bids, record, in_time=True)
-        acted_at = self._world.wall()
-        late = record.status == "fresh" and self._world.now() > arrival.fresh_until
+        acted_at = self._senses.wall()
+        late = record.status == "fresh" and self._senses.now() > job.fresh_until
         if late and not unfinished:
             log.warning("the record of interval %d came too late: holding, marked stale", record.interval)
             setpoints = self._dispatch(bids, record, in_time=False)
         try:
-            if arrival.newest and not arrival.superseded and not (late and unfinished):
-                acting = ~np.isin(setpoints.agent, down)
+            if job.newest and not job.superseded and not (late and unfinished):
+                acting = ~np.isin(setpoints.agent, job.down)
                 moved = replace(setpoints, acted_at=np.where(acting, acted_at, np.nan))
                 self._equipment.act(moved.select(acting))
                 setpoints = moved
                 if not late and self._joined(record):
-                    self.followed = agents[~np.isin(agents, down)]
+                    self._followed = job.agents[~np.isin(job.agents, job.down)]
         finally:
             self._last, self._unfinished = setpoints.remembering(self._last), None
             self._save("setpoints", record.interval, setpoints.to_bytes())
 
-    def _bids_for(self, arrival: Arrival, agents: Index) -> Bids | None:
+    def _bids_for(self, job: FollowRecord) -> Bids | None:
         """The bids from which a record's setpoints are worked out. None if nothing needs any."""
-        record = arrival.record
+        record = job.record
         if frozen := self._saved_bids(record.interval):
             return frozen.sound
-        if arrival.newest:
-            return self._read_bids(record.interval, agents).sound
+        if job.newest:
+            return self._read_bids(record.interval, job.agents).sound
         return None
 
     def _dispatch(self, bids: Bids, record: Record, in_time: bool) -> Setpoints:
@@ -268,7 +257,7 @@ class Store:
 
     def _set_aside(self, kind: Kind, interval: int, why: str) -> None:
         log.error("the journal's %s; setting it aside. If this goes on, replace the disk", why)
-        self._set_aside_at = [*self._set_aside_at[-9999:], self._world.now()]
+        self._set_aside_at = [*self._set_aside_at[-9999:], self._senses.now()]
         try:
             self._journal.set_aside(kind, interval)
         except OSError as error:

@@ -1,0 +1,97 @@
+"""A device's own end of the ledger: which records it follows, how old they are, and when it stops waiting.
+
+It follows a record only if a coordinator has signed it and it extends this chain. It acts only on one that
+the leader says is the ledger's newest, and it judges the record's age itself.
+"""
+
+import logging
+
+from hushgrid.market.timetable import Timetable
+from hushgrid.market.units import Index
+from hushgrid.protocol import timeouts
+from hushgrid.protocol.device.jobs import FollowRecord, Hold
+from hushgrid.protocol.device.market_clock import MarketClock
+from hushgrid.protocol.messages import Commit, SignedRecord
+from hushgrid.protocol.record import Record, parse_record
+from hushgrid.protocol.signing import open_record
+from hushgrid.protocol.step import Context
+from hushgrid.protocol.world import Membership
+from hushgrid.system.errors import Rejected
+
+log = logging.getLogger(__name__)
+
+
+class Chain:
+    def __init__(self, context: Context, membership: Membership, timetable: Timetable) -> None:
+        self._context = context
+        self._membership = membership
+        self._timetable = timetable
+        self._clock = MarketClock(context)
+        self.head: Record | None = None
+        self._signed_head: SignedRecord | None = None
+        self._held_through = -1
+        self._waiting_since = context.now()
+
+    @property
+    def next_interval(self) -> int:
+        return self.head.interval + 1 if self.head else 0
+
+    def start_from(self, signed: SignedRecord | None) -> None:
+        self._signed_head = signed
+        self.head = parse_record(signed.body) if signed else None
+
+    def head_is_genuine(self) -> bool:
+        """A new directory may have revoked the key that signed it."""
+        try:
+            if self._signed_head:
+                open_record(self._signed_head, self._membership)
+        except Rejected:
+            return False
+        return True
+
+    def follow(self, commit: Commit, agents: Index, down: Index) -> None:
+        for signed in commit.records:
+            record = open_record(signed, self._membership)
+            if record.interval < self.next_interval:
+                continue
+            # With no chain of its own yet, a host starts from any record that is signed.
+            if self.head and not record.follows(self.head):
+                raise Rejected("record_off_the_chain")
+            self._clock.hear(commit)
+            newest = commit.newest and signed is commit.records[-1]
+            superseded = self._timetable.period_s is not None and self._overdue() > record.interval
+            self._context.do(
+                FollowRecord(record, signed, newest, self._fresh_until(record), superseded, agents, down)
+            )
+            self.head = record
+            self._signed_head = signed
+            self._held_through = -1
+            self._waiting_since = self._context.now()
+
+    def gate_closed(self) -> None:
+        """With no period, that is when the wait for a record begins."""
+        self._waiting_since = self._context.now()
+
+    def hold_if_overdue(self, agents: Index) -> None:
+        if self._context.now() - self._waiting_since <= timeouts.RECORD_SLACK_S:
+            return  # just after a start, give the leader a moment to bring us up to date
+        overdue = self._overdue()
+        if overdue >= self.next_interval and overdue != self._held_through:
+            self._held_through = overdue
+            log.warning("no record for interval %d: holding the last setpoints, marked stale", overdue)
+            self._context.do(Hold(overdue, agents))
+
+    def _fresh_until(self, record: Record) -> float:
+        gate_at = self._timetable.gate_at(record.interval)
+        age_s = self._clock.latest() - (record.gate_closed_at if gate_at is None else gate_at)
+        return self._context.now() + self._timetable.fresh_for_s - age_s
+
+    def _overdue(self) -> int:
+        """The newest interval whose record should have come by now."""
+        allowed_s = self._timetable.deadline_s + timeouts.RECORD_SLACK_S
+        overdue = self._timetable.interval_at(self._clock.read() - allowed_s)
+        if overdue is None:
+            overdue = self.next_interval - 1 + int((self._context.now() - self._waiting_since) // allowed_s)
+        if self._timetable.intervals is not None:
+            overdue = min(overdue, self._timetable.intervals - 1)
+        return overdue

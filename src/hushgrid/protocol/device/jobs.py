@@ -1,0 +1,94 @@
+"""What a device asks of its disk and its equipment. `services.host.store` carries these out."""
+
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from hushgrid.fleet.names import Peer
+from hushgrid.market.bids import Bids
+from hushgrid.market.units import Index
+from hushgrid.protocol.messages import Announce, SignedRecord, Summon
+from hushgrid.protocol.record import Record
+from hushgrid.protocol.step import Job
+
+
+class Recovered(NamedTuple):
+    head: SignedRecord | None
+    """The newest record that has been dealt with."""
+    passes: list[Announce]
+    """Those of the newest interval."""
+
+
+class FrozenBids(NamedTuple):
+    sound: Bids
+    unsound: Index
+    """Agents that bid nonsense, and take no part."""
+
+
+class Account(NamedTuple):
+    """Of all the jobs so far."""
+
+    followed: Index
+    """The agents that moved to a fresh setpoint on the newest record."""
+    damaged: int
+    """How many entries of the journal were set aside in the last day."""
+    records: list[SignedRecord]
+
+
+# To save.
+
+
+@dataclass(eq=False)
+class FreezeBids(Job[FrozenBids]):
+    """An interval's bids never change once they have been asked for."""
+
+    interval: int
+    agents: Index
+
+
+@dataclass(eq=False)
+class NotePasses(Job[None]):
+    """Put the frozen bids on disk, and the announcements of all their passes so far."""
+
+    passes: list[Announce]
+
+
+# To do.
+
+
+@dataclass(eq=False)
+class FollowRecord(Job[None]):
+    """Save a committed record, and work out its setpoints. If it is the newest, move the equipment."""
+
+    record: Record
+    signed: SignedRecord
+    newest: bool
+    """The leader says that it is the ledger's head."""
+    fresh_until: float
+    """On the monotonic clock: when both its deadline and its period are over."""
+    superseded: bool
+    """A later interval is overdue already, so the devices have moved on."""
+    agents: Index
+    down: Index
+    """Agents that have crashed, and can't act."""
+
+
+@dataclass(eq=False)
+class Hold(Job[None]):
+    """No record came in time: the devices mark their last setpoint stale themselves."""
+
+    interval: int
+    agents: Index
+
+
+@dataclass(eq=False)
+class Recover(Job[Recovered]):
+    """Read the journal back."""
+
+
+@dataclass(eq=False)
+class GiveAccount(Job[Account]):
+    """For an `Acted`, or with a summons for a `Hello`. Being a job, it waits for all that came before it."""
+
+    leader: Peer
+    next_interval: int
+    summons: Summon | None = None

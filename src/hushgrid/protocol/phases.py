@@ -1,0 +1,149 @@
+"""Every phase of every role, and the moves between them. docs/protocol.md tells the same story in prose.
+
+Three machines run side by side. A *leader* takes intervals one at a time. For each it runs a *clearing*,
+which is a series of passes. In each pass every *device* follows the clearing's requests:
+
+    clearing                          device
+    SECRET_ROUNDS  -- Announce ------>  FREEZING, SENDING_SECRETS, HEARING_SECRETS, SAVING
+                   <- Present --------  AWAITING_ROLL_CALL
+    OPEN_ROUNDS    -- RollCall ------>  SENDING_MASKED_INPUT, OPEN_ROUNDS
+                   <- Report ---------  ANSWERING
+    RECOVERING     -- RecoveryRequest, and its reply; as often as devices fall silent
+    INSPECTING     -- Inspect, Statement; only if the certificate failed
+    PROPOSING      -- Propose, Dispatch; only once a price is found
+
+A device only moves forward, and leaves a pass for good. That is what keeps it private: it gives each thing
+once, in an order in which each is safe to give. A clearing may drop a pass at any point, which costs only
+time. Neither can make an answer wrong, because only a record counts, and a leader commits one only on a
+certificate.
+
+Some moves are open from every phase, and so are not listed. A device forgets its pass when a later pass or
+the record comes, when its leader's link is lost, or when it is given up on. A clearing ends at its deadline.
+A leader ends when it loses the lead, or finds that the ledger is not as it left it.
+"""
+
+from collections.abc import Mapping
+from enum import Enum, auto
+from typing import Generic, TypeVar
+
+from hushgrid.protocol import messages as m
+
+
+class DevicePhase(Enum):
+    FREEZING = auto()
+    """Its bid is being read."""
+    SENDING_SECRETS = auto()
+    HEARING_SECRETS = auto()
+    """It has sent every secret round, and waits for its neighbours'."""
+    SAVING = auto()
+    """Its bid and the announcement must be on disk before it says that it is present."""
+    AWAITING_ROLL_CALL = auto()
+    SENDING_MASKED_INPUT = auto()
+    OPEN_ROUNDS = auto()
+    ANSWERING = auto()
+    """Its running sums are closed, and it answers what the leader asks."""
+    REFUSED = auto()
+
+
+DEVICE_MOVES: Mapping[DevicePhase, set[DevicePhase]] = {
+    DevicePhase.FREEZING: {DevicePhase.SENDING_SECRETS, DevicePhase.REFUSED},
+    DevicePhase.SENDING_SECRETS: {DevicePhase.HEARING_SECRETS},
+    DevicePhase.HEARING_SECRETS: {DevicePhase.SAVING},
+    DevicePhase.SAVING: {DevicePhase.AWAITING_ROLL_CALL, DevicePhase.REFUSED},
+    DevicePhase.AWAITING_ROLL_CALL: {DevicePhase.SENDING_MASKED_INPUT},
+    DevicePhase.SENDING_MASKED_INPUT: {DevicePhase.OPEN_ROUNDS},
+    DevicePhase.OPEN_ROUNDS: {DevicePhase.ANSWERING},
+    DevicePhase.ANSWERING: set(),
+    DevicePhase.REFUSED: set(),
+}
+
+DEVICE_HEARS: Mapping[m.SharesKind, tuple[DevicePhase, DevicePhase]] = {
+    "secret": (DevicePhase.SENDING_SECRETS, DevicePhase.SAVING),
+    "masked_input": (DevicePhase.SENDING_MASKED_INPUT, DevicePhase.OPEN_ROUNDS),
+    "open": (DevicePhase.SENDING_MASKED_INPUT, DevicePhase.OPEN_ROUNDS),
+}
+"""The first and last phases in which shares count. Earlier ones are kept, and later ones dropped."""
+
+DEVICE_ACCEPTS: Mapping[type[m.InPass], tuple[DevicePhase, str]] = {
+    m.RollCall: (DevicePhase.AWAITING_ROLL_CALL, "roll_call"),
+    m.RecoveryRequest: (DevicePhase.ANSWERING, "recovery"),
+    m.Inspect: (DevicePhase.ANSWERING, "inspection"),
+    m.Propose: (DevicePhase.ANSWERING, "proposal"),
+}
+"""The one phase in which each request is taken, and what it is called when it is rejected."""
+
+
+class ClearingPhase(Enum):
+    MUSTERING = auto()
+    """Waiting until enough hosts are ready for a pass."""
+    SECRET_ROUNDS = auto()
+    AWAITING_NEWCOMERS = auto()
+    """Too few homes answered, and only a host that was not asked can change that."""
+    OPEN_ROUNDS = auto()
+    RECOVERING = auto()
+    INSPECTING = auto()
+    PROPOSING = auto()
+    DECIDED = auto()
+
+
+_PASS_ENDS = {ClearingPhase.MUSTERING, ClearingPhase.DECIDED}
+CLEARING_MOVES: Mapping[ClearingPhase, set[ClearingPhase]] = {
+    ClearingPhase.MUSTERING: {ClearingPhase.SECRET_ROUNDS, ClearingPhase.DECIDED},
+    ClearingPhase.SECRET_ROUNDS: {ClearingPhase.OPEN_ROUNDS, ClearingPhase.AWAITING_NEWCOMERS, *_PASS_ENDS},
+    ClearingPhase.AWAITING_NEWCOMERS: _PASS_ENDS,
+    ClearingPhase.OPEN_ROUNDS: {ClearingPhase.RECOVERING, *_PASS_ENDS},
+    ClearingPhase.RECOVERING: {ClearingPhase.INSPECTING, ClearingPhase.PROPOSING, *_PASS_ENDS},
+    ClearingPhase.INSPECTING: _PASS_ENDS,
+    ClearingPhase.PROPOSING: _PASS_ENDS,
+    ClearingPhase.DECIDED: set(),
+}
+
+
+class LeaderPhase(Enum):
+    READING_HEAD = auto()
+    SUMMONING = auto()
+    """Asking the hosts where they stand, and whether they hold records that the ledger has lost."""
+    HEALING = auto()
+    """Appending one such record."""
+    AWAITING_GATE = auto()
+    AWAITING_HOSTS = auto()
+    """The gate is due, and some hosts are a moment from being ready."""
+    CLEARING = auto()
+    DOUBTING = auto()
+    """The verdict lacks much of the fleet, so another coordinator gets a moment to do better."""
+    COMMITTING = auto()
+    DELIVERING = auto()
+
+
+LEADER_MOVES: Mapping[LeaderPhase, set[LeaderPhase]] = {
+    LeaderPhase.READING_HEAD: {LeaderPhase.SUMMONING},
+    LeaderPhase.SUMMONING: {LeaderPhase.AWAITING_GATE, LeaderPhase.HEALING, LeaderPhase.READING_HEAD},
+    LeaderPhase.HEALING: {LeaderPhase.SUMMONING},
+    LeaderPhase.AWAITING_GATE: {LeaderPhase.AWAITING_HOSTS},
+    LeaderPhase.AWAITING_HOSTS: {LeaderPhase.CLEARING},
+    LeaderPhase.CLEARING: {LeaderPhase.COMMITTING, LeaderPhase.DOUBTING},
+    LeaderPhase.DOUBTING: {LeaderPhase.COMMITTING},
+    LeaderPhase.COMMITTING: {LeaderPhase.DELIVERING},
+    LeaderPhase.DELIVERING: {LeaderPhase.AWAITING_GATE},
+}
+
+Phase = TypeVar("Phase", bound=Enum)
+
+
+class Phases(Generic[Phase]):
+    """One machine's phase. It starts in its table's first, and can make no move that the table lacks."""
+
+    def __init__(self, moves: Mapping[Phase, set[Phase]]) -> None:
+        self._moves = moves
+        self.now = next(iter(moves))
+
+    def enter(self, phase: Phase) -> None:
+        assert phase in self._moves[self.now], f"{self.now} does not lead to {phase}"
+        self.now = phase
+
+    def before(self, phase: Phase) -> bool:
+        """In the order in which they are listed."""
+        return bool(self.now.value < phase.value)
+
+    def after(self, phase: Phase) -> bool:
+        return bool(self.now.value > phase.value)
