@@ -52,6 +52,38 @@ ledger, and the wait for the next gate cleared it. A forked host that was behind
 ever, and was invited to every interval. The leader now compares hashes when it catches a host up, and keeps
 saying so.
 
+## Why our campaigns missed what outsiders found
+
+At commit fec1eb0, 10,000 simulator seeds and every campaign were clean. Outside testers then broke promises 3, 4
+and 5. More seeds would not have helped: we had injected the faults that we had designed for, and judged by
+rules that shared the design's blind spots.
+
+| what outsiders did | why we never saw it | now |
+|---|---|---|
+| flipped a bit | Our disks were lost, old or full, but never wrong | `damage`, and the rule `damage_reported` |
+| lost a `Commit` | Loss applied only between neighbours. A cut ended in a new link, whose greeting repaired everything | `control_loss` and `late` in every campaign |
+| stopped the ledger at the commit | The commit takes milliseconds, and our blows came at random times. They lasted at most 11 s, against a usual deadline of 240 s. No rule asked how old a record was, so a hit would have passed | `outage`, and `never_late` |
+| ran a home that hangs or lies | Every node was honest or dead | `misbehave`, and `fresh_if_harmless` |
+| rotated a key | Keys never changed in a campaign | `rotate` |
+
+With the hosts' check of a record's age taken out, one of the two outages in `test_aimed.py` breaks `never_late`
+on all four hosts.
+
+The new kinds found three things, all about new directories. Damage, outages and misdeeds broke no rule.
+
+**A quick rotation made an interval stale** (seed 303). Renewal and revocation are two directories. A host keeps
+its newest two, and a clearing kept the one that it began with. So hosts refused it for 40 passes and 44 s, and it
+ended as `too_few_homes`. Keeping more on the host would not help one that restarts. The leader now starts the interval again,
+as after a takeover, when it has a newer directory and a host refuses the old one.
+
+**A host that found a new directory first was left out for good.** The leader counted a host as ready once it had
+*sent* it the directory, and sent none to a host that said it had it. `test_enrolment.py` met this once: two of six hosts
+missed all 33 remaining intervals, and no log had a warning.
+
+**A revocation resets every link to that coordinator** (seed 305). A clearing at that moment went on without one or two of
+12 hosts. We first excused hosts for 2 s in the judge, which only hid it. Now, for 2 s after a new directory, a pass that loses a link
+is dropped before its total is taken, and the next waits for the host to dial again.
+
 ## Where the judge was wrong
 
 Four findings were the judge's own mistakes. Each was traced through the history before its rule was changed.

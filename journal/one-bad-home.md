@@ -35,7 +35,8 @@ The last is not named. In the open rounds one wait spreads to every host, so acc
 | **show the canaries' columns of every running sum** | built: one more exchange, only after a failure. Columns have independent masks, so nothing private is shown |
 
 Without signatures, a disagreement between two ends of an edge is one word against another. Leaving both out would let a liar keep an honest neighbour out
-for ever. So only that link is dropped, and a host is left out once it is in dispute with two others. Each of the sixteen misdeeds in `hushgrid_testbed/faults/misdeeds.py`
+for ever. So only that link is dropped, and a host is left out once it is in dispute with most of its receivers. (Two others were enough at first, and an outside
+test had two homes frame a host of 700.) Each of the sixteen misdeeds in `hushgrid_testbed/faults/misdeeds.py`
 ends in a fresh interval, with no honest home left out. The spoilers cost one or two more passes.
 
 ## Wrong guesses

@@ -132,6 +132,15 @@ def test_a_record_whose_own_totals_do_not_balance_raises_an_alarm(site: Site) ->
     assert "2.8 MW" in board.health.problems[0].message
 
 
+def test_many_homes_that_did_not_act_are_a_warning(site: Site) -> None:
+    homes = site.commit().homes_enrolled
+    board = site.board()
+    site.commit(packed_not_acted=pack_agents(np.arange(homes // 50)))
+    assert "homes_not_acting" not in problems(site, board)
+    site.commit(packed_not_acted=pack_agents(np.arange(homes // 10)))
+    assert "homes_not_acting" in problems(site, board)
+
+
 def test_hosts_are_named_with_what_they_did(site: Site) -> None:
     site.commit()
     board = site.board()

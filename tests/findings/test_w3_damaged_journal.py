@@ -64,3 +64,13 @@ def test_no_flipped_bit_or_lost_end_of_a_real_file_is_believed(tmp_path):
         path.write_bytes(spoiled)
         with pytest.raises(Exception, match="bids/7"):
             journal.load("bids", 7)
+
+
+def test_devices_whose_newest_setpoints_are_lost_do_not_go_back_to_older_ones():
+    cluster = cluster_for(steady(10, 4), timetable=Timetable(20.0, EPOCH + 1, 10.0, 4))
+    play_until(cluster, 25)
+    cluster.ledger.down_until = 100
+    for kind in ("bids", "setpoints"):
+        damage(cluster, (kind, 1), lambda entry: entry[:9])
+    play_until(cluster, 60)
+    assert [act.setpoints for act in cluster.acts if act.host == 0][-1].expired.all()

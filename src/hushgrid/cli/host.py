@@ -11,6 +11,7 @@ from hushgrid.services.host.file_gateway import FileGateway
 from hushgrid.services.host.host import Host
 from hushgrid.services.host.journal import FileJournal
 from hushgrid.services.host.service import serve
+from hushgrid.services.host.timed_equipment import TimedEquipment
 from hushgrid.system.errors import BadInput
 from hushgrid.transport.config import load_config
 
@@ -23,10 +24,8 @@ def main(arguments: argparse.Namespace) -> int:
     config = load_config(arguments.config, HostConfig)
 
     def build(world: World, membership: Membership) -> Node:
-        journal, equipment = (
-            FileJournal(config.data_dir / "journal", config.keep_intervals),
-            _equipment(config, membership),
-        )
+        journal = FileJournal(config.data_dir / "journal", config.keep_intervals)
+        equipment = TimedEquipment(_equipment(config, membership), config.timetable)
         return Host(
             world, config.number, membership, config.timetable, journal, equipment, config.expire_after
         )

@@ -29,6 +29,7 @@ SILENT_AFTER_S = 10.0
 GRACE_S = 10.0
 """How long after its deadline an interval's stale record may take to appear."""
 _MOST_NAMED = 8
+_MANY_IDLE = 0.05  # of the homes; a few always crash between the total and the record
 _COMPLAINTS = {
     "silent": "fell silent",
     "overdue": "kept sending heartbeats, but did not answer",
@@ -138,6 +139,12 @@ def _schedule_problems(recent: Recent, health: Health | None) -> Iterator[Proble
         before = recent.records[-2]
         if idle := sorted(before.generators.keys() & set(head.not_acted.tolist())):
             yield _not_acting(before, idle, "warning")
+    if len(idle_agents := head.not_acted) > _MANY_IDLE * head.homes_enrolled:
+        message = (
+            f"{len(idle_agents):,} participants did not confirm acting in interval {head.interval - 1}: "
+            f"{_some(idle_agents.tolist())}. Look at their hosts' logs."
+        )
+        yield Problem(code="homes_not_acting", severity="warning", message=message)
 
 
 def _not_acting(record: Record, generators: list[int], severity: Literal["critical", "warning"]) -> Problem:

@@ -25,6 +25,7 @@ ProblemCode = Literal[
     "hosts_misbehaving",
     "host_disks_damaged",
     "generators_not_acting",
+    "homes_not_acting",
     "out_of_balance",
 ]
 

@@ -7,13 +7,14 @@ the limit itself, seen from outside: above the cap, a step at the cap is at its 
 """
 
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import NamedTuple, Self
 
 import msgspec
 import numpy as np
 
+from hushgrid.market.device_names import shared_names
 from hushgrid.market.units import MAX_AGENT_KW, Flags, Floats, Index, Ints, to_units
 
 _CELLS_AT_ONCE = 1 << 16  # keeps the rows-by-probes temporaries in cache
@@ -63,6 +64,17 @@ class Bids:
             np.frombuffer(device, np.int32),
             *(np.frombuffer(column, np.float64) for column in numbers),
         )
+
+    @classmethod
+    def unlimited(cls, names: tuple[str, ...], agent: Index, device: Index) -> Self:
+        """Rows that would let each of these devices have any power."""
+        most_kw, price = np.full(len(agent), MAX_AGENT_KW), np.zeros(len(agent))
+        return cls(names, agent, device, most_kw, -most_kw, price, price)
+
+    def joined(self, other: "Bids") -> "Bids":
+        names, device = shared_names(self.names, other.names, other.device)
+        columns = zip(self._columns, replace(other, device=device)._columns, strict=True)
+        return Bids(names, *map(np.concatenate, columns))
 
     def to_bytes(self) -> bytes:
         return msgspec.msgpack.encode([self.names, *(column.tobytes() for column in self._columns)])

@@ -6,6 +6,7 @@ from typing import Self
 import msgspec
 import numpy as np
 
+from hushgrid.market.device_names import shared_names
 from hushgrid.market.units import Flags, Floats, Index
 
 
@@ -49,10 +50,9 @@ class Setpoints:
         kept = older.select(~np.isin(older.agent, self.agent) & ~older.expired)
         if not len(kept.agent):
             return self
-        names = tuple(dict.fromkeys(self.names + kept.names))
-        codes = np.array([names.index(name) for name in kept.names], np.int32)
+        names, device = shared_names(self.names, kept.names, kept.device)
         stale_for = kept.stale_for + np.int32(self.interval - kept.interval)
-        aged = replace(kept, device=codes[kept.device], stale_for=stale_for)
+        aged = replace(kept, device=device, stale_for=stale_for)
         columns = (np.concatenate(pair) for pair in zip(self._columns, aged._columns, strict=True))
         return Setpoints(self.interval, self.hash, self.price, names, *columns)
 

@@ -30,7 +30,7 @@ from hushgrid_testbed.chaos.history import HISTORY_FILE, Calm, History, Struck
 from hushgrid_testbed.chaos.injector import Injector
 from hushgrid_testbed.chaos.judge import HostHistory, Report, judge
 from hushgrid_testbed.chaos.ledger_rules import RECOVERY_S
-from hushgrid_testbed.chaos.logs import failures, logged_commits
+from hushgrid_testbed.chaos.logs import errors, failures, logged_commits
 from hushgrid_testbed.chaos.storms import Blow
 from hushgrid_testbed.chaos.witness import acts_folder, read_acts, true_time
 from hushgrid_testbed.check.files import check_run
@@ -56,7 +56,9 @@ class Campaign:
         http = options.http or _free_consoles(options.coordinators)
         self.launcher = launcher = Launcher(scenario, out, dataclasses.replace(options, http=http))
         self.names, self.intervals = launcher.nodes.names, scenario.settings.intervals
-        self.injector, self.clients, self._say = Injector(launcher), Clients(), say
+        self.clients = Clients()
+        self.injector = Injector(launcher, lambda: self.clients.newest + 1)
+        self._say = say
         self._timetable = Timetable(options.period_s, 0.0, options.deadline_s, self.intervals)
         self._hosts = {name: program for name, program in launcher.programs.items() if program.agents}
         self._calms: list[Calm] = []
@@ -68,6 +70,12 @@ class Campaign:
     def __exit__(self, *_: object) -> None:
         self.launcher.close()
         self.clients.stop()
+
+    @property
+    def home_hosts(self) -> list[str]:
+        """Those that carry no generator."""
+        generator = self.launcher.scenario.generator
+        return [name for name, host in self._hosts.items() if not generator[host.agents].any()]
 
     def start(self) -> None:
         """Returns once the first interval is committed."""
@@ -92,7 +100,11 @@ class Campaign:
             self.await_recovery()
 
     def strike(self, blow: Blow) -> Struck:
+        """An outage first waits for a commit."""
         self._end_calm()
+        if blow.kind == "outage":
+            self.injector.aim(blow)
+            self.wait_until(lambda: self.injector.caught or self._ending())
         struck = self.injector.strike(blow)
         if blow.kind != "copy":
             self._say(f"interval {self.clients.newest + 1}: {struck.blow}")
@@ -127,6 +139,7 @@ class Campaign:
         try:
             launcher.collect()
             history = History(self._timetable, self.injector.struck, self._calms, sightings)
+            history.errors = {name: errors(run, name) for name in self.names}
             history.failures += failures(run, self.names, launcher.nodes.deaths)
             history.failures += [f"host-{host} never got the last record" for host in behind]
             return self._judge(history, feeds)

@@ -1,11 +1,15 @@
 """The faults that a node has to put on itself. The injector writes them to a file that every node watches."""
 
 from pathlib import Path
+from typing import Literal
 
 import msgspec
 
 from hushgrid.system.files import replace_file
 from hushgrid_testbed.cluster.run_folder import RunFolder
+from hushgrid_testbed.faults.misdeeds import Misdeed
+
+Moment = Literal["before_append", "after_append"]
 
 
 class Conditions(msgspec.Struct, frozen=True):
@@ -17,6 +21,9 @@ class Conditions(msgspec.Struct, frozen=True):
     """Senders and receivers."""
     full: frozenset[str] = frozenset()
     jumps_s: dict[str, float] = {}
+    misdeeds: dict[str, Misdeed] = {}
+    ambush: Moment | None = None
+    """Where a leader must wait for an outage to land."""
 
 
 def conditions_file(run: RunFolder) -> Path:

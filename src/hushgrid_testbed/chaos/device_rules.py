@@ -18,6 +18,7 @@ from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.units import Flags, Floats
 from hushgrid.protocol.record import Record
 from hushgrid_testbed.chaos.history import History
+from hushgrid_testbed.chaos.ledger_rules import CLOCK_SLACK_S
 from hushgrid_testbed.chaos.storms import DISK_LOSSES
 from hushgrid_testbed.chaos.witness import Act
 from hushgrid_testbed.check.devices import Offers, Seating
@@ -28,6 +29,8 @@ NOTICE_S = 10.0
 EARLY_S = 10.0
 """How long before a deadline it may do so, since clocks need agree no better."""
 _SAVES_WITHIN_S = 1.0
+_ACTS_WITHIN_S = 1.0
+"""From judging a record's age to calling the equipment."""
 
 Stamp = tuple[float, int, str | None]
 """When a host acted, for which interval, and on which record."""
@@ -56,6 +59,25 @@ def in_order(stamps: Sequence[Stamp], lost_at: Sequence[float]) -> Iterator[str]
             newest, newest_at = max(newest, interval), at
         elif interval <= newest and not any(newest_at < lost < at for lost in lost_at):
             yield f"marked interval {interval} stale after the record of {newest}"
+
+
+def never_late(acts: Iterable[Act], records: Sequence[Record], history: History) -> Iterator[str]:
+    """No device takes a record as fresh once its deadline and its period are both over.
+
+    A record that is older than the one before it is left to `in_order`.
+    """
+    timetable = history.timetable
+    newest = -1
+    for at, setpoints in acts:
+        interval = setpoints.interval
+        if setpoints.hash is None or not newest <= interval < len(records) or setpoints.stale_for.all():
+            continue
+        newest = interval
+        gate_at = timetable.gate_at(interval) or records[interval].gate_closed_at
+        over_at = gate_at + timetable.fresh_for_s
+        clocks_wrong = any(struck.blow.kind == "clock" for struck in history.during(gate_at, at))
+        if at > over_at + _ACTS_WITHIN_S + (CLOCK_SLACK_S if clocks_wrong else 0.0):
+            yield f"took the record of {interval} as fresh, {at - over_at:.0f} s after its time was over"
 
 
 def stale_on_time(stamps: Sequence[Stamp], name: str, history: History, intervals: int) -> Iterator[str]:

@@ -1,11 +1,11 @@
 """Which hosts a campaign's blows excuse from which intervals, as lines of `faults.jsonl`.
 
-A host is excused while it is dead, paused, short of disk, or cut off from a coordinator or from several
-hosts, and for as long afterwards as a dead link takes to be noticed and dialled again. A cut of a single
-path between two hosts, a wrong clock, and a blow to a coordinator or the ledger excuse nobody.
+A host is excused while it is dead, paused, short of disk, misbehaving, or cut off from a coordinator or from
+several hosts, and for as long afterwards as a dead link takes to be noticed and dialled again. A cut of a
+single path between two hosts, a wrong clock, and a blow to a coordinator or the ledger excuse nobody.
 """
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 from hushgrid_testbed.chaos.history import History
@@ -16,6 +16,8 @@ _KIND_NAMES = {
     "kill": "host_kill",
     "wipe": "host_kill",
     "rollback": "host_kill",
+    "damage": "host_kill",
+    "misbehave": "misbehaving",
     "pause": "slow_host",
     "copy": "slow_host",
     "cut": "partition",
@@ -29,13 +31,19 @@ def excuses(history: History, intervals: int, agents: Mapping[str, list[int]]) -
     for struck in history.struck:
         blow = struck.blow
         hit = sorted(agent for host in excused_hosts(blow) for agent in agents[host])
-        lines = [(_KIND_NAMES[blow.kind], struck.until + REJOIN_S)]
+        lines = [(_KIND_NAMES.get(blow.kind, blow.kind), struck.until + REJOIN_S)]
         lines += [(f"disk_{blow.kind}", struck.until)] if blow.kind in DISK_LOSSES else []
         for kind, until in lines if hit or blow.kind == "clock" else []:
-            # From the newest record before the blow, which may still have been on its way.
-            first = max((n for n, (_, seen_at) in enumerate(spans) if seen_at < struck.at), default=0)
-            last = max((n for n, (gate_at, _) in enumerate(spans) if gate_at <= until), default=0)
-            yield {"interval": first, "until": max(first, last), "kind": kind, "agents": hit, "at": struck.at}
+            yield _line(spans, kind, hit, struck.at, until)
+
+
+def _line(
+    spans: Sequence[tuple[float, float]], kind: str, agents: list[int], at: float, until: float
+) -> dict[str, Any]:
+    """From the newest record before `at`, which may still have been on its way."""
+    first = max((n for n, (_, seen_at) in enumerate(spans) if seen_at < at), default=0)
+    last = max((n for n, (gate_at, _) in enumerate(spans) if gate_at <= until), default=0)
+    return {"interval": first, "until": max(first, last), "kind": kind, "agents": agents, "at": at}
 
 
 def excused_hosts(blow: Blow) -> tuple[str, ...]:

@@ -19,6 +19,10 @@ class Struck(msgspec.Struct):
     """When its victims were surely hit."""
     until: float
     """When it was undone, and any host that it had killed was running again."""
+    interval: int = 0
+    """The first that had no record when it landed."""
+    damaged: dict[str, list[str]] = {}
+    """By victim, the files that it must report."""
 
 
 class Sighting(msgspec.Struct, frozen=True, array_like=True):
@@ -50,6 +54,8 @@ class History(msgspec.Struct):
     sightings: list[Sighting] = []
     failures: list[str] = []
     """Nodes that died, or logged an exception, by their own fault."""
+    errors: dict[str, list[str]] = {}
+    """By node, what it logged as errors."""
 
     def spans(self, intervals: int) -> list[tuple[float, float]]:
         """For each interval, times between which its gate surely closed and its record was committed."""
@@ -65,6 +71,9 @@ class History(msgspec.Struct):
             (self.timetable.gate_at(n) or (not_yet_at[n - 1] if n else 0.0), seen_at[n + 1])
             for n in range(intervals)
         ]
+
+    def during(self, at: float, until: float) -> list[Struck]:
+        return [one for one in self.struck if one.at <= until and one.until >= at]
 
     def hits(self, name: str, *kinds: str) -> list[Struck]:
         return [one for one in self.struck if name in one.blow.victims and one.blow.kind in kinds]

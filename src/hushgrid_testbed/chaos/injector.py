@@ -4,9 +4,11 @@ Blows overlap, so a node's state is always worked out afresh from all those in f
 """
 
 import math
+import random
 import shlex
 import shutil
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
@@ -18,22 +20,29 @@ from hushgrid.system.addresses import parse_address
 from hushgrid.system.config import load_table
 from hushgrid_etcd.config import MemberConfig
 from hushgrid_etcd.process import PROGRAM_VARIABLE, find_etcd
-from hushgrid_testbed.chaos.conditions import Conditions, write_conditions
+from hushgrid_testbed.chaos.ambush import caught_file
+from hushgrid_testbed.chaos.conditions import Conditions, Moment, write_conditions
 from hushgrid_testbed.chaos.history import Struck
 from hushgrid_testbed.chaos.node import chaos_argv
+from hushgrid_testbed.chaos.rot import damage_disk
+from hushgrid_testbed.chaos.rotation import Rotation
 from hushgrid_testbed.chaos.storms import DISK_LOSSES, LEADER, Blow, of_role
 from hushgrid_testbed.chaos.witness import acts_folder, births, true_time
 from hushgrid_testbed.cluster.launcher import Launcher
 
 _KILLS = ("kill", *DISK_LOSSES)
+_PAUSES = ("pause", "copy", "outage")
 _STOPS_WITHIN_S = 0.1
 
 
 class Injector:
-    def __init__(self, launcher: Launcher) -> None:
+    def __init__(self, launcher: Launcher, next_interval: Callable[[], int]) -> None:
         """Before the launcher starts: it swaps each program for one that obeys its conditions."""
         self.struck: list[Struck] = []
         self._launcher, self._run, self._nodes = launcher, launcher.run, launcher.nodes
+        self._next_interval = next_interval
+        self._rotation = Rotation(launcher.prepared.provisioned)
+        self._ambush: Moment | None = None
         self._in_force: list[Struck] = []
         self._stopped: dict[str, str] = {}
         owners = {parse_address(address)[1]: peer_name(peer) for peer, address in launcher.addresses.items()}
@@ -59,26 +68,45 @@ class Injector:
                     claims.append((report.stat().st_mtime, name))
         return max(claims)[1] if claims else names[0]
 
+    @property
+    def caught(self) -> bool:
+        """A leader is waiting where `aim` asked it to."""
+        return caught_file(self._run).exists()
+
+    def aim(self, outage: Blow) -> None:
+        """The ledger is to stop with the record on its way there, and a leader with it on its way out."""
+        caught_file(self._run).unlink(missing_ok=True)
+        self._ambush = "before_append" if of_role(outage.victims, "ledger") else "after_append"
+        self._enforce()
+
     def strike(self, blow: Blow) -> Struck:
         if LEADER in blow.victims:
             blow = msgspec.structs.replace(blow, victims=(self.leader(),))
-        struck = Struck(blow, true_time(), math.inf, math.inf)
+        struck = Struck(blow, true_time(), math.inf, math.inf, self._next_interval())
         self.struck.append(struck)
         self._in_force.append(struck)
         self._enforce()
+        self._ambush = None  # the next `tend` lets the leader go on
         for name in blow.victims:
-            self._tamper(blow.kind, self._run.disk(name), self._run.root / "copies" / name)
+            self._tamper(struck, name)
         struck.landed_at = true_time()
         return struck
 
     def tend(self, *, undo_all: bool = False) -> None:
         """Undo the blows whose time is up. Call it several times a second."""
-        now = true_time()
-        self._in_force = [s for s in self._in_force if now < s.at + s.blow.lasts_s and not undo_all]
+        for struck in [struck for struck in self._in_force if undo_all or self._over(struck)]:
+            self._in_force.remove(struck)
+            for name in struck.blow.victims if struck.blow.kind == "rotate" else ():
+                self._rotation.revoke_superseded(name, self._next_interval())
         self._enforce()
         for struck in self.struck:
             if struck.until == math.inf and struck not in self._in_force and self._back(struck):
                 struck.until = true_time()
+
+    def _over(self, struck: Struck) -> bool:
+        blow = struck.blow
+        enough_intervals = self._next_interval() >= struck.interval + blow.lasts_intervals
+        return enough_intervals and true_time() >= struck.at + blow.lasts_s
 
     def _back(self, struck: Struck) -> bool:
         killed = of_role(struck.blow.victims, "host") if struck.blow.kind in _KILLS else ()
@@ -91,11 +119,13 @@ class Injector:
             cut=frozenset(path for blow in blows for path in blow.paths()),
             full=frozenset(name for blow in blows if blow.kind == "full" for name in blow.victims),
             jumps_s={name: blow.jump_s for blow in blows if blow.kind == "clock" for name in blow.victims},
+            misdeeds={name: blow.misdeed for blow in blows if blow.misdeed for name in blow.victims},
+            ambush=self._ambush,
         )
         if conditions != self._conditions:
             self._conditions = conditions
             write_conditions(self._run, conditions)
-        stopped = {name: "paused" for b in blows if b.kind in ("pause", "copy") for name in b.victims}
+        stopped = {name: "paused" for b in blows if b.kind in _PAUSES for name in b.victims}
         stopped |= {name: "dead" for blow in blows if blow.kind in _KILLS for name in blow.victims}
         for name, state in self._stopped.items():
             if name not in stopped or (state, stopped[name]) == ("dead", "paused"):
@@ -107,13 +137,21 @@ class Injector:
                 self._nodes.kill(name, hold=True)
         self._stopped = stopped
 
-    def _tamper(self, kind: str, disk: Path, copy: Path) -> None:
+    def _tamper(self, struck: Struck, name: str) -> None:
+        kind = struck.blow.kind
+        disk = self._run.disk(name)
+        copy = self._run.root / "copies" / name
         if kind == "copy" and not copy.exists():
             time.sleep(_STOPS_WITHIN_S)
             try:
                 shutil.copytree(disk, copy)
             except OSError:  # it had not quite stopped. The rollback will be to an empty disk.
                 shutil.rmtree(copy, ignore_errors=True)
+        elif kind == "rotate":
+            self._rotation.renew(name)
+        elif kind == "damage":
+            time.sleep(_STOPS_WITHIN_S)
+            struck.damaged[name] = damage_disk(name, disk, random.Random(f"{struck.blow.seed} {name}"))
         elif kind in DISK_LOSSES:
             time.sleep(_STOPS_WITHIN_S)  # a member's etcd dies a moment after it
             shutil.rmtree(disk, ignore_errors=True)

@@ -8,7 +8,7 @@ import msgspec
 
 from hushgrid.market.bids import Bids
 from hushgrid.protocol.record import Record
-from hushgrid_testbed.chaos import device_rules, ledger_rules
+from hushgrid_testbed.chaos import device_rules, ledger_rules, node_rules
 from hushgrid_testbed.chaos.history import History
 from hushgrid_testbed.chaos.storms import DISK_LOSSES, role_of
 from hushgrid_testbed.chaos.witness import Act
@@ -21,9 +21,12 @@ RULES = {
     "never_early": "no interval had a record before its gate closed",
     "committed_first": "devices acted only on records that were already committed",
     "in_order": "no device acted on an older record after a newer one",
+    "never_late": "no device took a record as fresh once its deadline and period were over",
     "right_setpoints": "every setpoint was the committed one, held, or rightly expired",
     "stale_on_time": "devices with no record marked themselves stale on time",
     "fresh_once_calm": "once the faults stopped, intervals were fresh",
+    "fresh_if_harmless": "no misbehaving home, and no new key, made an interval stale",
+    "damage_reported": "every node that started from a damaged file said so",
     "no_failures": "no node crashed or logged an exception",
 }
 _MOST_KEPT = 20
@@ -62,6 +65,10 @@ def judge(
         "never_backwards": list(ledger_rules.never_backwards(history.sightings)),
         "never_early": list(ledger_rules.never_early(history)),
         "fresh_once_calm": list(ledger_rules.fresh_once_calm(history, intervals, check.feasible_but_stale)),
+        "fresh_if_harmless": list(
+            ledger_rules.fresh_if_harmless(history, intervals, check.feasible_but_stale)
+        ),
+        "damage_reported": list(node_rules.damage_reported(history)),
         "no_failures": history.failures,
     }
     acts: Counter[bool] = Counter()
@@ -72,6 +79,7 @@ def judge(
         for rule, findings in {
             "committed_first": device_rules.committed_first(stamps, records, history),
             "in_order": device_rules.in_order(stamps, lost_at),
+            "never_late": device_rules.never_late(host.acts(), records, history),
             "stale_on_time": device_rules.stale_on_time(stamps, name, history, intervals),
             "right_setpoints": device_rules.right_setpoints(
                 host.acts(), records, host.bids_of, name, history

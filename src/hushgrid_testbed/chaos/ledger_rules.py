@@ -9,6 +9,7 @@ import numpy as np
 
 from hushgrid.protocol.record import Record
 from hushgrid_testbed.chaos.history import History, Sighting
+from hushgrid_testbed.chaos.storms import HARMLESS
 
 RECOVERY_S = 30.0
 """What the cluster may need after a storm. A test's short deadline is not held against it for so long."""
@@ -66,6 +67,17 @@ def fresh_once_calm(history: History, intervals: int, feasible_but_stale: Collec
     for interval in owed_fresh(history, intervals):
         if interval in feasible_but_stale:
             yield f"interval {interval} is stale, though the faults had stopped and it could have cleared"
+
+
+def fresh_if_harmless(history: History, intervals: int, feasible_but_stale: Collection[int]) -> Iterator[str]:
+    """A misbehaving home or a new key costs no interval, unless the deadline leaves no time to cope."""
+    if history.timetable.deadline_s < RECOVERY_S:
+        return
+    spans = history.spans(intervals)
+    for interval in feasible_but_stale:
+        blows = [struck.blow for struck in history.during(*spans[interval])]
+        if blows and all(blow.kind in HARMLESS for blow in blows):
+            yield f"interval {interval} is stale, with no fault but {blows[0]}"
 
 
 class Knowledge:

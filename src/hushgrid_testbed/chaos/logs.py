@@ -1,4 +1,4 @@
-"""What a campaign reads from its nodes' logs: the commits that they report, and their own failures."""
+"""What a campaign reads from its nodes' logs: the commits and errors that they report, and their failures."""
 
 from collections.abc import Iterator, Sequence
 from typing import Any
@@ -28,6 +28,11 @@ def failures(run: RunFolder, names: Sequence[str], deaths: Sequence[Death]) -> I
         for line in _events(run, name):
             if "traceback" in line:
                 yield f"{name} logged {line['traceback'].strip().splitlines()[-1]}"
+
+
+def errors(run: RunFolder, name: str) -> list[str]:
+    lines = (line for line in _events(run, name) if line["level"] == "error")
+    return sorted({f"{line['event']} {line.get('file', '')}".strip() for line in lines})
 
 
 def _events(run: RunFolder, name: str) -> Iterator[dict[str, Any]]:

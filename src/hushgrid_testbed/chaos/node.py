@@ -3,6 +3,7 @@
 The node's code is unchanged, and nothing outside this process is touched:
 - its clock is `time.time` plus an offset;
 - its links are cut by `cuts`, and a ledger member's Raft traffic by `relay`;
+- a host's misdeeds alter what it sends, and a leader waits at the commit for an `ambush`;
 - a host's full disk fails every opening for writing under its folder with ENOSPC. SQLite and etcd keep
   their files open, so theirs is a file size limit of zero, under which every write fails.
 """
@@ -13,12 +14,17 @@ import resource
 import sys
 import threading
 import time
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
 
+from hushgrid.fleet.names import Peer
+from hushgrid.protocol.messages import Message
+from hushgrid.protocol.world import World
 from hushgrid.system.files import Watch
+from hushgrid_testbed.chaos.ambush import lay_ambush
 from hushgrid_testbed.chaos.conditions import conditions_file, read_conditions
 from hushgrid_testbed.chaos.cuts import Cuts
 from hushgrid_testbed.chaos.relay import Relay
@@ -26,6 +32,7 @@ from hushgrid_testbed.chaos.storms import role_of
 from hushgrid_testbed.chaos.witness import Witness, acts_folder, true_time
 from hushgrid_testbed.cluster.meter import children
 from hushgrid_testbed.cluster.run_folder import RunFolder
+from hushgrid_testbed.faults.misdeeds import Misbehaving, Misdeed
 
 _LOOK_EVERY_S = 0.025
 
@@ -74,6 +81,19 @@ class _Obedience:
                 raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), str(path))
 
 
+class _MisbehavingOnCue(Misbehaving):
+    def __init__(self, cue: Callable[[], Misdeed | None], world: World) -> None:
+        super().__init__(world, None)
+        self._cue = cue
+
+    def send(self, peers: Iterable[Peer], message: Message) -> None:
+        self.misdeed = self._cue()
+        if self.misdeed is None:
+            self.world.send(peers, message)
+        else:
+            super().send(peers, message)
+
+
 def _serve_member(name: str, member_file: Path) -> None:
     from hushgrid.system.config import load_table
     from hushgrid.system.logs import log_to_stderr
@@ -93,7 +113,10 @@ def main(root: str, name: str, *member_file: str) -> None:
     else:
         from hushgrid_testbed.cluster import node
 
-        node.main(root, name, partial(Witness, acts_folder(run, name)))
+        if role_of(name) == "coordinator":
+            lay_ambush(run, lambda: obedience.conditions)
+        misbehaving = partial(_MisbehavingOnCue, lambda: obedience.conditions.misdeeds.get(name))
+        node.main(root, name, partial(Witness, acts_folder(run, name)), misbehaving)
 
 
 if __name__ == "__main__":

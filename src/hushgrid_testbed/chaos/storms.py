@@ -11,20 +11,27 @@ from typing import Literal, get_args
 
 import msgspec
 
+from hushgrid_testbed.faults.misdeeds import Misdeed
+
 Kind = Literal["kill", "pause", "cut", "wipe", "rollback", "full", "clock"]
 KINDS: tuple[Kind, ...] = get_args(Kind)
-DISK_LOSSES = ("wipe", "rollback")
+AimedKind = Literal["damage", "outage", "misbehave", "rotate"]
+"""Each needs a certain file, moment or node. `aimed` draws them."""
+AIMED_KINDS: tuple[AimedKind, ...] = get_args(AimedKind)
+DISK_LOSSES = ("wipe", "rollback", "damage")
+HARMLESS = ("misbehave", "rotate")
+"""Alone, these may cost no interval."""
 LEADER = "leader"
 """Stands for whichever coordinator leads when the blow lands."""
 
 _BLOWS_A_STORM = (4, 7)
-_STARTS_WITHIN_S = 5.0
-_LASTS_S = (0.2, 1.0, 3.0, 6.0, 11.0)  # either side of a host's silence, a lease, and a link's silence
+STARTS_WITHIN_S = 5.0
+LASTS_S = (0.2, 1.0, 3.0, 6.0, 11.0)  # either side of a host's silence, a lease, and a link's silence
 _JUMPS_S = (-86_400.0, -3600.0, -30.0, -5.0, 5.0, 30.0, 3600.0, 86_400.0)
 
 
 class Blow(msgspec.Struct, frozen=True, omit_defaults=True):
-    kind: Kind | Literal["copy"]
+    kind: Kind | AimedKind | Literal["copy"]
     """A copy pauses its victims while their disks are saved for a later rollback."""
     victims: tuple[str, ...]
     after_s: float = 0.0
@@ -35,6 +42,11 @@ class Blow(msgspec.Struct, frozen=True, omit_defaults=True):
     way: Literal["both", "out", "in"] = "both"
     """Which of the victims' packets a cut loses."""
     jump_s: float = 0.0
+    lasts_intervals: int = 0
+    """It is not undone until the ledger has so many more records, or else it could be waited out."""
+    misdeed: Misdeed | None = None
+    seed: int = 0
+    """Chooses the files and bytes to damage."""
 
     def paths(self) -> set[tuple[str, str]]:
         """The senders and receivers that a cut parts."""
@@ -45,7 +57,8 @@ class Blow(msgspec.Struct, frozen=True, omit_defaults=True):
         arrow = {"both": "<->", "out": "->", "in": "<-"}[self.way]
         other_side = f" {arrow} {_named(self.peers)}" if self.peers else ""
         jump = f" by {self.jump_s:+g} s" if self.jump_s else ""
-        return f"{self.kind} {_named(self.victims)}{other_side}{jump} for {self.lasts_s:.1f} s"
+        length = f"{self.lasts_intervals} intervals" if self.lasts_intervals else f"{self.lasts_s:.1f} s"
+        return f"{self.misdeed or self.kind} {_named(self.victims)}{other_side}{jump} for {length}"
 
 
 def role_of(name: str) -> str:
@@ -86,11 +99,11 @@ def _storm(draw: random.Random, names: Sequence[str], deck: Iterator[tuple[Kind,
         victims = _victims(draw, of_role(names, role), kind)
         if role == "ledger" and kind in DISK_LOSSES:
             victims = spoilable
-        blow = Blow(kind, victims, draw.uniform(0.1, _STARTS_WITHIN_S), draw.choice(_LASTS_S))
+        blow = Blow(kind, victims, draw.uniform(0.1, STARTS_WITHIN_S), draw.choice(LASTS_S))
         if kind == "cut":
             blow = _cut(draw, names, blow)
         elif kind == "clock":
-            blow = msgspec.structs.replace(blow, jump_s=draw.choice(_JUMPS_S), lasts_s=max(_LASTS_S))
+            blow = msgspec.structs.replace(blow, jump_s=draw.choice(_JUMPS_S), lasts_s=max(LASTS_S))
         blows.append(blow)
     return blows
 

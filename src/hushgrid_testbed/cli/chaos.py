@@ -1,6 +1,7 @@
 """`hushgrid chaos`: a seeded fault campaign against real processes. Exits 1 if a promise is broken."""
 
 import argparse
+import dataclasses
 import itertools
 import statistics
 import sys
@@ -11,19 +12,21 @@ from pathlib import Path
 import msgspec
 
 from hushgrid.system.errors import BadInput
+from hushgrid_testbed.chaos.aimed import with_aimed_blows
 from hushgrid_testbed.chaos.campaign import Campaign
 from hushgrid_testbed.chaos.judge import RULES, Report
-from hushgrid_testbed.chaos.storms import KINDS, draw_storms
+from hushgrid_testbed.chaos.storms import AIMED_KINDS, KINDS, Blow, draw_storms
 from hushgrid_testbed.cli.run import parse_tuning
 from hushgrid_testbed.cluster.folders import new_folder
 from hushgrid_testbed.cluster.launcher import RunFailed
 from hushgrid_testbed.cluster.prepare import Options
 from hushgrid_testbed.cluster.progress import say
-from hushgrid_testbed.faults.injection import Faults
-from hushgrid_testbed.scenario.generate import Recipe, generate
+from hushgrid_testbed.scenario.generate import STANDARD_FAULTS, Recipe, generate
+from hushgrid_testbed.scenario.placement import place_agents, with_a_host_of_homes
 from hushgrid_testbed.scenario.scenario import load_scenario
 
 _FINDINGS_SHOWN = 5
+_ALL_KINDS = (*KINDS, *AIMED_KINDS)
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -32,7 +35,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--out", type=Path, required=True, help="a new folder for the scenario, the run and the report")
     add("--seed", type=int, default=0, help="draws the faults; default %(default)s")
     add("--storms", type=int, metavar="N", help="by default, until the scenario ends")
-    add("--kinds", nargs="+", choices=KINDS, default=KINDS, help="by default all")
+    add("--kinds", nargs="+", choices=_ALL_KINDS, default=_ALL_KINDS, help="by default all")
     add("--homes", type=int, default=2000, help="without a SCENARIO; default %(default)s")
     add("--intervals", type=int, default=200, help="without a SCENARIO; default %(default)s")
     add("--hosts", type=int, metavar="H", help="by default 12 to 32, to suit the fleet and the machine")
@@ -52,14 +55,16 @@ def main(arguments: argparse.Namespace) -> int:
         raise BadInput("--storms can't be negative")
     with new_folder(out):
         scenario = load_scenario(arguments.scenario or _make_scenario(arguments))
+        if "misbehave" in arguments.kinds and scenario.host is None:
+            host = with_a_host_of_homes(scenario.generator, place_agents(scenario, options.hosts))
+            scenario = dataclasses.replace(scenario, host=host)
         campaign = Campaign(scenario, out / "run", options, say)
     try:
         with campaign:
             for link in campaign.launcher.prepared.console_links:
                 say(f"Console: {link}")
             campaign.start()
-            storms = draw_storms(arguments.seed, campaign.names, arguments.kinds)
-            campaign.weather(itertools.islice(storms, arguments.storms))
+            campaign.weather(_storms(arguments, campaign))
             report = campaign.finish()
     except RunFailed as error:
         print(f"hushgrid chaos: seed {arguments.seed}: {error}", file=sys.stderr)
@@ -70,10 +75,19 @@ def main(arguments: argparse.Namespace) -> int:
     return 0 if report.ok else 1
 
 
+def _storms(arguments: argparse.Namespace, campaign: Campaign) -> Iterator[list[Blow]]:
+    plain_kinds = [kind for kind in arguments.kinds if kind in KINDS]
+    plain = draw_storms(arguments.seed, campaign.names, plain_kinds) if plain_kinds else itertools.repeat([])
+    storms = itertools.islice(plain, arguments.storms)
+    return with_aimed_blows(storms, arguments.seed, campaign.names, arguments.kinds, campaign.home_hosts)
+
+
 def _make_scenario(arguments: argparse.Namespace) -> Path:
     folder: Path = arguments.out / "scenario"
     folder.mkdir()
-    faults = Faults(seed=arguments.seed, agent_churn=0.02, loss=0.01, duplicate=0.01, reorder=0.01)
+    faults = msgspec.structs.replace(
+        STANDARD_FAULTS, seed=arguments.seed, control_duplicate=0.01, late=0.001, slow_hosts=0
+    )
     generate(
         folder, Recipe(arguments.homes, intervals=arguments.intervals, seed=arguments.seed, faults=faults)
     )

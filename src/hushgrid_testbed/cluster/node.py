@@ -20,13 +20,14 @@ from hushgrid_testbed.faults.injection import FaultyCoordinator, FaultyHost
 from hushgrid_testbed.transcripts.recorder import LogWriter, Recorder
 
 Watched = Callable[[Equipment], Equipment]
+Altered = Callable[[World], World]
 
 
 def node_argv(run: RunFolder, name: str) -> list[str]:
     return [sys.executable, "-P", "-m", "hushgrid_testbed.cluster.node", str(run.root.absolute()), name]
 
 
-def _serve_host(run: RunFolder, name: str, watched: Watched) -> None:
+def _serve_host(run: RunFolder, name: str, watched: Watched, altered: Altered) -> None:
     from hushgrid.services.host.config import HostConfig
     from hushgrid.services.host.journal import FileJournal
     from hushgrid.services.host.service import serve
@@ -45,7 +46,9 @@ def _serve_host(run: RunFolder, name: str, watched: Watched) -> None:
         note_start(run.starts(number), config.data_dir)
         return node
 
-    serve(config, lambda world, member: _recorded(run, name, world, lambda seen: build(seen, member)))
+    serve(
+        config, lambda world, member: _recorded(run, name, world, lambda seen: build(altered(seen), member))
+    )
 
 
 def _serve_coordinator(run: RunFolder, name: str) -> None:
@@ -74,8 +77,15 @@ def _await_release(run: RunFolder, name: str) -> None:
         time.sleep(0.05)
 
 
-def main(root: str, name: str, watched: Watched = lambda equipment: equipment) -> None:
-    serve = partial(_serve_host, watched=watched) if parse_peer(name).role == "host" else _serve_coordinator
+def main(
+    root: str,
+    name: str,
+    watched: Watched = lambda equipment: equipment,
+    altered: Altered = lambda world: world,
+) -> None:
+    """`watched` and `altered` go around a host's equipment and its world."""
+    serve_host = partial(_serve_host, watched=watched, altered=altered)
+    serve = serve_host if parse_peer(name).role == "host" else _serve_coordinator
     try:
         serve(RunFolder(Path(root)), name)
     except BadInput as error:

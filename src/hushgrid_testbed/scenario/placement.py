@@ -47,6 +47,15 @@ def spread(generator: Flags, hosts: int, ratio: float = 1.0) -> Index:
     return host
 
 
+def with_a_host_of_homes(generator: Flags, host: Index) -> Index:
+    """The same, but with the last host's generators dealt to the others, if there are any."""
+    last = int(host.max())
+    moved = np.flatnonzero(generator & (host == last))
+    host = host.copy()
+    host[moved] = np.arange(len(moved)) % max(1, last)
+    return host
+
+
 def _sizes(agents: int, hosts: int, ratio: float) -> Index:
     """At least one agent each."""
     shares = np.geomspace(1, ratio, hosts)

@@ -99,6 +99,9 @@ class Network:
         for link in [link for link in self._links.values() if process in link.ends]:
             self._break(link, _LINK_TIMEOUT_S if silently else 0.002)
 
+    def reset(self, host: Peer, coordinator: Peer, redial_after_s: float) -> None:
+        self._break(self._links[host, coordinator], 0.002, redial_after_s)
+
     def _carry(self, link: _Link, source: "Process", frame: bytes) -> None:
         target = link.ends[link.ends[0] is source]
         due = max(self.now + self.draw.uniform(0.0002, 0.001), link.free_at.get(source.peer, 0.0) + 1e-9)
@@ -117,14 +120,14 @@ class Network:
         if link.up and link.held.get(source) is held:
             self._break(link, 0.0)
 
-    def _break(self, link: _Link, noticed_after_s: float) -> None:
+    def _break(self, link: _Link, noticed_after_s: float, redial_after_s: float = 0.01) -> None:
         first, second = link.ends
         link.up = False
         del self._links[first.peer, second.peer]
         if second.peer.role == "coordinator":
             for end, far in ((first, second), (second, first)):
                 self.after(noticed_after_s, partial(end.deliver, partial(end.unlink, far.peer, link)))
-            self.after(noticed_after_s + 0.01, partial(self.dial, first, second.peer))
+            self.after(noticed_after_s + redial_after_s, partial(self.dial, first, second.peer))
 
 
 def _key(source: Peer, target: Peer) -> tuple[Peer, Peer]:

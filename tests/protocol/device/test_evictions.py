@@ -72,10 +72,10 @@ def test_a_stall_between_two_frames_of_masked_inputs_stops_the_rest() -> None:
         if (peer, name) == (HOST, "sending Shares"):
             frames.append(name)
             if len(frames) == 1:
-                host.cluster.network.now += STALL_S
+                host.cluster.network.processes[HOST].pause(STALL_S)
 
     host.cluster.on_moment = stall_at_the_first_frame
-    host.play_until(lambda: frames)
+    host.play_until(lambda: len(frames) > 1 or host.all(m.Recheck))
     assert len(frames) == 1
     assert host.all(m.Recheck)
 

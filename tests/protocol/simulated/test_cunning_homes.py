@@ -9,8 +9,9 @@ from hushgrid.fleet.names import Peer
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
-from hushgrid_testbed.faults.injection import Faults
+from hushgrid_testbed.faults.injection import Faults, Relay
 from hushgrid_testbed.simulator.machines import EPOCH
+from hushgrid_testbed.transcripts.decoding import graph_of
 from tests.findings.simulated import health, once_at, outcomes, play_until, sending_through, steady
 from tests.protocol.simulated.support import cluster_for
 
@@ -155,3 +156,24 @@ def test_a_slow_clock_and_a_late_commit(clock_s):
     got = Setpoints.from_bytes(cluster.disks[host].read("setpoints", 1))
     age_s = np.nanmax(got.acted_at) - clock_s - cluster.ledger.records[1].gate_closed_at
     assert age_s > 40 and (got.stale_for > 0).all(), age_s
+
+
+def test_two_homes_cannot_frame_a_third():
+    cluster = cluster_for(steady(20, 1), 21)
+    graph = graph_of(cluster.setup.fleet, ())
+    victim = Peer("host", 7)
+    liars = sorted(set(graph.src[graph.dst == victim.number].tolist()) - {0})[:2]
+
+    class Spoiling(Relay):
+        def send(self, peers, message):
+            if peers == [victim] and isinstance(message, m.Shares) and message.phase == "secret":
+                message = replace(message, totals=m.pack(m.view(message.totals, np.int64) + (1 << 40)))
+            super().send(peers, message)
+
+    def wrap(peer, world, build):
+        return build(Spoiling(world) if peer.role == "host" and peer.number in liars else world)
+
+    cluster = cluster_for(steady(20, 1), 21, wrap=wrap)
+    cluster.run(200)
+    assert outcomes(cluster) == [("fresh", set())]
+    assert {host.host for host in health(cluster).hosts if host.complaint} == {victim.number, *liars}

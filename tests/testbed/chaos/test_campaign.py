@@ -4,7 +4,8 @@ import itertools
 import json
 from pathlib import Path
 
-from hushgrid_testbed.chaos.storms import DISK_LOSSES, KINDS, draw_storms, of_role, role_of
+from hushgrid_testbed.chaos.aimed import with_aimed_blows
+from hushgrid_testbed.chaos.storms import AIMED_KINDS, DISK_LOSSES, KINDS, draw_storms, of_role, role_of
 from tests.testbed.cluster.runs import assert_checks_clean, hushgrid
 
 _NAMES = [
@@ -14,11 +15,24 @@ _NAMES = [
 
 def test_a_short_campaign_keeps_every_promise(tmp_path: Path) -> None:
     flags = "--seed", 1, "--storms", 3, "--homes", 300, "--hosts", 6, "--intervals", 100
-    done = hushgrid("chaos", "--out", tmp_path, *flags)
+    done = hushgrid("chaos", "--out", tmp_path, *flags, "--kinds", *KINDS)
     assert done.returncode == 0, done.stdout + done.stderr
     report = json.loads((tmp_path / "report.json").read_text())
     assert report["blows"] and report["acts"] and report["owed_fresh"] and report["sightings"]["ledger"]
     assert_checks_clean(tmp_path / "scenario", tmp_path / "run")
+
+
+def test_aimed_blows_join_a_seeds_own_and_spare_two_ledger_disks_and_all_generators() -> None:
+    for seed in range(50):
+        plain = list(itertools.islice(draw_storms(seed, _NAMES), 4))
+        storms = list(with_aimed_blows(plain, seed, _NAMES, AIMED_KINDS, ["host-3", "host-4"]))
+        for own, storm in zip(plain, storms[::2], strict=True):
+            assert [blow for blow in storm if blow in own] == own
+            spoiled = [name for blow in storm if blow.kind in DISK_LOSSES for name in blow.victims]
+            assert len(set(of_role(spoiled, "ledger"))) <= 1
+        blows = [blow for storm in storms for blow in storm]
+        assert {blow.kind for blow in blows} >= set(AIMED_KINDS)
+        assert {blow.victims for blow in blows if blow.misdeed} in ({("host-3",)}, {("host-4",)})
 
 
 def test_a_seed_always_draws_the_same_storms_and_another_draws_others() -> None:

@@ -6,6 +6,7 @@ One home has one load, which draws 2 kW at a price of 0 and nothing at 100. Gate
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 
 import msgspec
 import numpy as np
@@ -16,15 +17,16 @@ from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.record import Record
 from hushgrid_testbed.chaos.excuses import excused_hosts
-from hushgrid_testbed.chaos.history import Calm, History, Sighting
+from hushgrid_testbed.chaos.history import Calm, History, Sighting, Struck
 from hushgrid_testbed.chaos.judge import RULES, HostHistory, judge
-from hushgrid_testbed.chaos.storms import Blow
+from hushgrid_testbed.chaos.storms import LEADER, Blow
 from hushgrid_testbed.chaos.witness import Act
 from hushgrid_testbed.check.verdict import Finding, Verdict
 
 _ZERO = np.zeros(1, np.int32)
 _BIDS = Bids(("load",), _ZERO, _ZERO, *(np.array([value]) for value in (2.0, 0.0, 0.0, 100.0)))
 _LAST = 15
+_DAMAGE = Blow("damage", ("host-0",))
 
 
 @dataclass
@@ -68,6 +70,9 @@ def right() -> Case:
     for at, interval in ((1001, 0), (2000, 0), (2490, 14), (2501, _LAST)):
         case.see(at, records[interval])
         case.see(at + 1, records[interval], "api")
+    history.struck.append(Struck(Blow("kill", ("coordinator-0",)), 1050.0, 1050.0, 2480.0))
+    history.struck.append(Struck(_DAMAGE, 2600.0, 2600.0, 2601.0, damaged={"host-0": ["record/1"]}))
+    history.errors["host-0"] = ["the journal's record/1 does not match its checksum"]
     case.act(1002, 0, records[0], 1.0)
     for n in range(1, _LAST):
         case.act(1062 + 100 * n, n, None, *((1.0, "held") if n <= 12 else (0.0, "expired")))
@@ -85,6 +90,16 @@ def _acts_on_an_old_record(case: Case) -> None:
     case.act(2503, 0, case.records[0], 1.0)
 
 
+def _acts_on_a_late_record(case: Case) -> None:
+    case.act(2562, _LAST, None, 0.0, "expired")
+    case.acts[-1] = case.acts[_LAST]
+    case.act(2602, _LAST, case.records[_LAST], 1.0)
+
+
+def _only_fault_is(blow: Blow, case: Case) -> None:
+    case.history.struck[0].blow = blow
+
+
 _SPOILERS: dict[str, tuple[str, Callable[[Case], object]]] = {
     "check fails": ("check", lambda c: c.checked(findings=[Finding(1, 0, "out of balance")])),
     "a fork": ("only_committed", lambda c: c.see(1500, c.other(0))),
@@ -99,6 +114,7 @@ _SPOILERS: dict[str, tuple[str, Callable[[Case], object]]] = {
     "acts on an uncommitted record": ("committed_first", lambda c: c.act(1002, 0, c.other(0), 1.0)),
     "acts before the commit": ("committed_first", _read_misses_what_was_acted_on),
     "acts on an old record": ("in_order", _acts_on_an_old_record),
+    "takes a late record as fresh": ("never_late", _acts_on_a_late_record),
     "a wrong setpoint": ("right_setpoints", lambda c: c.act(2502, _LAST, c.records[_LAST], 1.001)),
     "fresh with no record": ("right_setpoints", lambda c: c.act(1162, 1, None, 1.0)),
     "does not hold": ("right_setpoints", lambda c: c.act(1162, 1, None, 1.5, "held")),
@@ -108,6 +124,13 @@ _SPOILERS: dict[str, tuple[str, Callable[[Case], object]]] = {
     "never marks itself stale": ("stale_on_time", lambda c: c.acts.pop(5)),
     "gives up early": ("stale_on_time", lambda c: c.act(1110, 1, None, 1.0, "held")),
     "stale in a calm": ("fresh_once_calm", lambda c: c.checked(feasible_but_stale=[_LAST])),
+    "a home makes it stale": ("fresh_if_harmless", partial(_only_fault_is, Blow("misbehave", ("host-1",)))),
+    "a key makes it stale": ("fresh_if_harmless", partial(_only_fault_is, Blow("rotate", (LEADER,)))),
+    "damage goes unreported": ("damage_reported", lambda c: c.history.errors.clear()),
+    "another file is reported": (
+        "damage_reported",
+        lambda c: c.history.errors.update({"host-0": ["record/15"]}),
+    ),
     "a crash": ("no_failures", lambda c: c.history.failures.append("host-0 exited with status 1")),
 }
 

@@ -1,7 +1,7 @@
 """Who has spoiled a pass of this interval, and is kept out of its later ones. Each interval starts afresh.
 
-With one liar, an honest host can be in dispute only with that liar. So a single dispute costs the link
-between the two, and nobody's place. A host in dispute with two others is left out.
+A dispute is one word against another, so it costs the link between the two, and nobody's place. A host is
+left out once it is in dispute with as many as most of those that it sends to, so a few liars can't frame it.
 """
 
 from collections import defaultdict
@@ -13,6 +13,7 @@ from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.wiring import Graph
 from hushgrid.market.units import Flags
 from hushgrid.protocol.coordinator.health import Complaint
+from hushgrid.protocol.coordinator.neighbourhood import receivers_of
 
 
 class Offenders:
@@ -45,7 +46,7 @@ class Offenders:
         for one, other in links | {link[::-1] for link in links}:
             self._disputes[one].add(other)
         for party, others in self._disputes.items():
-            if party in others or len(others) > 1:
+            if party in others or len(others) > max(1, len(receivers_of(graph, party)) // 2):
                 self._ban(party)
         for party, others in self._disputes.items():
             if not others <= self.banned:

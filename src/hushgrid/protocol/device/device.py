@@ -158,7 +158,7 @@ class Device:
             self._exact_roll = b""
         self._passes = [*earlier, announce]
         wiring = self._wiring(fleet, tuple(announce.off_roster) if announce.backups else ())
-        self.current = DevicePass(self._context, leader, self._passes, fleet, wiring, self._links)
+        self.current = DevicePass(self._context, leader, announce, fleet, wiring, self._links)
         self.lose(self._down)
         for host, frame in self._early.take(announce.pass_id):
             with suppress(Rejected, m.Malformed):  # as good as lost

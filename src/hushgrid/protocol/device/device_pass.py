@@ -28,7 +28,7 @@ from hushgrid.market.ladder import Ladder
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.device.early_frames import EarlyFrames
-from hushgrid.protocol.device.jobs import FreezeBids, NotePasses
+from hushgrid.protocol.device.jobs import FreezeBids, NotePass
 from hushgrid.protocol.device.leader_link import LeaderLink
 from hushgrid.protocol.device.neighbours import LinkHistory, Neighbours
 from hushgrid.protocol.device.open_phase import FIRST_OPEN_ROUND, OpenPhase, check_roll_call
@@ -52,22 +52,21 @@ class DevicePass:
         self,
         context: Context,
         leader: Peer,
-        passes: list[m.Announce],
+        announce: m.Announce,
         fleet: Fleet,
         wiring: Wiring,
         links: LinkHistory,
     ) -> None:
-        """`passes` are all that the host has joined in this interval, ending with this one."""
         self.phase = Phases(DEVICE_MOVES)
         self.leader = leader
-        self.announce = announce = passes[-1]
+        self.announce = announce
         self.wiring = wiring
         self.alive = np.ones(len(wiring.agents), np.bool_)
         self._context = context
         self._fleet = fleet
         self._columns = Columns.of(len(announce.probes), announce.fanout, fleet.agents)
         self._frozen = context.save(FreezeBids(announce.interval, wiring.agents))
-        self._noted = context.save(NotePasses(passes))
+        self._noted = context.save(NotePass(announce, wiring.agents))
         outweighed_by = int(fleet.host_sizes.max()) - len(wiring.agents)
         self._neighbours = Neighbours(
             context, wiring, announce, links, timeouts.step_s(outweighed_by, self._columns.open)

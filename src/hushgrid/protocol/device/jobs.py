@@ -46,10 +46,11 @@ class FreezeBids(Job[FrozenBids]):
 
 
 @dataclass(eq=False)
-class NotePasses(Job[None]):
-    """Put the frozen bids on disk, and the announcements of all their passes so far."""
+class NotePass(Job[None]):
+    """Put the frozen bids on disk, and the announcement of a pass that they go into."""
 
-    passes: list[Announce]
+    announce: Announce
+    agents: Index
 
 
 # To do.

@@ -8,7 +8,7 @@ from hushgrid.market.units import Index
 
 
 class Equipment(Protocol):
-    """Both calls come from the host's worker thread, one at a time, and should return quickly."""
+    """Calls come one at a time, and should return quickly. A read of the bids that hangs is abandoned."""
 
     def bids(self, interval: int, agents: Index) -> Bids:
         """The agents' bids as they stand at this interval's gate closure."""

@@ -69,8 +69,8 @@ class Host(Driver):
         match job:
             case jobs.FreezeBids(interval, agents):
                 return self._store.freeze(interval, agents)
-            case jobs.NotePasses(passes):
-                return self._store.note(passes)
+            case jobs.NotePass(announce, agents):
+                return self._store.note(announce, agents)
             case jobs.FollowRecord():
                 return self._store.follow(job)
             case jobs.Hold(interval, agents):

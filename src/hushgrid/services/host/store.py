@@ -4,6 +4,7 @@ After construction every method runs on the worker thread, in the order submitte
 - Bids and the note of a pass are on disk before the host answers that pass's roll call.
 - A device follows a record only if the journal shows that its saved bid went into the record's pass.
   A participant that can't show it gets no setpoint: any would contradict the record.
+- An agent that was retired before that pass gets none either, although its bid may have been frozen.
 - The record is saved before the equipment moves, so a restart never falls back to an older setpoint.
 - A record's age is judged at the last moment. One that is too old is never fresh: its devices hold.
 - A full disk keeps a host out of new passes, but not from acting on one it was part of.
@@ -13,6 +14,7 @@ After construction every method runs on the worker thread, in the order submitte
 import logging
 from collections import deque
 from dataclasses import dataclass, replace
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -59,6 +61,12 @@ class Frozen:
         return cls(interval, bids, bids.select(~np.isin(bids.agent, unsound)), unsound)
 
 
+class NotedPass(NamedTuple):
+    announce: Announce
+    retired: list[int]
+    """Agents whose bids are frozen, but which are no longer in this pass's directory."""
+
+
 class Store:
     def __init__(
         self,
@@ -95,21 +103,26 @@ class Store:
 
     def recover(self) -> Recovered:
         self._last = self._unfinished = None
-        for interval in self._journal.intervals("setpoints")[-self._expire_after - 1 :]:
-            if (data := self._load("setpoints", interval)) is not None:
-                self._last = Setpoints.from_bytes(data).remembering(self._last)
         head = self._newest_record()
+        saved = sorted({*self._journal.intervals("record"), *self._journal.intervals("setpoints")})
+        for interval in saved[-self._expire_after - 1 :]:
+            record = self._saved_record(interval)
+            if (data := self._load("setpoints", interval)) is not None:
+                self._remember(record, Setpoints.from_bytes(data))
+            else:
+                self._remember(record, None)
         if head and (self._last is None or self._last.interval < head[0].interval):
             record = head[0]
             if frozen := self._saved_bids(record.interval):
                 self._unfinished = self._dispatch(frozen.sound, record, in_time=True)
-                self._last = self._unfinished.remembering(self._last)
+                self._remember(record, self._unfinished)
                 head = self._newest_record(before=record.interval)  # so that it is sent again
         self._followed = _NOBODY
         if head and self._last and self._last.hash == head[0].hash:
             self._followed = self._last.agent[(self._last.stale_for == 0) & ~np.isnan(self._last.acted_at)]
-        passes = [self._passes(interval) for interval in self._journal.intervals("passes")[-1:]]
-        return Recovered(head[1] if head else None, passes[0] if passes else [])
+        newest = self._journal.intervals("passes")[-1:]
+        passes = [noted.announce for interval in newest for noted in self._passes(interval)]
+        return Recovered(head[1] if head else None, passes)
 
     def freeze(self, interval: int, agents: Index) -> FrozenBids:
         frozen = self._saved_bids(interval)
@@ -121,14 +134,19 @@ class Store:
         enrolled = np.isin(frozen.sound.agent, agents)
         return FrozenBids(frozen.sound if enrolled.all() else frozen.sound.select(enrolled), frozen.unsound)
 
-    def note(self, passes: list[Announce]) -> None:
-        interval = passes[-1].interval
+    def note(self, announce: Announce, agents: Index) -> None:
+        interval = announce.interval
         self._flush()
         if self._frozen is None or self._frozen.interval != interval:
             raise OSError("the bids could not be read")
-        if not self._passes(interval):
+        earlier = self._passes(interval)
+        if not earlier:
             self._journal.save("bids", interval, self._frozen.whole.to_bytes())
-        self._journal.save("passes", interval, msgspec.msgpack.encode(passes))
+        bidders = self._frozen.whole.agent
+        retired = np.unique(bidders[~np.isin(bidders, agents)]).tolist()
+        self._journal.save(
+            "passes", interval, msgspec.msgpack.encode([*earlier, NotedPass(announce, retired)])
+        )
 
     def follow(self, job: FollowRecord) -> None:
         record, entry = job.record, msgspec.msgpack.encode(job.signed)
@@ -145,7 +163,7 @@ class Store:
                 self._save("record", record.interval, entry)
 
     def hold(self, interval: int, agents: Index) -> None:
-        bids = self._read_bids(interval, agents).sound
+        bids = self._limits_of(self._bids_now(interval, agents))
         schedule = Schedule(interval, None, self._last.price if self._last else None)
         held = dispatch(bids, schedule, agents, self._last, self._limits, self._expire_after)
         self._equipment.act(replace(held, acted_at=np.full(len(held.agent), self._senses.wall())))
@@ -172,9 +190,10 @@ class Store:
 
     def _apply(self, job: FollowRecord) -> None:
         record = job.record
-        bids = self._bids_for(job)
-        if bids is None:
-            return
+        frozen = self._saved_bids(record.interval)
+        if frozen is None and not job.newest:
+            return self._remember(record, None)
+        bids = self._limits_of(frozen or self._bids_now(record.interval, job.agents))
         unfinished = self._unfinished is not None and self._unfinished.hash == record.hash
         setpoints = self._dispatch(bids, record, in_time=True)
         acted_at = self._senses.wall()
@@ -191,33 +210,50 @@ class Store:
                 if not late and self._joined(record):
                     self._followed = job.agents[~np.isin(job.agents, job.down)]
         finally:
-            self._last, self._unfinished = setpoints.remembering(self._last), None
+            self._remember(record, setpoints)
+            self._unfinished = None
             self._save("setpoints", record.interval, setpoints.to_bytes())
 
-    def _bids_for(self, job: FollowRecord) -> Bids | None:
-        """The bids from which a record's setpoints are worked out. None if nothing needs any."""
-        record = job.record
-        if frozen := self._saved_bids(record.interval):
-            return frozen.sound
-        if job.newest:
-            return self._read_bids(record.interval, job.agents).sound
-        return None
+    def _remember(self, record: Record | None, setpoints: Setpoints | None) -> None:
+        """A participant may have acted on a fresh record, so it must never go back to what it held before."""
+        if record and record.status == "fresh" and self._last:
+            self._last = self._last.select(np.isin(self._last.agent, record.left_out))
+        if setpoints:
+            self._last = setpoints.remembering(self._last)
 
     def _dispatch(self, bids: Bids, record: Record, in_time: bool) -> Setpoints:
         schedule = Schedule(record.interval, record.hash, record.price)
         if record.price_lo is not None and record.price_hi is not None:
-            if not self._joined(record):
+            joined = self._joined(record)
+            if joined is None:
                 bids = bids.select(np.isin(bids.agent, record.left_out))
-            elif in_time:
+            elif joined.retired:
+                bids = bids.select(~np.isin(bids.agent, joined.retired))
+            if joined and in_time:
                 schedule = replace(
                     schedule, prices=(record.price_lo, record.price_hi), fill=record.fill or 0.0
                 )
         return dispatch(bids, schedule, record.left_out, self._last, self._limits, self._expire_after)
 
-    def _joined(self, record: Record) -> bool:
-        """Whether the journal holds the bids that went into the record's pass."""
-        noted = any(announce.pass_id == record.pass_id for announce in self._passes(record.interval))
-        return noted and self._saved_bids(record.interval) is not None
+    def _joined(self, record: Record) -> NotedPass | None:
+        """The record's pass, if the journal holds it and the bids that went into it."""
+        noted = (noted for noted in self._passes(record.interval) if noted.announce.pass_id == record.pass_id)
+        return next(noted, None) if self._saved_bids(record.interval) else None
+
+    def _limits_of(self, frozen: Frozen) -> Bids:
+        """The sound bids. A device with no sound bid has no known limits, but is still told what to hold."""
+        if self._last is None or not len(frozen.unsound):
+            return frozen.sound
+        held = self._last.select(np.isin(self._last.agent, frozen.unsound))
+        return frozen.sound.joined(Bids.unlimited(held.names, held.agent, held.device))
+
+    def _bids_now(self, interval: int, agents: Index) -> Frozen:
+        """For holding, which must go on even if the equipment can't say what its limits are."""
+        try:
+            return self._read_bids(interval, agents)
+        except OSError as error:
+            log.error("the bids can't be read, so setpoints are held without limits: %s", error)
+            return Frozen(interval, Bids.from_rows([]), Bids.from_rows([]), agents)
 
     def _read_bids(self, interval: int, agents: Index) -> Frozen:
         """A bid beyond its rating is made nonsense, so that it stays refused if the rating changes."""
@@ -233,20 +269,29 @@ class Store:
         data = self._load("bids", interval)
         return None if data is None else Frozen.of(interval, Bids.from_bytes(data))
 
-    def _passes(self, interval: int) -> list[Announce]:
+    def _passes(self, interval: int) -> list[NotedPass]:
         data = self._load("passes", interval)
-        return [] if data is None else msgspec.msgpack.decode(data, type=list[Announce])
+        return [] if data is None else msgspec.msgpack.decode(data, type=list[NotedPass])
 
     def _newest_record(self, before: float = np.inf) -> tuple[Record, SignedRecord] | None:
-        """The newest that is signed by a key which the directory vouches for."""
-        for interval in reversed(self._journal.intervals("record")):
-            if interval < before and (entry := self._load("record", interval)) is not None:
-                try:
-                    signed = msgspec.msgpack.decode(entry, type=SignedRecord)
-                    return open_record(signed, self._membership), signed
-                except (Rejected, msgspec.DecodeError) as error:
-                    self._set_aside("record", interval, f"record/{interval} is not genuine ({error})")
-        return None
+        older = (interval for interval in reversed(self._journal.intervals("record")) if interval < before)
+        return next(filter(None, map(self._genuine_record, older)), None)
+
+    def _saved_record(self, interval: int) -> Record | None:
+        genuine = self._genuine_record(interval)
+        return genuine[0] if genuine else None
+
+    def _genuine_record(self, interval: int) -> tuple[Record, SignedRecord] | None:
+        """If it is signed by a key which the directory vouches for."""
+        entry = self._load("record", interval)
+        if entry is None:
+            return None
+        try:
+            signed = msgspec.msgpack.decode(entry, type=SignedRecord)
+            return open_record(signed, self._membership), signed
+        except (Rejected, msgspec.DecodeError) as error:
+            self._set_aside("record", interval, f"record/{interval} is not genuine ({error})")
+            return None
 
     def _load(self, kind: Kind, interval: int) -> bytes | None:
         try:

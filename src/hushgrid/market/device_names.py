@@ -1,0 +1,13 @@
+"""Tables of devices hold each name once, and a row's `device` indexes them."""
+
+import numpy as np
+
+from hushgrid.market.units import Index
+
+
+def shared_names(
+    names: tuple[str, ...], others: tuple[str, ...], device: Index
+) -> tuple[tuple[str, ...], Index]:
+    """`names` with the `others` added. Also `device`, which indexed the others, made to index those."""
+    codes = {name: code for code, name in enumerate(dict.fromkeys(names + others))}
+    return tuple(codes), np.array([codes[name] for name in others], np.int32)[device]

@@ -1,0 +1,50 @@
+"""A limit on how long bids may take to read.
+
+A host has one worker. If a read hung there, its devices would never be told that their setpoints are stale.
+"""
+
+import math
+import threading
+from concurrent.futures import Future
+
+from hushgrid.market.bids import Bids
+from hushgrid.market.setpoints import Setpoints
+from hushgrid.market.timetable import Timetable
+from hushgrid.market.units import Index
+from hushgrid.services.host.equipment import Equipment
+
+_MOST_HUNG = 16
+_LEAST_LIMIT_S = 2.0
+
+
+class TimedEquipment:
+    """A read that takes too long is left to hang on its own thread, and the next one starts afresh."""
+
+    def __init__(self, equipment: Equipment, timetable: Timetable) -> None:
+        self._equipment = equipment
+        # An interval needs at most two reads, and one that is slower than this is of little use to it.
+        self._limit_s = max(_LEAST_LIMIT_S, min(timetable.deadline_s, timetable.period_s or math.inf) / 3)
+        self._reads: list[Future[Bids]] = []
+
+    def bids(self, interval: int, agents: Index) -> Bids:
+        self._reads = [read for read in self._reads if not read.done()]
+        if len(self._reads) >= _MOST_HUNG:
+            raise TimeoutError(
+                f"{_MOST_HUNG} reads of the bids still hang; mend their source, and restart this host"
+            )
+        read: Future[Bids] = Future()
+        self._reads.append(read)
+        threading.Thread(target=self._read, args=(read, interval, agents), daemon=True).start()
+        try:
+            return read.result(self._limit_s)
+        except TimeoutError as error:
+            raise TimeoutError(f"reading the bids took over {self._limit_s:g} s") from error
+
+    def act(self, setpoints: Setpoints) -> None:
+        self._equipment.act(setpoints)
+
+    def _read(self, read: Future[Bids], interval: int, agents: Index) -> None:
+        try:
+            read.set_result(self._equipment.bids(interval, agents))
+        except Exception as error:
+            read.set_exception(error)

@@ -1,0 +1,104 @@
+"""Adds the aimed kinds of blow to a seed's storms. No I/O.
+
+They have a draw of their own, so a seed deals the same plain blows with them as without. Every storm gets
+two. After it comes a harmless one alone, since only then is a stale interval surely its fault.
+"""
+
+import random
+from collections.abc import Collection, Iterable, Iterator, Sequence
+from typing import TypeVar
+
+from msgspec.structs import replace
+
+from hushgrid_testbed.chaos.storms import (
+    DISK_LOSSES,
+    HARMLESS,
+    LASTS_S,
+    LEADER,
+    STARTS_WITHIN_S,
+    AimedKind,
+    Blow,
+    of_role,
+)
+from hushgrid_testbed.faults.misdeeds import MISDEEDS
+
+T = TypeVar("T")
+_Card = tuple[AimedKind, str]
+
+_BLOWS_A_STORM = 2
+_OUTAGES_S = (15.0, 15.0, 30.0)
+_INTERVALS_ALONE = 3
+
+
+def with_aimed_blows(
+    storms: Iterable[list[Blow]],
+    seed: int,
+    names: Sequence[str],
+    kinds: Collection[str],
+    home_hosts: Sequence[str],
+) -> Iterator[list[Blow]]:
+    """Only one of `home_hosts`, which carry no generator, ever misbehaves."""
+    dealer = _Dealer(seed, names, home_hosts)
+    cards = [card for card in dealer.cards() if card[0] in kinds]
+    harmless = [card for card in cards if card[0] in HARMLESS]
+    deck = dealer.shuffled(cards)
+    harmless_deck = dealer.shuffled(harmless)
+    for storm in storms:
+        blows = list(storm)
+        for _ in range(_BLOWS_A_STORM if cards else 0):
+            blows += dealer.blows(next(deck), blows)
+        yield sorted(blows, key=lambda blow: blow.after_s)
+        if harmless:
+            [blow] = dealer.blows(next(harmless_deck), [])
+            yield [replace(blow, after_s=0.0, lasts_s=0.0, lasts_intervals=_INTERVALS_ALONE)]
+
+
+class _Dealer:
+    def __init__(self, seed: int, names: Sequence[str], home_hosts: Sequence[str]) -> None:
+        self._draw = random.Random(f"aimed {seed}")
+        self._names = names
+        self._liars = tuple(self._draw.sample(home_hosts, min(1, len(home_hosts))))
+        self._misdeeds = self.shuffled(MISDEEDS)
+
+    def cards(self) -> list[_Card]:
+        cards: list[_Card] = [
+            ("damage", "host"),
+            ("damage", "coordinator"),
+            ("outage", "coordinator"),
+            ("rotate", "coordinator"),
+        ]
+        if of_role(self._names, "ledger"):
+            cards += [("damage", "ledger"), ("outage", "ledger")]
+        if self._liars:
+            cards += [("misbehave", "host"), ("misbehave", "host")]
+        return cards
+
+    def shuffled(self, cards: Sequence[T]) -> Iterator[T]:
+        while True:
+            yield from self._draw.sample(cards, len(cards))
+
+    def blows(self, card: _Card, storm: Sequence[Blow]) -> list[Blow]:
+        kind, role = card
+        draw = self._draw
+        among = of_role(self._names, role)
+        blow = Blow(kind, among, draw.uniform(0.1, STARTS_WITHIN_S), draw.choice(LASTS_S))
+        match kind:
+            case "misbehave":
+                return [replace(blow, victims=self._liars, misdeed=next(self._misdeeds))]
+            case "rotate":
+                return [replace(blow, victims=(LEADER,))]
+            case "outage":
+                fewer = tuple(sorted(draw.sample(among, 2))) if role == "ledger" else (LEADER,)
+                return [replace(blow, victims=draw.choice([among, fewer]), lasts_s=draw.choice(_OUTAGES_S))]
+            case "damage":
+                return self._damage(replace(blow, seed=draw.getrandbits(32)), storm)
+
+    def _damage(self, blow: Blow, storm: Sequence[Blow]) -> list[Blow]:
+        """A member's own copy is used only when all three restart, so they do."""
+        members = of_role(blow.victims, "ledger")
+        if not members:
+            victims = self._draw.sample(blow.victims, min(2, len(blow.victims)))
+            return [replace(blow, victims=tuple(sorted(victims)))]
+        spoiled = [name for other in storm if other.kind in DISK_LOSSES for name in other.victims]
+        victim = self._draw.choice(of_role(spoiled, "ledger") or members)
+        return [replace(blow, kind="kill", seed=0), replace(blow, victims=(victim,))]

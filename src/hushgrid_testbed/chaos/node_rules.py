@@ -1,0 +1,22 @@
+"""What a node must say about itself. No I/O."""
+
+import re
+from collections.abc import Iterator
+
+from hushgrid_testbed.chaos.history import History
+
+_STARTS_WITHIN_S = 10.0
+_HIDES_DAMAGE = ("wipe", "rollback", "full")  # a coordinator's log is on its full disk
+
+
+def damage_reported(history: History) -> Iterator[str]:
+    """A node that starts from a damaged file names it in its log."""
+    for struck in history.struck:
+        others = [other.blow for other in history.during(struck.at, struck.until + _STARTS_WITHIN_S)]
+        for name, files in struck.damaged.items():
+            if any(blow.kind in _HIDES_DAMAGE and name in blow.victims for blow in others):
+                continue
+            logged = "\n".join(history.errors.get(name, []))
+            for file in files:
+                if not re.search(rf"\b{re.escape(file)}\b", logged):
+                    yield f"{name} never reported that {file} was damaged"

@@ -1,0 +1,108 @@
+"""Nodes learn of a new directory at different moments, and no order of those costs a home its place."""
+
+import dataclasses
+
+import numpy as np
+import pytest
+
+from hushgrid.market.timetable import Timetable
+from hushgrid_testbed.scenario.markets import HARD_MARKETS, one_after_another
+from hushgrid_testbed.simulator.machines import EPOCH
+from hushgrid_testbed.simulator.stores import FixedMembership
+from tests.findings.simulated import once_at, steady
+from tests.protocol.simulated.support import cluster_for
+
+_HOSTS = 12
+_COORDINATOR = [0]
+_FIRST_HOST = [1]
+_EVERYONE = range(1 + _HOSTS)
+
+_STORIES = {
+    # As with a key's renewal and its revocation. A host keeps only its newest two.
+    "two in one clearing": [
+        ("sending Announce", 2, _COORDINATOR + _FIRST_HOST),
+        ("sending RollCall", 3, _EVERYONE),
+    ],
+    "a host has it first": [("sending Commit", 2, _FIRST_HOST), ("before appending", 2, _EVERYONE)],
+}
+
+
+@pytest.mark.parametrize("story", _STORIES)
+def test_every_home_takes_part(monkeypatch, story):
+    """Each step is a coordinator's moment, a version, and the nodes that adopt it then."""
+    steps = list(_STORIES[story])
+    memberships = []
+
+    def remembered(*arguments):
+        memberships.append(FixedMembership(*arguments))
+        return memberships[-1]
+
+    def publish(_, moment):
+        if steps and moment == steps[0][0]:
+            _, version, nodes = steps.pop(0)
+            fleet = dataclasses.replace(cluster.setup.fleet, version=version)
+            for node in nodes:
+                object.__setattr__(memberships[node], "fleet", fleet)
+
+    monkeypatch.setattr("hushgrid_testbed.simulator.cluster.FixedMembership", remembered)
+    cluster = cluster_for(one_after_another([HARD_MARKETS["negative_price"](120)] * 3), hosts=_HOSTS)
+    cluster.on_moment = publish
+    cluster.run()
+    assert not steps
+    assert [(record.status, len(record.left_out)) for record in cluster.ledger.records] == [("fresh", 0)] * 3
+
+
+def publishing(monkeypatch, cluster_of):
+    """A cluster, and a way to give all its nodes, present and future, another fleet."""
+    memberships, newest = [], []
+
+    def remembered(fleet, number):
+        memberships.append(FixedMembership(newest[-1] if newest else fleet, number))
+        return memberships[-1]
+
+    def publish(**changes):
+        newest.append(dataclasses.replace(cluster.setup.fleet, version=2, **changes))
+        for membership in memberships:
+            object.__setattr__(membership, "fleet", newest[-1])
+
+    monkeypatch.setattr("hushgrid_testbed.simulator.cluster.FixedMembership", remembered)
+    cluster = cluster_of()
+    return cluster, publish
+
+
+def test_agents_that_are_retired_after_their_bids_were_frozen_get_no_setpoint(monkeypatch):
+    cluster, publish = publishing(monkeypatch, lambda: cluster_for(steady(120, 1), coordinators=2))
+    retired = np.arange(40, 60)
+
+    def kill_the_leader_and_retire():
+        leader = next(
+            peer
+            for peer in cluster.coordinators
+            if cluster.network.processes[peer].node.node.health().leading
+        )
+        publish(active=~np.isin(np.arange(cluster.setup.fleet.agents), retired))
+        cluster.kill(leader, down_s=60)
+
+    once_at(cluster, "sending RollCall", 0, kill_the_leader_and_retire)
+    cluster.run()
+    assert cluster.ledger.records[0].status == "fresh"
+    assert not any(np.isin(act.setpoints.agent, retired).any() for act in cluster.acts)
+    assert sum(act.setpoints.setpoint_kw.sum() for act in cluster.acts) == pytest.approx(0, abs=1e-3)
+
+
+@pytest.mark.parametrize("moment", ["sending Announce", "sending RollCall", "sending Progress"])
+def test_a_directory_that_resets_links_in_mid_clearing_costs_nobody_its_place(monkeypatch, moment):
+    """As one that revokes the leader's old certificate does."""
+    timetable = Timetable(10.0, EPOCH + 1, 9.0, 2)
+    cluster, publish = publishing(
+        monkeypatch, lambda: cluster_for(steady(120, 2), _HOSTS, timetable=timetable)
+    )
+
+    def revoke():
+        publish()
+        for host in cluster.hosts[5:7]:
+            cluster.network.reset(host, cluster.coordinators[0], redial_after_s=0.3)
+
+    once_at(cluster, moment, 1, revoke)
+    cluster.run()
+    assert [(record.status, len(record.left_out)) for record in cluster.ledger.records] == [("fresh", 0)] * 2
