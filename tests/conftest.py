@@ -1,0 +1,24 @@
+"""One etcd cluster for each worker, started by the first test that asks for it."""
+
+import secrets
+
+import msgspec
+import pytest
+
+from tests.ledger.support import Cluster
+
+
+@pytest.fixture(scope="session")
+def _shared_cluster(tmp_path_factory):
+    cluster = Cluster(tmp_path_factory.mktemp("etcd"))
+    yield cluster
+    cluster.close()
+
+
+@pytest.fixture
+def cluster(_shared_cluster):
+    """Three serving members over TLS, in whatever generation earlier tests left them, and an empty ledger."""
+    _shared_cluster.heal()
+    prefix = f"/{secrets.token_hex(4)}/"
+    _shared_cluster.ledger = msgspec.structs.replace(_shared_cluster.ledger, prefix=prefix)
+    return _shared_cluster
