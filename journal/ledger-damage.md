@@ -55,6 +55,9 @@ gave a wrong record or a shorter chain. 1,735 left every record readable and rig
   records that the others never hold. A new value of that key is now believed only from two members in a row.
 - **That a disk from which etcd can't start would be noticed.** An equal member founded instead, and all 18
   truncated databases of the first run were replaced without a report. A crash of etcd now counts as damage.
+- **That a busy machine made the test of a lone damaged disk time out.** It failed the same way when run alone. The
+  supervisor had moved to a package of its own, which put its logger outside `hushgrid`, where only warnings are
+  written. The members rightly refused to start, and no longer said why. The logger is now named `hushgrid.etcd`.
 
 The fault campaign of [etcd-data-loss.md](etcd-data-loss.md) still loses nothing: two seeds, 136 kills, 11 wiped
 and 11 rolled-back disks, and no replica wrongly called damaged.

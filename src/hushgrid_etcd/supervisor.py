@@ -36,7 +36,7 @@ _CHANGE_S = 3.0
 _FAILURES_FORGIVEN = 2
 """After so many, a disk from which etcd does not start counts as damaged."""
 
-log = logging.getLogger(__name__)
+log = logging.getLogger("hushgrid.etcd")  # not `__name__`: outside "hushgrid", only warnings are written
 
 
 class Supervisor:
