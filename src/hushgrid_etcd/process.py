@@ -1,6 +1,7 @@
 """The etcd program: where it is, how it is started, and how it is stopped."""
 
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -16,17 +17,27 @@ PROGRAM_VARIABLE = "HUSHGRID_ETCD"
 CRASHED = 2
 """The exit code of a Go program after a panic or a fault, which is how etcd meets a broken database."""
 _HANDOVER_S = 2.0
+_KNOWN_SERIES = "3.4"
+"""`raft_log` reads and writes this series' files. With any other, a misreading could lose records."""
+_REMEDY = (
+    f"install etcd {_KNOWN_SERIES} (on Debian 12, `apt-get install etcd-server`),"
+    f" or set {PROGRAM_VARIABLE} to its path"
+)
 
 
 def find_etcd() -> str:
+    """Raises `BadInput` unless it is a version that the supervisor was written for."""
     wanted = os.environ.get(PROGRAM_VARIABLE) or "etcd"
     found = shutil.which(wanted)
     if found is None:
+        raise BadInput(f"can't find the program {wanted!r}: {_REMEDY}")
+    program = str(Path(found).absolute())
+    version = _version(program)
+    if not version.startswith(f"{_KNOWN_SERIES}."):
         raise BadInput(
-            f"can't find the program {wanted!r}: install etcd 3.4 (on Debian, `apt-get install etcd-server`),"
-            f" or set {PROGRAM_VARIABLE} to its path"
+            f"{program} is etcd {version}, and hushgrid knows only the files of {_KNOWN_SERIES}: {_REMEDY}"
         )
-    return str(Path(found).absolute())
+    return program
 
 
 def member_name(number: int) -> str:
@@ -37,13 +48,10 @@ def start_etcd(
     config: MemberConfig, folder: Path, client_port: int, flags: Sequence[str], lock: int
 ) -> subprocess.Popen[bytes]:
     command = [find_etcd(), f"--data-dir={folder}", *_flags(config, client_port), *flags]
-    environment = {key: value for key, value in os.environ.items() if not _configures_etcd(key)}
-    if os.uname().machine == "aarch64":
-        environment["ETCD_UNSUPPORTED_ARCH"] = "arm64"
     return subprocess.Popen(
         [sys.executable, "-I", "-S", tether.__file__, str(os.getpid()), *command],
         stdin=subprocess.DEVNULL,
-        env=environment,
+        env=_environment(),
         pass_fds=[lock],
     )
 
@@ -56,6 +64,24 @@ def stop_etcd(etcd: subprocess.Popen[bytes], *, hand_over: bool) -> None:
     except subprocess.TimeoutExpired:
         etcd.kill()
         etcd.wait()
+
+
+def _version(program: str) -> str:
+    try:
+        answer = subprocess.check_output([program, "--version"], stdin=subprocess.DEVNULL, env=_environment())
+    except (OSError, subprocess.CalledProcessError) as error:
+        raise BadInput(f"can't learn the version of {program} ({error}): {_REMEDY}") from error
+    stated = re.search(r"etcd Version: (\S+)", answer.decode(errors="replace"))
+    if stated is None:
+        raise BadInput(f"{program} does not say that it is etcd: {_REMEDY}")
+    return stated[1]
+
+
+def _environment() -> dict[str, str]:
+    environment = {key: value for key, value in os.environ.items() if not _configures_etcd(key)}
+    if os.uname().machine == "aarch64":
+        environment["ETCD_UNSUPPORTED_ARCH"] = "arm64"
+    return environment
 
 
 def _configures_etcd(variable: str) -> bool:

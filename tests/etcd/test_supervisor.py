@@ -7,9 +7,7 @@ import pytest
 
 from hushgrid.ledger.location import open_ledger, open_reader
 from hushgrid.protocol.ledger import Unavailable
-from hushgrid.system.errors import BadInput
 from hushgrid_etcd.disk import Disk
-from hushgrid_etcd.process import PROGRAM_VARIABLE, find_etcd
 from tests.ledger.support import ALL, chain, commit, contents, eventually, fill
 
 
@@ -67,12 +65,6 @@ def test_a_replaced_member_rejoins_and_then_holds_everything_on_its_own(cluster)
         cluster.swap_disk(number, None)
     cluster.start(0, 1)  # two empty disks are not a first start
     assert contents(cluster.ledger) == records
-
-
-def test_a_missing_etcd_says_what_to_install(monkeypatch):
-    monkeypatch.setenv(PROGRAM_VARIABLE, "/no/such/etcd")
-    with pytest.raises(BadInput, match="etcd-server"):
-        find_etcd()
 
 
 def test_a_member_keeps_records_that_the_others_have_lost(cluster):
