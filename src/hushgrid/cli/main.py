@@ -38,7 +38,8 @@ COMMANDS = {
     "status": Command("show a running cluster's health", "operator"),
     "token": Command("make or revoke a token for a coordinator's console", "operator"),
 }
-_SIGN_OF_EXTRA = {"operator": "fastapi", "testbed": "scipy"}
+_SIGN_OF_EXTRA = {"operator": "httpx", "testbed": "scipy"}
+"""Of its extra, a ledger member needs only httpx, and benchmarks/machines ships it no more."""
 
 
 def module_of(name: str) -> ModuleType:
