@@ -19,7 +19,7 @@ from msgspec import structs
 from scipy import stats
 
 from benchmarks.transport.lock_step import Case, LockStep, sample_market
-from hushgrid.consensus.certificate import _FACTORS
+from hushgrid.consensus.certificate import _FACTORS, GOSSIP_CANARIES
 from hushgrid.consensus.masks import scouting_spread_kw
 from hushgrid.consensus.open_rounds import gossip_rounds
 from hushgrid.fleet.graph import LAYERS
@@ -32,7 +32,7 @@ from hushgrid_testbed.simulator.cluster import Cluster, Setup
 
 SMALL, LARGE = 940, 50_000  # homes, beside 60 generators
 FANOUTS = (1, 2, 4, 6)
-FACTOR = _FACTORS[16]
+FACTOR = _FACTORS[GOSSIP_CANARIES]
 Table = Iterator[tuple[object, ...]]
 
 
@@ -159,7 +159,7 @@ def crashes() -> Table:
         **{f"a host, in round {at}": [(at, host, True)] for at in (1, 20)},
     }
     for (name, strikes), (fanout, rounds) in itertools.product(faults.items(), ((4, 60), (0, 11))):
-        run = LockStep(Case(LARGE, 32, fanout, loss=0.01, canaries=16 if fanout else 2))
+        run = LockStep(Case(LARGE, 32, fanout, loss=0.01, canaries=GOSSIP_CANARIES if fanout else 2))
         for round_number in range(rounds):
             for at, agents, has_input in strikes:
                 if at * rounds // 60 + (at > 0 and not fanout) == round_number:
@@ -174,7 +174,8 @@ def canaries(passes: int = 400, probes: int = 64) -> Table:
     """The size of a real column's error over the canaries' root mean square, beside Student's t."""
     quantiles = [0.5, 0.9, 0.99, 0.999]
     yield "pass", "samples", *quantiles, "largest", "bound exceeded"
-    yield "Student's t, 16 degrees", "", *stats.t.isf((1 - np.array(quantiles)) / 2, 16).round(2), "", ""
+    students = stats.t.isf((1 - np.array(quantiles)) / 2, GOSSIP_CANARIES)
+    yield f"Student's t, {GOSSIP_CANARIES} degrees", "", *students.round(2), "", ""
     kinds = {
         "stopped after 15 rounds": (15, 0, True),
         "50 rounds, 2% crash, settled": (50, 20, True),

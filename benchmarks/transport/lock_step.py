@@ -10,7 +10,7 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from hushgrid.consensus.certificate import Columns, Totals, certify
+from hushgrid.consensus.certificate import GOSSIP_CANARIES, Columns, Totals, certify
 from hushgrid.consensus.inputs import inputs
 from hushgrid.consensus.masks import DECAY_BITS, FIRST_MASK_BITS, KEY_BYTES, SECRET_ROUNDS, Masks
 from hushgrid.consensus.open_rounds import Gather, Gossip, OpenRounds
@@ -41,7 +41,7 @@ class Case:
     mask_bits: int = FIRST_MASK_BITS
     decay_bits: int = DECAY_BITS
     probes: int = 1
-    canaries: int = 16
+    canaries: int = GOSSIP_CANARIES
     seed: int = 0
 
 
@@ -135,6 +135,14 @@ class LockStep:
         totals = certify(self._columns, self._pass_id, counted, read, correction * settled)
         truth_kw = self.inputs[counted, : self.case.probes].sum(axis=0) / UNITS_PER_KW
         return totals, totals.at_probes_kw - truth_kw
+
+    def own_bounds_kw(self, devices: Ints) -> Floats:
+        """The bound that each of these devices' own canaries put on its own totals, given the correction."""
+        recovery = self._settle()
+        correction = recovery.sums()[1]
+        counted = np.flatnonzero(recovery.participants).astype(np.int32)
+        rows = self.open.mass[devices]
+        return np.array([certify(self._columns, self._pass_id, counted, row, correction).bound_kw for row in rows])
 
     def _settle(self) -> Recovery:
         graph, rounds = self._graph, self.open

@@ -79,9 +79,41 @@ static PyObject *charge(PyObject *self, PyObject *args) {
     return finish(sound, b, 5);
 }
 
+static inline void split_row(Py_ssize_t width, cell *restrict own, cell *restrict running_sum, const place *edge,
+                             int64_t degree) {
+    for (Py_ssize_t c = 0; c < width; c++) {
+        int64_t whole = (int64_t)own[c], sign = -(whole < 0);
+        uint64_t share = (uint64_t)(whole ^ sign) / (uint64_t)(degree + 1) ^ sign; /* rounds down, as NumPy does */
+        own[c] -= share * degree;
+        for (int64_t i = 0; i < degree; i++) running_sum[edge[i] * width + c] += share;
+    }
+}
+
+VECTORISED static void split_loop(Py_ssize_t count, Py_ssize_t width, cell *restrict mass, const place *local_index,
+                                  cell *restrict running_sum, const place *edge) {
+    for (Py_ssize_t first = 0, end = 0; first < count; first = end) {
+        while (end < count && local_index[end] == local_index[first]) end++;
+        cell *own = mass + local_index[first] * width;
+        /* The usual degrees are spelt out, so that the compiler need not divide. */
+        if (end - first == 1) split_row(width, own, running_sum, edge + first, 1);
+        else if (end - first == 2) split_row(width, own, running_sum, edge + first, 2);
+        else split_row(width, own, running_sum, edge + first, end - first);
+    }
+}
+
+static PyObject *split(PyObject *self, PyObject *args) {
+    Py_ssize_t width;
+    Py_buffer b[4]; /* mass, local_indices, running_sum, edges */
+    if (!PyArg_ParseTuple(args, "nw*y*w*y*", &width, b, b + 1, b + 2, b + 3)) return NULL;
+    int sound = width > 0 && b[3].len == b[1].len && within(b + 1, b, width) && within(b + 3, b + 2, width);
+    if (sound) split_loop(b[1].len / 4, width, b[0].buf, b[1].buf, b[2].buf, b[3].buf);
+    return finish(sound, b, 4);
+}
+
 static PyMethodDef methods[] = {
     {"enter", enter, METH_VARARGS, NULL},
     {"charge", charge, METH_VARARGS, NULL},
+    {"split", split, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
 };
 static struct PyModuleDef module = {PyModuleDef_HEAD_INIT, "_rows", NULL, -1, methods};

@@ -14,25 +14,45 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from hushgrid.consensus.rows import split
 from hushgrid.consensus.running_sums import HeardSums
 from hushgrid.fleet.graph import LAYERS
 from hushgrid.fleet.wiring import Side, Wiring
 from hushgrid.market.units import Flags, Index, Ints
 
 
-@dataclass(frozen=True, eq=False)
 class Gossip:
-    fanout: int
-    counted: Flags
+    """The layers take turns, `fanout` at a time. Each is a permutation, so devices get as much as they give.
+
+    Where the neighbour whose turn it is is absent, another stands in. Skipping the turn would slow the mixing
+    of the whole fleet.
+    """
+
     repeats = 0
 
-    def spend(self, round_number: int, mass: Ints, alive: Flags, out: Side) -> tuple[Ints, Ints]:
-        turn = (out.layer - round_number * self.fanout) % LAYERS < self.fanout
-        edges = np.flatnonzero(turn & self.counted & alive[out.local_index])
-        degree = np.bincount(out.local_index[edges], minlength=len(mass))[:, None]
-        share = mass // (degree + 1)
-        mass -= share * degree
-        return edges, share[out.local_index[edges]]
+    def __init__(self, fanout: int, counted: Flags) -> None:
+        self._fanout = fanout
+        self._counted = np.flatnonzero(counted).astype(np.int32)
+        self._turns: dict[int, Index] = {}
+
+    def spend(self, round_number: int, mass: Ints, sent: Ints, alive: Flags, out: Side) -> Index:
+        first_layer = round_number * self._fanout % LAYERS
+        if first_layer not in self._turns:
+            self._turns[first_layer] = self._turn(first_layer, out)
+        edges = self._turns[first_layer]
+        edges = edges[alive[out.local_index[edges]]]
+        split(mass, out.local_index[edges], sent, edges)
+        return edges
+
+    def _turn(self, first_layer: int, out: Side) -> Index:
+        """The edges used, in order of device. The best stand-in is the one furthest from its own turn."""
+        place = (out.layer[self._counted] - first_layer) % LAYERS
+        due = place < self._fanout
+        devices = out.local_index[self._counted]
+        order = np.lexsort(((place - LAYERS // 2) % LAYERS, ~due, devices))
+        rank = np.arange(len(order)) - np.searchsorted(devices[order], devices[order])
+        chosen: Index = self._counted[order[due[order] | (rank < self._fanout)]]
+        return chosen
 
 
 @dataclass(frozen=True, eq=False)
@@ -41,22 +61,24 @@ class Gather:
     start: np.ndarray
     repeats = 1  # an edge may change only once, so a lost message would not be made good by the next
 
-    def spend(self, round_number: int, mass: Ints, alive: Flags, out: Side) -> tuple[Ints, Ints]:
+    def spend(self, round_number: int, mass: Ints, sent: Ints, alive: Flags, out: Side) -> Index:
         local_indices = np.flatnonzero(alive & (self.route >= 0) & (self.start <= round_number))
         local_indices = local_indices[mass[local_indices, -1] > 0]
-        amounts = mass[local_indices]
+        edges = self.route[local_indices]
+        sent[edges] += mass[local_indices]
         mass[local_indices] = 0
-        return self.route[local_indices].astype(np.int64), amounts
+        return edges
 
 
 def gossip_rounds(fanout: int, exact: bool) -> int:
     """Enough to shrink the masks below the balance tolerance, or below the scouting noise, on an expander.
 
-    A round too few costs a whole pass, so the rates are those of a bad day: 1% loss, and one host in eight
-    absent. They are measured in journal/masking-and-ratio-consensus.md.
+    A round too few costs a whole pass, so the rates are those of a bad day, with 2% of messages lost or late.
+    An exact pass goes some bits further than its certificate needs, or a total would often be too near zero
+    for its sign to be known. They are measured in journal/cheaper-gossip.md.
     """
-    bits_a_round = (0.33, 0.53, 0.67, 0.79, 0.86, 0.90)[min(fanout, LAYERS) - 1]
-    return math.ceil((45 if exact else 40) / bits_a_round)
+    bits_a_round = (0.35, 0.60, 0.76, 0.88, 0.96, 1.0)[min(fanout, LAYERS) - 1]
+    return math.ceil((50 if exact else 45) / bits_a_round)
 
 
 class OpenRounds:
@@ -69,8 +91,7 @@ class OpenRounds:
 
     def push(self, round_number: int, alive: Flags) -> Flags:
         """Play one round, and return the out-edges whose totals should be sent."""
-        edges, amounts = self._weights.spend(round_number, self.mass, alive, self._out)
-        self.sent[edges] += amounts
+        edges = self._weights.spend(round_number, self.mass, self.sent, alive, self._out)
         self.changed[edges] = round_number
         return self.changed >= max(0, round_number - self._weights.repeats)
 

@@ -1,6 +1,6 @@
 """The loops that touch every edge's row. Sums wrap at 64 bits, which keeps mass exact.
 
-In NumPy they were half of a host's time, so `_rows.c` does the two hottest where it could be compiled.
+In NumPy they were half of a host's time, so `_rows.c` does the hottest where it could be compiled.
 """
 
 import importlib
@@ -43,3 +43,17 @@ def charge(masks: Ints, local_indices: Index, debt: Ints, share: Ints, before: I
     else:
         add_rows(debt, local_indices, masks)
         masks += share[local_indices] + (0 if before is None else before)
+
+
+def split(mass: Ints, local_indices: Index, running_sum: Ints, edges: Index) -> None:
+    """Each device keeps one even share of its mass, and adds one to each of its edges' running sums.
+
+    `local_indices` says whose each edge is, and is sorted. What does not divide stays with the device.
+    """
+    if native:
+        native.split(mass.shape[1], mass, local_indices, running_sum, edges)
+    else:
+        degree = np.bincount(local_indices, minlength=len(mass))[:, None]
+        share = mass // (degree + 1)
+        mass -= share * degree
+        running_sum[edges] += share[local_indices]
