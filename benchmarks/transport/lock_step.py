@@ -136,13 +136,14 @@ class LockStep:
         truth_kw = self.inputs[counted, : self.case.probes].sum(axis=0) / UNITS_PER_KW
         return totals, totals.at_probes_kw - truth_kw
 
-    def own_bounds_kw(self, devices: Ints) -> Floats:
-        """The bound that each of these devices' own canaries put on its own totals, given the correction."""
+    def own_bounds_kw(self) -> Floats:
+        """By live device: the bound that its own canaries put on its own totals, given the correction."""
         recovery = self._settle()
         correction = recovery.sums()[1]
         counted = np.flatnonzero(recovery.participants).astype(np.int32)
-        rows = self.open.mass[devices]
-        return np.array([certify(self._columns, self._pass_id, counted, row, correction).bound_kw for row in rows])
+        rows = self.open.mass[self.alive]
+        own = [certify(self._columns, self._pass_id, counted, row, correction) for row in rows]
+        return np.array([totals.bound_kw for totals in own])
 
     def _settle(self) -> Recovery:
         graph, rounds = self._graph, self.open

@@ -8,8 +8,8 @@ import pytest
 from benchmarks.alternatives import two_scalar_leak as leak
 from benchmarks.alternatives.two_scalar import Method
 from benchmarks.alternatives.two_scalar_study import HOSTS, Market, by_two_scalar
-from benchmarks.privacy.masking import certified_after
-from benchmarks.transport.lock_step import Case, optimum_of
+from benchmarks.privacy.masking import certified_after, tolerance_kw
+from benchmarks.transport.lock_step import Case, LockStep, optimum_of
 from hushgrid.consensus.open_rounds import gossip_rounds
 from hushgrid_testbed.faults.injection import Faults
 
@@ -42,3 +42,13 @@ def test_gossip_is_given_enough_rounds_with_a_stalled_host_and_loss(fanout: int)
     scouting, exact = certified_after(Case(940, 12, fanout, loss=0.01, stalled_hosts=1))
     assert scouting <= gossip_rounds(fanout, exact=False)
     assert exact <= gossip_rounds(fanout, exact=True) <= 1.25 * exact
+
+
+@pytest.mark.parametrize("fanout", [1, 2, 4])
+def test_gossip_leaves_nearly_every_device_able_to_certify_its_own_totals(fanout: int) -> None:
+    run = LockStep(Case(940, 12, fanout, loss=0.02, stalled_hosts=1))
+    for round_number in range(gossip_rounds(fanout, exact=True)):
+        if round_number < 20:
+            run.crash([round_number * 41])
+        run.step()
+    assert np.mean(run.own_bounds_kw() <= tolerance_kw(run)) >= 0.99

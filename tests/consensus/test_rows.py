@@ -37,6 +37,24 @@ def test_charge_is_the_same_in_c(monkeypatch, first):
     both_ways(monkeypatch, call)
 
 
+def test_split_is_the_same_in_c_at_every_degree(monkeypatch):
+    def call(draw):
+        mass, running_sum = table(draw, 9), table(draw, 50)
+        mass[:, :3] = -(2**63), 2**63 - 1, -6
+        local_indices = np.repeat(np.arange(9, dtype=np.int32), np.arange(9))
+        rows.split(mass, local_indices, running_sum, draw.permutation(50)[:36].astype(np.int32))
+        return mass, running_sum
+
+    both_ways(monkeypatch, call)
+
+
+@pytest.mark.parametrize(("local_indices", "edges"), [([2], [0]), ([0], [5]), ([0], [-1]), ([0, 0], [0])])
+def test_split_refuses_to_step_outside_an_array(local_indices, edges):
+    draw = np.random.default_rng(1)
+    with pytest.raises(ValueError, match="outside"):
+        rows.split(table(draw, 2), np.int32(local_indices), table(draw, 5), np.int32(edges))
+
+
 @pytest.mark.parametrize(("edge", "local_index", "count"), [(5, 0, 1), (-1, 0, 1), (0, 2, 1), (0, 0, 2)])
 def test_c_refuses_to_step_outside_an_array(edge, local_index, count):
     draw = np.random.default_rng(1)

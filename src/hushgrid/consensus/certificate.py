@@ -30,9 +30,7 @@ class Columns:
 
     @classmethod
     def of(cls, probes: int, fanout: int, agents: int) -> "Columns":
-        return cls(
-            probes, GOSSIP_CANARIES if fanout else GATHERING_CANARIES, 1 << (61 - agents.bit_length())
-        )
+        return cls(probes, GOSSIP_CANARIES if fanout else GATHERING_CANARIES, 1 << (61 - agents.bit_length()))
 
     @property
     def first_canary(self) -> int:
