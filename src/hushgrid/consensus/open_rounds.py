@@ -39,8 +39,8 @@ class Gossip:
         first_layer = round_number * self._fanout % LAYERS
         if first_layer not in self._turns:
             self._turns[first_layer] = self._turn(first_layer, out)
-        edges = self._turns[first_layer]
-        edges = edges[alive[out.local_index[edges]]]
+        turn = self._turns[first_layer]
+        edges: Index = turn[alive[out.local_index[turn]]]
         split(mass, out.local_index[edges], sent, edges)
         return edges
 
@@ -64,7 +64,7 @@ class Gather:
     def spend(self, round_number: int, mass: Ints, sent: Ints, alive: Flags, out: Side) -> Index:
         local_indices = np.flatnonzero(alive & (self.route >= 0) & (self.start <= round_number))
         local_indices = local_indices[mass[local_indices, -1] > 0]
-        edges = self.route[local_indices]
+        edges: Index = self.route[local_indices]
         sent[edges] += mass[local_indices]
         mass[local_indices] = 0
         return edges
@@ -73,12 +73,12 @@ class Gather:
 def gossip_rounds(fanout: int, exact: bool) -> int:
     """Enough to shrink the masks below the balance tolerance, or below the scouting noise, on an expander.
 
-    A round too few costs a whole pass, so the rates are those of a bad day, with 2% of messages lost or late.
+    A round too few costs a whole pass, so the rates are those of a bad day: 1% lost, and 1% late.
     An exact pass goes some bits further than its certificate needs, or a total would often be too near zero
     for its sign to be known. They are measured in journal/cheaper-gossip.md.
     """
     bits_a_round = (0.35, 0.60, 0.76, 0.88, 0.96, 1.0)[min(fanout, LAYERS) - 1]
-    return math.ceil((50 if exact else 45) / bits_a_round)
+    return math.ceil((48 if exact else 43) / bits_a_round)
 
 
 class OpenRounds:
