@@ -25,6 +25,7 @@ from hushgrid.market.bids import Bids
 from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import Flags, Floats, price_tolerance
 from hushgrid.protocol.coordinator.tuning import Tuning
+from hushgrid.protocol.messages import Consensus
 from hushgrid_testbed.faults.injection import Faults
 from hushgrid_testbed.simulator.cluster import Cluster, Setup
 
@@ -94,9 +95,9 @@ def by_two_scalar(market: Market, method: Method, faults: Faults, one_host: bool
     return min(judged(alive), judged(fleet.active), key=lambda outcome: outcome.balance_error)
 
 
-def by_hushgrid(market: Market, fanout: int, faults: Faults) -> Outcome:
+def by_hushgrid(market: Market, consensus: Consensus, faults: Faults) -> Outcome:
     fleet, bids = market.build()
-    setup = Setup(fleet, lambda _: bids, Timetable(None, intervals=1), faults, Tuning(fanout=fanout))
+    setup = Setup(fleet, lambda _: bids, Timetable(None, intervals=1), faults, Tuning(consensus))
     cluster = Cluster(setup, market.seed)
     cluster.run()
     (record,) = cluster.ledger.records
@@ -134,7 +135,7 @@ def rounds() -> Table:
         theirs = [by_two_scalar(market, method, Faults(), one_host=True) for method in methods]
         head = "ramps" if market.smooth else "steps", market.homes + 60, market.seed, f"{methods[0].step:.3f}"
         errors = f"{theirs[0].price_error:.1f}, {theirs[0].balance_error:.1f}"
-        ours = [by_hushgrid(market, fanout, Faults()).rounds for fanout in (4, 0)]
+        ours = [by_hushgrid(market, mode, Faults()).rounds for mode in ("gossip", "tree")]
         yield *head, *(outcome.rounds for outcome in theirs), errors, *ours
 
 
@@ -150,8 +151,8 @@ def faults() -> Table:
                 method = replace(tuned(market, MASKS_KW[masks]), repaired=repaired)
                 outcomes.append(by_two_scalar(market, method, hit, one_host=True))
             yield kind, f"{'repaired' if repaired else 'published'}, {masks}", *_summary(outcomes)
-        for name, fanout in (("gossip", 4), ("gathering", 0)):
-            outcomes = [by_hushgrid(market, fanout, hit) for market, hit in runs]
+        for name in ("gossip", "tree"):
+            outcomes = [by_hushgrid(market, name, hit) for market, hit in runs]
             yield kind, f"hushgrid, {name}", *_summary(outcomes)
 
 

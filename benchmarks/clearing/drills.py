@@ -19,9 +19,9 @@ import msgspec
 import numpy as np
 
 from hushgrid.fleet.graph import draw_edges
-from hushgrid.protocol.messages import Announce
 from hushgrid.protocol.record import Record
 from hushgrid.services.host.journal import FileJournal
+from hushgrid.services.host.store import NotedPass
 from hushgrid_testbed.chaos.campaign import Campaign
 from hushgrid_testbed.chaos.storms import LEADER, Blow, of_role
 from hushgrid_testbed.cluster.prepare import Options
@@ -66,10 +66,10 @@ def drill(campaign: Campaign, blow: Blow) -> Outcome:
         campaign.await_recovery()
         if record.committed_at > struck.at:  # otherwise it came too late to be a drill
             break
-    passes = msgspec.msgpack.decode(journal.load("passes", interval) or b"", type=list[Announce])
+    passes = msgspec.msgpack.decode(journal.load("passes", interval) or b"", type=list[NotedPass])
     left_out = np.bincount(launcher.host[record.left_out], minlength=launcher.hosts)
     absent = {f"host-{host}" for host in np.flatnonzero(left_out == np.bincount(launcher.host))}
-    return Outcome(record, absent, any(one.backups for one in passes if one.pass_id == record.pass_id))
+    return Outcome(record, absent, any(one.backups for one, _ in passes if one.pass_id == record.pass_id))
 
 
 def main(folder: Path, homes: int = 50_000, hosts: int = 50, repeats: int = 3) -> int:

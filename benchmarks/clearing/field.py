@@ -274,7 +274,7 @@ def draw_silences(homes, intervals):
 def provision_fleet(folder, hosts, timetable):
     each = np.arange(hosts)
     fleet = make_fleet(each >= hosts - GENERATORS, each, PRICE_FLOOR, PRICE_CAP)
-    tuning = Tuning(fanout=0, silence_s=max(3.0, hosts / 1000), delivery_s=60.0, start_s=DEADLINE_S)
+    tuning = Tuning(silence_s=max(3.0, hosts / 1000), delivery_s=60.0, start_s=DEADLINE_S)
     config = CoordinatorConfig(
         number=0, log_level="error", timetable=timetable, ledger=LedgerConfig(), tuning=tuning
     )

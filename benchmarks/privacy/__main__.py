@@ -104,7 +104,7 @@ STUDIES = {
             3000,
             2,
             faults=LOSSY,
-            tuning=Tuning(fanout=4),
+            tuning=Tuning("gossip", fanout=4),
             plot=plots.crashes_in_each_round,
             effort=Effort(unions=6, classes=(ORDINARY, CRASHED)),
         ),

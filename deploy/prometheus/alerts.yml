@@ -50,6 +50,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A scheduled generator has not confirmed its setpoint, or the schedule does not balance. The console says which.
+      - alert: HushgridDevicesDisagree
+        expr: max by (job, code) (hushgrid_problem{code=~"record_refused|price_disputed"}) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: Devices refuse the record, or worked out other totals than it shows. The console says how many.
       - alert: HushgridHostNeedsAttention
         expr: max by (job, code) (hushgrid_problem{code=~"hosts_misbehaving|hosts_cut_off|host_disks_damaged"}) == 1
         for: 10m

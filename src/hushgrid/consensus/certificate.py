@@ -70,15 +70,21 @@ def certify(columns: Columns, pass_id: int, participants: Index, read: Ints, cor
     *corrected, corrected_weight = correction.tolist()
     in_play = len(participants) * columns.weight_unit - corrected_weight
     scaled = mass  # if all the weight has been read, as it is in a tree
-    if _signed(in_play - weight):
+    if signed(in_play - weight):
         scaled = [(2 * value * in_play + weight) // (2 * weight) if weight > 0 else 0 for value in mass]
-    total = [_signed(value + extra) for value, extra in zip(scaled, corrected, strict=True)]
+    total = [signed(value + extra) for value, extra in zip(scaled, corrected, strict=True)]
     truth = canaries(pass_id, participants, columns.canaries).sum(axis=0).tolist()
-    errors = [_signed(got - due) for got, due in zip(total[columns.probes + 1 :], truth, strict=True)]
-    bound = _FACTORS[columns.canaries] * math.sqrt(sum(error**2 for error in errors) / len(errors))
+    errors = [signed(got - due) for got, due in zip(total[columns.probes + 1 :], truth, strict=True)]
+    bound = bound_factor(columns.canaries) * math.sqrt(sum(error**2 for error in errors) / len(errors))
     total_kw = np.array(total[: columns.probes + 1], np.float64) / UNITS_PER_KW
     return Totals(total_kw[:-1], float(total_kw[-1]), bound / UNITS_PER_KW)
 
 
-def _signed(value: int) -> int:
+def bound_factor(canaries: int) -> float:
+    """A column's error is at most so many times the canaries' root mean square error."""
+    return _FACTORS[canaries]
+
+
+def signed(value: int) -> int:
+    """Wrapped to 64 bits, as mass is."""
     return (value + 2**63) % 2**64 - 2**63

@@ -5,9 +5,9 @@ import numpy as np
 from hushgrid.consensus.certificate import Columns, canaries
 from hushgrid.consensus.masks import Masks
 from hushgrid.fleet.wiring import Wiring
-from hushgrid.market.bids import Bids, Limits
+from hushgrid.market.bids import Bids
 from hushgrid.market.ladder import Ladder
-from hushgrid.market.units import Ints
+from hushgrid.market.units import Ints, Limits
 
 
 def inputs(

@@ -149,6 +149,20 @@ class Recovery:
         correction[-1] += len(self._needed[Fact.MASKED_INPUT]) * self._columns.weight_unit
         return self._sum(Fact.MASS), correction
 
+    def correction_for(self, reader: int | None) -> Ints | None:
+        """What turns one device's ratio into the totals: any device's in gossip, and in a tree its reader's.
+
+        There, mass that others still hold is part of the correction. None if the reader has fallen silent.
+        """
+        read, correction = self.sums()
+        if reader is None:
+            return correction
+        holders, masses = self.counted_rows(Fact.MASS)
+        if reader not in holders:
+            return None
+        whole: Ints = correction + read - masses[holders == reader][0]
+        return whole
+
     def counted_rows(self, fact: Fact) -> tuple[Index, Ints]:
         """What was handed in and went into the sums: its agents or edges, and their rows."""
         if not self._handed_in[fact]:
@@ -187,8 +201,12 @@ class Recovery:
             self.evicted[dst[forwards]] = self.evicted[src[backwards]] = True
 
     def _readers(self) -> Index:
-        """In gossip any one device will do, so take the heaviest, which its canaries have no say in."""
+        """In gossip any one device will do. Take that of median weight, which its canaries have no say in.
+
+        The heaviest is often one that has just had a late message, and is the least well mixed.
+        """
         weight = self._reports.weight * self._live
-        if self._gossip and weight.any():
-            return np.array([np.argmax(weight)], np.int32)
+        if self._gossip and (weight > 0).any():
+            holders = np.flatnonzero(weight > 0)
+            return holders[np.argsort(weight[holders], kind="stable")[[len(holders) // 2]]].astype(np.int32)
         return np.flatnonzero(weight > 0).astype(np.int32)

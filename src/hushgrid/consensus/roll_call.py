@@ -36,6 +36,10 @@ class Roll:
     """By agent: the edge towards the reader, or -1 if it keeps its mass."""
     depth: Index
 
+    @property
+    def reader(self) -> int:
+        return int(np.argmax(self.depth == 0))
+
 
 def call_roll(graph: Graph, answered: Flags, heard: np.ndarray, draw: int) -> Roll:
     """`heard` is by edge: the newest secret round that its receiver heard. `draw` picks the reader."""
@@ -65,13 +69,19 @@ def _void(graph: Graph, counted: np.ndarray, agents: Ints) -> None:
 
 
 def _routes(graph: Graph, present: Flags, usable: Flags, draw: int) -> tuple[Index, Index]:
-    """Shortest paths to a reader that most devices can reach."""
+    """Shortest paths to a reader that most devices can reach.
+
+    It is a generator if possible. A pass can't do without those anyway, so no home's crash can lose the
+    ratio.
+    """
     best = np.full(len(present), -1, np.int32), np.full(len(present), -1, np.int32)
     untried, most = present.copy(), 0
     for _ in range(_READERS_TRIED):
         candidates = np.flatnonzero(untried)
         if len(candidates) <= most:
             break
+        if len(generators := candidates[graph.fleet.generator[candidates]]):
+            candidates = generators
         route, depth = _paths_to(graph, present, usable, int(candidates[draw % len(candidates)]))
         untried &= depth < 0
         if (reached := int((depth >= 0).sum())) > most:

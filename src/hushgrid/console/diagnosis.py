@@ -14,6 +14,7 @@ from hushgrid.console.records import Recent
 from hushgrid.console.views import (
     ClusterHealth,
     CoordinatorState,
+    DeviceChecks,
     Hosts,
     Problem,
     Summary,
@@ -21,7 +22,7 @@ from hushgrid.console.views import (
     power_text,
 )
 from hushgrid.market.timetable import Timetable
-from hushgrid.protocol.coordinator.health import TOO_SLOW, Health
+from hushgrid.protocol.coordinator.health import TOO_SLOW, Health, PriceChecks
 from hushgrid.protocol.record import Record
 
 SILENT_AFTER_S = 10.0
@@ -41,6 +42,12 @@ _COMPLAINTS = {
     "nonsense": "sent a reply that makes no sense",
     "spoiled_the_total": "spoiled a total",
     "disputed_a_sum": "disagrees with a neighbour about what passed between them",
+}
+_CONTRADICTIONS = {
+    "off_the_ladder": "its two prices are not on the ladder that they bid on",
+    "no_bracket": "its totals do not show supply meeting demand between its two prices",
+    "wrong_fill": "its fill is not the one that its totals give",
+    "wrong_price": "its price is not the one that its totals give",
 }
 
 
@@ -68,6 +75,7 @@ def diagnose(
     late_s = 0.0 if finished else now - _due_at(recent, timetable, watching_since)
     problems = [*_damage_problems(damage), *_ledger_problems(recent, late_s)]
     problems += _schedule_problems(recent, live.health if live else None)
+    problems += _device_objections(live.health.price_checks) if live else []
     problems += _coordinator_problems(live) if live else [_silence(report, now)]
     problems.sort(key=lambda problem: problem.severity != "critical")
     return ClusterHealth(
@@ -147,6 +155,23 @@ def _schedule_problems(recent: Recent, health: Health | None) -> Iterator[Proble
         yield Problem(code="homes_not_acting", severity="warning", message=message)
 
 
+def _device_objections(checks: PriceChecks) -> Iterator[Problem]:
+    if checks.holding:
+        why = "; ".join(_CONTRADICTIONS[kind] for kind in sorted(set(checks.holding.values())))
+        message = (
+            f"Devices refuse the schedule and hold their last setpoints, because {why}. "
+            f"Hosts: {_some(sorted(checks.holding))}. If that is most of them, the leader is faulty: stop it."
+        )
+        yield Problem(code="record_refused", severity="critical", message=message)
+    if checks.differing:
+        message = (
+            f"In interval {checks.interval}, {checks.differing:,} participants found other totals than "
+            f"the record's, and {checks.agreeing:,} the same. They have acted on it. Many point to a "
+            "faulty leader, and a few to a neighbour that lies."
+        )
+        yield Problem(code="price_disputed", severity="critical", message=message)
+
+
 def _not_acting(record: Record, generators: list[int], severity: Literal["critical", "warning"]) -> Problem:
     scheduled_kw = abs(sum(record.generators.get(agent, 0.0) for agent in generators))
     message = (
@@ -223,6 +248,15 @@ def _state(report: Report) -> CoordinatorState:
         hosts=hosts,
         dropped=report.dropped,
         cut_off=report.cut_off,
+        device_checks=_device_checks(health.price_checks),
+    )
+
+
+def _device_checks(checks: PriceChecks) -> DeviceChecks | None:
+    if checks.interval is None:
+        return None
+    return DeviceChecks(
+        interval=checks.interval, agreeing=checks.agreeing, differing=checks.differing, unknown=checks.unknown
     )
 
 

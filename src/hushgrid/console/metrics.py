@@ -78,6 +78,11 @@ def _coordinator(state: CoordinatorState) -> Iterator[Metric]:
     hosts = {"up": state.hosts.up, "slow": state.hosts.slow, "gone": state.hosts.gone}
     counts = {name: len(numbers) for name, numbers in hosts.items() if numbers is not None}
     yield _gauges("hosts", "Hosts by state. Only the leader knows which are slow.", "state", counts)
+    if state.device_checks:
+        outcomes = state.device_checks.model_dump(exclude={"interval"})
+        yield _gauges(
+            "device_checks", "Participants, by what their own ratio said of the record.", "outcome", outcomes
+        )
     yield _counters("dropped_messages", "Messages that this coordinator dropped.", "reason", state.dropped)
 
 

@@ -27,6 +27,8 @@ ProblemCode = Literal[
     "generators_not_acting",
     "homes_not_acting",
     "out_of_balance",
+    "record_refused",
+    "price_disputed",
 ]
 
 _WHY_STALE = {
@@ -66,6 +68,8 @@ class Summary(View):
     unscheduled_kw: float | None
     """An estimate for the homes left out: their number times the mean of those that took part."""
     homes_enrolled: int
+    consensus: Literal["tree", "gossip"] | None
+    """The weighting that gave the answer."""
     passes: int
     rounds: int
     gate_closed_at: float
@@ -96,6 +100,7 @@ class Summary(View):
             homes_left_out=left_out,
             unscheduled_kw=(left_out or 0) * record.homes_kw / record.homes if estimable else None,
             homes_enrolled=record.homes_enrolled,
+            consensus=record.consensus,
             passes=record.passes,
             rounds=record.rounds,
             gate_closed_at=record.gate_closed_at,
@@ -152,6 +157,15 @@ class Hosts(View):
     """On the hosts that are slow or gone."""
 
 
+class DeviceChecks(View):
+    """How many participants found a record's totals from their own ratio, found others, or could not tell."""
+
+    interval: int
+    agreeing: int
+    differing: int
+    unknown: int
+
+
 class CoordinatorState(View):
     number: int
     leading: bool
@@ -161,6 +175,8 @@ class CoordinatorState(View):
     """Messages dropped since the coordinator started, by reason."""
     cut_off: dict[int, str]
     """Hosts that this coordinator refuses for now, and what for."""
+    device_checks: DeviceChecks | None
+    """Of the newest record, or the one before. Only the leader hears them."""
 
 
 class ClusterHealth(View):

@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 from cryptography import x509
 from cryptography.exceptions import InternalError, InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
-from cryptography.hazmat.primitives.serialization import load_pem_private_key
+from cryptography.hazmat.primitives.serialization import Encoding, load_pem_private_key
 
 from hushgrid.fleet.authority import certificate_pem, key_pem
 from hushgrid.fleet.names import Peer, parse_peer, peer_name
@@ -42,6 +42,8 @@ class Identity:
             raise BadInput(f"{certificate_file}: it is {holder}'s, but the config is {peer_name(peer)}'s")
         self.key = read_key_of(certificate, key_file)
         self.authority = public_key(authority)
+        self._issuer = authority
+        self.certificate = certificate.public_bytes(Encoding.DER)
         self.credential = Credential(
             peer, certificate.serial_number, certificate.not_valid_after_utc.timestamp()
         )
@@ -53,6 +55,17 @@ class Identity:
         except OSError as error:
             raise BadInput(f"TLS can't use one of {', '.join(map(str, files))}: {error}") from error
         self.answering.num_tickets = 0
+
+    def vouched_for(self, certificate: bytes, peer: Peer) -> tuple[int, Ed25519PublicKey] | None:
+        """Another node's serial number and key, if this node's authority issued it that DER certificate."""
+        try:
+            issued = x509.load_der_x509_certificate(certificate)
+            issued.verify_directly_issued_by(self._issuer)
+            return (
+                (issued.serial_number, public_key(issued)) if holder_of(issued) == peer_name(peer) else None
+            )
+        except (ValueError, TypeError, InvalidSignature, UnsupportedAlgorithm, x509.InvalidVersion):
+            return None
 
 
 def read_credential(certificate: dict[str, Any]) -> Credential:

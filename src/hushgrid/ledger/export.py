@@ -39,11 +39,13 @@ _COLUMNS = {
     "total_hi_kw": "double",
     "bound_kw": "double",
     "not_acted": "list",
+    "consensus": "string",
+    "ratio_terms": "numbers",
     "version": "int64",
     "prev_hash": "string",
     "hash": "string",
 }
-_NESTED = [name for name, kind in _COLUMNS.items() if kind in ("map", "list")]
+_NESTED = [name for name, kind in _COLUMNS.items() if kind in ("map", "list", "numbers")]
 _ROW_GROUP_RECORDS = 96
 
 _Agents = list[Annotated[int, msgspec.Meta(ge=0, lt=1 << 25)]]
@@ -74,7 +76,11 @@ def write_parquet(records: Iterable[Record], out: Path | BinaryIO) -> None:
     import pyarrow as pa  # slow to import, and most callers never get here
     import pyarrow.parquet as pq
 
-    nested = {"map": pa.map_(pa.int32(), pa.float64()), "list": pa.list_(pa.int32())}
+    nested = {
+        "map": pa.map_(pa.int32(), pa.float64()),
+        "list": pa.list_(pa.int32()),
+        "numbers": pa.list_(pa.int64()),
+    }
     schema = pa.schema([(name, nested.get(kind, kind)) for name, kind in _COLUMNS.items()])
     rows = (record.to_json() for record in records)
     with pq.ParquetWriter(out, schema, compression="zstd") as writer:

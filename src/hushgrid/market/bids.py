@@ -15,14 +15,12 @@ import msgspec
 import numpy as np
 
 from hushgrid.market.device_names import shared_names
-from hushgrid.market.units import MAX_AGENT_KW, Flags, Floats, Index, Ints, to_units
+from hushgrid.market.units import MAX_AGENT_KW, Flags, Floats, Index, Ints, Limits, to_units
 
 _CELLS_AT_ONCE = 1 << 16  # keeps the rows-by-probes temporaries in cache
 _ROUNDING_KW = 1e-6  # rows that add up to exactly a rating may come out a hair above it
 
 
-Limits = tuple[float, float]
-"""The price floor and cap."""
 NO_LIMITS = (-np.inf, np.inf)
 
 

@@ -4,9 +4,9 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from hushgrid.market.bids import Bids, Limits
+from hushgrid.market.bids import Bids
 from hushgrid.market.setpoints import Setpoints
-from hushgrid.market.units import Flags, Floats, Index, Ints
+from hushgrid.market.units import Flags, Floats, Index, Ints, Limits
 
 
 @dataclass(frozen=True)

@@ -16,6 +16,7 @@ from typing import Literal
 
 import numpy as np
 
+from hushgrid.market.bracket import Bracket, bracket_at, bracket_between
 from hushgrid.market.units import Floats, price_tolerance
 
 _CELL = 1.8  # tolerances
@@ -33,22 +34,6 @@ _GOLDEN = (math.sqrt(5) - 1) / 2
 class Ladder:
     probes: Floats
     exact: bool
-
-
-@dataclass(frozen=True)
-class Bracket:
-    """Supply meets demand when each device goes `fill` of the way from one price's power to the other's."""
-
-    price: float
-    price_lo: float
-    price_hi: float
-    fill: float
-    total_lo_kw: float
-    total_hi_kw: float
-
-    @property
-    def net_kw(self) -> float:
-        return self.total_lo_kw + self.fill * (self.total_hi_kw - self.total_lo_kw)
 
 
 @dataclass(frozen=True)
@@ -119,8 +104,9 @@ class Search:
         probes = ladder.probes
         short, long = np.flatnonzero(totals_kw > bound_kw), np.flatnonzero(totals_kw < -bound_kw)
         if len(short) and len(long):
-            bracket = self._bracket(probes[[short[-1], long[0]]], totals_kw[[short[-1], long[0]]])
-            if bracket:
+            ends = [short[-1], long[0]]
+            (low, high), (short_kw, long_kw) = probes[ends].tolist(), totals_kw[ends].tolist()
+            if bracket := bracket_between(low, high, short_kw, long_kw, (self._floor, self._cap)):
                 return bracket
         if probes[-1] > self._cap and totals_kw[-1] > bound_kw + resolution_kw:
             return Imbalance("shortage", float(totals_kw[-1]))
@@ -129,8 +115,7 @@ class Search:
         balanced = np.flatnonzero(np.abs(totals_kw) <= bound_kw + resolution_kw)
         if len(balanced) and bound_kw <= resolution_kw:
             nearest = balanced[np.argmin(np.abs(probes[balanced] - self._last_price))]
-            price, total_kw = float(probes[nearest]), float(totals_kw[nearest])
-            return Bracket(min(max(price, self._floor), self._cap), price, price, 0.0, total_kw, total_kw)
+            return bracket_at(float(probes[nearest]), float(totals_kw[nearest]), (self._floor, self._cap))
         cells = np.array([to_cells(price) for price in probes.tolist()])
         if len(short) and len(long):
             self._shape = cells, totals_kw
@@ -184,12 +169,3 @@ class Search:
         ends += [(end, -side) for end, side in ends if both_sides]
         hairs = [end + side * pass_number * math.ulp(max(abs(end), 1e-3)) for end, side in ends]
         return np.unique(np.concatenate([inside, hairs]))
-
-    def _bracket(self, prices: Floats, totals_kw: Floats) -> Bracket | None:
-        (low, high), (short_kw, long_kw) = prices.tolist(), totals_kw.tolist()
-        reach = 0.98 * price_tolerance(0.0 if low < 0 < high else min(abs(low), abs(high)))
-        if not 0 < high - low <= 2 * reach:
-            return None
-        fill = short_kw / (short_kw - long_kw)
-        price = min(max(low + fill * (high - low), high - reach, self._floor), low + reach, self._cap)
-        return Bracket(price, low, high, fill, short_kw, long_kw)

@@ -7,6 +7,8 @@ Floats = NDArray[np.float64]
 Ints = NDArray[np.int64]
 Index = NDArray[np.int32]
 Flags = NDArray[np.bool_]
+Limits = tuple[float, float]
+"""The price floor and cap."""
 
 UNITS_PER_KW = 10**7
 MAX_AGENT_KW = 1e7

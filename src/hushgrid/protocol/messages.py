@@ -22,6 +22,7 @@ MAX_ROUNDS = 30_000
 
 Count = Annotated[int, msgspec.Meta(ge=0, lt=2**31)]
 Round = Annotated[int, msgspec.Meta(ge=0, le=MAX_ROUNDS)]
+Int64 = Annotated[int, msgspec.Meta(ge=-(2**63), le=2**63 - 1)]
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e12)]
 Price = Annotated[float, msgspec.Meta(ge=-2e9, le=2e9)]
 # A list's length is checked before it is built: two bytes on the wire can become hundreds in memory.
@@ -51,6 +52,19 @@ class SignedRecord(msgspec.Struct, frozen=True, array_like=True):
 Records = Annotated[list[SignedRecord], msgspec.Meta(max_length=256)]
 
 
+Consensus = Literal["tree", "gossip"]
+Contradiction = Literal["off_the_ladder", "no_bracket", "wrong_fill", "wrong_price"]
+
+
+class PriceCheck(msgspec.Struct, frozen=True, array_like=True):
+    """How many participants found a record's totals from their own ratio, found others, or none."""
+
+    interval: Count
+    agreeing: Count
+    differing: Count
+    unknown: Count
+
+
 class Acted(_Message, frozen=True):
     """Where a host stands. It answers each `Commit` and `NewDirectory` with this, once it is dealt with."""
 
@@ -68,6 +82,12 @@ class Acted(_Message, frozen=True):
     """The longest that the host has lately been kept from running."""
     damaged: Count
     """How many files of its journal it has lately had to set aside."""
+    contradiction: Contradiction | None
+    """Why its devices hold, although the newest record is fresh and counts them in."""
+    price_check: PriceCheck | None
+    """The newest that it has finished."""
+    checking: bool
+    """Another `Acted` will follow, with the check of the newest record."""
 
 
 class Summon(_Message, frozen=True):
@@ -112,11 +132,15 @@ class Announce(_Message, frozen=True):
     exact: bool
     """Otherwise it only scouts, and each home adds noise that never cancels."""
     fanout: Annotated[int, msgspec.Meta(ge=0, le=64)]
-    """Neighbours a round in gossip. Zero gathers along shortest paths instead."""
+    """Neighbours a round in gossip. Zero means the tree."""
     timeout_s: Seconds
     """How long to wait on a silent link."""
     heartbeat_s: Annotated[float, msgspec.Meta(ge=0.001, le=3600)] = 0.1
     """How often to show that a host which is waiting is still there."""
+
+    @property
+    def consensus(self) -> Consensus:
+        return "gossip" if self.fanout else "tree"
 
 
 class InPass(_Message, frozen=True):
@@ -177,6 +201,24 @@ class Shares(InPass, frozen=True):
     """int64, a row for each of `edges`: the edge's running total, or its sender's masked input."""
 
 
+class SignedRatio(msgspec.Struct, frozen=True, array_like=True):
+    columns: Annotated[list[Int64], msgspec.Meta(max_length=64)]
+    """The reader's mass at the two prices, then its canaries and its weight."""
+    signature: bytes
+    certificate: Annotated[bytes, msgspec.Meta(max_length=2048)]
+    """Of the reader's host."""
+
+
+class Ratio(InPass, frozen=True):
+    """In a tree: the reader's ratio, from some agents of one host to their neighbours on another."""
+
+    round: Round
+    """How far it has come."""
+    edges: memoryview
+    """As in `Shares`."""
+    ratio: SignedRatio
+
+
 class Heartbeat(InPass, frozen=True):
     """Still here, and has sent this many rounds."""
 
@@ -211,10 +253,12 @@ class RollCall(InPass, frozen=True):
     """int8 by edge: the secret round whose total both ends count, or -1 if the edge is void."""
     rounds: Round
     """Open rounds to run."""
+    reader: Count
+    """The agent that a tree leads to."""
     route: memoryview
-    """int32 by agent when gathering: the out-edge that leads towards the reader, or -1."""
+    """int32 by agent, in a tree: the out-edge that leads towards the reader, or -1."""
     start: memoryview
-    """int16 by agent when gathering: the open round in which it first passes its mass on."""
+    """int16 by agent, in a tree: the open round in which it first passes its mass on."""
 
 
 class Recheck(InPass, frozen=True):
@@ -268,7 +312,7 @@ class Statement(InPass, frozen=True):
 
 
 class Propose(InPass, frozen=True):
-    """Asks a host's generators for their setpoints."""
+    """Asks a host's generators for their setpoints, and a tree's reader to spread its ratio."""
 
     price_lo: Price
     price_hi: Price
@@ -282,7 +326,7 @@ class Dispatch(InPass, frozen=True):
 
 
 class Commit(_Message, frozen=True):
-    """Committed records, in order."""
+    """Committed records, in order. With none, it only asks for an `Acted`."""
 
     records: Records
     newest: bool
@@ -303,7 +347,7 @@ Request = Announce | RollCall | RecoveryRequest | Inspect | Propose
 Reply = Present | Report | RecoveryReply | Statement | Dispatch
 Message = (
     Request | Reply | Summon | Hello | NewDirectory | Refusal | Poll | Progress | Repeat
-    | Shares | Heartbeat | Gone | Recheck | Commit | Acted | Ping
+    | Shares | Ratio | Heartbeat | Gone | Recheck | Commit | Acted | Ping
 )  # fmt: skip
 
 _PREFIX = msgspec.msgpack.encode((VERSION, None))[:-1]

@@ -11,11 +11,12 @@ saved bid.
 import hashlib
 import zlib
 from functools import cached_property
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
 import numpy as np
 
+from hushgrid.market.bracket import Bracket
 from hushgrid.market.units import UNITS_PER_KW, Index, balance_tolerance_kw
 
 VERSION = 2
@@ -26,7 +27,16 @@ _FIRST_FIELDS = (
 )  # fmt: skip
 FIELDS = {
     1: _FIRST_FIELDS,
-    2: ("version", *_FIRST_FIELDS, "total_lo_kw", "total_hi_kw", "bound_kw", "packed_not_acted"),
+    2: (
+        "version",
+        *_FIRST_FIELDS,
+        "total_lo_kw",
+        "total_hi_kw",
+        "bound_kw",
+        "packed_not_acted",
+        "consensus",
+        "ratio_terms",
+    ),
 }
 _MAX_AGENTS = 1 << 25
 
@@ -75,6 +85,10 @@ class Record(msgspec.Struct, frozen=True, dict=True, kw_only=True):
     """The certificate's bound on the error of each."""
     packed_not_acted: bytes = b""
     """Participants of the interval *before* that had not said that they acted on its record."""
+    consensus: Literal["tree", "gossip"] | None = None
+    """The weighting that gave the answer, or found the imbalance."""
+    ratio_terms: list[Annotated[int, msgspec.Meta(ge=-(2**63), le=2**63 - 1)]] = []
+    """What turns a device's own ratio into the two totals: see `consensus.ratio`. Empty if nothing can."""
 
     def __post_init__(self) -> None:
         if self.version not in FIELDS:
@@ -97,18 +111,31 @@ class Record(msgspec.Struct, frozen=True, dict=True, kw_only=True):
         return unpack_agents(self.packed_not_acted)
 
     @property
+    def bracket(self) -> Bracket | None:
+        """None in a stale record, and in one of version 1."""
+        numbers = self.price, self.price_lo, self.price_hi, self.fill, self.total_lo_kw, self.total_hi_kw
+        known = [number for number in numbers if number is not None]
+        return Bracket(*known) if len(known) == len(numbers) else None
+
+    @property
     def net_kw(self) -> float | None:
         """What the participants' setpoints add up to, by the certified totals. It should be zero."""
-        if self.total_lo_kw is None or self.total_hi_kw is None or self.fill is None:
-            return None
-        return self.total_lo_kw + self.fill * (self.total_hi_kw - self.total_lo_kw)
+        return self.bracket.net_kw if self.bracket else None
+
+    @property
+    def supply_kw(self) -> float:
+        """The generators' output. Demand is at least this."""
+        return -sum(min(0.0, kw) for kw in self.generators.values())
+
+    @property
+    def rounding_kw(self) -> float:
+        """Each participant's power is rounded to a whole unit."""
+        return (self.homes + len(self.generators)) / UNITS_PER_KW
 
     @property
     def balances(self) -> bool:
-        """False if its own totals show that supply does not meet demand. Generation stands in for demand."""
-        supply_kw = -sum(min(0.0, kw) for kw in self.generators.values())
-        rounding_kw = (self.homes + len(self.generators)) / UNITS_PER_KW
-        return abs(self.net_kw or 0.0) <= balance_tolerance_kw(supply_kw) + rounding_kw
+        """False if its own totals show that supply does not meet demand."""
+        return abs(self.net_kw or 0.0) <= balance_tolerance_kw(self.supply_kw) + self.rounding_kw
 
     def follows(self, previous: "Record | None") -> bool:
         if previous is None:

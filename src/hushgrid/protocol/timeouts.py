@@ -29,6 +29,7 @@ HEARTBEATS_A_ROUND = 2  # a lost frame is made good by the next heartbeat
 OWN_TIME_FACTOR = 2  # a neighbour may be three times as slow as this host
 HEARTBEATS_IN_A_STALL = 3  # after so long away, it asks whether its roll call still stands
 DISK_TIMEOUTS = 5  # after so many on its disk, it falls silent
+SPREAD_EVERY_S = 0.01  # it passes a tree's ratio on in batches, or every frame would set off six more
 
 # A device, between passes.
 
@@ -56,6 +57,7 @@ HEARTBEATS_BETWEEN_RESENDS = 0.25
 FIRST_RESEND_S = 0.15  # of a summons, a directory or a record
 RESEND_GROWTH = 1.3
 LONGEST_RESEND_S = 5.0
+ASK_FOR_CHECK_S = 0.5  # before the first, for a price check that a host has promised
 LEDGER_RETRY_S = 0.2
 
 # The leader, between passes.

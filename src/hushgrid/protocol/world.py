@@ -60,6 +60,13 @@ class Membership(Protocol):
     def key_problem(self) -> str | None:
         """Why hosts would not accept this coordinator or its signature, and what to do about it."""
 
+    @property
+    def certificate(self) -> bytes:
+        """What lets others verify a host's signature."""
+
+    def verify_host(self, host: int, certificate: bytes, data: bytes, signature: bytes) -> bool:
+        """Whether the authority issued that certificate to that host, it stands, and its key signed."""
+
     def sign(self, data: bytes) -> bytes: ...
 
     def verify(self, coordinator: int, interval: int, data: bytes, signature: bytes) -> bool:

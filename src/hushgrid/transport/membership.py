@@ -15,7 +15,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from hushgrid.fleet.directory import FORMAT, BadDirectory, NewerDirectory, RecordKey, open_directory
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.identity import CERTIFICATE_FILE, KEY_FILE, Identity, read_authority
-from hushgrid.fleet.names import peer_name
+from hushgrid.fleet.names import Peer, peer_name
 from hushgrid.system.errors import BadInput, Rejected
 from hushgrid.system.files import Watch
 from hushgrid.system.kept_file import KeptFile
@@ -81,6 +81,16 @@ class FileMembership:
             key.covers(interval) and _signed_by(key.public, _CONTEXT + data, signature)
             for key in reversed(keys[coordinator])
         )
+
+    @property
+    def certificate(self) -> bytes:
+        return self.identity.certificate
+
+    def verify_host(self, host: int, certificate: bytes, data: bytes, signature: bytes) -> bool:
+        match self.identity.vouched_for(certificate, Peer("host", host)):
+            case (serial, key) if serial not in self.directory.revoked:
+                return _signed_by(key.public_bytes_raw(), _CONTEXT + data, signature)
+        return False
 
     def refresh(self) -> None:
         """Pick up a directory or a certificate that has been put in place since the last call."""

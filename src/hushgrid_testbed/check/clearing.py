@@ -3,7 +3,7 @@
 import numpy as np
 
 from hushgrid.market.units import Flags, Floats
-from hushgrid_testbed.check.central import Imbalance, solve
+from hushgrid_testbed.check.central import Imbalance, Optimum, solve
 from hushgrid_testbed.check.devices import Blame, Conduct, Offers
 from hushgrid_testbed.check.evidence import Terms
 from hushgrid_testbed.check.records import Entry
@@ -24,7 +24,8 @@ def power_tolerance_kw(device_kw: Floats) -> float:
 
 def judge_fresh(
     terms: Terms, entry: Entry, taking_part: Flags, offers: Offers, conduct: Conduct, blame: Blame
-) -> None:
+) -> Flags:
+    """Returns the devices whose own price is right."""
     homes = int((taking_part & ~terms.generator).sum())
     if homes < terms.fewest_homes:
         blame.say(
@@ -32,8 +33,10 @@ def judge_fresh(
         )
     if entry.price is None or entry.price_lo is None or entry.price_hi is None or entry.fill is None:
         blame.say(2, "a fresh record lacks its price, price_lo, price_hi or fill")
-        return
-    _judge_price(terms, entry.price, taking_part, offers, blame)
+        return np.zeros(len(offers.agent), np.bool_)
+    slack_kw = BID_RESOLUTION_KW * int(taking_part.sum())
+    truth = solve(offers.curves_of(taking_part), terms.price_floor, terms.price_cap, slack_kw)
+    _judge_price(terms, entry.price, truth, blame)
 
     from_kw, to_kw = (
         offers.curves.least_kw(terms.price_cap)
@@ -56,6 +59,7 @@ def judge_fresh(
     power_kw = np.where(followed, conduct.setpoint_kw, np.where(scheduled, implied_kw, 0.0))
     _judge_choices(entry.price, scheduled, power_kw, offers, blame)
     _judge_totals(terms, entry, taking_part, power_kw, offers, blame)
+    return _within_tolerance(conduct.own_price, truth)
 
 
 def judge_imbalance(terms: Terms, entry: Entry, taking_part: Flags, offers: Offers, blame: Blame) -> None:
@@ -97,11 +101,17 @@ def _judge_certified(
             blame.say(1, f"{name} is {total_kw} give or take {entry.bound_kw}, and the truth {true_kw:.10g}")
 
 
-def _judge_price(terms: Terms, price: float, taking_part: Flags, offers: Offers, blame: Blame) -> None:
+def _within_tolerance(prices: Floats, truth: Optimum | Imbalance) -> Flags:
+    if isinstance(truth, Imbalance):
+        return np.zeros(len(prices), np.bool_)
+    nearest = np.clip(prices, truth.lowest, truth.highest)
+    within: Flags = np.abs(prices - nearest) <= np.maximum(np.abs(nearest) / 200, price_tolerance(0.0))
+    return within
+
+
+def _judge_price(terms: Terms, price: float, truth: Optimum | Imbalance, blame: Blame) -> None:
     if not terms.price_floor <= price <= terms.price_cap:
         blame.say(2, f"the price {price:.10g} is beyond the floor or the cap")
-    slack_kw = BID_RESOLUTION_KW * int(taking_part.sum())
-    truth = solve(offers.curves_of(taking_part), terms.price_floor, terms.price_cap, slack_kw)
     if isinstance(truth, Imbalance):
         blame.say(4, f"fresh, but its participants have a {truth.reason} of {abs(truth.net_kw):.6g} kW")
     elif abs(price - truth.nearest(price)) > price_tolerance(truth.nearest(price)):

@@ -95,6 +95,7 @@ class Conduct:
     setpoint_kw: Floats
     """Zero without a row."""
     acted_at: Floats
+    own_price: Floats
 
 
 @dataclass(frozen=True)
@@ -139,4 +140,6 @@ def seat_acts(acts: Acts, offers: Offers, record_hash: str, blame: Blame) -> Con
     senseless = ~np.isfinite(setpoint_kw)
     blame.devices(2, senseless, "a setpoint is not a finite number")
     setpoint_kw[senseless] = 0.0
-    return Conduct(count > 0, fresh, setpoint_kw, acted_at)
+    own_price = np.full(seats, np.nan)
+    own_price[seat] = acts.own_price[rows]
+    return Conduct(count > 0, fresh, setpoint_kw, acted_at, own_price)

@@ -8,6 +8,7 @@ from typing import Annotated, Self
 import msgspec
 import numpy as np
 
+from hushgrid.market.own_prices import OwnPrices
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.units import Flags, Floats, Index
 
@@ -74,19 +75,23 @@ class Acts:
     stale: Flags
     acted_at: Floats
     """NaN where the device came back too late to act."""
+    own_price: Floats
+    """NaN where its agent could not work one out."""
 
     @classmethod
-    def from_journals(cls, entries: Sequence[Setpoints]) -> Self:
+    def from_journals(cls, entries: Sequence[Setpoints], prices: Sequence[OwnPrices] = ()) -> Self:
         """From what each host's journal holds for one interval. No entries make no rows."""
         starts = np.cumsum([0, *(len(entry.names) for entry in entries)], dtype=np.int32)
         numbers, floats = np.empty(0, np.int32), np.empty(0, np.float64)
+        agent = np.concatenate([numbers, *(entry.agent for entry in entries)])
         return cls(
             [name for entry in entries for name in entry.names],
             [entry.hash for entry in entries],
-            np.concatenate([numbers, *(entry.agent for entry in entries)]),
+            agent,
             np.concatenate([numbers, *(entry.device + starts[i] for i, entry in enumerate(entries))]),
             np.repeat(np.arange(len(entries), dtype=np.int32), [len(entry.agent) for entry in entries]),
             np.concatenate([floats, *(entry.setpoint_kw for entry in entries)]),
             np.concatenate([numbers, *(entry.stale_for for entry in entries)]) > 0,
             np.concatenate([floats, *(entry.acted_at for entry in entries)]),
+            np.fmax.reduce([np.full(len(agent), np.nan), *(each.of(agent) for each in prices)]),
         )

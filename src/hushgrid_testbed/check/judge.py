@@ -14,6 +14,7 @@ kept. `Terms`, `Fault` and `Acts` are in `evidence`, and `Verdict` is in `verdic
 """
 
 import dataclasses
+from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Sequence
 
 import numpy as np
@@ -60,7 +61,9 @@ class _Trial:
         self._attendance = Attendance(terms, found)
         self._seating = Seating()
         self._memory = Memory(terms.expire_after)
-        self._fresh = 0
+        self._consensus: Counter[str] = Counter()
+        self._own_price_shares: list[float] = []
+        self._wrong_own_price: list[int] = []
         self._stale: dict[int, str | None] = {}
         self._feasible_but_stale: list[int] = []
         self._never_acted: list[int] = []
@@ -88,8 +91,9 @@ class _Trial:
             self._memory.judge_order(entry.committed_at, conduct, blame)
             self._memory.judge_age(entry.gate_closed_at + terms.fresh_for_s, ignored, conduct, blame)
         if entry.status == "fresh":
-            self._fresh += 1
-            clearing.judge_fresh(terms, entry, taking_part, offers, conduct, blame)
+            self._consensus[entry.consensus or "unnamed"] += 1
+            right = clearing.judge_fresh(terms, entry, taking_part, offers, conduct, blame)
+            self._count_own_prices(interval, right, (up & taking_part)[offers.agent], offers, conduct)
             self._attendance.judge_fresh(interval, taking_part, healthy)
             self._time(entry, conduct, up[offers.agent] & conduct.fresh & ~disk_lost)
         else:
@@ -106,14 +110,28 @@ class _Trial:
             ok=not self._found.counts,
             broken=dict(sorted(self._found.counts.items())),
             findings=self._found.kept,
-            fresh=self._fresh,
+            fresh=self._consensus.total(),
             stale=self._stale,
             feasible_but_stale=self._feasible_but_stale,
             never_acted=self._never_acted,
             lowest_participation=self._attendance.lowest_share,
+            lowest_own_price_share=min(self._own_price_shares, default=None),
+            wrong_own_price=self._wrong_own_price,
+            consensus=dict(self._consensus),
             clearing=ClearingTimes.of(list(self._clearing_s.values())),
             clearing_s=self._clearing_s,
         )
+
+    def _count_own_prices(
+        self, interval: int, right: Flags, due: Flags, offers: Offers, conduct: Conduct
+    ) -> None:
+        if (~right & ~np.isnan(conduct.own_price)).any():
+            self._wrong_own_price.append(interval)
+        agents, with_a_price = (
+            np.count_nonzero(np.bincount(offers.agent[rows & offers.made])) for rows in (due, due & right)
+        )
+        if agents:
+            self._own_price_shares.append(float(with_a_price / agents))
 
     def _time(self, entry: Entry, conduct: Conduct, awaited: Flags) -> None:
         acted_at = conduct.acted_at[awaited]

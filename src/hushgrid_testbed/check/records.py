@@ -42,6 +42,8 @@ class Entry(msgspec.Struct, frozen=True):
     total_hi_kw: float | None
     bound_kw: float | None
     not_acted: list[Number]
+    consensus: Literal["tree", "gossip"] | None
+    ratio_terms: list[int]
     hash: str
 
 

@@ -26,9 +26,10 @@ _KINDS = {
     "setpoint_kw": np.float64,
     "stale": np.bool_,
     "acted_at": np.float64,
+    "own_price": np.float64,
 }
 _TEXT = ("device", "hash")
-_MAY_BE_NULL = ("hash", "setpoint_kw", "acted_at")
+_MAY_BE_NULL = ("hash", "setpoint_kw", "acted_at", "own_price")
 _UNREADABLE = (pa.ArrowException, OSError, ValueError)
 
 Columns = list[np.ndarray]

@@ -65,5 +65,11 @@ class Verdict(msgspec.Struct, frozen=True):
     """Fresh intervals in which a participant with no known fault learnt its setpoint too late to act."""
     lowest_participation: float | None
     """Over the fresh intervals: the share of the homes that stayed up that took part."""
+    lowest_own_price_share: float | None
+    """Over the fresh intervals: the share of the participants that stayed up whose own price is right."""
+    wrong_own_price: list[int]
+    """Fresh intervals in which a device has an own price that is not within tolerance."""
+    consensus: dict[str, int]
+    """How many fresh intervals each weighting gave the answer in."""
     clearing: ClearingTimes | None
     clearing_s: dict[int, float]

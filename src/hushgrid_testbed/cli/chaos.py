@@ -16,7 +16,7 @@ from hushgrid_testbed.chaos.aimed import with_aimed_blows
 from hushgrid_testbed.chaos.campaign import Campaign
 from hushgrid_testbed.chaos.judge import RULES, Report
 from hushgrid_testbed.chaos.storms import AIMED_KINDS, KINDS, Blow, draw_storms
-from hushgrid_testbed.cli.run import parse_tuning
+from hushgrid_testbed.cli.run import add_tuning_arguments, parse_tuning
 from hushgrid_testbed.cluster.folders import new_folder
 from hushgrid_testbed.cluster.launcher import RunFailed
 from hushgrid_testbed.cluster.prepare import Options
@@ -43,14 +43,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--ledger", choices=["sqlite", "etcd"], default="etcd", help="default %(default)s")
     add("--deadline-s", type=float, default=Options.deadline_s, metavar="S", help="default %(default)s")
     add("--period-s", type=float, metavar="S", help="close gates by the wall clock, and not back to back")
-    add("--set", action="append", default=[], metavar="KEY=VALUE", help="a key of the coordinators' [tuning]")
+    add_tuning_arguments(parser)
 
 
 def main(arguments: argparse.Namespace) -> int:
     given = {
         key: vars(arguments)[key] for key in ("hosts", "coordinators", "ledger", "deadline_s", "period_s")
     }
-    options, out = Options(**given, tuning=parse_tuning(arguments.set)), arguments.out
+    options, out = Options(**given, tuning=parse_tuning(arguments)), arguments.out
     if arguments.storms is not None and arguments.storms < 0:
         raise BadInput("--storms can't be negative")
     with new_folder(out):

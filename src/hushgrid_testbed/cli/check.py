@@ -46,11 +46,17 @@ def _figures(verdict: Verdict) -> Iterator[str]:
     yield f"intervals      {verdict.fresh} fresh, {len(verdict.stale)} stale" + (reasons and f" ({reasons})")
     if verdict.lowest_participation is not None:
         yield f"participation  at least {verdict.lowest_participation:.2%} of the homes that stayed up"
+    if verdict.lowest_own_price_share is not None:
+        by = ", ".join(f"{count} by {name}" for name, count in verdict.consensus.items())
+        share = f"{verdict.lowest_own_price_share:.2%}"
+        yield f"own price      right in at least {share} of the participants that stayed up ({by})"
     if times := verdict.clearing:
         spread = f"median {times.median_s:.2f} s, 99th percentile {times.p99_s:.2f} s"
         yield f"clearing time  {spread}, worst {times.worst_s:.2f} s"
     if verdict.feasible_but_stale:
         yield f"note           stale, but could have cleared: {_listed(verdict.feasible_but_stale)}"
+    if verdict.wrong_own_price:
+        yield f"note           a device worked out a wrong price: {_listed(verdict.wrong_own_price)}"
     if verdict.never_acted:
         yield f"note           a participant that stayed up never acted: {_listed(verdict.never_acted)}"
 

@@ -7,11 +7,12 @@ import time
 import tomllib
 from dataclasses import fields
 from pathlib import Path
-from typing import Any
+from typing import Any, get_args
 
 import msgspec
 
 from hushgrid.protocol.coordinator.tuning import Tuning
+from hushgrid.protocol.messages import Consensus
 from hushgrid.system.errors import BadInput
 from hushgrid_testbed.cluster.launcher import Launcher, RunFailed
 from hushgrid_testbed.cluster.prepare import Options
@@ -37,11 +38,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--record-transcripts", action="store_true", help="keep every message, for `hushgrid attack`")
     add("--http", metavar="HOST:PORT", help="serve the console; further coordinators take the next ports")
     add("--linger-s", type=float, default=0.0, metavar="S", help="keep serving this long after the end")
-    add("--set", action="append", default=[], metavar="KEY=VALUE", help="a key of the coordinators' [tuning]")
+    add_tuning_arguments(parser)
 
 
 def main(arguments: argparse.Namespace) -> int:
-    given: dict[str, Any] = vars(arguments) | {"tuning": parse_tuning(arguments.set)}
+    given: dict[str, Any] = vars(arguments) | {"tuning": parse_tuning(arguments)}
     options = Options(**{field.name: given[field.name] for field in fields(Options)})
     if not arguments.linger_s >= 0:
         raise BadInput("--linger-s can't be negative")
@@ -107,9 +108,15 @@ def _stop(number: int, _frame: object) -> None:
     raise _Stopped(number)
 
 
-def parse_tuning(assignments: list[str]) -> Tuning:
-    table: dict[str, object] = {}
-    for assignment in assignments:
+def add_tuning_arguments(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument
+    add("--consensus", choices=get_args(Consensus), help="the weighting of the open rounds; default tree")
+    add("--set", action="append", default=[], metavar="KEY=VALUE", help="a key of the coordinators' [tuning]")
+
+
+def parse_tuning(arguments: argparse.Namespace) -> Tuning:
+    table: dict[str, object] = {"consensus": arguments.consensus} if arguments.consensus else {}
+    for assignment in arguments.set:
         key, _, text = assignment.partition("=")
         if key not in Tuning.__struct_fields__:
             raise BadInput(f"--set {assignment}: the keys are {', '.join(Tuning.__struct_fields__)}")

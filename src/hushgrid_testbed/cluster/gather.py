@@ -17,6 +17,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from hushgrid.market.own_prices import OwnPrices
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.units import Floats, Index
 from hushgrid.protocol.record import Record
@@ -37,6 +38,7 @@ _SCHEMA = pa.schema(
         "stale": pa.bool_(),
         "acted_at": pa.float64(),
         "hash": _TEXT,
+        "own_price": pa.float64(),
     }
 )
 
@@ -72,10 +74,13 @@ def _gather_host(run: RunFolder, host: int, absent: Sequence[Index]) -> Floats:
     acted_at = np.full(len(absent), np.nan)
     path = run.root / "setpoints" / f"host-{host}.parquet"
     encoded = ["interval", "device", "acted_at", "hash"]
+    journal = FileJournal(run.journal(host), None)
     # Without the stored Arrow schema, readers see plain strings and not dictionaries.
     with pq.ParquetWriter(path, _SCHEMA, use_dictionary=encoded, store_schema=False) as writer:
-        for group in _groups(FileJournal(run.journal(host), None)):
-            writer.write_table(pa.concat_tables(map(_table, group)).combine_chunks())
+        for group in _groups(journal):
+            writer.write_table(
+                pa.concat_tables(_table(each, _own_prices(journal, each)) for each in group).combine_chunks()
+            )
             for setpoints in group:
                 if setpoints.interval < len(absent):
                     present = ~np.isin(setpoints.agent, absent[setpoints.interval], kind="table")
@@ -97,7 +102,14 @@ def _groups(journal: FileJournal) -> Iterator[list[Setpoints]]:
         yield group
 
 
-def _table(setpoints: Setpoints) -> pa.Table:
+def _own_prices(journal: FileJournal, setpoints: Setpoints) -> Floats:
+    with suppress(Damaged):
+        if (data := journal.load("prices", setpoints.interval)) is not None:
+            return OwnPrices.from_bytes(data).of(setpoints.agent)
+    return np.full(len(setpoints.agent), np.nan)
+
+
+def _table(setpoints: Setpoints, own_price: Floats) -> pa.Table:
     rows = len(setpoints.agent)
     columns = [
         np.full(rows, setpoints.interval, np.int32),
@@ -107,6 +119,7 @@ def _table(setpoints: Setpoints) -> pa.Table:
         setpoints.stale_for > 0,
         pa.array(setpoints.acted_at, mask=np.isnan(setpoints.acted_at)),
         pa.DictionaryArray.from_arrays(np.zeros(rows, np.int32), pa.array([setpoints.hash], pa.string())),
+        pa.array(own_price, mask=np.isnan(own_price)),
     ]
     return pa.table(columns, schema=_SCHEMA)
 

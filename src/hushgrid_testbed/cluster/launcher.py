@@ -17,6 +17,8 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any, Self
 
+import numpy as np
+
 from hushgrid.fleet.names import peer_name
 from hushgrid.ledger.location import LedgerConfig, LedgerFile, open_reader
 from hushgrid.protocol.ledger import Unavailable
@@ -42,6 +44,7 @@ _POLL_S = 0.1
 _RECORDS_AT_ONCE = 256
 _CRASHES_AT_START = 3
 _LOADING_S = 600.0
+_OWN_PRICES_S = 5.0
 _DELIVERY_S = 120.0
 _SPARE_S = 300.0
 """Beyond a period and a deadline, how long the ledger may stand still before the run is given up."""
@@ -132,7 +135,19 @@ class Launcher:
             return not behind
 
         self._wait_until(delivered, _DELIVERY_S + 2 * self.scenario.settings.faults.slow_delay_ms / 1000)
+        self._await_own_prices(self.records[last])
         return behind
+
+    def _await_own_prices(self, record: Record) -> None:
+        """They may follow the setpoints by a moment. A host that has restarted since the pass has none."""
+        hosts = [p.index for p in self.programs.values() if not np.isin(p.agents, record.left_out).all()]
+        journals = [FileJournal(self.run.journal(host), None) for host in hosts if record.status == "fresh"]
+
+        def saved() -> bool:
+            journals[:] = [each for each in journals if record.interval not in each.intervals("prices")]
+            return not journals
+
+        self._wait_until(saved, _OWN_PRICES_S)
 
     def collect(self) -> Summary:
         """Read the ledger back, stop the nodes and write the run's files."""

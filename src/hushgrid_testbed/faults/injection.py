@@ -33,6 +33,9 @@ from hushgrid.services.host.journal import Journal
 
 T = TypeVar("T")
 
+ByEdge = m.Shares | m.Ratio
+"""Frames that batch a message for each of their edges."""
+
 _FIRST_WINDOW_S = 1.0
 _CRASH_EVERY_S = 0.005
 _OVERTAKE_WITHIN_S = 0.2
@@ -140,7 +143,7 @@ class _ControlWire(Relay):
 
     def send(self, peers: Iterable[Peer], message: m.Message) -> None:
         faults = self._faults
-        if isinstance(message, m.Shares) and faults.late:
+        if isinstance(message, ByEdge) and faults.late:
             for peer in peers:
                 self._send_shares(peer, message)
         elif faults.control_loss or faults.control_duplicate or faults.late:
@@ -164,7 +167,7 @@ class _ControlWire(Relay):
             return copies - 1
         return copies
 
-    def _send_shares(self, peer: Peer, shares: m.Shares) -> None:
+    def _send_shares(self, peer: Peer, shares: ByEdge) -> None:
         late = self._draw.random(len(shares.edges) // 4) < self._faults.late
         if not late.all():
             self.world.send([peer], _some(shares, ~late))
@@ -179,10 +182,10 @@ class _LossyWire(Relay):
     def __init__(self, world: World, faults: Faults, draw: np.random.Generator) -> None:
         super().__init__(world)
         self._faults, self._draw = faults, draw
-        self._held: dict[Peer, deque[tuple[float, tuple[int, int, int], m.Shares]]] = {}
+        self._held: dict[Peer, deque[tuple[float, tuple[int, int, int], ByEdge]]] = {}
 
     def send(self, peers: Iterable[Peer], message: m.Message) -> None:
-        if isinstance(message, m.Shares):
+        if isinstance(message, ByEdge):
             for peer in peers:
                 self._send_shares(peer, message)
         else:
@@ -197,7 +200,7 @@ class _LossyWire(Relay):
                 self.world.send([peer], held.popleft()[2])
         return _OVERTAKE_WITHIN_S / 2 if any(self._held.values()) else np.inf
 
-    def _send_shares(self, peer: Peer, shares: m.Shares) -> None:
+    def _send_shares(self, peer: Peer, shares: ByEdge) -> None:
         edges, faults = m.view(shares.edges, np.int32), self._faults
         arriving = ~self._hit(faults.loss, len(edges))
         late, twice = (
@@ -217,14 +220,15 @@ class _LossyWire(Relay):
         return self._draw.random(count) < share
 
 
-def _some(shares: m.Shares, chosen: Flags) -> m.Shares:
+def _some(frame: ByEdge, chosen: Flags) -> ByEdge:
     if chosen.all():
-        return shares
+        return frame
     rows = np.flatnonzero(chosen)
-    edges, totals = m.view(shares.edges, np.int32), m.view(shares.totals, np.int64, len(chosen), -1)
-    return msgspec.structs.replace(
-        shares, edges=m.pack(edges[rows]), totals=m.pack(totals.take(rows, axis=0))
-    )
+    edges = m.pack(m.view(frame.edges, np.int32)[rows])
+    if isinstance(frame, m.Ratio):
+        return msgspec.structs.replace(frame, edges=edges)
+    totals = m.view(frame.totals, np.int64, len(chosen), -1)
+    return msgspec.structs.replace(frame, edges=edges, totals=m.pack(totals.take(rows, axis=0)))
 
 
 def _reaches(commit: m.Commit, interval: int) -> bool:
@@ -250,6 +254,10 @@ class _Meter(Relay):
             if len(self.own_bytes) == len(self.device.current.alive):  # or agents have just joined or left
                 np.add.at(self.own_bytes, local_indices, 4.0 + len(message.totals) // len(edges))
             self.shared_bytes += _FRAME_BYTES + 22 * (len(message.totals) >> 14)
+        elif isinstance(message, m.Ratio):  # each home would send a copy of its own
+            self.shared_bytes += _FRAME_BYTES + len(message.edges) // 4 * len(
+                msgspec.msgpack.encode(message.ratio)
+            )
         else:
             self.shared_bytes += len(peers) * (26 + len(m.encode(message)))
         self.world.send(peers, message)
@@ -341,7 +349,7 @@ class FaultyHost:
     def _open(self, announce: m.Announce) -> None:
         fleet, faults, interval = self._membership.fleet, self._faults, announce.interval
         self._interval, self._opened_at, self._settling = interval, self._world.now(), False
-        self._meter.own_bytes, self._meter.shared_bytes = np.zeros(len(self.device.agents)), 0
+        self._meter.own_bytes = np.zeros(len(self.device.agents))
         victims, moments = faults.victims(
             1, interval, np.flatnonzero(fleet.homes).astype(np.int32), faults.agent_churn
         )
@@ -378,6 +386,7 @@ class FaultyHost:
         sent = sent[self._membership.fleet.homes[agents[: len(sent)]]]
         traffic = {"homes": len(sent), "bytes": float(sent.sum()), "bytes_max": float(sent.max(initial=0))}
         self._stage.count({"interval": self._interval, **traffic})
+        meter.shared_bytes = 0  # what is sent from now on, such as the rest of the ratio, counts in the next
         self._interval, self._settling = None, False
 
     def _note(self, kind: str, agents: Index, at: float) -> None:

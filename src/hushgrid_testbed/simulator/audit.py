@@ -24,10 +24,20 @@ def audit(cluster: Cluster) -> list[str]:
         ),
         records=[record.to_json() for record in cluster.ledger.records],
         bids_of=cluster.bids_of,
-        acts_of=lambda interval: Acts.from_journals(cluster.setpoints(interval)),
+        acts_of=lambda interval: Acts.from_journals(
+            cluster.setpoints(interval), cluster.own_prices(interval)
+        ),
         faults=[msgspec.convert(line, Fault) for line in cluster.notes],
     )
-    return [*map(str, verdict.findings), *_ledger_history(cluster), *_device_history(cluster)]
+    wrong = [f"interval {interval}: a device's own price is wrong" for interval in verdict.wrong_own_price]
+    witnessed = [*_ledger_history(cluster), *_device_history(cluster), *_false_alarms(cluster)]
+    return [*map(str, verdict.findings), *wrong, *witnessed]
+
+
+def _false_alarms(cluster: Cluster) -> Iterator[str]:
+    for record in cluster.ledger.records:
+        if differing := sum(int(prices.differs.sum()) for prices in cluster.own_prices(record.interval)):
+            yield f"interval {record.interval}: {differing} devices raised the alarm"
 
 
 def _ledger_history(cluster: Cluster) -> Iterator[str]:

@@ -81,7 +81,7 @@ def draw_setup(seed: int, plain: bool = False) -> Setup:
         market.bids,
         paced if draw.random() < 0.3 else Timetable(None, 0.0, 25.0, _INTERVALS),
         faults,
-        Tuning(fanout=draw.choice([0, 0, 0, 0, 0, 4]), rejoin_s=5.0),
+        Tuning(consensus=draw.choice(["tree", "tree", "gossip"]), rejoin_s=5.0),
         coordinators=draw.choice([1, 3]),
     )
 

@@ -10,6 +10,7 @@ import numpy as np
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.names import Peer
 from hushgrid.market.bids import Bids
+from hushgrid.market.own_prices import OwnPrices
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import Flags, Index
@@ -97,6 +98,10 @@ class Cluster:
     def setpoints(self, interval: int) -> list[Setpoints]:
         entries = (disk.read("setpoints", interval) for disk in self.disks.values())
         return [Setpoints.from_bytes(entry) for entry in entries if entry]
+
+    def own_prices(self, interval: int) -> list[OwnPrices]:
+        entries = (disk.read("prices", interval) for disk in self.disks.values())
+        return [OwnPrices.from_bytes(entry) for entry in entries if entry]
 
     def _start(self, peer: Peer) -> None:
         process = Process(self.network, peer, lambda: self.clock_offsets_s[peer])

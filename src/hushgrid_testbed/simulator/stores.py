@@ -148,6 +148,7 @@ class FixedMembership:
     number: int
     signed: bytes = b""
     key_problem: str | None = None
+    certificate: bytes = b""
 
     def adopt(self, signed: bytes) -> None:
         """There is never a newer one."""
@@ -158,9 +159,12 @@ class FixedMembership:
     def verify(self, coordinator: int, interval: int, data: bytes, signature: bytes) -> bool:
         return signature == _stamp(coordinator, data)
 
+    def verify_host(self, host: int, certificate: bytes, data: bytes, signature: bytes) -> bool:
+        return signature == _stamp(host, data)
 
-def _stamp(coordinator: int, data: bytes) -> bytes:
-    return hashlib.blake2s(data, key=str(coordinator).encode()).digest()
+
+def _stamp(signer: int, data: bytes) -> bytes:
+    return hashlib.blake2s(data, key=str(signer).encode()).digest()
 
 
 @dataclass(frozen=True)

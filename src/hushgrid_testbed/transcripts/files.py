@@ -60,7 +60,7 @@ def read_transcripts(folder: Path, interval: int) -> Iterator[Transcript]:
 
 
 def _messages(entries: Sequence[Entry]) -> Any:
-    """Every frame but those between neighbours, whose rows are in tables of their own."""
+    """Every frame but `Shares`, whose rows are in tables of their own."""
     kept = sorted((e for e in entries if not isinstance(e.message, m.Shares)), key=lambda entry: entry.at)
     columns = {
         "pass_id": [None if entry.pass_id == NO_PASS else entry.pass_id for entry in kept],

@@ -56,7 +56,7 @@ def test_a_fleet_clears_though_each_host_hears_only_of_its_neighbours():
         return build(Overheard(world, sent, stall) if peer.role == "coordinator" else world)
 
     bids = next(sample_bids(Recipe(fleet.agents - 3, 3, intervals=1)))
-    tuning = Tuning(fanout=0, start_s=1.0)
+    tuning = Tuning(start_s=1.0)
     cluster = Cluster(Setup(fleet, lambda _: bids, Timetable(None, intervals=1), tuning=tuning, wrap=wrap), 0)
     for host in down:
         cluster.kill(cluster.hosts[host], down_s=600.0)

@@ -33,9 +33,9 @@ def times_s(cluster) -> list[float]:
 
 
 @pytest.mark.parametrize("name", HARD_MARKETS)
-@pytest.mark.parametrize(("homes", "fanout"), [(20, 0), (20, 4), (2000, 0)])
-def test_a_hard_market_gets_its_right_answer(name, homes, fanout):
-    cluster = cluster_for(HARD_MARKETS[name](homes), faults=STANDARD, tuning=Tuning(fanout=fanout))
+@pytest.mark.parametrize(("homes", "consensus"), [(20, "tree"), (20, "gossip"), (2000, "tree")])
+def test_a_hard_market_gets_its_right_answer(name, homes, consensus):
+    cluster = cluster_for(HARD_MARKETS[name](homes), faults=STANDARD, tuning=Tuning(consensus=consensus))
     cluster.run()
     assert audit(cluster) == []
     assert set(reasons(cluster)) <= {None, "shortage", "surplus"}
@@ -78,7 +78,7 @@ class CrashInEveryPass(Relay):
             self.node.device.lose(self.node.device.agents[[next(self.victims)]])
 
 
-def churning(fanout: int):
+def churning(consensus: str):
     def wrap(peer, world, build):
         if peer != Peer("host", 3):
             return build(world)
@@ -86,23 +86,23 @@ def churning(fanout: int):
         relay.node = build(relay)
         return relay.node
 
-    return cluster_for(ordinary(100, 1), wrap=wrap, tuning=Tuning(fanout=fanout, max_passes=4))
+    return cluster_for(ordinary(100, 1), wrap=wrap, tuning=Tuning(consensus=consensus, max_passes=4))
 
 
-@pytest.mark.parametrize("fanout", [0, 4])
-def test_without_recovery_churn_makes_a_phantom_imbalance_and_the_certificate_catches_it(fanout):
+@pytest.mark.parametrize("consensus", ["tree", "gossip"])
+def test_without_recovery_churn_makes_a_phantom_imbalance_and_the_certificate_catches_it(consensus):
     corrections = [fact for fact in Fact if fact is not Fact.MASS]
-    (settled := churning(fanout)).run()
+    (settled := churning(consensus)).run()
     assert reasons(settled) == [None]
 
     with without_facts(*corrections):
-        (unsettled := churning(fanout)).run()
+        (unsettled := churning(consensus)).run()
     assert reasons(unsettled) == ["no_certificate"]
     assert unsettled.ledger.records[0].price is None
     assert audit(unsettled) == []
 
     with without_facts(*corrections), without_certificate():
-        (fooled := churning(fanout)).run()
+        (fooled := churning(consensus)).run()
     assert abs(fooled.ledger.records[0].imbalance_kw) > 1e6
     assert audit(fooled)
 

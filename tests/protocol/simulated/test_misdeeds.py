@@ -14,14 +14,16 @@ LIAR = 4
 
 
 @pytest.mark.parametrize("misdeed", MISDEEDS)
-@pytest.mark.parametrize(("homes", "hosts", "fanout"), [(20, 21, 0), (100, 5, 0), (100, 5, 4)])
-def test_the_interval_is_fresh_and_a_liar_that_is_left_out_is_named(misdeed, homes, hosts, fanout):
+@pytest.mark.parametrize(
+    ("homes", "hosts", "consensus"), [(20, 21, "tree"), (100, 5, "tree"), (100, 5, "gossip")]
+)
+def test_the_interval_is_fresh_and_a_liar_that_is_left_out_is_named(misdeed, homes, hosts, consensus):
     wrap = misbehaving(Peer("host", LIAR), misdeed)
     cluster = cluster_for(
         steady(homes, 2),
         hosts,
         wrap=wrap,
-        tuning=Tuning(fanout=fanout),
+        tuning=Tuning(consensus=consensus),
         fleet={"min_share": 0.5, "min_homes": 10},
     )
     agents = cluster.setup.fleet.agents_of(LIAR).tolist()

@@ -52,7 +52,7 @@ def test_nobody_gains_under_the_standard_faults() -> None:
 
 
 def test_nobody_gains_on_gossip() -> None:
-    rehearsal = Rehearsal(600, 1, 8, tuning=Tuning(fanout=4), plot=plots.crashes_in_each_round)
+    rehearsal = Rehearsal(600, 1, 8, tuning=Tuning("gossip"), plot=plots.crashes_in_each_round)
     assert not failures(rehearsal.attack(seed=1))
 
 

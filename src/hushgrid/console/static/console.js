@@ -7,7 +7,7 @@ import { byId, clock, element, number, power, seconds } from "./text.js";
 
 const POLL_MS = 1000;
 const PATIENCE_MS = 8000;
-const DOUBTS = ["ledger_unreachable", "ledger_diverged", "overdue"];
+const DOUBTS = ["ledger_unreachable", "ledger_diverged", "overdue", "record_refused", "price_disputed"];
 let drawn, heardAt, alarmed;
 
 async function get(path, patienceMs = PATIENCE_MS) {
@@ -52,7 +52,7 @@ function showTiles({ newest: row, deadline_s }) {
   const fresh = row.status === "fresh";
   const priced = row.price !== null;
   const held = priced ? "held, not cleared" : "none yet";
-  const work = `${row.passes} ${row.passes === 1 ? "pass" : "passes"}, ${row.rounds} rounds`;
+  const work = `${row.passes} ${row.passes === 1 ? "pass" : "passes"}, ${row.rounds} rounds, by ${row.consensus ?? "tree"}`;
   tile("price", priced ? number(row.price, 2) : null, fresh ? work : held);
   tile("load", priced ? power(row.homes_kw) : null, fresh ? `generators give ${power(-row.generators_kw)}` : held);
   if (fresh && row.homes) {
@@ -71,6 +71,14 @@ function showCoordinator(state) {
   byId("coordinator").textContent = state ? `coordinator ${state.number} · ${doing}` : "coordinator silent";
   byId("clearing-note").textContent = state?.leading ? "from gate closure" : "only the leader knows when all acted";
   showHosts(state?.hosts);
+  showChecks(state?.device_checks, state?.leading);
+}
+
+function showChecks(checks, leading) {
+  const all = checks ? checks.agreeing + checks.differing + checks.unknown : 0;
+  if (!all) return tile("checks", null, leading ? "none has reported" : "only the leader hears them");
+  const share = Math.floor((1000 * checks.agreeing) / all) / 10;
+  tile("checks", `${number(share, 1)}%`, `${number(checks.differing)} differ, ${number(checks.unknown)} can't tell`);
 }
 
 function showStale(rows) {

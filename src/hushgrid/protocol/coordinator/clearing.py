@@ -13,9 +13,11 @@ import numpy as np
 
 from hushgrid.consensus.certificate import Totals
 from hushgrid.consensus.masks import scouting_spread_kw
+from hushgrid.consensus.open_rounds import USUAL_FANOUT
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.wiring import Graph
-from hushgrid.market.ladder import Bracket, Imbalance, Ladder, Search
+from hushgrid.market.bracket import Bracket
+from hushgrid.market.ladder import Imbalance, Ladder, Search
 from hushgrid.market.units import UNITS_PER_KW, Flags, balance_tolerance_kw
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
@@ -94,7 +96,7 @@ class Clearing:
         self._search = Search(fleet.price_floor, fleet.price_cap, int(fleet.active.sum()), last_price)
         self._retries = Retries(fleet, inherited=gate.passes_before > 0)
         self._retries.inherit(gate.exact_rolls)
-        self._fanout = tuning.fanout
+        self._fanout = (tuning.fanout or USUAL_FANOUT) if tuning.consensus == "gossip" else 0
         self._passes_left = tuning.max_passes
         self._thin_rolls = 0
         self._short_rolls = 0
@@ -227,6 +229,8 @@ class Clearing:
             generators=generators,
             pass_id=self._pass.announce.pass_id,
             bound_kw=totals.bound_kw,
+            consensus=self._pass.announce.consensus,
+            ratio_terms=self._pass.ratio_terms(bracket),
         )
         self._decide(verdict)
 
@@ -350,7 +354,14 @@ class Clearing:
             case Imbalance() if self.roster.welcome_back_generators(self._pass.exchange):
                 self._end_pass(Outcome.GENERATOR_BACK)
             case Imbalance(reason, imbalance_kw):
-                self._decide(Verdict(reason, imbalance_kw=imbalance_kw, participants=participants))
+                self._decide(
+                    Verdict(
+                        reason,
+                        imbalance_kw=imbalance_kw,
+                        participants=participants,
+                        consensus=self._pass.announce.consensus,
+                    )
+                )
             case None:
                 if (np.abs(totals.at_probes_kw) <= totals.bound_kw).any():
                     self._fanout = 0  # gossip's own rounding is too coarse to tell

@@ -100,6 +100,7 @@ class CoordinatorMachine:
             clearing_s=leader.clearing_s,
             guilty=leader.conduct.guilty,
             idle_generators=leader.idle_generators(),
+            price_checks=leader.delivery.price_checks(leader.next_interval),
         )
 
     def _host_health(self, host: int, agents: int) -> HostHealth:

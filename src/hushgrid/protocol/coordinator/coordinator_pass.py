@@ -12,10 +12,11 @@ from hushgrid.consensus.certificate import Columns, Totals, certify
 from hushgrid.consensus.inspection import SHOWN, Blame, Inspection
 from hushgrid.consensus.masks import SECRET_ROUNDS
 from hushgrid.consensus.open_rounds import gossip_rounds
+from hushgrid.consensus.ratio import bracketing, public_terms
 from hushgrid.consensus.recovery import Fact, Recovery, Reports
 from hushgrid.consensus.roll_call import MAY_SIT_OUT, Roll, call_roll
 from hushgrid.fleet.wiring import Graph, Groups
-from hushgrid.market.ladder import Bracket
+from hushgrid.market.bracket import Bracket
 from hushgrid.market.units import Flags, Index
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.coordinator.exchange import Exchange
@@ -109,6 +110,7 @@ class CoordinatorPass:
         route = np.append(graph.out_position, np.int32(-1)).take(roll.route)  # -1 stays -1
         homes_present = int((roll.present & self._fleet.homes).sum())
         agents_present = int(roll.present.sum())
+        reader = roll.reader
         calls = {}
         for host in self._hosts_of(roll.present):
             agents = self._fleet.agents_of(host)
@@ -120,6 +122,7 @@ class CoordinatorPass:
                 counted_in=pack(roll.counted.take(graph.into_host.of(host))),
                 counted_out=pack(roll.counted.take(graph.out_of_host.of(host))),
                 rounds=rounds,
+                reader=reader,
                 route=pack(route.take(agents)),
                 start=pack(start.take(agents)),
             )
@@ -197,8 +200,17 @@ class CoordinatorPass:
             self.recovery.hand_in(*entry)
 
     def certify(self) -> Totals:
-        participants = np.flatnonzero(self.recovery.participants).astype(np.int32)
-        return certify(self._columns, self.announce.pass_id, participants, *self.recovery.sums())
+        return certify(self._columns, self.announce.pass_id, self._participants(), *self.recovery.sums())
+
+    def ratio_terms(self, bracket: Bracket) -> list[int]:
+        needed = bracketing(self._columns, np.array(self.announce.probes), bracket.price_lo, bracket.price_hi)
+        correction = self.recovery.correction_for(None if self.announce.fanout else self._roll.reader)
+        if needed is None or correction is None:
+            return []
+        return public_terms(self._columns, needed, self.announce.pass_id, self._participants(), correction)
+
+    def _participants(self) -> Index:
+        return np.flatnonzero(self.recovery.participants).astype(np.int32)
 
     # Inspect, and Statement.
 
@@ -223,10 +235,12 @@ class CoordinatorPass:
 
     def propose(self, bracket: Bracket) -> None:
         self._generators = self.recovery.participants & self._fleet.generator
-        request = m.Propose(self.announce.pass_id, bracket.price_lo, bracket.price_hi, bracket.fill)
-        self.exchange.begin(
-            dict.fromkeys(self._hosts_of(self._generators), request), m.Dispatch, self._enter_dispatch
+        asked = self._generators.copy()
+        asked[self._roll.reader] |= (
+            self.announce.consensus == "tree" and self.recovery.live[self._roll.reader]
         )
+        request = m.Propose(self.announce.pass_id, bracket.price_lo, bracket.price_hi, bracket.fill)
+        self.exchange.begin(dict.fromkeys(self._hosts_of(asked), request), m.Dispatch, self._enter_dispatch)
 
     def _enter_dispatch(self, host: int, dispatch: m.Dispatch) -> None:
         agents = self._fleet.agents_of(host)

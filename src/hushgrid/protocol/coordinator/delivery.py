@@ -18,6 +18,7 @@ from hushgrid.fleet.names import Peer
 from hushgrid.market.units import Flags
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
+from hushgrid.protocol.coordinator.health import PriceChecks
 from hushgrid.protocol.coordinator.jobs import ReadPage
 from hushgrid.protocol.coordinator.resend import Resend
 from hushgrid.protocol.record import Record
@@ -65,6 +66,8 @@ class Delivery:
         self._last_words: dict[int, m.Acted] = {}
         """Also of hosts that have gone since."""
         self._clock_offsets_s: dict[int, float] = {}
+        self._checking: dict[int, Resend] = {}
+        """Hosts that have promised a price check, and when to ask for it."""
         self._may_lack_directory: set[int] = set()
         self._may_lack_records: set[int] = set()
         self._version = self._next_interval = -1
@@ -82,6 +85,7 @@ class Delivery:
     def forget(self, host: int) -> None:
         self.hosts.pop(host, None)
         self.forked.discard(host)
+        self._checking.pop(host, None)
 
     def acted(self, host: int, said: m.Acted) -> None:
         """From a host that is in `hosts`, in the same life."""
@@ -110,6 +114,30 @@ class Delivery:
         left_out = record.left_out
         acted[left_out[left_out < fleet.agents]] = True
         return fleet.active & ~acted
+
+    def price_checks(self, next_interval: int) -> PriceChecks:
+        """What the hosts last said of the newest record, or of the one before while they are at that."""
+        checks = [said.price_check for said in self._last_words.values() if said.price_check]
+        checks = [check for check in checks if next_interval - 2 <= check.interval < next_interval]
+        newest = max((check.interval for check in checks), default=None)
+        checks = [check for check in checks if check.interval == newest]
+        recent = {
+            host: said for host, said in self._last_words.items() if said.next_interval >= next_interval - 1
+        }
+        return PriceChecks(
+            interval=newest,
+            agreeing=sum(check.agreeing for check in checks),
+            differing=sum(check.differing for check in checks),
+            unknown=sum(check.unknown for check in checks),
+            holding={host: said.contradiction for host, said in recent.items() if said.contradiction},
+        )
+
+    def ask_for_price_checks(self) -> None:
+        """The `Acted` that brought one may have been lost."""
+        for host, again in self._checking.items():
+            if host in self.hosts and self._context.now() >= again.due_at:
+                again.sent(self._context.now())
+                self._send_commit(host, [], False, self.clock()[0])
 
     def spread_directory(self) -> None:
         version, now = self._membership.fleet.version, self._context.now()
@@ -168,6 +196,10 @@ class Delivery:
     def _note(self, host: int, said: m.Acted) -> None:
         standing, now = self.hosts[host], self._context.now()
         standing.said = self._last_words[host] = said
+        if said.checking:
+            self._checking.setdefault(host, Resend(now + timeouts.ASK_FOR_CHECK_S))
+        else:
+            self._checking.pop(host, None)
         standing.version = max(standing.version, said.version)
         if standing.uptime_reading is None or said.uptime_s > standing.uptime_at(now):
             standing.uptime_reading = said.uptime_s, now
@@ -193,13 +225,14 @@ class Delivery:
     def _send_records(
         self, batches: Iterable[tuple[int, list[m.SignedRecord]]], last: int, newest: bool
     ) -> None:
-        now = self._context.now()
-        clock = self.clock()[0]
+        clock, _ = self.clock()
         for host, signed in batches:
+            self._send_commit(host, signed, newest, clock)
             standing = self.hosts[host]
-            uptime_s = standing.uptime_at(now)
-            self._context.send(
-                [Peer("host", host)], m.Commit(signed, newest, standing.said.life, clock, uptime_s)
-            )
             standing.told = max(standing.told, last + 1)
-            standing.records_again.sent(now)
+            standing.records_again.sent(self._context.now())
+
+    def _send_commit(self, host: int, signed: list[m.SignedRecord], newest: bool, clock: float) -> None:
+        standing = self.hosts[host]
+        commit = m.Commit(signed, newest, standing.said.life, clock, standing.uptime_at(self._context.now()))
+        self._context.send([Peer("host", host)], commit)

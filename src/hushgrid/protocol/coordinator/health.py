@@ -4,6 +4,7 @@ from typing import Literal
 
 import msgspec
 
+from hushgrid.protocol.messages import Contradiction
 from hushgrid.protocol.phases import LeaderPhase
 
 Complaint = Literal[
@@ -54,6 +55,17 @@ class HostHealth(msgspec.Struct, frozen=True):
     """Files of its journal that it has set aside in the last day."""
 
 
+class PriceChecks(msgspec.Struct, frozen=True):
+    """What the devices made of a recent record. The counts are of participants."""
+
+    interval: int | None = None
+    agreeing: int = 0
+    differing: int = 0
+    unknown: int = 0
+    holding: dict[int, Contradiction] = {}
+    """Hosts whose devices hold because the record contradicts itself, and how it does."""
+
+
 class Health(msgspec.Struct, frozen=True):
     coordinator: int
     leading: bool
@@ -68,3 +80,4 @@ class Health(msgspec.Struct, frozen=True):
     """Some of the agents that spoiled a total in the latest interval."""
     idle_generators: list[int] = []
     """In the newest record's schedule, but have not said that they acted on it."""
+    price_checks: PriceChecks = msgspec.field(default_factory=PriceChecks)

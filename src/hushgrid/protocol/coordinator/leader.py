@@ -135,6 +135,7 @@ class Leader:
             raise StartOver("a host holds records that the ledger has lost")
         self.delivery.spread_directory()
         self.delivery.catch_up(self.next_interval)
+        self.delivery.ask_for_price_checks()
 
     # Hosts.
 

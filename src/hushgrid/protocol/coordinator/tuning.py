@@ -5,13 +5,16 @@ from typing import Annotated
 import msgspec
 
 from hushgrid.protocol import timeouts
+from hushgrid.protocol.messages import Consensus
 
 Positive = Annotated[float, msgspec.Meta(gt=0, le=3600)]
 
 
 class Tuning(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    fanout: Annotated[int, msgspec.Meta(ge=0, le=6)] = 0
-    """Neighbours a round in gossip. Zero gathers along shortest paths instead, which is far quicker."""
+    consensus: Consensus = "tree"
+    """The weighting of the open rounds. Gossip falls back on the tree when it fails, or time is short."""
+    fanout: Annotated[int, msgspec.Meta(ge=1, le=6)] | None = None
+    """How many neighbours a device splits its mass with in each round of gossip."""
     silence_s: Positive = timeouts.SILENCE_S
     """A host that is silent for about this long, while the others are not, is left out of the interval.
 
@@ -25,3 +28,7 @@ class Tuning(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     delivery_s: Positive = timeouts.DELIVERY_S
     """How long to wait for hosts to say that they have acted."""
     max_passes: Annotated[int, msgspec.Meta(ge=1, le=500)] = 40
+
+    def __post_init__(self) -> None:
+        if self.fanout is not None and self.consensus != "gossip":
+            raise ValueError('`fanout` is only for gossip: set consensus = "gossip", or leave it out')

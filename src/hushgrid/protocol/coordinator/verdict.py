@@ -7,8 +7,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from hushgrid.fleet.fleet import Fleet
-from hushgrid.market.ladder import Bracket
+from hushgrid.market.bracket import Bracket
 from hushgrid.market.units import Flags
+from hushgrid.protocol.messages import Consensus
 from hushgrid.protocol.record import Record, pack_agents
 
 
@@ -45,6 +46,8 @@ class Verdict:
     generators: dict[int, float] = field(default_factory=dict)
     pass_id: int | None = None
     bound_kw: float | None = None
+    consensus: Consensus | None = None
+    ratio_terms: list[int] = field(default_factory=list)
 
 
 def record_of(gate: Gate, verdict: Verdict, passes: int, rounds: int, not_acted: Flags, now: float) -> Record:
@@ -64,6 +67,7 @@ def record_of(gate: Gate, verdict: Verdict, passes: int, rounds: int, not_acted:
         committed_at=float(now),
         prev_hash=previous.hash if previous else None,
         homes_enrolled=int(fleet.homes.sum()),
+        consensus=verdict.consensus,
         packed_not_acted=_packed(not_acted),
     )
     if verdict.participants is not None:
@@ -87,6 +91,7 @@ def record_of(gate: Gate, verdict: Verdict, passes: int, rounds: int, not_acted:
         total_lo_kw=bracket.total_lo_kw,
         total_hi_kw=bracket.total_hi_kw,
         bound_kw=verdict.bound_kw,
+        ratio_terms=verdict.ratio_terms,
     )
 
 

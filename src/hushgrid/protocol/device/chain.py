@@ -49,7 +49,9 @@ class Chain:
             return False
         return True
 
-    def follow(self, commit: Commit, agents: Index, down: Index) -> None:
+    def follow(self, commit: Commit, agents: Index, down: Index) -> list[Record]:
+        """Returns those that are new."""
+        new = []
         for signed in commit.records:
             record = open_record(signed, self._membership)
             if record.interval < self.next_interval:
@@ -67,6 +69,8 @@ class Chain:
             self._signed_head = signed
             self._held_through = -1
             self._waiting_since = self._context.now()
+            new.append(record)
+        return new
 
     def gate_closed(self) -> None:
         """With no period, that is when the wait for a record begins."""

@@ -20,6 +20,7 @@ from hushgrid.protocol.device.device_pass import DevicePass
 from hushgrid.protocol.device.early_frames import EarlyFrames
 from hushgrid.protocol.device.jobs import Account, GiveAccount, Recover, Recovered
 from hushgrid.protocol.device.neighbours import LinkHistory
+from hushgrid.protocol.device.price_checks import PriceChecks
 from hushgrid.protocol.device.stalls import Stalls
 from hushgrid.protocol.step import Context, Disconnected, Done, Event, Received, Senses, Step, Tick
 from hushgrid.protocol.world import Membership
@@ -42,13 +43,14 @@ class Device:
         self._life = self._context.nonce()
         self._chain = Chain(self._context, membership, timetable)
         self._chain.start_from(recovered.head)
-        self._last_commit: m.Commit | None = None
+        self._last_commit: tuple[Peer, m.Commit] | None = None
         self._stalls = Stalls(senses.now())
         self._down: Index = np.empty(0, np.int32)
         self._passes = recovered.passes
         """Those that it has joined in the newest interval."""
         self.current: DevicePass | None = None
         self._exact_roll = b""
+        self._checks = PriceChecks(self._context, finished=self._acknowledge)
         self._links = LinkHistory()
         self._early = EarlyFrames(_EARLY_FRAMES, _EARLY_BYTES)
 
@@ -101,6 +103,8 @@ class Device:
         wake_in_s = timeouts.IDLE_TICK_S
         if self.current:
             wake_in_s = min(wake_in_s, self.current.tick())
+            self._checks.ratio = self.current.ratio or self._checks.ratio
+        wake_in_s = min(wake_in_s, self._checks.tick())
         self._stalls.due(self._context.now() + wake_in_s)
         return wake_in_s
 
@@ -108,6 +112,8 @@ class Device:
         match peer.role, message:
             case "host", m.Shares() | m.Heartbeat():
                 self._from_neighbour(peer.number, message)
+            case "host", m.Ratio():
+                self._checks.hear(peer.number, message)
             case "coordinator", m.Announce():
                 self._join(peer, message)
             case "coordinator", m.InPass():
@@ -158,7 +164,9 @@ class Device:
             self._exact_roll = b""
         self._passes = [*earlier, announce]
         wiring = self._wiring(fleet, tuple(announce.off_roster) if announce.backups else ())
-        self.current = DevicePass(self._context, leader, announce, fleet, wiring, self._links)
+        self.current = DevicePass(
+            self._context, self._membership, leader, announce, fleet, wiring, self._links
+        )
         self.lose(self._down)
         for host, frame in self._early.take(announce.pass_id):
             with suppress(Rejected, m.Malformed):  # as good as lost
@@ -200,17 +208,23 @@ class Device:
     # Records.
 
     def _follow(self, leader: Peer, commit: m.Commit) -> None:
-        if commit == self._last_commit:
+        if (leader, commit) == self._last_commit:
             return  # the second copy
-        self._last_commit = commit
+        self._last_commit = leader, commit
         try:
             if commit.life != self._life:
                 raise Rejected("commit_to_an_earlier_life")
-            self._chain.follow(commit, self.agents, self._down)
+            for record in self._chain.follow(commit, self.agents, self._down):
+                self._checks.begin(record)
         finally:
             if self.current and self.current.announce.interval < self.next_interval:
                 self.current = None
-            self._context.do(GiveAccount(leader, self.next_interval))
+            self._acknowledge()
+
+    def _acknowledge(self) -> None:
+        """To whoever sent the last `Commit`."""
+        assert self._last_commit
+        self._context.do(GiveAccount(self._last_commit[0], self.next_interval))
 
     def _give_account(self, job: GiveAccount, account: Account) -> None:
         if job.summons is None:
@@ -241,4 +255,7 @@ class Device:
             idle=self.agents[~np.isin(self.agents, account.followed)].tobytes(),
             stall_s=self._stalls.longest_s,
             damaged=account.damaged,
+            contradiction=account.contradiction,
+            price_check=self._checks.newest,
+            checking=self._checks.busy,
         )

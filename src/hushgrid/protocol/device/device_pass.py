@@ -32,10 +32,12 @@ from hushgrid.protocol.device.jobs import FreezeBids, NotePass
 from hushgrid.protocol.device.leader_link import LeaderLink
 from hushgrid.protocol.device.neighbours import LinkHistory, Neighbours
 from hushgrid.protocol.device.open_phase import FIRST_OPEN_ROUND, OpenPhase, check_roll_call
+from hushgrid.protocol.device.own_ratio import OwnRatio, Setting, SpreadRatio
 from hushgrid.protocol.device.pieces import batches_of
 from hushgrid.protocol.messages import pack, view
 from hushgrid.protocol.phases import DEVICE_ACCEPTS, DEVICE_HEARS, DEVICE_MOVES, DevicePhase, Phases
 from hushgrid.protocol.step import Context
+from hushgrid.protocol.world import Membership
 from hushgrid.system.errors import Rejected
 
 _EARLY_FRAMES_A_PIECE = 32
@@ -51,6 +53,7 @@ class DevicePass:
     def __init__(
         self,
         context: Context,
+        membership: Membership,
         leader: Peer,
         announce: m.Announce,
         fleet: Fleet,
@@ -78,6 +81,9 @@ class DevicePass:
         pieces = sum(map(len, self._batches)) + len(wiring.into.links)
         round_bytes = 8 * (self._columns.open + 1) * len(wiring.into)
         self._early = EarlyFrames(_EARLY_FRAMES_A_PIECE * pieces, _EARLY_ROUNDS * round_bytes)
+        self._setting = Setting(context, membership, announce, fleet, wiring, self._columns, self.alive)
+        self.ratio: OwnRatio | None = None
+        """From `ANSWERING` on, in an exact pass."""
         self._began_at = self._ticked_at = context.now()
 
     @property
@@ -183,6 +189,8 @@ class DevicePass:
         if round_number == self.open.roll.rounds:
             self.open.rounds.assert_mass_is_conserved()
             self._link.give(self.open.report(self.alive))
+            if self.announce.exact:
+                self.ratio = (OwnRatio if self.announce.fanout else SpreadRatio)(self._setting, self.open)
             return self._enter(DevicePhase.ANSWERING)
         sending = self.open.rounds.push(round_number, self.alive)
         self._neighbours.send_open_round(
@@ -291,8 +299,9 @@ class DevicePass:
 
     def _dispatch(self, propose: m.Propose) -> m.Dispatch:
         """Only generators answer. Their setpoints are public, and a home's never is."""
-        if not self.announce.exact:
+        if self.ratio is None:
             raise Rejected("early_proposal")
+        self.ratio.propose(propose)
         generators = self.wiring.agents[self.wiring.generator & self.alive]
         bids = self._frozen.result().sound
         bids = bids.select(np.isin(bids.agent, generators))

@@ -5,8 +5,9 @@ from typing import NamedTuple
 
 from hushgrid.fleet.names import Peer
 from hushgrid.market.bids import Bids
+from hushgrid.market.own_prices import OwnPrices
 from hushgrid.market.units import Index
-from hushgrid.protocol.messages import Announce, SignedRecord, Summon
+from hushgrid.protocol.messages import Announce, Contradiction, SignedRecord, Summon
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.step import Job
 
@@ -29,6 +30,8 @@ class Account(NamedTuple):
 
     followed: Index
     """The agents that moved to a fresh setpoint on the newest record."""
+    contradiction: Contradiction | None
+    """Why none did, if the record is at fault."""
     damaged: int
     """How many entries of the journal were set aside in the last day."""
     records: list[SignedRecord]
@@ -51,6 +54,11 @@ class NotePass(Job[None]):
 
     announce: Announce
     agents: Index
+
+
+@dataclass(eq=False)
+class SaveOwnPrices(Job[None]):
+    prices: OwnPrices
 
 
 # To do.

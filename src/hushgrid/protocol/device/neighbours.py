@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from hushgrid.fleet.names import Peer
-from hushgrid.fleet.wiring import Wiring
+from hushgrid.fleet.wiring import Side, Wiring
 from hushgrid.market.units import Flags, Index, Ints
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.messages import Announce, Heartbeat, Shares, SharesKind, pack, view
@@ -85,11 +85,8 @@ class Neighbours:
 
     def unpack(self, host: int, shares: Shares, columns: int) -> tuple[Index, Ints]:
         """The in-edges that a frame speaks of, and their rows."""
-        link, edges = self._wiring.into.links[host], view(shares.edges, np.int32)
-        in_range = len(edges) and edges[0] >= 0 and edges[-1] < link.stop - link.start
-        if not in_range or (edges[1:] <= edges[:-1]).any():
-            raise Rejected("unknown_edge")
-        return edges + link.start, view(shares.totals, np.int64, len(edges), columns)
+        edges = edges_of(self._wiring.into, host, shares.edges)
+        return edges, view(shares.totals, np.int64, len(edges), columns)
 
     @property
     def waiting_for(self) -> list[int]:
@@ -162,3 +159,15 @@ class Neighbours:
         self._rounds_heard = {h: n for h, n in self._rounds_heard.items() if counted_in[into[h]].any()}
         self._heard_at = dict.fromkeys(self._heard_at, self._context.now())
         self._begin_phase()
+
+
+def edges_of(into: Side, host: int, positions: memoryview) -> Index:
+    """The in-edges that a neighbour names by their positions on its link."""
+    if host not in into.links:
+        raise Rejected("not_a_neighbour")
+    link, edges = into.links[host], view(positions, np.int32)
+    in_range = len(edges) and edges[0] >= 0 and edges[-1] < link.stop - link.start
+    if not in_range or (edges[1:] <= edges[:-1]).any():
+        raise Rejected("unknown_edge")
+    named: Index = edges + link.start
+    return named

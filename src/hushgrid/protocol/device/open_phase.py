@@ -36,6 +36,7 @@ def check_roll_call(roll: m.RollCall, fleet: Fleet, wiring: Wiring, secret: Secr
         or (route >= len(wiring.out)).any()
         or (wiring.out.local_index[route[routed]] != routed).any()
         or (counted_out[route[routed]] < 0).any()
+        or roll.reader >= fleet.agents
         or FIRST_OPEN_ROUND + roll.rounds >= m.MAX_ROUNDS
     ):
         raise Rejected("impossible_roll_call")

@@ -75,6 +75,8 @@ class Host(Driver):
                 return self._store.follow(job)
             case jobs.Hold(interval, agents):
                 return self._store.hold(interval, agents)
+            case jobs.SaveOwnPrices(prices):
+                return self._store.save_prices(prices)
             case jobs.Recover():
                 return self._store.recover()
             case jobs.GiveAccount(summons=summons):

@@ -1,4 +1,4 @@
-"""A host's disk: for each interval its frozen bids, the passes it joined, the record, and its setpoints."""
+"""A host's disk: for each interval its bids, the passes it joined, the record, setpoints and own prices."""
 
 import errno
 import os
@@ -8,7 +8,7 @@ from typing import Literal, Protocol, get_args
 from hushgrid.services.host.journal_entry import Damaged, unwrap, wrap
 from hushgrid.system.files import sync
 
-Kind = Literal["bids", "passes", "record", "setpoints"]
+Kind = Literal["bids", "passes", "record", "setpoints", "prices"]
 SET_ASIDE_FOLDER = "set-aside"
 _UNREADABLE = (errno.EIO, errno.EISDIR, errno.EBADMSG)
 

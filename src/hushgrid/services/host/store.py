@@ -7,6 +7,7 @@ After construction every method runs on the worker thread, in the order submitte
 - An agent that was retired before that pass gets none either, although its bid may have been frozen.
 - The record is saved before the equipment moves, so a restart never falls back to an older setpoint.
 - A record's age is judged at the last moment. One that is too old is never fresh: its devices hold.
+- Devices also hold if the record contradicts itself, or the ladder that they bid on.
 - A full disk keeps a host out of new passes, but not from acting on one it was part of.
 - An entry that is damaged is set aside, and the host carries on as if it had never been saved.
 """
@@ -21,10 +22,12 @@ import numpy as np
 
 from hushgrid.market.bids import Bids
 from hushgrid.market.dispatch import Schedule, dispatch
+from hushgrid.market.own_prices import OwnPrices
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.units import Index
 from hushgrid.protocol.device.jobs import Account, FollowRecord, FrozenBids, Recovered
-from hushgrid.protocol.messages import Announce, SignedRecord
+from hushgrid.protocol.device.record_check import contradiction
+from hushgrid.protocol.messages import Announce, Contradiction, SignedRecord
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.signing import open_record
 from hushgrid.protocol.step import Senses
@@ -91,6 +94,8 @@ class Store:
         """Of a record that was saved just before a crash. It may or may not have been acted on."""
         self._followed: Index = _NOBODY
         """The agents that moved to a fresh setpoint on the newest record."""
+        self._contradiction: Contradiction | None = None
+        """Why none did, if the record is at fault."""
 
     @property
     def behind(self) -> bool:
@@ -99,7 +104,7 @@ class Store:
     def account(self, records_from: int | None) -> Account:
         records = [] if records_from is None else self._records_from(records_from)
         damaged = sum(at > self._senses.now() - _REPORT_DAMAGE_FOR_S for at in self._set_aside_at)
-        return Account(self._followed, damaged, records)
+        return Account(self._followed, self._contradiction, damaged, records)
 
     def recover(self) -> Recovered:
         self._last = self._unfinished = None
@@ -118,6 +123,7 @@ class Store:
                 self._remember(record, self._unfinished)
                 head = self._newest_record(before=record.interval)  # so that it is sent again
         self._followed = _NOBODY
+        self._contradiction = self._fault_in(head[0]) if head else None
         if head and self._last and self._last.hash == head[0].hash:
             self._followed = self._last.agent[(self._last.stale_for == 0) & ~np.isnan(self._last.acted_at)]
         newest = self._journal.intervals("passes")[-1:]
@@ -151,6 +157,11 @@ class Store:
     def follow(self, job: FollowRecord) -> None:
         record, entry = job.record, msgspec.msgpack.encode(job.signed)
         self._followed = _NOBODY
+        self._contradiction = self._fault_in(record)
+        if self._contradiction:
+            log.error(
+                "the record of interval %d is refused (%s): holding", record.interval, self._contradiction
+            )
         if self._dealt_with(record):
             self._save("record", record.interval, entry)
         elif self._senses.now() <= job.fresh_until:
@@ -167,6 +178,9 @@ class Store:
         schedule = Schedule(interval, None, self._last.price if self._last else None)
         held = dispatch(bids, schedule, agents, self._last, self._limits, self._expire_after)
         self._equipment.act(replace(held, acted_at=np.full(len(held.agent), self._senses.wall())))
+
+    def save_prices(self, prices: OwnPrices) -> None:
+        self._save("prices", prices.interval, prices.to_bytes())
 
     def _records_from(self, first: int) -> list[SignedRecord]:
         unsaved = {interval: data for kind, interval, data in self._unsaved if kind == "record"}
@@ -207,7 +221,7 @@ class Store:
                 moved = replace(setpoints, acted_at=np.where(acting, acted_at, np.nan))
                 self._equipment.act(moved.select(acting))
                 setpoints = moved
-                if not late and self._joined(record):
+                if not late and not self._contradiction and self._joined(record):
                     self._followed = job.agents[~np.isin(job.agents, job.down)]
         finally:
             self._remember(record, setpoints)
@@ -229,11 +243,17 @@ class Store:
                 bids = bids.select(np.isin(bids.agent, record.left_out))
             elif joined.retired:
                 bids = bids.select(~np.isin(bids.agent, joined.retired))
-            if joined and in_time:
+            if joined and contradiction(record, joined.announce, self._limits):
+                schedule = replace(schedule, price=self._last.price if self._last else None)
+            elif joined and in_time:
                 schedule = replace(
                     schedule, prices=(record.price_lo, record.price_hi), fill=record.fill or 0.0
                 )
         return dispatch(bids, schedule, record.left_out, self._last, self._limits, self._expire_after)
+
+    def _fault_in(self, record: Record) -> Contradiction | None:
+        joined = self._joined(record) if record.status == "fresh" else None
+        return contradiction(record, joined.announce, self._limits) if joined else None
 
     def _joined(self, record: Record) -> NotedPass | None:
         """The record's pass, if the journal holds it and the bids that went into it."""

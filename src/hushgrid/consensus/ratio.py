@@ -1,0 +1,60 @@
+"""From a device's own ratio to the fleet's totals, with no help but the record's public terms.
+
+    total = mass / weight x (weight in play) + correction
+
+A device needs only the two columns that bracket the price, the canaries and the weight. The terms hold each
+canary's correction less its true total, so a device's canaries come out as their own error. That bounds the
+error of its two totals, just as the certificate does for the coordinator's.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from hushgrid.consensus.certificate import Columns, bound_factor, canaries, signed
+from hushgrid.market.units import UNITS_PER_KW, Floats, Index, Ints
+
+_WRAP = 2.0**64
+_FLOAT_ERROR = 2.0**-50
+
+
+class OwnTotals(NamedTuple):
+    """A row for each device."""
+
+    at_prices_kw: Floats
+    """At the lower price and at the higher."""
+    bound_kw: Floats
+    """Infinite if it holds no weight."""
+
+
+def bracketing(columns: Columns, probes: Floats, price_lo: float, price_hi: float) -> list[int] | None:
+    """The columns that a device needs. None if the prices are not on the ladder."""
+    found = [np.flatnonzero(probes == price) for price in (price_lo, price_hi)]
+    if not all(map(len, found)):
+        return None
+    return [int(found[0][0]), int(found[1][0]), *range(columns.first_canary, columns.open)]
+
+
+def public_terms(
+    columns: Columns, needed: list[int], pass_id: int, participants: Index, correction: Ints
+) -> list[int]:
+    """One for each of the `needed` columns. The last is the weight in play."""
+    *terms, weight = correction[needed].tolist()
+    truth = [0, 0, *canaries(pass_id, participants, columns.canaries).sum(axis=0).tolist()]
+    in_play = len(participants) * columns.weight_unit - weight
+    return [signed(term) for term in [*(term - due for term, due in zip(terms, truth, strict=True)), in_play]]
+
+
+def own_totals(ratios: Ints, terms: list[int]) -> OwnTotals:
+    """`ratios` has the needed columns of each device's mass."""
+    mass, weight = ratios[:, :-1], ratios[:, -1]
+    corrections = np.array(terms[:-1], np.int64)
+    # What the rest of the fleet holds. A tree's reader has all the weight, so that is none, and it is exact.
+    others = (terms[-1] - weight) / np.maximum(weight, 1)
+    elsewhere = mass * others[:, None]
+    wrapped = np.clip(elsewhere - np.rint(elsewhere / _WRAP) * _WRAP, -_WRAP / 2, np.nextafter(_WRAP / 2, 0))
+    totals = (mass + corrections + np.rint(wrapped).astype(np.int64)).astype(np.float64)
+    errors = totals[:, 2:]
+    rounding = np.abs(others) + _FLOAT_ERROR * np.abs(elsewhere).max(axis=1)
+    bound = bound_factor(errors.shape[1]) * np.sqrt((errors**2).mean(axis=1)) + rounding
+    return OwnTotals(totals[:, :2] / UNITS_PER_KW, np.where(weight > 0, bound / UNITS_PER_KW, np.inf))

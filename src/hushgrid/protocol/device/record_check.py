@@ -1,0 +1,73 @@
+"""A device's two checks of a fresh record.
+
+1. Does it agree with itself, and with the ladder that the device bid on? If not, the device *holds*.
+2. Do its totals agree with the device's own ratio? If not, the device *acts, and raises an alarm*. It can't
+tell a false record from a lying neighbour, and one lying home must not be able to halt the fleet.
+
+These catch bugs and crude tampering. They don't stop an operator from moving the price, as any bidder can.
+"""
+
+import math
+
+import numpy as np
+
+from hushgrid.consensus.ratio import OwnTotals
+from hushgrid.market.bracket import Bracket, bracket_at, bracket_between, prices_between
+from hushgrid.market.units import UNITS_PER_KW, Flags, Floats, Limits, balance_tolerance_kw
+from hushgrid.protocol.messages import Announce, Contradiction
+from hushgrid.protocol.record import Record
+
+_ALARM_MARGIN = (
+    2.0  # times the error bounds, since hundreds of thousands of devices each take the same chance
+)
+
+
+def contradiction(record: Record, announce: Announce, limits: Limits) -> Contradiction | None:
+    """`announce` is that of the record's pass."""
+    claimed, bound_kw = record.bracket, record.bound_kw
+    if claimed is None or bound_kw is None:
+        return "no_bracket"
+    if not (announce.exact and claimed.price_lo in announce.probes and claimed.price_hi in announce.probes):
+        return "off_the_ladder"
+    due = _bracket_due(claimed, bound_kw + record.rounding_kw, limits)
+    if due is None:
+        return "no_bracket"
+    if not math.isclose(claimed.fill, due.fill, abs_tol=1e-12):
+        return "wrong_fill"
+    if not math.isclose(claimed.price, due.price, abs_tol=1e-12):
+        return "wrong_price"
+    return None
+
+
+def own_prices(record: Record, own: OwnTotals, exact: bool, limits: Limits) -> tuple[Floats, Flags]:
+    """Each device's own price, and whether its totals differ from the record's. A tree's is `exact`."""
+    claimed = record.bracket
+    assert claimed
+    claimed_kw = np.array([claimed.total_lo_kw, claimed.total_hi_kw])
+    doubt_kw = (
+        (0.0 if exact else own.bound_kw)
+        + (record.bound_kw or 0.0)
+        + np.full(len(own.bound_kw), 1 / UNITS_PER_KW)
+    )
+    differs = (np.abs(own.at_prices_kw - claimed_kw) > _ALARM_MARGIN * doubt_kw[:, None]).any(axis=1)
+    if exact:
+        differs |= own.bound_kw > 0
+    short_kw, long_kw = own.at_prices_kw.T
+    span_kw = short_kw - long_kw
+    fill = np.divide(short_kw, span_kw, out=np.full(len(span_kw), np.nan), where=span_kw > 0)
+    beyond = claimed.price_lo + fill * (claimed.price_hi - claimed.price_lo)
+    within = prices_between(claimed.price_lo, claimed.price_hi, np.clip(np.nan_to_num(fill), 0, 1), limits)
+    doubt_kw += record.rounding_kw
+    price = np.where((short_kw >= -doubt_kw) & (long_kw <= doubt_kw), within, beyond)
+    can_tell = own.bound_kw <= np.maximum(span_kw, balance_tolerance_kw(record.supply_kw))
+    return np.where(can_tell, price, np.nan), differs
+
+
+def _bracket_due(claimed: Bracket, zero_kw: float, limits: Limits) -> Bracket | None:
+    """What the record's own prices and totals imply."""
+    short_kw, long_kw = claimed.total_lo_kw, claimed.total_hi_kw
+    if claimed.price_lo == claimed.price_hi:
+        return bracket_at(claimed.price_lo, short_kw, limits) if abs(short_kw) <= zero_kw else None
+    if not short_kw > 0 > long_kw:
+        return None
+    return bracket_between(claimed.price_lo, claimed.price_hi, short_kw, long_kw, limits)
