@@ -11,7 +11,7 @@ import pytest
 from hushgrid.console.board import Board
 from hushgrid.ledger import scrub
 from hushgrid.market.timetable import Timetable
-from hushgrid.protocol.coordinator.health import HostHealth
+from hushgrid.protocol.coordinator.health import HostHealth, PriceChecks
 from hushgrid.protocol.record import pack_agents
 from tests.console.support import Site
 
@@ -149,3 +149,17 @@ def test_hosts_are_named_with_what_they_did(site: Site) -> None:
     )
     assert problems(site, board) == ["hosts_misbehaving", "host_disks_damaged"]
     assert board.health.problems[0].message == "Host 3 spoiled a total. Agents left out for it: 17."
+
+
+def test_what_the_devices_made_of_the_record_is_shown(site: Site) -> None:
+    site.commit()
+    board = site.board()
+    site.report(price_checks=PriceChecks(0, agreeing=4890, unknown=70))
+    assert problems(site, board) == []
+    assert board.health.coordinator.device_checks.unknown == 70
+    site.report(price_checks=PriceChecks(0, differing=4960))
+    assert problems(site, board) == ["price_disputed"]
+    assert "4,960 participants" in board.health.problems[0].message
+    site.report(price_checks=PriceChecks(0, agreeing=4960, holding={3: "wrong_fill"}))
+    assert problems(site, board) == ["record_refused"]
+    assert "its fill" in board.health.problems[0].message

@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import pytest
 
+from hushgrid.market.dispatch import row_setpoints_kw
 from hushgrid.market.ladder import Search
 from hushgrid.market.timetable import Timetable
 from hushgrid_testbed.simulator.machines import EPOCH
@@ -22,7 +23,10 @@ def test_a_dispatch_that_is_out_of_balance_shows_in_the_ledger(monkeypatch):
     cluster = cluster_for(steady(40, 1))
     cluster.run()
     (record,) = cluster.ledger.records
-    true_net_kw = sum(float(setpoints.setpoint_kw.sum()) for setpoints in cluster.setpoints(0))
+    limits = cluster.setup.fleet.limits
+    scheduled_kw = row_setpoints_kw(cluster.bids_of(0), record.price_lo, record.price_hi, record.fill, limits)
+    true_net_kw = float(scheduled_kw.sum())
+    assert all(setpoints.stale_for.all() for setpoints in cluster.setpoints(0)), "devices must refuse it"
     assert abs(true_net_kw) > 0.01
     assert record.homes_kw + sum(record.generators.values()) == pytest.approx(true_net_kw, abs=1e-4)
 

@@ -140,3 +140,16 @@ def test_the_wrong_keys_are_named_at_start(made):
     shutil.copy(other.keys / "node.key", mine.keys)
     with pytest.raises(BadInput, match=r"node\.key: it is not the key of"):
         FileMembership(mine)
+
+
+def test_a_hosts_signature_counts_only_with_its_own_standing_certificate(made, tmp_path):
+    checker, signer = FileMembership(config_of(made, HOST_0)), FileMembership(config_of(made, HOST_1))
+    certificate, signature = signer.certificate, signer.sign(b"ratio")
+    assert checker.verify_host(1, certificate, b"ratio", signature)
+    assert not checker.verify_host(1, certificate, b"another", signature)
+    assert not checker.verify_host(2, certificate, b"ratio", signature)
+    assert not checker.verify_host(1, certificate[:-9], b"ratio", signature)
+    stranger = FileMembership(config_of(provision_small(tmp_path / "another-grid"), HOST_1))
+    assert not checker.verify_host(1, stranger.certificate, b"ratio", stranger.sign(b"ratio"))
+    checker.adopt(newer(made, revoked=frozenset({signer.identity.credential.serial})))
+    assert not checker.verify_host(1, certificate, b"ratio", signature)

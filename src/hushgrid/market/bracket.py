@@ -22,7 +22,11 @@ class Bracket:
 
     @property
     def net_kw(self) -> float:
-        return self.total_lo_kw + self.fill * (self.total_hi_kw - self.total_lo_kw)
+        return net_between(self.total_lo_kw, self.total_hi_kw, self.fill)
+
+
+def net_between(total_lo_kw: float, total_hi_kw: float, fill: float) -> float:
+    return total_lo_kw + fill * (total_hi_kw - total_lo_kw)
 
 
 def bracket_between(

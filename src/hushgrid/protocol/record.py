@@ -16,7 +16,7 @@ from typing import Annotated, Literal
 import msgspec
 import numpy as np
 
-from hushgrid.market.bracket import Bracket
+from hushgrid.market.bracket import Bracket, net_between
 from hushgrid.market.units import UNITS_PER_KW, Index, balance_tolerance_kw
 
 VERSION = 2
@@ -120,7 +120,9 @@ class Record(msgspec.Struct, frozen=True, dict=True, kw_only=True):
     @property
     def net_kw(self) -> float | None:
         """What the participants' setpoints add up to, by the certified totals. It should be zero."""
-        return self.bracket.net_kw if self.bracket else None
+        if self.total_lo_kw is None or self.total_hi_kw is None or self.fill is None:
+            return None
+        return net_between(self.total_lo_kw, self.total_hi_kw, self.fill)
 
     @property
     def supply_kw(self) -> float:

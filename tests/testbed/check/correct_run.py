@@ -3,7 +3,7 @@
 import json
 import math
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 import numpy as np
@@ -84,7 +84,9 @@ class Run:
 
     def _acts(self, interval: int) -> Acts:
         """As if each device had a host to itself."""
-        return Acts.from_journals([_entry(row) for row in self.rows if row["interval"] == interval])
+        rows = [row for row in self.rows if row["interval"] == interval]
+        own_price = np.array([row["own_price"] for row in rows], np.float64)
+        return replace(Acts.from_journals([_entry(row) for row in rows]), own_price=own_price)
 
 
 def _entry(row: dict) -> Setpoints:
@@ -109,6 +111,7 @@ def correct_run(
         acted = {"acted_at": run.records[-1]["committed_at"] + 0.5, "hash": run.records[-1]["hash"]}
         run.rows += [
             {"interval": interval, "agent": agent, "device": device, "setpoint_kw": kw, "stale": age > 0}
+            | {"own_price": None if age else run.records[-1]["price"]}
             | acted
             for (agent, device), (kw, age) in held.items()
         ]
@@ -137,7 +140,7 @@ def _commit(run: Run, interval: int, absent: list[int], late: bool) -> dict:
         from_kw, to_kw = curves.most_kw(low), curves.most_kw(high)
         room_kw = float((from_kw - to_kw).sum())
         fill = min(max(float(from_kw.sum()) / room_kw, 0.0), 1.0) if room_kw else 0.0
-        fields = {"status": "fresh", "price": answer.middle, "generators": generators}
+        fields = {"status": "fresh", "price": answer.middle, "generators": generators, "consensus": "tree"}
         fields |= {"homes_kw": sum(agent_kw) - sum(generators.values()), "fill": fill}
         fields |= {"price_lo": low, "price_hi": high}
         fields |= {"total_lo_kw": float(from_kw.sum()), "total_hi_kw": float(to_kw.sum()), "bound_kw": 0.0}

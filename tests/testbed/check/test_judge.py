@@ -154,6 +154,8 @@ def test_every_field_of_a_record_is_under_its_hash(run):
         "generators": {},
         "left_out": [2],
         "not_acted": [2],
+        "consensus": "gossip",
+        "ratio_terms": [1],
         "version": 1,
         "prev_hash": "x",
         "hash": "x",
@@ -307,3 +309,16 @@ def test_check_sees_a_participant_that_ignored_a_timely_record(clocks_jumped):
     assert_breaks(
         run, 3, 1, "ignored its setpoint", deadline_s=240.0, period_s=300.0, clocks_jumped=clocks_jumped
     )
+
+
+def test_own_prices_are_held_against_the_central_solver(run):
+    verdict = run.judge()
+    assert (verdict.lowest_own_price_share, verdict.wrong_own_price) == (1.0, [])
+    interval = run.records[TIE]["interval"]
+    rows = [row for row in run.rows if row["interval"] == interval and not row["stale"]]
+    for row in rows:
+        row["own_price"] = None
+    verdict = run.judge()
+    assert (verdict.lowest_own_price_share, verdict.wrong_own_price) == (0.0, [])
+    rows[0]["own_price"] = 1.02 * run.records[TIE]["price"]
+    assert run.judge().wrong_own_price == [interval]

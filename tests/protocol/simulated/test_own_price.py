@@ -1,0 +1,171 @@
+"""Each device reaches the price from what its neighbours sent, and holds the record against it."""
+
+from dataclasses import replace as changed
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from hushgrid.fleet.names import Peer
+from hushgrid.market.timetable import Timetable
+from hushgrid.market.units import price_tolerance
+from hushgrid.protocol import messages as m
+from hushgrid.protocol.coordinator import leader
+from hushgrid.protocol.coordinator.coordinator_pass import CoordinatorPass
+from hushgrid.protocol.coordinator.tuning import Tuning
+from hushgrid_testbed.faults.injection import Faults, Relay
+from hushgrid_testbed.scenario.markets import HARD_MARKETS
+from hushgrid_testbed.simulator.audit import audit
+from hushgrid_testbed.simulator.cluster import Cluster
+from hushgrid_testbed.simulator.machines import EPOCH
+from tests.findings.simulated import health, play_until, sending_through, steady
+from tests.protocol.simulated.support import cluster_for
+
+HOMES = 40
+PERIOD_S = 20.0
+OUTSIDER = Peer("host", 20)  # one home, in a fleet with a host for each agent
+
+in_both_modes = pytest.mark.parametrize("consensus", ["tree", "gossip"])
+
+
+def cluster_of(consensus: str, intervals: int = 1, hosts: int = 4, **setup) -> Cluster:
+    timetable = Timetable(PERIOD_S, EPOCH + 1, PERIOD_S / 2, intervals + 1)
+    market = steady(HOMES, intervals + 1)
+    return cluster_for(market, hosts, timetable=timetable, tuning=Tuning(consensus), **setup)
+
+
+def play(cluster: Cluster, intervals: int = 1) -> None:
+    play_until(cluster, intervals * PERIOD_S)
+
+
+def own_prices(cluster: Cluster, interval: int = 0) -> dict[int, float]:
+    entries = cluster.own_prices(interval)
+    return {agent: price for e in entries for agent, price in zip(e.agent.tolist(), e.price, strict=True)}
+
+
+def setpoints_kw(cluster: Cluster, interval: int) -> list[float]:
+    return np.concatenate([entry.setpoint_kw for entry in cluster.setpoints(interval)]).tolist()
+
+
+def stale(cluster: Cluster, interval: int) -> set[bool]:
+    return {bool(age) for entry in cluster.setpoints(interval) for age in entry.stale_for}
+
+
+@in_both_modes
+@pytest.mark.parametrize("name", HARD_MARKETS)
+def test_in_a_hard_market_every_participant_reaches_the_price(name, consensus):
+    cluster = cluster_for(HARD_MARKETS[name](HOMES), tuning=Tuning(consensus), faults=Faults(1, loss=0.01))
+    cluster.run()
+    play_until(cluster, cluster.network.now + 5)
+    assert audit(cluster) == []
+    for record in (record for record in cluster.ledger.records if record.status == "fresh"):
+        prices = np.array(list(own_prices(cluster, record.interval).values()))
+        known = prices[~np.isnan(prices)]
+        assert len(prices) == record.homes + len(record.generators)
+        assert known == pytest.approx(record.price, abs=price_tolerance(record.price))
+        if record.consensus == "tree" or record.supply_kw > 1:
+            assert len(known) == len(prices)
+        else:  # next to nothing is traded, so some devices' error bounds are wider than the totals
+            assert len(known) > len(prices) / 2
+
+
+@in_both_modes
+def test_the_record_names_the_weighting_and_the_leader_hears_that_all_agree(consensus):
+    play(cluster := cluster_of(consensus))
+    checks = health(cluster).price_checks
+    assert cluster.ledger.records[0].consensus == consensus
+    assert (checks.agreeing, checks.differing, checks.unknown) == (cluster.setup.fleet.agents, 0, 0)
+
+
+def test_a_device_from_which_the_ratio_is_withheld_acts_and_says_that_it_has_no_price():
+    class Withholding(Relay):
+        def send(self, peers, message):
+            self.world.send([p for p in peers if p != OUTSIDER or not isinstance(message, m.Ratio)], message)
+
+    agents = len(steady(HOMES, 1).roles)
+    play(cluster := cluster_of("tree", hosts=agents, wrap=lambda _, world, build: build(Withholding(world))))
+    assert [agent for agent, price in own_prices(cluster).items() if np.isnan(price)] == [OUTSIDER.number]
+    assert stale(cluster, 0) == {False}
+    checks = health(cluster).price_checks
+    assert (checks.agreeing, checks.differing, checks.unknown) == (agents - 1, 0, 1)
+
+
+def test_a_home_that_alters_the_ratio_on_its_way_fools_nobody():
+    altered = []
+
+    def send(world, peer, message):
+        if isinstance(message, m.Ratio):
+            columns = [message.ratio.columns[0] + 2**40, *message.ratio.columns[1:]]
+            message = replace(message, ratio=replace(message.ratio, columns=columns))
+            altered.append(peer)
+        world.send([peer], message)
+
+    agents = len(steady(HOMES, 1).roles)
+    play(cluster := cluster_of("tree", hosts=agents, wrap=sending_through(OUTSIDER, send)))
+    assert altered
+    assert health(cluster).price_checks.agreeing == agents
+
+
+def off_the_ladder(record):
+    return replace(record, price_lo=record.price_lo - 1e-4)
+
+
+def totals_of_one_sign(record):
+    return replace(record, total_hi_kw=record.total_lo_kw)
+
+
+@in_both_modes
+@pytest.mark.parametrize(
+    ("tamper", "why"),
+    [
+        (lambda record: replace(record, price=10 * record.price), "wrong_price"),
+        (lambda record: replace(record, fill=float(record.fill < 0.5)), "wrong_fill"),
+        (lambda record: replace(record, total_lo_kw=None), "no_bracket"),
+        (off_the_ladder, "off_the_ladder"),
+        (totals_of_one_sign, "no_bracket"),
+    ],
+)
+def test_devices_hold_on_a_record_that_contradicts_itself_and_follow_the_next(
+    monkeypatch, tamper, why, consensus
+):
+    honest = leader.record_of
+
+    def record_of(*arguments, **named):
+        record = honest(*arguments, **named)
+        return tamper(record) if record.interval == 1 else record
+
+    monkeypatch.setattr(leader, "record_of", record_of)
+    cluster = cluster_of(consensus, intervals=3)
+    play(cluster, 2)
+    assert cluster.ledger.records[1].status == "fresh"
+    assert (stale(cluster, 1), setpoints_kw(cluster, 1)) == ({True}, setpoints_kw(cluster, 0))
+    assert health(cluster).price_checks.holding == dict.fromkeys(range(4), why)
+    assert health(cluster).idle_generators == sorted(cluster.ledger.records[1].generators)
+    play(cluster, 3)
+    assert (stale(cluster, 2), health(cluster).price_checks.holding) == ({False}, {})
+
+
+def test_a_host_that_restarts_does_not_take_up_a_record_that_it_refused(monkeypatch):
+    honest = leader.record_of
+    monkeypatch.setattr(leader, "record_of", lambda *a, **named: replace(honest(*a, **named), fill=2.0))
+    cluster = cluster_of("tree")
+    play_until(cluster, 5)
+    cluster.kill(cluster.hosts[1], down_s=1)
+    play(cluster)
+    assert all(act.setpoints.stale_for.all() for act in cluster.acts)
+    assert health(cluster).price_checks.holding[1] == "wrong_fill"
+
+
+@in_both_modes
+def test_devices_act_on_forged_totals_and_all_raise_the_alarm(monkeypatch, consensus):
+    honest = CoordinatorPass.certify
+
+    def certify(self):
+        totals = honest(self)
+        return changed(totals, at_probes_kw=totals.at_probes_kw + 5.0)
+
+    monkeypatch.setattr(CoordinatorPass, "certify", certify)
+    play(cluster := cluster_of(consensus))
+    checks = health(cluster).price_checks
+    assert stale(cluster, 0) == {False}
+    assert (checks.agreeing, checks.differing, checks.holding) == (0, cluster.setup.fleet.agents, {})
