@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+from hushgrid.protocol.messages import Consensus
 from hushgrid.system.errors import BadInput
 from hushgrid_testbed.attack.trial import Effort, Scores, Trial
 from hushgrid_testbed.attack.victims import Played
@@ -27,6 +28,12 @@ def attack_run(scenario: Scenario, folder: Path, seed: int) -> Scores:
     for played in read_run(scenario, folder):
         trial.add(played)
     return trial.scores()
+
+
+def consensus_of(folder: Path) -> Consensus:
+    """Gossip if it gave any answer: it may have fallen back on the tree for the others."""
+    gossiped = any(record["consensus"] == "gossip" for record in read_lines(folder / "ledger.jsonl"))
+    return "gossip" if gossiped else "tree"
 
 
 def read_run(scenario: Scenario, folder: Path) -> Iterator[Played]:

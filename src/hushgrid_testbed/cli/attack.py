@@ -1,7 +1,8 @@
 """`hushgrid attack SCENARIO RUN`: exits 1 if an attack gains on the run's transcripts, or a control fails to.
 
 The controls need a weakened protocol, which no run can have, so they are played in the simulator. So are more
-victims under the scenario's faults, where the run has too few to bound an attack's gain.
+victims under the scenario's faults and the run's weighting, where the run has too few to bound an attack's
+gain.
 """
 
 import argparse
@@ -10,9 +11,11 @@ from pathlib import Path
 
 import msgspec
 
+from hushgrid.protocol.coordinator.tuning import Tuning
+from hushgrid.protocol.messages import Consensus
 from hushgrid_testbed.attack import report
 from hushgrid_testbed.attack.controls import CONTROLS, run_control
-from hushgrid_testbed.attack.recorded_run import attack_run
+from hushgrid_testbed.attack.recorded_run import attack_run, consensus_of
 from hushgrid_testbed.attack.rehearsal import Rehearsal
 from hushgrid_testbed.attack.trial import Effort, Scores
 from hushgrid_testbed.faults.injection import Faults
@@ -36,7 +39,7 @@ def main(arguments: argparse.Namespace) -> int:
     scores, simulated = attack_run(scenario, arguments.run, seed), Scores()
     for fleet in range(arguments.top_up):
         if any(outcome.verdict == "undecided" for outcome in report.attack_outcomes(scores, simulated)):
-            simulated.add(_top_up(scenario.settings.faults).attack(seed + fleet))
+            simulated.add(_top_up(scenario.settings.faults, consensus_of(arguments.run)).attack(seed + fleet))
     attacks = list(report.attack_outcomes(scores, simulated))
     controls = [each for name in CONTROLS for each in report.control_outcomes(name, run_control(name, seed))]
     if arguments.json:
@@ -46,9 +49,15 @@ def main(arguments: argparse.Namespace) -> int:
     return int(not all(outcome.passed for outcome in attacks + controls))
 
 
-def _top_up(faults: Faults) -> Rehearsal:
+def _top_up(faults: Faults, consensus: Consensus) -> Rehearsal:
     gentle = msgspec.structs.replace(faults, slow_hosts=min(faults.slow_hosts, 1))
-    return Rehearsal(_SIMULATED_HOMES, intervals=2, faults=gentle, effort=Effort(victims=3000, unions=6))
+    return Rehearsal(
+        _SIMULATED_HOMES,
+        intervals=2,
+        faults=gentle,
+        tuning=Tuning(consensus),
+        effort=Effort(victims=3000, unions=6),
+    )
 
 
 def _print(attacks: list[report.Outcome], controls: list[report.Outcome], scores: Scores) -> None:

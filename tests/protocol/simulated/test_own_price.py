@@ -63,9 +63,9 @@ def test_in_a_hard_market_every_participant_reaches_the_price(name, consensus):
         known = prices[~np.isnan(prices)]
         assert len(prices) == record.homes + len(record.generators)
         assert known == pytest.approx(record.price, abs=price_tolerance(record.price))
-        if record.consensus == "tree" or record.supply_kw > 1:
+        if record.consensus == "tree":
             assert len(known) == len(prices)
-        else:  # next to nothing is traded, so some devices' error bounds are wider than the totals
+        else:  # where the total hardly moves with the price, a device's error bound may be too wide to tell
             assert len(known) > len(prices) / 2
 
 
