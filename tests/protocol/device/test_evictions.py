@@ -9,6 +9,7 @@ import pytest
 from hushgrid.consensus.recovery import Fact
 from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
+from hushgrid.protocol.device.leader_link import LeaderLink
 from tests.protocol.device.support import HOST, LEADER, Stopped, Withhold
 
 STALL_S = 0.4  # several heartbeats, but too short to be left out
@@ -29,6 +30,17 @@ def test_after_a_stall_a_host_sends_its_masked_inputs_only_once_the_roll_call_is
     host.tell(confirmations.messages[-1])
     host.play_for(0.05)
     assert host.masked_inputs_sent()
+
+
+def test_a_stall_counts_even_if_it_is_over_before_the_roll_call_comes() -> None:
+    withhold = Withhold(m.RollCall, m.Recheck)
+    host = Stopped(m.Present, withhold)
+    host.play_until(lambda: withhold.messages)
+    stall(host, STALL_S)
+    host.tell(withhold.messages[0])
+    host.play_for(0.05)
+    assert host.all(m.Recheck)
+    assert not host.masked_inputs_sent()
 
 
 def test_a_confirmation_from_before_the_latest_stall_does_not_count() -> None:
@@ -78,6 +90,22 @@ def test_a_stall_between_two_frames_of_masked_inputs_stops_the_rest() -> None:
     host.play_until(lambda: len(frames) > 1 or host.all(m.Recheck))
     assert len(frames) == 1
     assert host.all(m.Recheck)
+
+
+def test_a_stall_after_a_step_has_begun_stops_that_steps_masked_inputs(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    host = Stopped(m.RollCall)
+
+    def stall_after_the_first_look(link: LeaderLink, seconds: float) -> bool:
+        monkeypatch.undo()
+        host.cluster.network.now += STALL_S
+        return link.is_stall(seconds)
+
+    monkeypatch.setattr(LeaderLink, "is_stall", stall_after_the_first_look)
+    host.cluster.network.processes[HOST].node.poll()
+    assert host.all(m.Recheck)
+    assert not host.masked_inputs_sent()
 
 
 @pytest.mark.parametrize("lost", [False, True])

@@ -1,7 +1,9 @@
 """A device acts only on a signed record that extends its own chain, and a leader restores no other."""
 
+import dataclasses
 from collections.abc import Callable
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -9,6 +11,7 @@ from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.record import Record, parse_record
 from hushgrid.protocol.signing import sign_record
+from hushgrid.services.host.journal_entry import wrap
 from hushgrid_testbed.simulator.stores import FixedMembership
 from tests.protocol.device.support import HOST, LEADER, Stopped, Withhold
 
@@ -26,6 +29,13 @@ def acted_on(host: Stopped, commit: m.Commit, signed: m.SignedRecord) -> bool:
     host.offer(replace(commit, records=[signed]))
     host.play_for(0.1)
     return any(act.host == HOST.number and act.setpoints.hash for act in host.cluster.acts[acts_before:])
+
+
+def head_hash(host: Stopped) -> str | None:
+    hellos_before = len(host.all(m.Hello))
+    host.tell(m.Summon(0, 1))
+    host.play_until(lambda: len(host.all(m.Hello)) > hellos_before)
+    return host.all(m.Hello)[-1].head_hash
 
 
 def with_another_price(signed: m.SignedRecord) -> m.SignedRecord:
@@ -60,6 +70,28 @@ def test_no_device_acts_on_a_signed_record_that_is_off_its_chain(change: dict[st
     genuine = parse_record(commit.records[-1].body)
     assert not acted_on(host, commit, signed(replace(genuine, **change)))
     assert acted_on(host, commit, signed(genuine))
+
+
+def test_a_restarted_host_does_not_build_on_a_forged_record_in_its_journal() -> None:
+    host = Stopped(m.Acted)
+    forged = with_another_price(host.all(m.Commit)[0].records[0])
+    disk = host.cluster.disks[HOST]
+    disk.become(disk.entries | {("record", 0): wrap("record/0", msgspec.msgpack.encode(forged))})
+    host.restart()
+    assert head_hash(host) is None
+
+
+@pytest.mark.parametrize("revoked", [False, True])
+def test_a_host_lets_go_of_a_record_whose_key_a_new_directory_revokes(
+    monkeypatch: pytest.MonkeyPatch, revoked: bool
+) -> None:
+    host = Stopped(m.Acted)
+    newer = dataclasses.replace(host.fleet, version=host.fleet.version + 1)
+    monkeypatch.setattr(FixedMembership, "adopt", lambda self, _: object.__setattr__(self, "fleet", newer))
+    monkeypatch.setattr(FixedMembership, "verify", lambda *_: not revoked)
+    host.cluster.kill(LEADER, down_s=100)
+    host.tell(m.NewDirectory(b""))
+    assert head_hash(host) == (None if revoked else host.cluster.ledger.records[0].hash)
 
 
 def test_a_leader_does_not_restore_a_forged_record_that_a_host_hands_it() -> None:

@@ -22,6 +22,13 @@ def test_a_roll_call_of_too_few_homes() -> None:
     host.tell(call)
 
 
+@pytest.mark.parametrize("at", [m.Present, m.RollCall])
+def test_a_question_before_the_running_sums_are_closed(at: type[m.Message]) -> None:
+    host = Stopped(at)
+    host.refuses(host.ask(0, [], {Fact.MASS: [0]}), "early_recovery")
+    host.refuses(m.Inspect(host.all(m.Announce)[-1].pass_id), "early_inspection")
+
+
 def test_a_restarted_recovery() -> None:
     host = Stopped(at=m.Report)
     host.tell(host.ask(1, [], {}))

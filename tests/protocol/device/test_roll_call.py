@@ -64,6 +64,10 @@ def routes_along_a_void_edge(_: Stopped, call: m.RollCall) -> m.RollCall:
     return edited(call, "counted_out", m.view(call.route, np.int32).max(), -1)
 
 
+def names_a_reader_that_does_not_exist(host: Stopped, call: m.RollCall) -> m.RollCall:
+    return replace(call, reader=host.fleet.agents)
+
+
 def has_more_rounds_than_a_message_can_number(_: Stopped, call: m.RollCall) -> m.RollCall:
     return replace(call, rounds=m.MAX_ROUNDS)
 
@@ -76,6 +80,7 @@ def has_more_rounds_than_a_message_can_number(_: Stopped, call: m.RollCall) -> m
         routes_along_no_edge,
         routes_along_another_agents_edge,
         routes_along_a_void_edge,
+        names_a_reader_that_does_not_exist,
         has_more_rounds_than_a_message_can_number,
     ],
 )
