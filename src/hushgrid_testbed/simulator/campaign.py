@@ -6,7 +6,7 @@ moments that matter. The last interval is left in peace, and must then get a rea
 
 import dataclasses
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any
 from unittest.mock import patch
@@ -15,6 +15,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from hushgrid.consensus.certificate import GATHERING_CANARIES, Columns, Totals, certify
+from hushgrid.consensus.open_rounds import USUAL_FANOUT
 from hushgrid.fleet.names import Peer
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.coordinator.tuning import Tuning
@@ -27,6 +28,7 @@ from hushgrid_testbed.simulator.cluster import LEDGER, Cluster, Setup, make_flee
 from hushgrid_testbed.simulator.machines import EPOCH
 
 _INTERVALS = 5
+_FANOUTS = (0, 0, USUAL_FANOUT)  # 0 is the tree
 _LONGEST_S = 14.0
 _OUTAGE_S = 70.0  # several periods, and deadlines
 _HOSTS_TO_OUTVOTE_ONE = 4
@@ -43,7 +45,7 @@ _RARE_MOMENTS = (
 )
 
 
-def draw_setup(seed: int, plain: bool = False) -> Setup:
+def draw_setup(seed: int, plain: bool = False, fanouts: Sequence[int] = _FANOUTS) -> Setup:
     draw = random.Random(seed)
     market = nasty_market(seed, draw.choice([2, 5, 12, 30, 60]), _INTERVALS)
     agents = len(market.roles)
@@ -81,9 +83,13 @@ def draw_setup(seed: int, plain: bool = False) -> Setup:
         market.bids,
         paced if draw.random() < 0.3 else Timetable(None, 0.0, 25.0, _INTERVALS),
         faults,
-        Tuning(consensus=draw.choice(["tree", "tree", "gossip"]), rejoin_s=5.0),
+        _tuning(draw.choice(fanouts)),
         coordinators=draw.choice([1, 3]),
     )
+
+
+def _tuning(fanout: int) -> Tuning:
+    return Tuning("gossip" if fanout else "tree", fanout or None, rejoin_s=5.0)
 
 
 def draw_liar(seed: int, setup: Setup) -> tuple[Peer, Misdeed] | None:
@@ -257,12 +263,14 @@ def _watched_certify(inexact: list[str], columns: Columns, *arguments: Any) -> T
     return totals
 
 
-def play(seed: int, plain: bool = False) -> tuple[Cluster, list[str], list[str]]:
+def play(
+    seed: int, plain: bool = False, fanouts: Sequence[int] = _FANOUTS
+) -> tuple[Cluster, list[str], list[str]]:
     """The finished cluster, the faults that struck it, and every promise that it broke.
 
     A `plain` story has no lost or late control messages, liar, damaged disk or long outage.
     """
-    setup = draw_setup(seed, plain)
+    setup = draw_setup(seed, plain, fanouts)
     liar = None if plain else draw_liar(seed, setup)
     cluster = Cluster(dataclasses.replace(setup, wrap=misbehaving(*liar)) if liar else setup, seed)
     nemesis = Nemesis(cluster, seed, plain)

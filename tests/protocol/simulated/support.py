@@ -1,11 +1,13 @@
 import numpy as np
 
 from hushgrid.market.timetable import Timetable
+from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid_testbed.faults.injection import Faults
 from hushgrid_testbed.scenario.markets import Market
 from hushgrid_testbed.simulator.cluster import Cluster, Setup, make_fleet
 
 STANDARD = Faults(1, agent_churn=0.02, loss=0.01, duplicate=0.01, reorder=0.01)
+TUNINGS = {"tree": Tuning(), "gossip": Tuning("gossip"), "wide gossip": Tuning("gossip", fanout=4)}
 
 
 def cluster_for(market: Market, hosts: int = 4, seed: int = 0, deadline_s: float = 60.0, **setup) -> Cluster:

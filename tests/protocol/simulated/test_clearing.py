@@ -5,19 +5,19 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from msgspec import structs
 
 from hushgrid.consensus.recovery import Fact
 from hushgrid.fleet.names import Peer
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
-from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid_testbed.faults.injection import Faults, Relay
 from hushgrid_testbed.scenario.markets import HARD_MARKETS, Market, one_after_another
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.machines import EPOCH
 from hushgrid_testbed.simulator.planted import without_certificate, without_facts
 from hushgrid_testbed.transcripts.recorder import Recorder
-from tests.protocol.simulated.support import STANDARD, cluster_for
+from tests.protocol.simulated.support import STANDARD, TUNINGS, cluster_for
 
 
 def ordinary(homes: int, intervals: int) -> Market:
@@ -33,9 +33,11 @@ def times_s(cluster) -> list[float]:
 
 
 @pytest.mark.parametrize("name", HARD_MARKETS)
-@pytest.mark.parametrize(("homes", "consensus"), [(20, "tree"), (20, "gossip"), (2000, "tree")])
+@pytest.mark.parametrize(
+    ("homes", "consensus"), [(20, "tree"), (20, "gossip"), (20, "wide gossip"), (2000, "tree")]
+)
 def test_a_hard_market_gets_its_right_answer(name, homes, consensus):
-    cluster = cluster_for(HARD_MARKETS[name](homes), faults=STANDARD, tuning=Tuning(consensus=consensus))
+    cluster = cluster_for(HARD_MARKETS[name](homes), faults=STANDARD, tuning=TUNINGS[consensus])
     cluster.run()
     assert audit(cluster) == []
     assert set(reasons(cluster)) <= {None, "shortage", "surplus"}
@@ -86,10 +88,10 @@ def churning(consensus: str):
         relay.node = build(relay)
         return relay.node
 
-    return cluster_for(ordinary(100, 1), wrap=wrap, tuning=Tuning(consensus=consensus, max_passes=4))
+    return cluster_for(ordinary(100, 1), wrap=wrap, tuning=structs.replace(TUNINGS[consensus], max_passes=4))
 
 
-@pytest.mark.parametrize("consensus", ["tree", "gossip"])
+@pytest.mark.parametrize("consensus", TUNINGS)
 def test_without_recovery_churn_makes_a_phantom_imbalance_and_the_certificate_catches_it(consensus):
     corrections = [fact for fact in Fact if fact is not Fact.MASS]
     (settled := churning(consensus)).run()

@@ -11,6 +11,8 @@ from tests.protocol.simulated.support import cluster_for
 # Homes with their own solar, twice over: it clears without any one host.
 MARKET = replace(HARD_MARKETS["zero_price"](9), rows=HARD_MARKETS["zero_price"](9).rows[:1] * 2)
 ONE_GENERATOR = replace(MARKET, rows=HARD_MARKETS["zero_price"](9).rows[1:] * 2)
+# What the pinned seeds drew from when they were chosen. With any other list, a seed is another story.
+FANOUTS = (0, 0, 0, 0, 0, 4)
 
 
 def steps_from_certificate_to_acting(market, coordinators: int) -> list[tuple[int, str]]:
@@ -64,6 +66,7 @@ def strike_at(place, blow, cluster):
 def test_seeds_with_every_kind_of_fault_keep_the_promises(first):
     for seed in range(first, first + 10):
         assert play(seed)[2] == [], f"hushgrid simulate --seed {seed}"
+        assert play(seed, plain=True, fanouts=FANOUTS)[2] == [], seed
 
 
 @pytest.mark.parametrize(
@@ -71,8 +74,8 @@ def test_seeds_with_every_kind_of_fault_keep_the_promises(first):
     [60, 161, 261, 281, 320, 413, 482, 531, 740, 847, 2864, 3314, 6792, 9112, 11341, 27669, 26, 77, 1352],
 )
 def test_seeds_that_once_failed(seed):
-    assert play(seed, plain=True)[2] == []
-    assert play(seed)[2] == []
+    assert play(seed, plain=True, fanouts=FANOUTS)[2] == []
+    assert play(seed, fanouts=FANOUTS)[2] == []
 
 
 def test_a_leader_that_wakes_up_deposed_tries_to_append_and_commits_nothing():

@@ -3,19 +3,20 @@
 import pytest
 
 from hushgrid.fleet.names import Peer
-from hushgrid.protocol.coordinator.tuning import Tuning
+from hushgrid.protocol.coordinator.neighbourhood import receivers_of
 from hushgrid_testbed.faults.injection import Faults
 from hushgrid_testbed.faults.misdeeds import MISDEEDS, misbehaving
 from hushgrid_testbed.simulator.audit import audit
+from hushgrid_testbed.transcripts.decoding import graph_of
 from tests.findings.simulated import health, outcomes, steady
-from tests.protocol.simulated.support import cluster_for
+from tests.protocol.simulated.support import TUNINGS, cluster_for
 
 LIAR = 4
 
 
 @pytest.mark.parametrize("misdeed", MISDEEDS)
 @pytest.mark.parametrize(
-    ("homes", "hosts", "consensus"), [(20, 21, "tree"), (100, 5, "tree"), (100, 5, "gossip")]
+    ("homes", "hosts", "consensus"), [(20, 21, "tree"), *((100, 5, name) for name in TUNINGS)]
 )
 def test_the_interval_is_fresh_and_a_liar_that_is_left_out_is_named(misdeed, homes, hosts, consensus):
     wrap = misbehaving(Peer("host", LIAR), misdeed)
@@ -23,7 +24,7 @@ def test_the_interval_is_fresh_and_a_liar_that_is_left_out_is_named(misdeed, hom
         steady(homes, 2),
         hosts,
         wrap=wrap,
-        tuning=Tuning(consensus=consensus),
+        tuning=TUNINGS[consensus],
         fleet={"min_share": 0.5, "min_homes": 10},
     )
     agents = cluster.setup.fleet.agents_of(LIAR).tolist()
@@ -34,8 +35,11 @@ def test_the_interval_is_fresh_and_a_liar_that_is_left_out_is_named(misdeed, hom
     if len(cluster.ledger.records[-1].left_out):
         named = {host.host: host.complaint for host in health(cluster).hosts if host.complaint}
         assert named.pop(LIAR)
-        # A false masked input is handed in by a neighbour, so it is one word against another.
-        assert set(named.values()) <= ({"disputed_a_sum"} if misdeed == "false_masked_input" else set())
+        if misdeed == "false_masked_input":  # one neighbour hands it in, so it is one word against another
+            neighbour, complaint = named.popitem()
+            assert neighbour in receivers_of(graph_of(cluster.setup.fleet, ()), LIAR)
+            assert complaint == "disputed_a_sum"
+        assert not named
 
 
 def test_a_fraction_of_the_fleet_gets_no_fresh_record():

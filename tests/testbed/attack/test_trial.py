@@ -51,8 +51,9 @@ def test_nobody_gains_under_the_standard_faults() -> None:
     assert scores.tallies[Row("random 50%", ORDINARY, "consumption", trial.BEST_LINEAR)].verdict == "holds"
 
 
-def test_nobody_gains_on_gossip() -> None:
-    rehearsal = Rehearsal(600, 1, 8, tuning=Tuning("gossip"), plot=plots.crashes_in_each_round)
+@pytest.mark.parametrize("fanout", [None, 4])
+def test_nobody_gains_on_gossip(fanout: int | None) -> None:
+    rehearsal = Rehearsal(600, 1, 8, tuning=Tuning("gossip", fanout), plot=plots.crashes_in_each_round)
     assert not failures(rehearsal.attack(seed=1))
 
 
