@@ -1,7 +1,7 @@
 """Attacks the real protocol in the simulator, on at least 10,000 victims of each class for each attacker.
 
-    .venv/bin/python benchmarks/privacy.py > docs/privacy-results.md     about ten hours of CPU
-    .venv/bin/python benchmarks/privacy.py --scale 0.05 controls standard
+    .venv/bin/python -m benchmarks.privacy > docs/privacy-results.md     about ten hours of CPU
+    .venv/bin/python -m benchmarks.privacy --scale 0.05 controls standard
 
 Exits 1 if an attack gains, or a control fails. The studies that are not `promised` look for where privacy
 ends, and do not count towards that.
@@ -225,9 +225,7 @@ def main() -> int:
     arguments, failed = parser.parse_args(), False
     if unknown := set(arguments.studies) - set(everything):
         parser.error(f"no such study: {', '.join(sorted(unknown))}")
-    print(
-        "# Privacy: every result\n\nWritten by `benchmarks/privacy.py`. [privacy.md](privacy.md) explains it."
-    )
+    print("# Privacy: every result\n\nWritten by `benchmarks/privacy`. [privacy.md](privacy.md) explains it.")
     with ProcessPoolExecutor(arguments.jobs, initializer=logging.disable) as pool:
         for name in arguments.studies:
             part = {"controls": controls, "swaps": swaps}.get(name)

@@ -13,7 +13,7 @@ import numpy as np
 from hushgrid.consensus.certificate import GOSSIP_CANARIES, Columns, Totals, certify
 from hushgrid.consensus.inputs import inputs
 from hushgrid.consensus.masks import DECAY_BITS, FIRST_MASK_BITS, KEY_BYTES, SECRET_ROUNDS, Masks
-from hushgrid.consensus.open_rounds import Gather, Gossip, OpenRounds
+from hushgrid.consensus.open_rounds import Gossip, OpenRounds, Tree
 from hushgrid.consensus.recovery import Fact, Recovery, Reports
 from hushgrid.consensus.roll_call import call_roll
 from hushgrid.consensus.secret_rounds import SecretRounds
@@ -106,9 +106,9 @@ class LockStep:
         self.alive = roll.present.copy()
         self._masked_input_held = np.zeros(len(self._graph), np.bool_)
         self._masked_input_held[self._arriving(roll.counted >= 0)] = True
-        weights: Gossip | Gather = Gossip(case.fanout, roll.counted >= 0)
+        weights: Gossip | Tree = Gossip(case.fanout, roll.counted >= 0)
         if not case.fanout:
-            weights = Gather(roll.route, roll.depth.max() - roll.depth)
+            weights = Tree(roll.route, roll.depth.max() - roll.depth)
         mass = np.column_stack(
             [self.masked_inputs, np.full(len(self.masked_inputs), self._columns.weight_unit)]
         )

@@ -55,6 +55,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Devices refuse the record, or worked out other totals than it shows. The console says how many.
+      - alert: HushgridPriceUnchecked
+        expr: max by (job) (hushgrid_problem{code="price_unchecked"}) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: For several intervals, most devices have not been able to work out the price themselves.
       - alert: HushgridHostNeedsAttention
         expr: max by (job, code) (hushgrid_problem{code=~"hosts_misbehaving|hosts_cut_off|host_disks_damaged"}) == 1
         for: 10m

@@ -11,7 +11,7 @@ from hypothesis import strategies as st
 
 from hushgrid.consensus.certificate import Columns, Totals, canaries, certify
 from hushgrid.consensus.masks import SECRET_ROUNDS, Masks
-from hushgrid.consensus.open_rounds import Gather, Gossip, OpenRounds, gossip_rounds
+from hushgrid.consensus.open_rounds import Gossip, OpenRounds, Tree, gossip_rounds
 from hushgrid.consensus.recovery import Fact, Recovery, Reports
 from hushgrid.consensus.recovery_reply import RecoveryReplies
 from hushgrid.consensus.roll_call import Roll, call_roll
@@ -92,7 +92,7 @@ class Pass:
         if self._fanout:
             weights, enough = Gossip(self._fanout, self.counted), gossip_rounds(self._fanout, exact=True)
         else:
-            weights, enough = Gather(self.roll.route, deepest - self.roll.depth), deepest
+            weights, enough = Tree(self.roll.route, deepest - self.roll.depth), deepest
         weight = np.full(len(self.alive), self.columns.weight_unit)
         self.open = OpenRounds(self.wiring, np.column_stack([self.masked_inputs, weight]), weights)
         for round_number in range(enough if rounds is None else rounds):

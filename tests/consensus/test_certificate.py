@@ -11,7 +11,7 @@ from hushgrid.consensus.recovery import Fact
 from hushgrid.market.units import MAX_AGENT_KW, MAX_FLEET_KW, UNITS_PER_KW, balance_tolerance_kw
 from tests.consensus.support import AGENTS, PASS_ID, PROBES, after_the_roll_call, examples, seeds
 
-GATHER, GOSSIP = 0, 4
+TREE, GOSSIP = 0, 4
 EVERYONE = np.arange(AGENTS, dtype=np.int32)
 USELESS_KW = 1000  # a bound this wide certifies nothing in a fleet of this size
 
@@ -51,13 +51,13 @@ def test_canaries_reach_beyond_the_largest_bid_either_way():
 
 @pytest.mark.parametrize("agents", [1, 24, 400_000, 2**25])
 def test_the_whole_fleets_weight_fits_a_column(agents):
-    assert 2**59 < agents * Columns.of(PROBES, GATHER, agents).weight_unit < 2**62
+    assert 2**59 < agents * Columns.of(PROBES, TREE, agents).weight_unit < 2**62
 
 
 @examples
 @given(st.integers(-int(MAX_FLEET_KW), int(MAX_FLEET_KW)), seeds)
 def test_a_total_is_exact_however_the_mass_is_split_between_reader_and_correction(total_kw, seed):
-    columns = Columns.of(PROBES, GATHER, AGENTS)
+    columns = Columns.of(PROBES, TREE, AGENTS)
     correction = np.random.default_rng(seed).integers(-(2**63), 2**63, columns.open)  # so sums wrap round
     correction[-1] = seed % AGENTS * columns.weight_unit
     read = whole_mass(columns, total_kw * UNITS_PER_KW) - correction
@@ -74,7 +74,7 @@ def test_a_share_of_the_mass_gives_the_total_by_its_ratio():
     assert totals.bound_kw < 1e-5
 
 
-@pytest.mark.parametrize("fanout", [GATHER, GOSSIP])
+@pytest.mark.parametrize("fanout", [TREE, GOSSIP])
 def test_a_false_pass_has_a_chance_below_one_in_a_billion(fanout):
     """A real column's error over the canaries' is Student's t. A bracket rests on three real columns."""
     columns = Columns.of(PROBES, fanout, AGENTS)
@@ -126,6 +126,6 @@ def test_the_mass_of_another_pass_fails_the_certificate():
 
 
 def test_a_pass_in_which_nothing_was_read_fails_the_certificate():
-    columns = Columns.of(PROBES, GATHER, AGENTS)
+    columns = Columns.of(PROBES, TREE, AGENTS)
     nothing = np.zeros(columns.open, np.int64)
     assert certify(columns, PASS_ID, EVERYONE, nothing, nothing).bound_kw > USELESS_KW

@@ -157,9 +157,12 @@ def test_what_the_devices_made_of_the_record_is_shown(site: Site) -> None:
     site.report(price_checks=PriceChecks(0, agreeing=4890, unknown=70))
     assert problems(site, board) == []
     assert board.health.coordinator.device_checks.unknown == 70
+    site.report(price_checks=PriceChecks(0, agreeing=60, unknown=4900))
+    assert problems(site, board) == ["price_unchecked"]
     site.report(price_checks=PriceChecks(0, differing=4960))
     assert problems(site, board) == ["price_disputed"]
     assert "4,960 participants" in board.health.problems[0].message
     site.report(price_checks=PriceChecks(0, agreeing=4960, holding={3: "wrong_fill"}))
     assert problems(site, board) == ["record_refused"]
     assert "its fill" in board.health.problems[0].message
+    assert site.client(board).get("/api/schedule").json()["warnings"] == ["record_refused"]

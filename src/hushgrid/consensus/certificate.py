@@ -18,8 +18,8 @@ import numpy as np
 from hushgrid.market.units import UNITS_PER_KW, Floats, Index, Ints
 
 _CANARY_BITS = 47
-GATHERING_CANARIES, GOSSIP_CANARIES = 2, 8
-_FACTORS = {GATHERING_CANARIES: 1e5, GOSSIP_CANARIES: 50.0}
+TREE_CANARIES, GOSSIP_CANARIES = 2, 8
+_FACTORS = {TREE_CANARIES: 1e5, GOSSIP_CANARIES: 50.0}
 
 
 @dataclass(frozen=True)
@@ -30,7 +30,7 @@ class Columns:
 
     @classmethod
     def of(cls, probes: int, fanout: int, agents: int) -> "Columns":
-        return cls(probes, GOSSIP_CANARIES if fanout else GATHERING_CANARIES, 1 << (61 - agents.bit_length()))
+        return cls(probes, GOSSIP_CANARIES if fanout else TREE_CANARIES, 1 << (61 - agents.bit_length()))
 
     @property
     def first_canary(self) -> int:

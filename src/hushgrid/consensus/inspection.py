@@ -10,7 +10,8 @@ running sums. If the tests below all pass, the canaries' total is right. So when
 
 For a device that shows nothing, its neighbours' running sums and what it handed in stand in. A device that
 fails one of the first two is *guilty*. The others are one word against another, since a masked input is
-handed in by a neighbour. So that edge is only *disputed*.
+handed in by a neighbour. So that edge is only *disputed*. The third counts only if the rest pass: a liar also
+spoils the masked inputs of its honest neighbours.
 """
 
 from dataclasses import dataclass
@@ -83,8 +84,10 @@ class Inspection:
         guilty = live & (unbalanced | self._inconsistent())
         among_live = self._among(live)
         guilty |= hiding & unbalanced & among_live
-        false = self._false_masked_inputs(inputs)
-        disputed = np.concatenate([self._disputed(live & ~guilty), false[among_live[self._graph.src[false]]]])
+        disputed = self._disputed(live & ~guilty)
+        if not (len(disputed) or guilty.any()):
+            false = self._false_masked_inputs(inputs)
+            disputed = false[among_live[self._graph.src[false]]]
         return Blame(guilty, self._roll.present & ~live, disputed)
 
     def _stand_in_for(self, hiding: Flags) -> None:

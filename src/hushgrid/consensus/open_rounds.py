@@ -3,7 +3,7 @@
 Any weights that conserve mass are valid, and there are two kinds.
 - `Gossip` splits a device's mass evenly with some neighbours. Every device's mass over weight tends to the
   fleet's mean, by about a bit a round.
-- `Gather` passes all of it one step along a shortest path to a reader, whose ratio is then exact after as
+- `Tree` passes all of it one step along a shortest path to a reader, whose ratio is then exact after as
   many rounds as the graph is deep.
 
 Nobody repairs anything here. A dead neighbour is a sink, and the recovery accounts for it once, at the end.
@@ -59,7 +59,7 @@ class Gossip:
 
 
 @dataclass(frozen=True, eq=False)
-class Gather:
+class Tree:
     route: Index
     start: np.ndarray
     repeats = 1  # an edge may change only once, so a lost message would not be made good by the next
@@ -85,7 +85,7 @@ def gossip_rounds(fanout: int, exact: bool) -> int:
 
 
 class OpenRounds:
-    def __init__(self, wiring: Wiring, mass: Ints, weights: Gossip | Gather) -> None:
+    def __init__(self, wiring: Wiring, mass: Ints, weights: Gossip | Tree) -> None:
         self._out, self._weights = wiring.out, weights
         self.mass = mass
         self.sent = np.zeros((len(wiring.out), mass.shape[1]), np.int64)

@@ -12,7 +12,13 @@ from hushgrid.console.views import ClusterHealth, HistoryPage, ProblemCode, Sche
 from hushgrid.protocol.ledger import Unavailable
 from hushgrid.protocol.record import Record
 
-_DOUBTS: tuple[ProblemCode, ...] = ("ledger_unreachable", "ledger_diverged", "overdue")
+_DOUBTS: tuple[ProblemCode, ...] = (
+    "ledger_unreachable",
+    "ledger_diverged",
+    "overdue",
+    "record_refused",
+    "price_disputed",
+)
 
 
 class Archive:

@@ -48,6 +48,7 @@ _CONTRADICTIONS = {
     "no_bracket": "its totals do not show supply meeting demand between its two prices",
     "wrong_fill": "its fill is not the one that its totals give",
     "wrong_price": "its price is not the one that its totals give",
+    "wrong_sums": "its schedule does not add up to its totals",
 }
 
 
@@ -167,9 +168,15 @@ def _device_objections(checks: PriceChecks) -> Iterator[Problem]:
         message = (
             f"In interval {checks.interval}, {checks.differing:,} participants found other totals than "
             f"the record's, and {checks.agreeing:,} the same. They have acted on it. Many point to a "
-            "faulty leader, and a few to a neighbour that lies."
+            "faulty leader, or to the host that read the tree; a few to a neighbour that lies."
         )
         yield Problem(code="price_disputed", severity="critical", message=message)
+    if checks.unknown > checks.agreeing + checks.differing:
+        message = (
+            f"In interval {checks.interval}, most participants ({checks.unknown:,}) could not work out the "
+            "price, so nothing vouches for the record's totals. If this goes on, suspect the leader."
+        )
+        yield Problem(code="price_unchecked", severity="warning", message=message)
 
 
 def _not_acting(record: Record, generators: list[int], severity: Literal["critical", "warning"]) -> Problem:

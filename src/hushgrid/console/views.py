@@ -29,6 +29,7 @@ ProblemCode = Literal[
     "out_of_balance",
     "record_refused",
     "price_disputed",
+    "price_unchecked",
 ]
 
 _WHY_STALE = {

@@ -53,7 +53,7 @@ Records = Annotated[list[SignedRecord], msgspec.Meta(max_length=256)]
 
 
 Consensus = Literal["tree", "gossip"]
-Contradiction = Literal["off_the_ladder", "no_bracket", "wrong_fill", "wrong_price"]
+Contradiction = Literal["off_the_ladder", "no_bracket", "wrong_fill", "wrong_price", "wrong_sums"]
 
 
 class PriceCheck(msgspec.Struct, frozen=True, array_like=True):

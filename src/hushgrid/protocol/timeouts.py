@@ -65,6 +65,7 @@ LEDGER_RETRY_S = 0.2
 LEADER_TICK_S = 0.05
 MUSTER_EVERY_S = 0.25
 GOSSIP_SHARE = 0.2  # of the deadline; after that, passes use the tree
+LAST_GOSSIP_SHARE = 0.4  # and one that is still gossiping is dropped
 REDIAL_S = 10.0  # after a power loss, hosts take up to this long to notice that their link is dead
 PAUSE_S = 3.0  # away for longer than this, it may have missed hosts that dialled
 SUMMON_EVERY_S = 3.0

@@ -27,6 +27,7 @@ RULES = {
     "fresh_once_calm": "once the faults stopped, intervals were fresh",
     "fresh_if_harmless": "no misbehaving home, and no new key, made an interval stale",
     "damage_reported": "every node that started from a damaged file said so",
+    "no_false_alarm": "no device refused a record, disputed its totals, or worked out a wrong price",
     "no_failures": "no node crashed or logged an exception",
 }
 _MOST_KEPT = 20
@@ -69,6 +70,7 @@ def judge(
             ledger_rules.fresh_if_harmless(history, intervals, check.feasible_but_stale)
         ),
         "damage_reported": list(node_rules.damage_reported(history)),
+        "no_false_alarm": list(node_rules.no_false_alarm(history, check.wrong_own_price)),
         "no_failures": history.failures,
     }
     acts: Counter[bool] = Counter()

@@ -7,6 +7,7 @@ from hushgrid_testbed.chaos.history import History
 
 _STARTS_WITHIN_S = 10.0
 _HIDES_DAMAGE = ("wipe", "rollback", "full")  # a coordinator's log is on its full disk
+_OBJECTION = re.compile(r"the (record|totals) of interval \d+ (is refused|are not)")
 
 
 def damage_reported(history: History) -> Iterator[str]:
@@ -20,3 +21,11 @@ def damage_reported(history: History) -> Iterator[str]:
             for file in files:
                 if not re.search(rf"\b{re.escape(file)}\b", logged):
                     yield f"{name} never reported that {file} was damaged"
+
+
+def no_false_alarm(history: History, wrong_own_price: list[int]) -> Iterator[str]:
+    """A campaign's coordinators are honest."""
+    for name, errors in history.errors.items():
+        yield from (f"{name}: {error}" for error in errors if _OBJECTION.match(error))
+    for interval in wrong_own_price:
+        yield f"a device worked out a wrong price in interval {interval}"

@@ -16,7 +16,8 @@ _LEDGER_FILES = ("life-*/member/snap/db", "life-*/member/wal/*.wal", "life-*/ver
 def damage_disk(name: str, disk: Path, draw: random.Random) -> list[str]:
     """Returns the damaged files that the node must report, since it reads all of them when it starts.
 
-    It need never read old bids, and a key's text or etcd's files have bytes that mean nothing.
+    It need never read old bids or its own prices, and a key's text or etcd's files have bytes that mean
+    nothing.
     """
     must_report = {disk / KEPT_FILE: KEPT_FILE}
     files = []
@@ -26,7 +27,7 @@ def damage_disk(name: str, disk: Path, draw: random.Random) -> list[str]:
             for kind in get_args(Kind):
                 for interval in journal.intervals(kind)[-1:]:
                     files.append(disk / "journal" / kind / str(interval))
-                    if kind != "bids":
+                    if kind not in ("bids", "prices"):
                         must_report[files[-1]] = f"{kind}/{interval}"
         case "coordinator":
             files += [*disk.glob("*.key"), *disk.glob("*.json")]

@@ -93,7 +93,9 @@ class _Trial:
         if entry.status == "fresh":
             self._consensus[entry.consensus or "unnamed"] += 1
             right = clearing.judge_fresh(terms, entry, taking_part, offers, conduct, blame)
-            self._count_own_prices(interval, right, (up & taking_part)[offers.agent], offers, conduct)
+            self._count_own_prices(
+                interval, right, (up & taking_part)[offers.agent] & ~disk_lost, offers, conduct
+            )
             self._attendance.judge_fresh(interval, taking_part, healthy)
             self._time(entry, conduct, up[offers.agent] & conduct.fresh & ~disk_lost)
         else:

@@ -14,7 +14,7 @@ from unittest.mock import patch
 import numpy as np
 from msgspec.structs import replace
 
-from hushgrid.consensus.certificate import GATHERING_CANARIES, Columns, Totals, certify
+from hushgrid.consensus.certificate import TREE_CANARIES, Columns, Totals, certify
 from hushgrid.consensus.open_rounds import USUAL_FANOUT
 from hushgrid.fleet.names import Peer
 from hushgrid.market.timetable import Timetable
@@ -258,7 +258,7 @@ class Nemesis:
 def _watched_certify(inexact: list[str], columns: Columns, *arguments: Any) -> Totals:
     """Gathering is exact whatever fails, so an error is a bug, even though a retry would hide it."""
     totals = certify(columns, *arguments)
-    if totals.bound_kw and columns.canaries == GATHERING_CANARIES:
+    if totals.bound_kw and columns.canaries == TREE_CANARIES:
         inexact.append("a pass that gathered failed its certificate")
     return totals
 

@@ -232,3 +232,10 @@ def test_the_rest_clear_without_hosts_that_reach_only_the_coordinator():
     cluster.run()
     assert reasons(cluster) == [None]
     assert np.array_equal(cluster.ledger.records[0].left_out, np.flatnonzero(cluster.setup.fleet.host >= 8))
+
+
+def test_gossip_that_would_miss_the_deadline_gives_way_to_the_tree():
+    far_apart = Faults(delay_ms=300)
+    cluster = cluster_for(ordinary(40, 1), deadline_s=20.0, faults=far_apart, tuning=TUNINGS["gossip"])
+    cluster.run()
+    assert [(record.status, record.consensus) for record in cluster.ledger.records] == [("fresh", "tree")]

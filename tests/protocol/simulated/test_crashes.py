@@ -78,6 +78,11 @@ def test_seeds_that_once_failed(seed):
     assert play(seed, fanouts=FANOUTS)[2] == []
 
 
+@pytest.mark.parametrize("seed", [30359, 31748])
+def test_seeds_that_once_failed_in_gossip(seed):
+    assert play(seed)[2] == []
+
+
 def test_a_leader_that_wakes_up_deposed_tries_to_append_and_commits_nothing():
     cluster, paused, appended_at = cluster_for(MARKET, hosts=3, coordinators=3), [], []
 

@@ -9,7 +9,10 @@ from hushgrid.fleet.names import Peer
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
+from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid_testbed.faults.injection import Faults, Relay
+from hushgrid_testbed.faults.misdeeds import misbehaving
+from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.machines import EPOCH
 from hushgrid_testbed.transcripts.decoding import graph_of
 from tests.findings.simulated import health, once_at, outcomes, play_until, sending_through, steady
@@ -177,3 +180,22 @@ def test_two_homes_cannot_frame_a_third():
     cluster.run(200)
     assert outcomes(cluster) == [("fresh", set())]
     assert {host.host for host in health(cluster).hosts if host.complaint} == {victim.number, *liars}
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_homes_that_crash_beside_a_liar_are_not_held_against_their_hosts(seed):
+    """Their masked inputs hold its spoiled flow, so they look false, and so do those that hand them in."""
+    faults = Faults(seed, agent_churn=0.1)
+    wrap = misbehaving(LIAR, "spoils_every_edge")
+    cluster = cluster_for(steady(600, 3), 8, seed, wrap=wrap, faults=faults, tuning=Tuning("gossip"))
+    cluster.run()
+    cluster.notes.append(
+        {
+            "interval": 0,
+            "until": 3,
+            "kind": "misbehaving",
+            "agents": cluster.setup.fleet.agents_of(LIAR.number).tolist(),
+        }
+    )
+    assert [record.status for record in cluster.ledger.records] == ["fresh"] * 3
+    assert audit(cluster) == []

@@ -121,6 +121,8 @@ def totals_of_one_sign(record):
         (lambda record: replace(record, price=10 * record.price), "wrong_price"),
         (lambda record: replace(record, fill=float(record.fill < 0.5)), "wrong_fill"),
         (lambda record: replace(record, total_lo_kw=None), "no_bracket"),
+        (lambda record: replace(record, bound_kw=1e9), "no_bracket"),
+        (lambda record: replace(record, homes_kw=10 * record.homes_kw), "wrong_sums"),
         (off_the_ladder, "off_the_ladder"),
         (totals_of_one_sign, "no_bracket"),
     ],
@@ -169,3 +171,26 @@ def test_devices_act_on_forged_totals_and_all_raise_the_alarm(monkeypatch, conse
     checks = health(cluster).price_checks
     assert stale(cluster, 0) == {False}
     assert (checks.agreeing, checks.differing, checks.holding) == (0, cluster.setup.fleet.agents, {})
+
+
+def test_a_stale_record_is_not_followed_even_if_it_shows_prices(monkeypatch):
+    honest = leader.record_of
+    monkeypatch.setattr(leader, "record_of", lambda *a, **named: replace(honest(*a, **named), status="stale"))
+    play(cluster := cluster_of("tree"))
+    assert stale(cluster, 0) == {True}
+
+
+@pytest.mark.parametrize(
+    "lie",
+    [
+        {"next_interval": 10**6, "contradiction": "wrong_fill"},
+        {"price_check": m.PriceCheck(0, agreeing=0, differing=10**6, unknown=0)},
+    ],
+)
+def test_a_host_is_not_believed_about_the_future_or_about_more_agents_than_it_has(lie):
+    def send(world, peer, message):
+        world.send([peer], replace(message, **lie) if isinstance(message, m.Acted) else message)
+
+    play(cluster := cluster_of("tree", wrap=sending_through(Peer("host", 3), send)))
+    checks = health(cluster).price_checks
+    assert checks.agreeing and (checks.differing, checks.holding) == (0, {})

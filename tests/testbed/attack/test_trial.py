@@ -1,4 +1,4 @@
-"""The reduced form of benchmarks/privacy.py."""
+"""The reduced form of benchmarks/privacy."""
 
 from dataclasses import replace
 

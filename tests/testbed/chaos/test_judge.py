@@ -66,7 +66,12 @@ def right() -> Case:
             Record(interval=n, status="fresh" if bracket else "stale", price=50.0, **times, **bracket)
         )
     history = History(Timetable(100.0, 1000.0, 60.0), calms=[Calm(2480.0, 2600.0)])
-    case = Case(history, records, {}, Verdict(True, {}, [], 2, {}, list(range(1, _LAST)), [], 1.0, None, {}))
+    case = Case(
+        history,
+        records,
+        {},
+        Verdict(True, {}, [], 2, {}, list(range(1, _LAST)), [], 1.0, 1.0, [], {"tree": 2}, None, {}),
+    )
     for at, interval in ((1001, 0), (2000, 0), (2490, 14), (2501, _LAST)):
         case.see(at, records[interval])
         case.see(at + 1, records[interval], "api")
@@ -130,6 +135,12 @@ _SPOILERS: dict[str, tuple[str, Callable[[Case], object]]] = {
     "another file is reported": (
         "damage_reported",
         lambda c: c.history.errors.update({"host-0": ["record/15"]}),
+    ),
+    "a false alarm": (
+        "no_false_alarm",
+        lambda c: c.history.errors.update(
+            {"host-1": ["the totals of interval 3 are not those that 9 agents worked out"]}
+        ),
     ),
     "a crash": ("no_failures", lambda c: c.history.failures.append("host-0 exited with status 1")),
 }

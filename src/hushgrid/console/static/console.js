@@ -8,6 +8,7 @@ import { byId, clock, element, number, power, seconds } from "./text.js";
 const POLL_MS = 1000;
 const PATIENCE_MS = 8000;
 const DOUBTS = ["ledger_unreachable", "ledger_diverged", "overdue", "record_refused", "price_disputed"];
+const LOUD_WARNINGS = ["hosts_cut_off", "price_unchecked"]; // the hosts' panel shows the rest
 let drawn, heardAt, alarmed;
 
 async function get(path, patienceMs = PATIENCE_MS) {
@@ -19,7 +20,7 @@ async function get(path, patienceMs = PATIENCE_MS) {
 }
 
 function deservesAlarm(problem) {
-  return problem.severity === "critical" || problem.code === "hosts_cut_off"; // the hosts' panel shows the rest
+  return problem.severity === "critical" || LOUD_WARNINGS.includes(problem.code);
 }
 
 function showAlarms(problems) {

@@ -60,6 +60,7 @@ class Outcome(StrEnum):
     SINGLES_OUT = auto()
     """Its total would differ from an earlier one by too few homes."""
     FAILED_CERTIFICATE = auto()
+    GOSSIP_TOO_SLOW = auto()
 
 
 class Clearing:
@@ -121,6 +122,9 @@ class Clearing:
         return any(refusal.reason == "other_directory" for refusal in self.current.exchange.refusals.values())
 
     def advance(self) -> None:
+        gossiping = self.phase.now is ClearingPhase.OPEN_ROUNDS and self._pass.announce.fanout
+        if gossiping and self._has_used(timeouts.LAST_GOSSIP_SHARE):
+            self._end_pass(Outcome.GOSSIP_TOO_SLOW)
         while (
             self.phase.now is not ClearingPhase.DECIDED
             and self._context.now() >= self._look_again_at
@@ -249,7 +253,7 @@ class Clearing:
     def _announce(self, hosts: set[int]) -> None:
         self.passes += 1
         self._passes_left -= 1
-        if self._context.now() > self.gate.began_at + timeouts.GOSSIP_SHARE * self.gate.deadline_s:
+        if self._has_used(timeouts.GOSSIP_SHARE):
             self._fanout = 0
         fleet = self._fleet
         off_roster = sorted(fleet.carrying - hosts)
@@ -309,6 +313,9 @@ class Clearing:
             self._log(Outcome.DECIDED)
         self.verdict = verdict
         self.phase.enter(ClearingPhase.DECIDED)
+
+    def _has_used(self, share_of_deadline: float) -> bool:
+        return self._context.now() > self.gate.began_at + share_of_deadline * self.gate.deadline_s
 
     def _pause(self) -> None:
         self._look_again_at = self._context.now() + timeouts.MUSTER_EVERY_S

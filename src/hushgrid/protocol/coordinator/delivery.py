@@ -117,13 +117,21 @@ class Delivery:
 
     def price_checks(self, next_interval: int) -> PriceChecks:
         """What the hosts last said of the newest record, or of the one before while they are at that."""
-        checks = [said.price_check for said in self._last_words.values() if said.price_check]
-        checks = [check for check in checks if next_interval - 2 <= check.interval < next_interval]
+        sizes = self._membership.fleet.host_sizes
+        recent = {
+            host: said
+            for host, said in self._last_words.items()
+            if 0 <= next_interval - said.next_interval <= 1
+        }
+        checks = [
+            check
+            for host, said in recent.items()
+            if (check := said.price_check)
+            and next_interval - 2 <= check.interval < next_interval
+            and check.agreeing + check.differing + check.unknown <= sizes[host]
+        ]
         newest = max((check.interval for check in checks), default=None)
         checks = [check for check in checks if check.interval == newest]
-        recent = {
-            host: said for host, said in self._last_words.items() if said.next_interval >= next_interval - 1
-        }
         return PriceChecks(
             interval=newest,
             agreeing=sum(check.agreeing for check in checks),

@@ -4,7 +4,7 @@ import numpy as np
 
 from hushgrid.consensus.certificate import Columns
 from hushgrid.consensus.masks import SECRET_ROUNDS
-from hushgrid.consensus.open_rounds import Gather, Gossip, OpenRounds
+from hushgrid.consensus.open_rounds import Gossip, OpenRounds, Tree
 from hushgrid.consensus.recovery import Fact
 from hushgrid.consensus.recovery_reply import RecoveryReplies
 from hushgrid.consensus.roll_call import covered
@@ -53,9 +53,9 @@ class OpenPhase:
         self.counted_in: Flags = rounds_in >= 0
         self.counted_out: Flags = rounds_out >= 0
         self.masked_inputs, secret_sent = secret.close(rounds_in, rounds_out)
-        weighting: Gossip | Gather = Gossip(fanout, self.counted_out)
+        weighting: Gossip | Tree = Gossip(fanout, self.counted_out)
         if not fanout:
-            weighting = Gather(view(roll.route, np.int32), view(roll.start, np.int16))
+            weighting = Tree(view(roll.route, np.int32), view(roll.start, np.int16))
         mass = np.column_stack([self.masked_inputs, np.full(len(wiring.agents), columns.weight_unit)])
         self.rounds = OpenRounds(wiring, mass, weighting)
         self._neighbours_inputs = np.zeros((len(wiring.into), columns.secret), np.int64)

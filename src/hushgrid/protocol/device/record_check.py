@@ -18,7 +18,7 @@ from hushgrid.protocol.messages import Announce, Contradiction
 from hushgrid.protocol.record import Record
 
 _ALARM_MARGIN = (
-    2.0  # times the error bounds, since hundreds of thousands of devices each take the same chance
+    2.0  # times its own error bound, since hundreds of thousands of devices each take the same chance
 )
 
 
@@ -29,13 +29,16 @@ def contradiction(record: Record, announce: Announce, limits: Limits) -> Contrad
         return "no_bracket"
     if not (announce.exact and claimed.price_lo in announce.probes and claimed.price_hi in announce.probes):
         return "off_the_ladder"
-    due = _bracket_due(claimed, bound_kw + record.rounding_kw, limits)
-    if due is None:
+    due = _bracket_due(claimed, bound_kw, record.rounding_kw, limits)
+    if due is None or (bound_kw and announce.consensus == "tree"):
         return "no_bracket"
     if not math.isclose(claimed.fill, due.fill, abs_tol=1e-12):
         return "wrong_fill"
     if not math.isclose(claimed.price, due.price, abs_tol=1e-12):
         return "wrong_price"
+    scheduled_kw = record.homes_kw + sum(record.generators.values())
+    if not abs(scheduled_kw - claimed.net_kw) <= balance_tolerance_kw(record.supply_kw):
+        return "wrong_sums"
     return None
 
 
@@ -44,12 +47,9 @@ def own_prices(record: Record, own: OwnTotals, exact: bool, limits: Limits) -> t
     claimed = record.bracket
     assert claimed
     claimed_kw = np.array([claimed.total_lo_kw, claimed.total_hi_kw])
-    doubt_kw = (
-        (0.0 if exact else own.bound_kw)
-        + (record.bound_kw or 0.0)
-        + np.full(len(own.bound_kw), 1 / UNITS_PER_KW)
-    )
-    differs = (np.abs(own.at_prices_kw - claimed_kw) > _ALARM_MARGIN * doubt_kw[:, None]).any(axis=1)
+    own_doubt_kw = np.zeros_like(own.bound_kw) if exact else _ALARM_MARGIN * own.bound_kw
+    doubt_kw = own_doubt_kw + (record.bound_kw or 0.0) + 1 / UNITS_PER_KW
+    differs = (np.abs(own.at_prices_kw - claimed_kw) > doubt_kw[:, None]).any(axis=1)
     if exact:
         differs |= own.bound_kw > 0
     short_kw, long_kw = own.at_prices_kw.T
@@ -63,11 +63,12 @@ def own_prices(record: Record, own: OwnTotals, exact: bool, limits: Limits) -> t
     return np.where(can_tell, price, np.nan), differs
 
 
-def _bracket_due(claimed: Bracket, zero_kw: float, limits: Limits) -> Bracket | None:
-    """What the record's own prices and totals imply."""
+def _bracket_due(claimed: Bracket, bound_kw: float, rounding_kw: float, limits: Limits) -> Bracket | None:
+    """What the record's own prices and totals imply. Its error bound must leave no doubt of that."""
     short_kw, long_kw = claimed.total_lo_kw, claimed.total_hi_kw
     if claimed.price_lo == claimed.price_hi:
-        return bracket_at(claimed.price_lo, short_kw, limits) if abs(short_kw) <= zero_kw else None
-    if not short_kw > 0 > long_kw:
+        balanced = 0 <= bound_kw <= rounding_kw and abs(short_kw) <= bound_kw + rounding_kw
+        return bracket_at(claimed.price_lo, short_kw, limits) if balanced else None
+    if not 0 <= bound_kw < min(short_kw, -long_kw):
         return None
     return bracket_between(claimed.price_lo, claimed.price_hi, short_kw, long_kw, limits)

@@ -237,7 +237,7 @@ class Store:
 
     def _dispatch(self, bids: Bids, record: Record, in_time: bool) -> Setpoints:
         schedule = Schedule(record.interval, record.hash, record.price)
-        if record.price_lo is not None and record.price_hi is not None:
+        if record.status == "fresh":
             joined = self._joined(record)
             if joined is None:
                 bids = bids.select(np.isin(bids.agent, record.left_out))
@@ -246,6 +246,7 @@ class Store:
             if joined and contradiction(record, joined.announce, self._limits):
                 schedule = replace(schedule, price=self._last.price if self._last else None)
             elif joined and in_time:
+                assert record.price_lo is not None and record.price_hi is not None
                 schedule = replace(
                     schedule, prices=(record.price_lo, record.price_hi), fill=record.fill or 0.0
                 )
