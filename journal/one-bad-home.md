@@ -45,3 +45,8 @@ ends in a fresh interval, with no honest home left out. The spoilers cost one or
 - A home could claim, in its `Hello`, to have joined pass 1,000 already, which left no numbers for the real passes. A lone claim now counts for at most 40.
 - A home that lied and then showed nothing was left out but not named. Its neighbours' running sums now stand in for its own.
 - Leaving a liar out makes a second total that differs by one home, which a small fleet refuses. A proven liar now gives up that protection.
+- We took a false masked input as a dispute between its owner and whoever handed it in. But a liar's spoiled flow is inside the masked inputs of its honest
+  neighbours, and each that crashed made a dispute between two honest hosts. In gossip, whose long passes let more homes crash, a campaign saw a whole honest host
+  left out. That test now counts only when nothing else explains the failure.
+- The limit for a host that never reports grows with how long the others took, and in gossip that is 80 rounds. With 20% loss, two simulator seeds in 2,000 ran
+  through a short deadline. A pass that is still gossiping at two fifths of the deadline is now dropped for the tree.

@@ -21,7 +21,7 @@ def test_a_heavy_pass_is_not_lost_to_one_slow_step(
 ):
     hosts = range(32)
     watch, given_up = (
-        FailureDetector(np.full(32, 600, np.int32), columns, hosts, Timeouts(1.0, frozenset()), 0.0),
+        FailureDetector(np.full(32, 600, np.int32), columns, hosts, Timeouts(1.0, {}), 0.0),
         set(),
     )
     watch.expect(hosts, 0.0, timeout_s=2.0, rounds=3)

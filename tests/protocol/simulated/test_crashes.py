@@ -78,8 +78,8 @@ def test_seeds_that_once_failed(seed):
     assert play(seed, fanouts=FANOUTS)[2] == []
 
 
-@pytest.mark.parametrize("seed", [30359, 31748])
-def test_seeds_that_once_failed_in_gossip(seed):
+@pytest.mark.parametrize("seed", [30359, 31748, 40660])
+def test_later_seeds_that_once_failed(seed):
     assert play(seed)[2] == []
 
 

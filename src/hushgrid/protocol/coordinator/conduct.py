@@ -1,17 +1,16 @@
 """How hosts behaved in the latest interval, and which are therefore *suspected* in the next."""
 
-from collections.abc import Callable, Set
+from collections.abc import Callable, Mapping
 
 import numpy as np
 
 from hushgrid.protocol.coordinator.clearing import Clearing
 from hushgrid.protocol.coordinator.delivery import Delivery
 from hushgrid.protocol.coordinator.failure_detector import Timeouts
-from hushgrid.protocol.coordinator.health import Complaint
+from hushgrid.protocol.coordinator.health import KEEPS_OTHERS_WAITING, Complaint
 from hushgrid.protocol.coordinator.tuning import Tuning
 
 _GUILTY_NAMED = 100
-_KEEPS_OTHERS_WAITING: tuple[Complaint, ...] = ("overdue", "slow_to_send", "bids_or_disk_hang")
 
 
 class Conduct:
@@ -21,7 +20,7 @@ class Conduct:
         self.complaints: dict[int, Complaint] = {}
         self.guilty: list[int] = []
         """Some of the agents that spoiled a total."""
-        self._suspected: set[int] = set()
+        self._suspected: dict[int, Complaint] = {}
 
     def note(self, clearing: Clearing, restarted: Callable[[int], bool]) -> None:
         """A host that has restarted begins afresh, unless it lied."""
@@ -35,19 +34,19 @@ class Conduct:
     def forget(self, host: int) -> None:
         self.complaints.pop(host, None)
 
-    def suspect(self) -> Set[int]:
-        """At a gate. The set shrinks if a host then says that it runs freely."""
-        self._suspected = {host for host in self.complaints if self._likely_to_stall(host)}
+    def suspect(self) -> Mapping[int, Complaint]:
+        """At a gate. It shrinks if a host then says that it runs freely."""
+        self._suspected = {host: why for host, why in self.complaints.items() if self._likely_to_stall(host)}
         return self._suspected
 
     def reconsider(self, host: int) -> None:
         if host in self._suspected and not self._likely_to_stall(host):
-            self._suspected.discard(host)
+            del self._suspected[host]
 
     def _likely_to_stall(self, host: int) -> bool:
         standing = self._delivery.hosts.get(host)
         return standing is not None and (
-            self.complaints.get(host) in _KEEPS_OTHERS_WAITING
+            self.complaints.get(host) in KEEPS_OTHERS_WAITING
             or standing.acted < standing.told
             or Timeouts.is_stall(standing.said.stall_s, self._tuning.silence_s)
         )

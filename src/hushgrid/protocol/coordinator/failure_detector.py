@@ -11,24 +11,25 @@ limit that follows from how long that half took, and from nothing that they say.
 
 Waiting for the same stalled host in every interval would set the clearing time. So a host that was given up
 on last time, and has not since said that it runs freely, is *suspected*: it is invited like any other, and
-takes part if it keeps up, but is allowed no lateness beyond the crowd's.
+takes part if it keeps up, but is allowed no lateness beyond the crowd's. One that kept the others waiting is
+also overdue sooner.
 """
 
-from collections.abc import Collection, Set
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 
 import numpy as np
 
 from hushgrid.market.units import Index
 from hushgrid.protocol import timeouts
-from hushgrid.protocol.coordinator.health import Complaint
+from hushgrid.protocol.coordinator.health import KEEPS_OTHERS_WAITING, Complaint
 
 
 @dataclass(frozen=True)
 class Timeouts:
     silence_s: float
-    suspected: Set[int]
-    """It may shrink at any time."""
+    suspected: Mapping[int, Complaint]
+    """And what for. It may shrink at any time."""
 
     @staticmethod
     def is_stall(seconds: float, silence_s: float) -> bool:
@@ -78,9 +79,9 @@ class FailureDetector:
         self._wake(now)
         under_suspicion = np.zeros_like(self._owing)
         under_suspicion[list(self._suspected)] = True
-        timeout_s = self._timeout_s * np.where(
-            under_suspicion, timeouts.SHORT_TIMEOUT, timeouts.OVERDUE_FACTOR
-        )
+        timeout_s = np.full(len(self._owing), timeouts.OVERDUE_FACTOR * self._timeout_s)
+        dawdlers = [host for host, why in self._suspected.items() if why in KEEPS_OTHERS_WAITING]
+        timeout_s[dawdlers] = timeouts.SHORT_TIMEOUT * self._timeout_s
         crowd_took_s = self._half_in_at - self._asked_at
         overdue_at = self._half_in_at + timeout_s + timeouts.OVERDUE_FACTOR * (crowd_took_s + self._work_s)
         overdue = self._owing & (now > overdue_at)

@@ -21,6 +21,7 @@ Complaint = Literal[
     "disputed_a_sum",
 ]
 """Why a host, or some of its agents, lost their place in an interval."""
+KEEPS_OTHERS_WAITING: tuple[Complaint, ...] = ("overdue", "slow_to_send", "bids_or_disk_hang")
 TOO_SLOW: tuple[Complaint, ...] = (
     "silent",
     "overdue",

@@ -40,7 +40,7 @@ class Roster:
     def forgive(self) -> None:
         """There are too few without them."""
         self.dropped.clear()
-        self.suspected = frozenset()
+        self.suspected = {}
 
     def note_losses(self, exchange: Exchange) -> None:
         """After a pass. A host whose link was reset, as when it restarts, is welcome back once."""

@@ -1,6 +1,6 @@
 """What a clearing starts from, what it ends in, and the record that is made of the two."""
 
-from collections.abc import Set
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.bracket import Bracket
 from hushgrid.market.units import Flags
+from hushgrid.protocol.coordinator.health import Complaint
 from hushgrid.protocol.messages import Consensus
 from hushgrid.protocol.record import Record, pack_agents
 
@@ -27,7 +28,7 @@ class Gate:
     """Run by an earlier leader."""
     exact_rolls: dict[int, bytes]
     """By host: who was present in that leader's exact pass."""
-    suspected: Set[int]
+    suspected: Mapping[int, Complaint]
     """It may shrink, since a host's word that it runs freely may come after the gate."""
 
     @property
