@@ -42,4 +42,4 @@ Six of the 92 survived at first, and each now has a test. None was a defence tha
 ## Conservation
 
 After the secret rounds and after the open ones, a host asserts that it holds what it began with, plus what it heard, less what it sent. It compares
-column sums modulo 2^64, which costs one pass over its arrays. The certificate would catch the same bug, but could not say which host had it.
+the sums of two columns, modulo 2^64, since every column goes through the same code. The certificate would catch the same bug, but could not say which host had it.

@@ -20,12 +20,14 @@ class Conduct:
         self.complaints: dict[int, Complaint] = {}
         self.guilty: list[int] = []
         """Some of the agents that spoiled a total."""
+        self._twice_running: set[int] = set()
         self._suspected: dict[int, Complaint] = {}
 
     def note(self, clearing: Clearing, restarted: Callable[[int], bool]) -> None:
         """A host that has restarted begins afresh, unless it lied."""
         offenders = clearing.roster.offenders
         complaints = clearing.complaints.items()
+        self._twice_running = self.complaints.keys() & clearing.complaints.keys()
         self.complaints = {
             host: why for host, why in complaints if host in offenders.complaints or not restarted(host)
         }
@@ -44,9 +46,10 @@ class Conduct:
             del self._suspected[host]
 
     def _likely_to_stall(self, host: int) -> bool:
+        """A single silence proves nothing: it may have crashed, and its word since may be on its way."""
         standing = self._delivery.hosts.get(host)
         return standing is not None and (
             self.complaints.get(host) in KEEPS_OTHERS_WAITING
-            or standing.acted < standing.told
+            or (standing.acted < standing.told and host in self._twice_running)
             or Timeouts.is_stall(standing.said.stall_s, self._tuning.silence_s)
         )

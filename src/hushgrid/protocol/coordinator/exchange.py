@@ -146,7 +146,11 @@ class Exchange:
     def _explained(self, host: int, complaint: Complaint) -> Complaint:
         """In the light of what the host last said that it was doing."""
         progress = self._last_progress.get(host)
-        if progress and progress.state == "on_disk" and complaint in ("silent", "overdue", "slow_to_send"):
+        too_soon_to_tell = (
+            complaint == "silent" and self._context.now() - self._asked_at < self.announce.timeout_s
+        )
+        on_disk = progress is not None and progress.state == "on_disk" and not too_soon_to_tell
+        if on_disk and complaint in ("silent", "overdue", "slow_to_send"):
             return "bids_or_disk_hang"
         if progress and progress.waiting_for and complaint == "overdue" and host in self._suspected:
             return "kept_waiting"  # it needs its full timeout once, to learn that a link is dead
