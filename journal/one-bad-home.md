@@ -50,3 +50,7 @@ ends in a fresh interval, with no honest home left out. The spoilers cost one or
   left out. That test now counts only when nothing else explains the failure.
 - The limit for a host that never reports grows with how long the others took, and in gossip that is 80 rounds. With 20% loss, two simulator seeds in 2,000 ran
   through a short deadline. A pass that is still gossiping at two fifths of the deadline is now dropped for the tree.
+- A suspected host gets a short timeout, and missing it renewed the suspicion. So one 7 s fsync kept a host with a merely slow disk out for good. Every third interval
+  now gives it the full timeout. A host that really hangs therefore costs its first interval's price in one interval of three: we put taking part before that time.
+- One silence was enough to be suspected, if the host's next word had not come by the gate. Four simulator seeds in 5,000 left out a home that had only crashed the
+  interval before. It now takes two silences running, or the host's own report of a stall.

@@ -56,6 +56,18 @@ def test_a_setpoint_lasts_until_just_after_its_bid_runs_out(home):
     assert home.battery.command == (-3.0, False, 1300.0, 1300.0 + GRACE_S)
 
 
+def test_after_a_restart_a_setpoint_is_taken_up_once_its_device_has_reported():
+    home = Home()
+    columns = [0], [-3.0], [0], [False], [900.0]
+    home.household.resume(Setpoints(3, "hash", 80.0, ("battery",), AGENT, *map(np.array, columns)), 180)
+    home.household.tick()
+    assert home.battery.command is None
+    home.now += 5
+    home.report(50)
+    home.household.tick()
+    assert home.battery.command == (-3.0, False, 1180.0, 1180.0 + GRACE_S)
+
+
 def test_a_held_setpoint_is_cut_to_present_limits_at_the_next_gate(home):
     home.act(5.0)
     home.now += 300

@@ -12,6 +12,7 @@ import math
 import threading
 import time
 from collections.abc import Callable, Mapping
+from contextlib import suppress
 from dataclasses import dataclass, field
 
 import msgspec
@@ -69,6 +70,8 @@ class Household:
         self._lock = threading.Lock()
         self._bid_at = self._acted_at = -math.inf
         self._latest: Setpoints | None = None
+        self._resuming_kw: dict[str, float] | None = None
+        """Between a restart and the next bid: the setpoints of the devices that have yet to be heard from."""
 
     def bids(self, interval: int, agents: Index) -> Bids:
         with self._lock:
@@ -77,11 +80,9 @@ class Household:
             return to_bids((name, agents[:1], device.bid) for name, device in self._devices.items())
 
     def act(self, setpoints: Setpoints) -> None:
-        usable = ~setpoints.expired & ~np.isnan(setpoints.acted_at)
-        rows = zip(setpoints.device[usable], setpoints.setpoint_kw[usable].tolist(), strict=True)
-        given_kw = {setpoints.names[device]: power_kw for device, power_kw in rows}
+        given_kw = _given_kw(setpoints)
         with self._lock:
-            if self._now() - self._bid_at > self._period_s:
+            if self._resuming_kw is not None or self._now() - self._bid_at > self._period_s:
                 self._rebid()
             for name, device in self._devices.items():
                 device.held_kw = None if device.problem else given_kw.get(name)
@@ -89,12 +90,21 @@ class Household:
             self._prices.note(setpoints)
             self._command()
 
+    def resume(self, setpoints: Setpoints, left_s: float) -> None:
+        """After a restart: take up setpoints with so long to run, as each device's limits become known."""
+        with self._lock:
+            self._latest, self._acted_at = setpoints, self._now()
+            self._bid_at = self._now() + left_s - self._period_s
+            self._resuming_kw = _given_kw(setpoints)
+
     def tick(self) -> None:
         """Call often, to stand in for a gate that does not come."""
         with self._lock:
             if self._now() - self._bid_at > self._period_s + _GATE_OVERDUE_S:
                 self._rebid()
                 self._command()
+            elif self._resuming_kw:
+                self._take_up(self._resuming_kw)
 
     def release(self) -> None:
         """Hand every device back to its own default, until the next setpoint."""
@@ -110,7 +120,17 @@ class Household:
             stale_for = int(latest.stale_for.max(initial=0))
             return HouseholdStatus(latest.interval, latest.hash, latest.price, stale_for, devices)
 
+    def _take_up(self, resuming_kw: dict[str, float]) -> None:
+        outlook = self._prices.outlook(self._period_s / 3600)
+        for name in resuming_kw.keys() & self._devices.keys():
+            device = self._devices[name]
+            with suppress(DeviceProblem):
+                device.bid = _checked_bid(device.port, outlook)
+                device.held_kw = resuming_kw.pop(name)
+                self._command()
+
     def _rebid(self) -> None:
+        self._resuming_kw = None
         self._bid_at = self._now()
         outlook = self._prices.outlook(self._period_s / 3600)
         for name, device in self._devices.items():
@@ -132,6 +152,12 @@ class Household:
             else:
                 power_kw = float(np.clip(device.held_kw, *limits_kw(device.bid)))
                 device.port.command = Command(power_kw, stale, ends_at, ends_at + GRACE_S)
+
+
+def _given_kw(setpoints: Setpoints) -> dict[str, float]:
+    usable = ~setpoints.expired & ~np.isnan(setpoints.acted_at)
+    rows = zip(setpoints.device[usable], setpoints.setpoint_kw[usable].tolist(), strict=True)
+    return {setpoints.names[device]: power_kw for device, power_kw in rows}
 
 
 def _checked_bid(port: Port, outlook: Outlook) -> list[Segment]:

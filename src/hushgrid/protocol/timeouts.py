@@ -19,6 +19,7 @@ SHORTEST_HEARTBEAT_S = 0.001
 SILENCES_IN_A_TIMEOUT = 2
 LONGEST_TIMEOUT = 4  # times the usual, after passes that were too thin
 SHORT_TIMEOUT = 0.15  # the share that is left for a host that has lately used all of it
+FULL_TIMEOUT_EVERY = 3  # intervals, even so: a host that is only a little slow could never meet the short one
 STEPS_A_PHASE = 16  # besides one a round: making the inputs, hearing, closing the sums, and much slack
 _STEP_S_A_CELL = 2.5e-7
 

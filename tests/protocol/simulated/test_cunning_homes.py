@@ -199,3 +199,16 @@ def test_homes_that_crash_beside_a_liar_are_not_held_against_their_hosts(seed):
     )
     assert [record.status for record in cluster.ledger.records] == ["fresh"] * 3
     assert audit(cluster) == []
+
+
+def test_one_hiccup_does_not_keep_a_slowish_host_out_for_good():
+    """It always needs more than the short timeout that it then gets."""
+
+    def send(cluster, world, peer, message):
+        delay_s = (7.0 if cluster.interval == 1 else 1.0) * isinstance(message, m.Present)
+        cluster.network.after(delay_s, lambda: world.send([peer], message))
+
+    cluster = start(send, homes=100, hosts=5, intervals=6, timetable=Timetable(20.0, EPOCH + 1, 15.0, 6))
+    cluster.run()
+    left_out = [interval for interval, (_, hosts) in enumerate(outcomes(cluster)) if hosts]
+    assert left_out[0] == 1 and left_out[-1] <= 3

@@ -4,6 +4,7 @@ from collections.abc import Callable, Mapping
 
 import numpy as np
 
+from hushgrid.protocol import timeouts
 from hushgrid.protocol.coordinator.clearing import Clearing
 from hushgrid.protocol.coordinator.delivery import Delivery
 from hushgrid.protocol.coordinator.failure_detector import Timeouts
@@ -20,14 +21,16 @@ class Conduct:
         self.complaints: dict[int, Complaint] = {}
         self.guilty: list[int] = []
         """Some of the agents that spoiled a total."""
-        self._twice_running: set[int] = set()
+        self._times_running: dict[int, int] = {}
+        """For how many intervals there has been a complaint against each."""
         self._suspected: dict[int, Complaint] = {}
 
     def note(self, clearing: Clearing, restarted: Callable[[int], bool]) -> None:
         """A host that has restarted begins afresh, unless it lied."""
         offenders = clearing.roster.offenders
         complaints = clearing.complaints.items()
-        self._twice_running = self.complaints.keys() & clearing.complaints.keys()
+        before = {host: self._times_running[host] for host in self.complaints}
+        self._times_running = {host: before.get(host, 0) + 1 for host in clearing.complaints}
         self.complaints = {
             host: why for host, why in complaints if host in offenders.complaints or not restarted(host)
         }
@@ -48,8 +51,9 @@ class Conduct:
     def _likely_to_stall(self, host: int) -> bool:
         """A single silence proves nothing: it may have crashed, and its word since may be on its way."""
         standing = self._delivery.hosts.get(host)
+        times = self._times_running[host]
         return standing is not None and (
-            self.complaints.get(host) in KEEPS_OTHERS_WAITING
-            or (standing.acted < standing.told and host in self._twice_running)
+            (self.complaints.get(host) in KEEPS_OTHERS_WAITING and times % timeouts.FULL_TIMEOUT_EVERY > 0)
+            or (standing.acted < standing.told and times > 1)
             or Timeouts.is_stall(standing.said.stall_s, self._tuning.silence_s)
         )

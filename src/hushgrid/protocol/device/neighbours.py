@@ -7,6 +7,7 @@ limit, and a neighbour that runs it out is no longer waited for. That never cost
 rounds its unheard edges are void, and in the open rounds the recovery collects what is left on them.
 """
 
+from collections import Counter
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 
@@ -27,8 +28,8 @@ class LinkHistory:
 
     dead: set[int] = field(default_factory=set)
     """Their link timed out, and has carried nothing since."""
-    slow: set[int] = field(default_factory=set)
-    """They ran the limit out, and have not since got through the secret rounds in time."""
+    slow: Counter[int] = field(default_factory=Counter)
+    """How often each has run the limit out, since it last got through the secret rounds in time."""
 
 
 class Neighbours:
@@ -109,7 +110,8 @@ class Neighbours:
 
     def end_secret_rounds(self) -> list[int]:
         """The neighbours that were too slow. It is their own fault: nobody waits in these rounds."""
-        self._history.slow -= self._rounds_heard.keys()
+        for host in self._rounds_heard:
+            del self._history.slow[host]
         self._history.slow.update(self.too_slow)
         return list(self.too_slow)
 
@@ -130,7 +132,8 @@ class Neighbours:
     def _wait_allowed_s(self, host: int) -> float:
         rounds = self.rounds_sent - self._first_round
         own_s = self._context.now() - self._phase_began_at - self._waited_s
-        timeout_s = self._announce.timeout_s * (timeouts.SHORT_TIMEOUT if host in self._history.slow else 1.0)
+        hurried = self._history.slow[host] % timeouts.FULL_TIMEOUT_EVERY > 0
+        timeout_s = self._announce.timeout_s * (timeouts.SHORT_TIMEOUT if hurried else 1.0)
         lost_s = (
             timeouts.HEARTBEATS_A_ROUND * self._announce.heartbeat_s * (rounds if self._first_round else 1)
         )

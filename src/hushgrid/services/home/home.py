@@ -1,7 +1,7 @@
 """One home's agent, or one generator's: a host of one agent whose equipment is real."""
 
 import contextlib
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 import msgspec
 
@@ -10,6 +10,7 @@ from hushgrid.devices.household import Household
 from hushgrid.devices.models.prices import REMEMBERED, PriceMemory
 from hushgrid.market.bids import Bids
 from hushgrid.market.setpoints import Setpoints
+from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import Index
 from hushgrid.protocol.world import Membership, Node, World
 from hushgrid.services.home.config import HomeConfig
@@ -36,6 +37,7 @@ def run_home(config: HomeConfig, show: Callable[[str], None]) -> bool:
         journal = FileJournal(host.data_dir / "journal", host.keep_intervals)
         home = _Home(config, CountingWorld(world, host.peer), membership, _remembered_prices(journal), show)
         node = Host(home.world, host.number, membership, host.timetable, journal, home, host.expire_after)
+        home.resume(journal, host.timetable)
         home.adapters.start()
         homes.append(home)
         return node
@@ -78,6 +80,13 @@ class _Home:
         self.world.close_interval()
         self._household.act(setpoints)
 
+    def resume(self, journal: FileJournal, timetable: Timetable) -> None:
+        """If it was restarted within the interval that its newest setpoints are for."""
+        for setpoints in _newest_setpoints(journal, 1):
+            began_at, ends_at = (timetable.gate_at(setpoints.interval + step) for step in (0, 1))
+            if began_at is not None and ends_at is not None and began_at <= self.world.wall() < ends_at:
+                self._household.resume(setpoints, ends_at - self.world.wall())
+
     def close(self) -> None:
         self._household.release()
         self.adapters.close()
@@ -100,8 +109,13 @@ class _Home:
 
 def _remembered_prices(journal: FileJournal) -> PriceMemory:
     prices = PriceMemory()
-    for interval in journal.intervals("setpoints")[-REMEMBERED:]:
+    for setpoints in _newest_setpoints(journal, REMEMBERED):
+        prices.note(setpoints)
+    return prices
+
+
+def _newest_setpoints(journal: FileJournal, count: int) -> Iterator[Setpoints]:
+    for interval in journal.intervals("setpoints")[-count:]:
         with contextlib.suppress(Damaged):  # the host sets it aside if it matters
             if saved := journal.load("setpoints", interval):
-                prices.note(Setpoints.from_bytes(saved))
-    return prices
+                yield Setpoints.from_bytes(saved)
