@@ -51,7 +51,7 @@ class Conduct:
     def _likely_to_stall(self, host: int) -> bool:
         """A single silence proves nothing: it may have crashed, and its word since may be on its way."""
         standing = self._delivery.hosts.get(host)
-        times = self._times_running[host]
+        times = self._times_running.get(host, 0)
         return standing is not None and (
             (self.complaints.get(host) in KEEPS_OTHERS_WAITING and times % timeouts.FULL_TIMEOUT_EVERY > 0)
             or (standing.acted < standing.told and times > 1)
