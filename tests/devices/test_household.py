@@ -68,6 +68,23 @@ def test_after_a_restart_a_setpoint_is_taken_up_once_its_device_has_reported():
     assert home.battery.command == (-3.0, False, 1180.0, 1180.0 + GRACE_S)
 
 
+def test_a_resumed_setpoint_need_only_be_possible_for_the_rest_of_the_interval():
+    home = Home()
+    home.report(98)
+    assert home.limits_kw()[1] < 5
+    columns = [0], [5.0], [0], [False], [760.0]
+    home.household.resume(Setpoints(3, "hash", 80.0, ("battery",), AGENT, *map(np.array, columns)), 60)
+    home.household.tick()
+    assert home.battery.command.setpoint_kw == 5
+
+
+def test_a_setpoint_is_marked_stale_once_the_next_gate_has_closed(home):
+    home.act(2.0)
+    home.now += 300
+    home.limits_kw()
+    assert home.battery.command[:2] == (2.0, True)
+
+
 def test_a_held_setpoint_is_cut_to_present_limits_at_the_next_gate(home):
     home.act(5.0)
     home.now += 300

@@ -121,12 +121,14 @@ class Household:
             return HouseholdStatus(latest.interval, latest.hash, latest.price, stale_for, devices)
 
     def _take_up(self, resuming_kw: dict[str, float]) -> None:
-        outlook = self._prices.outlook(self._period_s / 3600)
+        """Limits are for the rest of the interval, since some of its energy has been spent."""
+        left_s = self._bid_at + self._period_s - self._now()
+        outlook = self._prices.outlook(max(1.0, left_s) / 3600)
         for name in resuming_kw.keys() & self._devices.keys():
             device = self._devices[name]
             with suppress(DeviceProblem):
                 device.bid = _checked_bid(device.port, outlook)
-                device.held_kw = resuming_kw.pop(name)
+                device.held_kw, device.problem = resuming_kw.pop(name), None
                 self._command()
 
     def _rebid(self) -> None:
@@ -144,7 +146,8 @@ class Household:
 
     def _command(self) -> None:
         host_is_silent = self._now() - self._acted_at > 2 * self._period_s + GRACE_S
-        stale = self._latest is None or bool(self._latest.stale_for.any())
+        outlived = self._bid_at > self._acted_at  # the next gate has closed
+        stale = outlived or self._latest is None or bool(self._latest.stale_for.any())
         ends_at = self._wall() + self._bid_at + self._period_s - self._now()
         for device in self._devices.values():
             if device.held_kw is None or host_is_silent:

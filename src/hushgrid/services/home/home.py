@@ -4,13 +4,13 @@ import contextlib
 from collections.abc import Callable, Iterator
 
 import msgspec
+import numpy as np
 
 from hushgrid.devices.adapters.adapters import Adapters
 from hushgrid.devices.household import Household
 from hushgrid.devices.models.prices import REMEMBERED, PriceMemory
 from hushgrid.market.bids import Bids
 from hushgrid.market.setpoints import Setpoints
-from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import Index
 from hushgrid.protocol.world import Membership, Node, World
 from hushgrid.services.home.config import HomeConfig
@@ -35,9 +35,10 @@ def run_home(config: HomeConfig, show: Callable[[str], None]) -> bool:
         if (agents := len(membership.fleet.agents_of(host.number))) > 1:
             raise BadInput(f"{config.source}: `host` carries {agents} agents; enrol a host with just one")
         journal = FileJournal(host.data_dir / "journal", host.keep_intervals)
-        home = _Home(config, CountingWorld(world, host.peer), membership, _remembered_prices(journal), show)
+        home = _Home(config, CountingWorld(world, host.peer), membership, journal, show)
         node = Host(home.world, host.number, membership, host.timetable, journal, home, host.expire_after)
-        home.resume(journal, host.timetable)
+        for setpoints in _newest_setpoints(journal, 1):
+            home.resume(setpoints)
         home.adapters.start()
         homes.append(home)
         return node
@@ -58,13 +59,17 @@ class _Home:
         config: HomeConfig,
         world: CountingWorld,
         membership: Membership,
-        prices: PriceMemory,
+        journal: FileJournal,
         show: Callable[[str], None],
     ) -> None:
         ports = {device.name: device.port for device in config.devices}
         self.world = world
         self.adapters = Adapters(config.mqtt, config.ocpp, config.devices, self._tick)
-        self._household = Household(ports, config.host.timetable.period_s or _USUAL_PERIOD_S, prices)
+        self._household = Household(
+            ports, config.host.timetable.period_s or _USUAL_PERIOD_S, _remembered_prices(journal)
+        )
+        self._journal, self._timetable = journal, config.host.timetable
+        self._has_bid = False
         self._status_path, self._show = config.host.data_dir / STATUS_FILE, show
         self._membership = membership
         self._bid_problem: str | None = None
@@ -73,19 +78,30 @@ class _Home:
 
     def bids(self, interval: int, agents: Index) -> Bids:
         bids = self._household.bids(interval, agents)
+        self._has_bid = True
         self._bid_problem = rating_problem(bids, self._membership.fleet.rating_kw)
         return bids
 
     def act(self, setpoints: Setpoints) -> None:
         self.world.close_interval()
         self._household.act(setpoints)
+        if not self._has_bid:  # it bid in an earlier life, and its devices may not have reported yet
+            self.resume(setpoints)
 
-    def resume(self, journal: FileJournal, timetable: Timetable) -> None:
-        """If it was restarted within the interval that its newest setpoints are for."""
-        for setpoints in _newest_setpoints(journal, 1):
-            began_at, ends_at = (timetable.gate_at(setpoints.interval + step) for step in (0, 1))
-            if began_at is not None and ends_at is not None and began_at <= self.world.wall() < ends_at:
-                self._household.resume(setpoints, ends_at - self.world.wall())
+    def resume(self, setpoints: Setpoints) -> None:
+        """After a restart, if their interval is not over. A device that bid as fixed may have been faulty."""
+        began_at, ends_at = (self._timetable.gate_at(setpoints.interval + step) for step in (0, 1))
+        if began_at is None or ends_at is None or not began_at <= self.world.wall() < ends_at:
+            return
+        with contextlib.suppress(Damaged):
+            if saved := self._journal.load("bids", setpoints.interval):
+                bids = Bids.from_bytes(saved)
+                flexible = {bids.names[device] for device in bids.device[bids.p_max_kw > bids.p_min_kw]}
+                chosen = np.array(
+                    [setpoints.names[device] in flexible for device in setpoints.device], np.bool_
+                )
+                if chosen.any():
+                    self._household.resume(setpoints.select(chosen), ends_at - self.world.wall())
 
     def close(self) -> None:
         self._household.release()
