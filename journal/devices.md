@@ -25,3 +25,11 @@ woke.
 
 **Retained readings are ignored.** They would make start-up quicker, but a state of charge from last week looks the
 same as one from this second. The cost is that a home may bid as fixed load for its first interval.
+
+## After a restart
+
+An outside test killed a home in mid-interval. Its journal still held the setpoint, but nothing gave it to the devices, so a generator scheduled for 200 kW ran on
+its default until the next gate. Our first mend had two faults of its own, which the next outside test found:
+
+- It cut the setpoint to limits worked out for a whole period, from the energy that was left. A battery told -5.00 kW resumed at -2.49. The limits are now for the time that is left.
+- It gave a device that had been faulty at the gate its placeholder bid, and so turned a working solar panel down to nothing. Now only devices that bid a range are resumed.
