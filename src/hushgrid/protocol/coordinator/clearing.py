@@ -122,7 +122,7 @@ class Clearing:
         return any(refusal.reason == "other_directory" for refusal in self.current.exchange.refusals.values())
 
     def advance(self) -> None:
-        gossiping = self.phase.now is ClearingPhase.OPEN_ROUNDS and self._pass.announce.fanout
+        gossiping = self.phase.now is ClearingPhase.OPEN_ROUNDS and self._pass.announce.consensus == "gossip"
         if gossiping and self._has_used(timeouts.LAST_GOSSIP_SHARE):
             self._end_pass(Outcome.GOSSIP_TOO_SLOW)
         while (

@@ -204,7 +204,8 @@ class CoordinatorPass:
 
     def ratio_terms(self, bracket: Bracket) -> list[int]:
         needed = bracketing(self._columns, np.array(self.announce.probes), bracket.price_lo, bracket.price_hi)
-        correction = self.recovery.correction_for(None if self.announce.fanout else self._roll.reader)
+        reader = self._roll.reader if self.announce.consensus == "tree" else None
+        correction = self.recovery.correction_for(reader)
         if needed is None or correction is None:
             return []
         return public_terms(self._columns, needed, self.announce.pass_id, self._participants(), correction)

@@ -190,7 +190,8 @@ class DevicePass:
             self.open.rounds.assert_mass_is_conserved()
             self._link.give(self.open.report(self.alive))
             if self.announce.exact:
-                self.ratio = (OwnRatio if self.announce.fanout else SpreadRatio)(self._setting, self.open)
+                kind = SpreadRatio if self.announce.consensus == "tree" else OwnRatio
+                self.ratio = kind(self._setting, self.open)
             return self._enter(DevicePhase.ANSWERING)
         sending = self.open.rounds.push(round_number, self.alive)
         self._neighbours.send_open_round(

@@ -2,7 +2,7 @@
 
 1. Does it agree with itself, and with the ladder that the device bid on? If not, the device *holds*.
 2. Do its totals agree with the device's own ratio? If not, the device *acts, and raises an alarm*. It can't
-tell a false record from a lying neighbour, and one lying home must not be able to halt the fleet.
+   tell a false record from a lying neighbour, and one lying home must not be able to halt the fleet.
 
 These catch bugs and crude tampering. They don't stop an operator from moving the price, as any bidder can.
 """
@@ -17,9 +17,8 @@ from hushgrid.market.units import UNITS_PER_KW, Flags, Floats, Limits, balance_t
 from hushgrid.protocol.messages import Announce, Contradiction
 from hushgrid.protocol.record import Record
 
-_ALARM_MARGIN = (
-    2.0  # times its own error bound, since hundreds of thousands of devices each take the same chance
-)
+_ALARM_MARGIN = 2.0
+"""Times a device's own error bound, since hundreds of thousands of devices each take the same chance."""
 
 
 def contradiction(record: Record, announce: Announce, limits: Limits) -> Contradiction | None:
