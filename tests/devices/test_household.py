@@ -85,6 +85,16 @@ def test_a_setpoint_is_marked_stale_once_the_next_gate_has_closed(home):
     assert home.battery.command[:2] == (2.0, True)
 
 
+def test_a_setpoint_is_marked_stale_when_its_period_ends_even_if_no_gate_comes(home):
+    home.act(2.0)
+    home.now += 299
+    home.household.tick()
+    assert home.battery.command[:2] == (2.0, False)
+    home.now += 2
+    home.household.tick()
+    assert home.battery.command[:2] == (2.0, True)
+
+
 def test_a_held_setpoint_is_cut_to_present_limits_at_the_next_gate(home):
     home.act(5.0)
     home.now += 300

@@ -103,6 +103,8 @@ class Household:
             if self._now() - self._bid_at > self._period_s + _GATE_OVERDUE_S:
                 self._rebid()
                 self._command()
+            elif self._is_outlived() and any(map(_is_commanded_afresh, self._devices.values())):
+                self._command()
             elif self._resuming_kw:
                 self._take_up(self._resuming_kw)
 
@@ -144,10 +146,13 @@ class Household:
                 device.bid, device.problem = [fixed(device.port.fixed_kw())], str(problem)
                 device.held_kw = None
 
+    def _is_outlived(self) -> bool:
+        """Whether the next gate has closed since the last setpoints came, or should have."""
+        return self._bid_at > self._acted_at or self._now() - self._bid_at > self._period_s
+
     def _command(self) -> None:
         host_is_silent = self._now() - self._acted_at > 2 * self._period_s + GRACE_S
-        outlived = self._bid_at > self._acted_at  # the next gate has closed
-        stale = outlived or self._latest is None or bool(self._latest.stale_for.any())
+        stale = self._is_outlived() or self._latest is None or bool(self._latest.stale_for.any())
         ends_at = self._wall() + self._bid_at + self._period_s - self._now()
         for device in self._devices.values():
             if device.held_kw is None or host_is_silent:
@@ -155,6 +160,10 @@ class Household:
             else:
                 power_kw = float(np.clip(device.held_kw, *limits_kw(device.bid)))
                 device.port.command = Command(power_kw, stale, ends_at, ends_at + GRACE_S)
+
+
+def _is_commanded_afresh(device: _Device) -> bool:
+    return device.port.command is not None and not device.port.command.stale
 
 
 def _given_kw(setpoints: Setpoints) -> dict[str, float]:
