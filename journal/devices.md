@@ -32,4 +32,32 @@ An outside test killed a home in mid-interval. Its journal still held the setpoi
 its default until the next gate. Our first mend had two faults of its own, which the next outside test found:
 
 - It cut the setpoint to limits worked out for a whole period, from the energy that was left. A battery told -5.00 kW resumed at -2.49. The limits are now for the time that is left.
-- It gave a device that had been faulty at the gate its placeholder bid, and so turned a working solar panel down to nothing. Now only devices that bid a range are resumed.
+- It gave a device that had been faulty at the gate its placeholder bid, and so turned a working solar panel down to nothing. See the next section.
+
+## A guess is not a setpoint
+
+A device with a problem is bid as fixed load, at a guess. The market gives that back as its setpoint, the host saves it, and a stale interval holds it.
+On a running cluster, a battery, solar panels, a heat pump, a car and a generator that were silent at one gate were all told 0 kW in the stale interval after it.
+
+- *Resume only devices that bid a range* was our first mend. It covered one of three paths, and left out devices whose fixed bid was real, such as a car that must charge.
+- *Remember in memory who was steered* fails across a restart, which is when devices are most often silent.
+- *A flag on each bid and setpoint* changes two formats on disk for the sake of one kind of host.
+- **Bid the guess under another name**, `solar (unsteered)`. The journal then holds no setpoint for `solar`, and the usual rule gives such a device its own default. We chose this.
+
+The cost: a device that has a problem during a stale record loses the setpoint that it held, and runs on its default until the next fresh one.
+
+## After a pause
+
+A battery that held -5 kW was told 0 when its agent woke from 20 s of `SIGSTOP`. We guessed that it had looked silent, but that takes 600 s. The agent had worked out
+its limits before reading what was waiting in its socket, and so from a state of charge that had since changed. The other direction is worse: a battery that had reached
+its reserve during the pause was told to go on at -5 kW. Now, if the adapters have not run for 2 s, everything that uses readings waits 0.5 s for them.
+Following the readings all the time would also mend this, but would send a charger a new profile for each one.
+
+## When a setpoint turns stale
+
+Marking it at the gate was simple, but every command then read `stale` for the 0.1 to 0.2 s that clearing took, and an alarm that rings every five minutes is ignored.
+Waiting for the deadline would call a setpoint fresh for 240 s after its period. So it runs on, not renewed, for at most 10 s of its 20 s of grace, which is more than
+the slowest clearing in the README (8.4 s). With no gate it gets 0.5 s.
+
+The period ends by the timetable, and not one period after the bid: after a gate that came 3 s late, a setpoint had stayed fresh 3 s too long, and a gate can be 240 s late.
+The home's clock can only shorten this, and is ignored if it is outside the interval.

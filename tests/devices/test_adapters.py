@@ -1,5 +1,6 @@
 """The adapters, against a real broker and a real OCPP peer."""
 
+import asyncio
 import contextlib
 import datetime
 import json
@@ -47,9 +48,9 @@ def car():
 
 
 @contextlib.contextmanager
-def running(device, port):
+def running(device, port, tick=lambda: b"{}"):
     mqtt = None if device.wiring.ocpp else MqttConfig(port=port)
-    adapters = Adapters(mqtt, OcppConfig(port=port), [device], lambda: b"{}")
+    adapters = Adapters(mqtt, OcppConfig(port=port), [device], tick)
     adapters.start()
     try:
         yield adapters
@@ -91,6 +92,36 @@ def test_mqtt_carries_readings_in_and_setpoints_out(tmp_path, port, battery):
             battery.port.command = None
         eventually(lambda: peer.last(AVAILABILITY) == b"offline")
         assert json.loads(peer.last(SETPOINT)) == {"setpoint_kw": None}
+
+
+def test_readings_that_came_during_a_pause_are_taken_in_before_the_next_tick(tmp_path, port, battery):
+    seen = []
+
+    def pause():
+        peer.readings[SOC] = 20
+        peer.client.publish(SOC, 20, qos=1).wait_for_publish(30)
+        time.sleep(2.5)
+
+    def tick():
+        if found := reading(battery):
+            seen.append(found["soc_percent"])
+        if len(seen) == 1:
+            asyncio.get_running_loop().call_soon(pause)
+        return b"{}"
+
+    with mosquitto(tmp_path, port), MqttPeer(port, {SOC: 55, POWER: 0}) as peer, running(battery, port, tick):
+        eventually(lambda: len(seen) > 1)
+    assert seen[:2] == [55, 20]
+
+
+def test_a_fresh_setpoint_is_not_repeated_once_its_period_is_over(tmp_path, port, battery, monkeypatch):
+    monkeypatch.setattr("hushgrid.devices.adapters.mqtt._REPEAT_S", 0.0)
+    battery.port.command = command(2.5, lasts_s=-1)
+    with mosquitto(tmp_path, port), MqttPeer(port, {POWER: 0}) as peer:
+        eventually(lambda: peer.last(POWER))
+        with running(battery, port):
+            eventually(lambda: len(peer.heard.get("hushgrid/home/status", ())) > 3)
+    assert len(peer.heard[SETPOINT]) == 1
 
 
 def test_a_retained_reading_is_not_believed(tmp_path, port, battery):

@@ -30,12 +30,14 @@ class Home:
     def limits_kw(self, name="battery"):
         bids = self.household.bids(0, AGENT)
         assert set(bids.agent) == {7} and not len(bids.unsound_agents())
-        own = bids.select(bids.device == bids.names.index(name))
+        (code,) = (code for code, bid_as in enumerate(bids.names) if bid_as.startswith(name))
+        own = bids.select(bids.device == code)
         return own.p_min_kw.sum(), own.p_max_kw.sum()
 
-    def act(self, power_kw, stale_for=0, expired=False):
+    def act(self, power_kw, stale_for=0, expired=False, **timing):
         columns = [0], [power_kw], [stale_for], [expired], [self.now]
-        self.household.act(Setpoints(3, "hash", 80.0, ("battery",), AGENT, *map(np.array, columns)))
+        setpoints = Setpoints(3, "hash", 80.0, ("battery",), AGENT, *map(np.array, columns))
+        self.household.act(setpoints, **timing)
 
     @property
     def problem(self):
@@ -78,11 +80,40 @@ def test_a_resumed_setpoint_need_only_be_possible_for_the_rest_of_the_interval()
     assert home.battery.command.setpoint_kw == 5
 
 
-def test_a_setpoint_is_marked_stale_once_the_next_gate_has_closed(home):
+def test_a_setpoint_runs_out_unchanged_while_the_next_interval_clears_promptly(home):
+    home.act(2.0)
+    standing = home.battery.command
+    home.now += 300.1
+    home.household.tick()
+    assert home.battery.command == standing
+    home.limits_kw()
+    home.now += 9
+    home.household.tick()
+    assert home.battery.command == standing and home.household.status().stale_for == 0
+
+
+def test_a_setpoint_is_renewed_as_stale_if_the_next_gate_brings_no_record_soon(home):
     home.act(2.0)
     home.now += 300
     home.limits_kw()
+    home.now += 10.1
+    home.household.tick()
+    assert home.battery.command == (2.0, True, 1600.0, 1600.0 + GRACE_S)
+
+
+def test_a_late_gate_does_not_make_a_setpoint_fresh_again(home):
+    home.act(2.0)
+    home.now += 302
+    home.limits_kw()
     assert home.battery.command[:2] == (2.0, True)
+
+
+def test_a_setpoint_from_a_late_gate_is_fresh_only_until_its_own_period_ends(home):
+    home.act(2.0, left_s=100)
+    assert home.battery.command == (2.0, False, 1100.0, 1100.0 + GRACE_S)
+    home.now += 101
+    home.household.tick()
+    assert home.battery.command[:2] == (2.0, True) and home.household.status().stale_for == 1
 
 
 def test_a_setpoint_is_marked_stale_when_its_period_ends_even_if_no_gate_comes(home):

@@ -2,8 +2,11 @@
 
 Rules:
 - A device with a problem is bid as fixed load, left to its own default, and reported. It spoils no other bid.
+  That load goes under another name, so that no journal can hand our guess back as the device's setpoint.
 - A bid is safe for one interval, so no command outlives its bid by more than a short grace. At each gate, or
   when a gate fails to come, the held setpoint is cut to the device's present limits and renewed.
+- A fresh setpoint turns stale when its period ends. If the next gate has closed on time, it first runs on
+  into its grace for a moment, since its successor is probably about to come.
 - Renewal stops when the host stops speaking. If this whole process dies, the last command runs out by itself.
 """
 
@@ -26,7 +29,9 @@ from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.units import Index
 
 GRACE_S = 20.0
+_GATE_JITTER_S = 0.5
 _GATE_OVERDUE_S = 5.0
+_PROMPT_CLEARING_S = GRACE_S / 2
 _MAX_SEGMENTS = 64
 
 log = logging.getLogger(__name__)
@@ -70,40 +75,49 @@ class Household:
         self._lock = threading.Lock()
         self._bid_at = self._acted_at = -math.inf
         self._latest: Setpoints | None = None
+        self._fresh_until = -math.inf
+        self._period_ends_at = 0.0
+        """Unix seconds. Of the latest setpoints."""
         self._resuming_kw: dict[str, float] | None = None
         """Between a restart and the next bid: the setpoints of the devices that have yet to be heard from."""
 
     def bids(self, interval: int, agents: Index) -> Bids:
         with self._lock:
+            if self._is_fresh() and self._bid_at <= self._acted_at:
+                self._fresh_until = self._now() + min(_PROMPT_CLEARING_S, self._period_s / 10)
             self._rebid()
             self._command()
-            return to_bids((name, agents[:1], device.bid) for name, device in self._devices.items())
+            return to_bids(
+                (f"{name} (unsteered)" if device.problem else name, agents[:1], device.bid)
+                for name, device in self._devices.items()
+            )
 
-    def act(self, setpoints: Setpoints) -> None:
+    def act(self, setpoints: Setpoints, left_s: float | None = None) -> None:
+        """`left_s` of their interval, if known. After a late gate that is less than the bid is good for."""
         given_kw = _given_kw(setpoints)
         with self._lock:
-            if self._resuming_kw is not None or self._now() - self._bid_at > self._period_s:
+            if self._resuming_kw is not None or self._bid_left_s() < 0:
                 self._rebid()
             for name, device in self._devices.items():
                 device.held_kw = None if device.problem else given_kw.get(name)
-            self._latest, self._acted_at = setpoints, self._now()
+            self._accept(setpoints, self._bid_left_s() if left_s is None else min(left_s, self._bid_left_s()))
             self._prices.note(setpoints)
             self._command()
 
     def resume(self, setpoints: Setpoints, left_s: float) -> None:
         """After a restart: take up setpoints with so long to run, as each device's limits become known."""
         with self._lock:
-            self._latest, self._acted_at = setpoints, self._now()
+            self._accept(setpoints, left_s)
             self._bid_at = self._now() + left_s - self._period_s
             self._resuming_kw = _given_kw(setpoints)
 
     def tick(self) -> None:
         """Call often, to stand in for a gate that does not come."""
         with self._lock:
-            if self._now() - self._bid_at > self._period_s + _GATE_OVERDUE_S:
+            if self._bid_left_s() < -_GATE_OVERDUE_S:
                 self._rebid()
                 self._command()
-            elif self._is_outlived() and any(map(_is_commanded_afresh, self._devices.values())):
+            elif not self._is_fresh() and any(map(_is_commanded_afresh, self._devices.values())):
                 self._command()
             elif self._resuming_kw:
                 self._take_up(self._resuming_kw)
@@ -119,13 +133,17 @@ class Household:
             devices = {name: _status_of(device) for name, device in self._devices.items()}
             if (latest := self._latest) is None:
                 return HouseholdStatus(None, None, None, 0, devices)
-            stale_for = int(latest.stale_for.max(initial=0))
+            stale_for = int(latest.stale_for.max(initial=0 if self._is_fresh() else 1))
             return HouseholdStatus(latest.interval, latest.hash, latest.price, stale_for, devices)
+
+    def _accept(self, setpoints: Setpoints, left_s: float) -> None:
+        self._latest, self._acted_at = setpoints, self._now()
+        self._period_ends_at = self._wall() + left_s
+        self._fresh_until = -math.inf if setpoints.stale_for.any() else self._now() + left_s + _GATE_JITTER_S
 
     def _take_up(self, resuming_kw: dict[str, float]) -> None:
         """Limits are for the rest of the interval, since some of its energy has been spent."""
-        left_s = self._bid_at + self._period_s - self._now()
-        outlook = self._prices.outlook(max(1.0, left_s) / 3600)
+        outlook = self._prices.outlook(max(1.0, self._bid_left_s()) / 3600)
         for name in resuming_kw.keys() & self._devices.keys():
             device = self._devices[name]
             with suppress(DeviceProblem):
@@ -146,14 +164,16 @@ class Household:
                 device.bid, device.problem = [fixed(device.port.fixed_kw())], str(problem)
                 device.held_kw = None
 
-    def _is_outlived(self) -> bool:
-        """Whether the next gate has closed since the last setpoints came, or should have."""
-        return self._bid_at > self._acted_at or self._now() - self._bid_at > self._period_s
+    def _bid_left_s(self) -> float:
+        return self._bid_at + self._period_s - self._now()
+
+    def _is_fresh(self) -> bool:
+        return self._now() <= self._fresh_until
 
     def _command(self) -> None:
         host_is_silent = self._now() - self._acted_at > 2 * self._period_s + GRACE_S
-        stale = self._is_outlived() or self._latest is None or bool(self._latest.stale_for.any())
-        ends_at = self._wall() + self._bid_at + self._period_s - self._now()
+        stale = not self._is_fresh()
+        ends_at = self._wall() + self._bid_left_s() if stale else self._period_ends_at
         for device in self._devices.values():
             if device.held_kw is None or host_is_silent:
                 device.port.command = None

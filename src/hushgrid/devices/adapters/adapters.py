@@ -2,10 +2,12 @@
 
 import asyncio
 import logging
+import math
 import signal
 import socket
 import ssl
 import threading
+import time
 from collections.abc import Callable, Sequence
 
 from hushgrid.devices.adapters.central_system import CentralSystem
@@ -15,6 +17,8 @@ from hushgrid.devices.adapters.settings import Device, MqttConfig, OcppConfig
 from hushgrid.system.errors import BadInput
 
 _SIGN_OFF_S = 5.0
+_PAUSED_S = 2.0
+_CATCH_UP_S = 0.5
 
 log = logging.getLogger(__name__)
 
@@ -32,6 +36,7 @@ class Adapters:
         if any(device.wiring.ocpp for device in devices):
             tls = _server_tls(ocpp)
             self._central_system = CentralSystem(_listen(ocpp), devices, tls)
+        self._ticked_at = math.inf
         self._closing = threading.Event()
         self._thread = threading.Thread(target=self._run, name="devices", daemon=True)
 
@@ -42,10 +47,18 @@ class Adapters:
     def start(self) -> None:
         self._thread.start()
 
+    def catch_up(self) -> None:
+        """Call before using the readings, from another thread. Returns at once, except after a pause."""
+        time.sleep(self._catch_up_s())
+
     def close(self) -> None:
         """Sends each device its last command, if it can be reached in time."""
         self._closing.set()
         self._thread.join(_SIGN_OFF_S)
+
+    def _catch_up_s(self) -> float:
+        """After this process was paused, the present readings are still waiting in its sockets."""
+        return _CATCH_UP_S if time.monotonic() - self._ticked_at > _PAUSED_S else 0.0
 
     def _run(self) -> None:
         try:
@@ -65,8 +78,10 @@ class Adapters:
             while not stop.is_set():
                 if self._closing.is_set():
                     stop.set()
+                self._ticked_at = time.monotonic()
                 self._status = self._tick()
                 await asyncio.sleep(POLL_S)
+                await asyncio.sleep(self._catch_up_s())
 
 
 def _listen(config: OcppConfig) -> socket.socket:

@@ -107,7 +107,8 @@ class Bridge:
             await asyncio.sleep(POLL_S)
             stopping = stop.is_set()
             if time.monotonic() >= repeat_at:
-                sent, sent_status, repeat_at = {}, b"", time.monotonic() + _REPEAT_S
+                sent = {name: command for name, command in sent.items() if _is_running_out(command)}
+                sent_status, repeat_at = b"", time.monotonic() + _REPEAT_S
             for name, port in self._ports.items():
                 command = port.command
                 if name not in sent or sent[name] != command:
@@ -116,6 +117,11 @@ class Bridge:
             if (status := self._status()) != sent_status:
                 await client.publish(f"{self._config.prefix}/status", status)
                 sent_status = status
+
+
+def _is_running_out(command: Command | None) -> bool:
+    """Its period is over, so to repeat it would pass it off as fresh."""
+    return command is not None and not command.stale and time.time() > command.ends_at
 
 
 def _number(payload: bytes) -> float:

@@ -4,7 +4,6 @@ import contextlib
 from collections.abc import Callable, Iterator
 
 import msgspec
-import numpy as np
 
 from hushgrid.devices.adapters.adapters import Adapters
 from hushgrid.devices.household import Household
@@ -68,7 +67,7 @@ class _Home:
         self._household = Household(
             ports, config.host.timetable.period_s or _USUAL_PERIOD_S, _remembered_prices(journal)
         )
-        self._journal, self._timetable = journal, config.host.timetable
+        self._timetable = config.host.timetable
         self._has_bid = False
         self._status_path, self._show = config.host.data_dir / STATUS_FILE, show
         self._membership = membership
@@ -77,6 +76,7 @@ class _Home:
         self._shown_interval: int | None = None
 
     def bids(self, interval: int, agents: Index) -> Bids:
+        self.adapters.catch_up()
         bids = self._household.bids(interval, agents)
         self._has_bid = True
         self._bid_problem = rating_problem(bids, self._membership.fleet.rating_kw)
@@ -84,28 +84,27 @@ class _Home:
 
     def act(self, setpoints: Setpoints) -> None:
         self.world.close_interval()
-        self._household.act(setpoints)
+        self.adapters.catch_up()
+        self._household.act(setpoints, self._left_s(setpoints.interval))
         if not self._has_bid:  # it bid in an earlier life, and its devices may not have reported yet
             self.resume(setpoints)
 
     def resume(self, setpoints: Setpoints) -> None:
-        """After a restart, if their interval is not over. A device that bid as fixed may have been faulty."""
-        began_at, ends_at = (self._timetable.gate_at(setpoints.interval + step) for step in (0, 1))
-        if began_at is None or ends_at is None or not began_at <= self.world.wall() < ends_at:
-            return
-        with contextlib.suppress(Damaged):
-            if saved := self._journal.load("bids", setpoints.interval):
-                bids = Bids.from_bytes(saved)
-                flexible = {bids.names[device] for device in bids.device[bids.p_max_kw > bids.p_min_kw]}
-                chosen = np.array(
-                    [setpoints.names[device] in flexible for device in setpoints.device], np.bool_
-                )
-                if chosen.any():
-                    self._household.resume(setpoints.select(chosen), ends_at - self.world.wall())
+        """After a restart, if their interval is not over."""
+        if (left_s := self._left_s(setpoints.interval)) is not None:
+            self._household.resume(setpoints, left_s)
 
     def close(self) -> None:
         self._household.release()
         self.adapters.close()
+
+    def _left_s(self, interval: int) -> float | None:
+        """None unless our clock, which may be wrong, says that this interval is under way."""
+        wall_s = self.world.wall()
+        ends_at = self._timetable.gate_at(interval + 1)
+        if ends_at is None or self._timetable.interval_at(wall_s) != interval:
+            return None
+        return ends_at - wall_s
 
     def _tick(self) -> bytes:
         self._household.tick()

@@ -1,0 +1,98 @@
+"""What a home's devices are told in stale intervals, with the real rule for holding in between."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from hushgrid.devices.adapters.settings import parse_device
+from hushgrid.devices.household import Household
+from hushgrid.devices.models.prices import PriceMemory
+from hushgrid.market.bids import NO_LIMITS
+from hushgrid.market.dispatch import Schedule, dispatch
+from hushgrid.market.setpoints import Setpoints
+
+AGENT = np.zeros(1, np.int32)
+PRICE = 20.0
+KINDS = {
+    "solar": ({"peak_kw": 6}, {"power_kw": -2, "available_kw": 3}),
+    "battery": ({"capacity_kwh": 10, "max_kw": 5}, {"power_kw": 1, "soc_percent": 50}),
+    "heat_pump": ({"max_kw": 3}, {"power_kw": 1, "indoor_c": 20, "outdoor_c": 5}),
+    "car": ({}, {"power_kw": 1, "needed_kwh": 10, "leaves_in_h": 8}),
+    "generator": ({"max_kw": 9, "ramp_kw_per_min": 9, "cost": {"a": 1, "b": 5}}, {"power_kw": -1}),
+}
+
+
+class Home:
+    """One device. Only `saved` outlives a restart."""
+
+    def __init__(self, kind):
+        self.kind = kind
+        self.settings, self.readings = KINDS[kind]
+        self.saved = None
+        self.restart()
+
+    def restart(self):
+        self.port = parse_device(self.kind, self.settings, "test").port
+        self.household = Household({self.kind: self.port}, 300, PriceMemory())
+
+    def report(self):
+        self.port.fault = None
+        for name, value in self.readings.items():
+            self.port.report(name, value)
+
+    def clear(self, fresh):
+        interval = self.saved.interval + 1 if self.saved else 0
+        schedule = Schedule(interval, "hash", PRICE, (PRICE, PRICE) if fresh else None)
+        bids = self.household.bids(interval, AGENT)
+        setpoints = dispatch(bids, schedule, AGENT[:0], self.saved, NO_LIMITS, 12)
+        self.saved = Setpoints.from_bytes(replace(setpoints, acted_at=np.ones(1)).to_bytes())
+        self.household.act(self.saved)
+
+
+@pytest.fixture(params=KINDS)
+def home(request):
+    return Home(request.param)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_device_that_was_silent_at_the_last_fresh_gate_has_nothing_to_hold(home, restarts):
+    home.clear(fresh=True)
+    for _ in range(2):
+        if restarts:
+            home.restart()
+        home.report()
+        home.clear(fresh=False)
+        assert home.port.command is None
+    home.clear(fresh=True)
+    assert not home.port.command.stale
+
+
+def test_a_fault_in_a_stale_interval_does_not_become_the_held_setpoint(home):
+    home.report()
+    home.clear(fresh=True)
+    home.port.fault = "broken"
+    home.clear(fresh=False)
+    home.report()
+    home.clear(fresh=False)
+    assert home.port.command is None
+
+
+@pytest.mark.parametrize("take_up", [Household.act, lambda home, saved: home.resume(saved, 100)])
+def test_a_restart_does_not_turn_a_guess_into_a_setpoint(home, take_up):
+    home.clear(fresh=True)
+    home.restart()
+    home.report()
+    take_up(home.household, home.saved)
+    home.household.tick()
+    assert home.port.command is None
+
+
+def test_a_real_setpoint_is_held_across_a_restart(home):
+    home.report()
+    home.clear(fresh=True)
+    given_kw = home.port.command.setpoint_kw
+    home.restart()
+    home.report()
+    home.clear(fresh=False)
+    assert home.port.command[:2] == (given_kw, True)
