@@ -1,13 +1,15 @@
 """How nodes are named in certificates, configs and on the command line."""
 
 import re
-from typing import Literal, NamedTuple
+from typing import Literal, NamedTuple, cast
 
-_NAME = re.compile(r"(host|coordinator)-(0|[1-9][0-9]{0,8})")
+_NAME = re.compile(r"(host|coordinator|auditor)-(0|[1-9][0-9]{0,8})")
+
+Role = Literal["host", "coordinator", "auditor"]
 
 
 class Peer(NamedTuple):
-    role: Literal["host", "coordinator"]
+    role: Role
     number: int
 
 
@@ -19,4 +21,4 @@ def parse_peer(name: str) -> Peer:
     match = _NAME.fullmatch(name)
     if match is None:
         raise ValueError(f"{name!r} is not a node's name, such as host-3 or coordinator-0")
-    return Peer("host" if match[1] == "host" else "coordinator", int(match[2]))
+    return Peer(cast(Role, match[1]), int(match[2]))

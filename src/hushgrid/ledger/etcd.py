@@ -7,6 +7,7 @@ Keys, under the configured prefix:
     leader                          "<coordinator> <lease>" of the leader; a rival replaces it once that
                                     lease is gone
     notice                          what coordinators tell each other about who should lead
+    sealed_totals                   what the leader is about to have opened, for its successor
 
 Outside every prefix, `hushgrid-reports/<member>` holds what a member wants an operator to see.
 
@@ -29,7 +30,7 @@ from hushgrid.ledger.gateway import Gateway, client_context, encoded, http_clien
 from hushgrid.ledger.lease import GRACE_S, Lease, exists
 from hushgrid.ledger.location import LedgerConfig
 from hushgrid.ledger.stored import EMPTY, Fetch, Head, read_checked, read_newest
-from hushgrid.protocol.ledger import Conflict, Damaged, Unavailable
+from hushgrid.protocol.ledger import Conflict, Damaged, Topic, Unavailable
 from hushgrid.protocol.record import Record, parse_record
 
 T = TypeVar("T")
@@ -122,7 +123,7 @@ class EtcdLedger(EtcdReader):
         super().__init__(connect(config), config.endpoints, config.prefix, coordinator)
         self._coordinator = coordinator
         self._leader_key = encoded(f"{config.prefix}leader")
-        self._notice_key = encoded(f"{config.prefix}notice")
+        self._notices_under = config.prefix
         self._lease: Lease | None = None
         self._absence: tuple[bytes, float] | None = None
         """The leader whose lease has been gone at every look, and since when."""
@@ -171,12 +172,13 @@ class EtcdLedger(EtcdReader):
                 self._gateway.call("kv/txn", resign, within_s=1.0)
         self._drop_lease()
 
-    def post(self, notice: bytes) -> None:
+    def post(self, notice: bytes, topic: Topic = "notice") -> None:
         with suppress(Unavailable):
-            self._gateway.call("kv/put", {"key": self._notice_key, "value": encoded(notice)}, within_s=1.0)
+            key = encoded(self._notices_under + topic)
+            self._gateway.call("kv/put", {"key": key, "value": encoded(notice)}, within_s=1.0)
 
-    def notice(self) -> bytes:
-        return self._get(self._notice_key)
+    def notice(self, topic: Topic = "notice") -> bytes:
+        return self._get(encoded(self._notices_under + topic))
 
     def close(self) -> None:
         self.resign()

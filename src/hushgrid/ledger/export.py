@@ -41,6 +41,7 @@ _COLUMNS = {
     "not_acted": "list",
     "consensus": "string",
     "ratio_terms": "numbers",
+    "countersignature": "string",
     "version": "int64",
     "prev_hash": "string",
     "hash": "string",

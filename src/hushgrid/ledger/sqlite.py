@@ -24,7 +24,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from hushgrid.ledger.stored import EMPTY, Fetch, Head, read_checked, read_newest
-from hushgrid.protocol.ledger import Conflict, Damaged, Unavailable
+from hushgrid.protocol.ledger import Conflict, Damaged, Topic, Unavailable
 from hushgrid.protocol.record import Record, parse_record
 from hushgrid.system.files import replace_file, sync
 
@@ -102,7 +102,7 @@ class SqliteLedger(SqliteReader):
     def __init__(self, path: Path) -> None:
         super().__init__(path)
         self._lock_path = Path(f"{path.resolve()}.lock")
-        self._notice_path = Path(f"{path.resolve()}.notice")
+        self._notices_beside = path.resolve()
         self._lock: int | None = None
 
     def head(self) -> Record | None:
@@ -134,13 +134,13 @@ class SqliteLedger(SqliteReader):
             os.close(self._lock)
             self._lock = None
 
-    def post(self, notice: bytes) -> None:
+    def post(self, notice: bytes, topic: Topic = "notice") -> None:
         with suppress(OSError):
-            replace_file(self._notice_path, notice, durable=False)
+            replace_file(Path(f"{self._notices_beside}.{topic}"), notice, durable=False)
 
-    def notice(self) -> bytes:
+    def notice(self, topic: Topic = "notice") -> bytes:
         try:
-            return self._notice_path.read_bytes()
+            return Path(f"{self._notices_beside}.{topic}").read_bytes()
         except OSError:
             return b""
 

@@ -1,8 +1,11 @@
 """What a coordinator needs from the place where records are kept. Every call blocks, for a bounded time."""
 
-from typing import Protocol
+from typing import Literal, Protocol
 
 from hushgrid.protocol.record import Record
+
+Topic = Literal["notice", "sealed_totals"]
+"""What coordinators leave for each other: who should lead, and the totals that are about to be opened."""
 
 
 class Unavailable(Exception):
@@ -43,11 +46,11 @@ class Ledger(LedgerReader, Protocol):
     def resign(self) -> None:
         """Let another have the lead, if the caller has it. Never raises."""
 
-    def post(self, notice: bytes) -> None:
-        """Replace the one notice that coordinators share. It is no record, and may be lost. Never raises."""
+    def post(self, notice: bytes, topic: Topic = "notice") -> None:
+        """Replace the one notice on a topic. It is no record, and may be lost. Never raises."""
 
-    def notice(self) -> bytes:
-        """The last notice posted. Empty if there is none."""
+    def notice(self, topic: Topic = "notice") -> bytes:
+        """The last that was posted. Empty if there is none."""
 
     def append(self, record: Record) -> None:
         """Durably add the next record, if the caller still leads: one atomic compare-and-swap.

@@ -7,6 +7,7 @@ Any message may be lost, duplicated or late. So the leader repeats what it sends
 every message says enough about its occasion to be recognised when it is out of date.
 """
 
+import hashlib
 import re
 from typing import Annotated, Literal, NamedTuple, TypeVar
 
@@ -14,7 +15,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-VERSION = 2
+VERSION = 3
 """Every frame starts with it. Nodes of different versions do not talk to each other."""
 MAX_PASSES = 1000
 MAX_PROBES = 8192
@@ -53,7 +54,9 @@ Records = Annotated[list[SignedRecord], msgspec.Meta(max_length=256)]
 
 
 Consensus = Literal["tree", "gossip"]
-Contradiction = Literal["off_the_ladder", "no_bracket", "wrong_fill", "wrong_price", "wrong_sums"]
+Contradiction = Literal[
+    "not_countersigned", "off_the_ladder", "no_bracket", "wrong_fill", "wrong_price", "wrong_sums"
+]
 
 
 class PriceCheck(msgspec.Struct, frozen=True, array_like=True):
@@ -137,6 +140,14 @@ class Announce(_Message, frozen=True):
     """How long to wait on a silent link."""
     heartbeat_s: Annotated[float, msgspec.Meta(ge=0.001, le=3600)] = 0.1
     """How often to show that a host which is waiting is still there."""
+    token: Annotated[bytes, msgspec.Meta(max_length=64)] = b""
+    """The auditor's, for this interval."""
+
+    @property
+    def digest(self) -> bytes:
+        """Of all that must be the same at every host. Seals and neighbours' messages are bound to it."""
+        common = self if self.backups else msgspec.structs.replace(self, off_roster=[])
+        return hashlib.sha256(msgspec.msgpack.encode(common)).digest()
 
     @property
     def consensus(self) -> Consensus:
@@ -343,11 +354,94 @@ class Ping(_Message, frozen=True):
     """Any coordinator may send one at any time. The host sends it back."""
 
 
+# Between a coordinator and the auditor. Sets of agents are packed as in a record.
+
+
+class _AuditRequest(_Message, frozen=True):
+    nonce: int
+    """The reply quotes it."""
+    interval: Count
+
+
+class AskStanding(_AuditRequest, frozen=True):
+    """Begins an interval, or asks how far it has come."""
+
+
+class AuditStanding(_Message, frozen=True):
+    nonce: int
+    token: bytes
+    pass_number: Count = 0
+    """Of the last pass that was opened, or zero. The next three are about that pass."""
+    participants: bytes = b""
+    bench: bytes = b""
+    prices: list[Price] = []
+    """Those opened, in order."""
+    openings: Count = 0
+    """In the whole interval."""
+    benches_used: Count = 0
+    record: bytes | None = None
+    """The body of the countersigned record."""
+
+
+class AskCanarySeals(_AuditRequest, frozen=True):
+    """For the certificate. The sealed canary hides nothing, so this commits the interval to no set."""
+
+    announce: Announce
+    participants: bytes
+    one_by_one: bool = False
+
+
+class CanarySeals(_Message, frozen=True):
+    nonce: int
+    total: Int64
+    each: bytes
+    """int64 by agent, if they were asked for one by one."""
+
+
+class AskOpening(_AuditRequest, frozen=True):
+    announce: Announce
+    participants: bytes
+    column: Count
+
+
+class Opening(_Message, frozen=True):
+    nonce: int
+    total: Int64
+    """Of the participants' seals on that column."""
+    canary_total: Int64
+    """As in `CanarySeals`. It shows that the same keys were used."""
+
+
+class AskCountersignature(_AuditRequest, frozen=True):
+    record: bytes
+
+
+class Countersignature(_Message, frozen=True):
+    nonce: int
+    record: bytes
+    """The body of the interval's one countersigned record. It may be an earlier leader's."""
+
+
+AuditRefusalReason = Literal[
+    "interval_is_over", "outside_its_time", "log_lost", "log_unavailable", "other_directory", "malformed",
+    "second_ladder", "second_set", "not_enrolled", "too_few_homes", "too_many_openings", "off_the_grid",
+    "earlier_pass", "set_grew", "bench_not_left_out",
+    "countersigned", "not_the_last_pass", "not_the_last_set", "prices_not_opened",
+]  # fmt: skip
+
+
+class AuditRefusal(_Message, frozen=True):
+    nonce: int
+    reason: AuditRefusalReason
+
+
+AuditRequest = AskStanding | AskCanarySeals | AskOpening | AskCountersignature
+AuditReply = AuditStanding | CanarySeals | Opening | Countersignature | AuditRefusal
 Request = Announce | RollCall | RecoveryRequest | Inspect | Propose
 Reply = Present | Report | RecoveryReply | Statement | Dispatch
 Message = (
     Request | Reply | Summon | Hello | NewDirectory | Refusal | Poll | Progress | Repeat
-    | Shares | Ratio | Heartbeat | Gone | Recheck | Commit | Acted | Ping
+    | Shares | Ratio | Heartbeat | Gone | Recheck | Commit | Acted | Ping | AuditRequest | AuditReply
 )  # fmt: skip
 
 _PREFIX = msgspec.msgpack.encode((VERSION, None))[:-1]

@@ -17,27 +17,19 @@ import msgspec
 import numpy as np
 
 from hushgrid.market.bracket import Bracket, net_between
-from hushgrid.market.units import UNITS_PER_KW, Index, balance_tolerance_kw
+from hushgrid.market.units import UNITS_PER_KW, Flags, Index, balance_tolerance_kw
 
-VERSION = 2
+VERSION = 3
 _FIRST_FIELDS = (
     "interval", "status", "reason", "price", "homes_kw", "generators", "packed_left_out", "imbalance_kw",
     "passes", "rounds", "gate_closed_at", "committed_at", "prev_hash", "price_lo", "price_hi", "fill",
     "pass_id", "homes", "homes_enrolled",
 )  # fmt: skip
-FIELDS = {
-    1: _FIRST_FIELDS,
-    2: (
-        "version",
-        *_FIRST_FIELDS,
-        "total_lo_kw",
-        "total_hi_kw",
-        "bound_kw",
-        "packed_not_acted",
-        "consensus",
-        "ratio_terms",
-    ),
-}
+_SECOND_FIELDS = (
+    "version", *_FIRST_FIELDS, "total_lo_kw", "total_hi_kw", "bound_kw", "packed_not_acted", "consensus",
+    "ratio_terms",
+)  # fmt: skip
+FIELDS = {1: _FIRST_FIELDS, 2: _SECOND_FIELDS, 3: (*_SECOND_FIELDS, "countersignature")}
 _MAX_AGENTS = 1 << 25
 
 
@@ -89,6 +81,8 @@ class Record(msgspec.Struct, frozen=True, dict=True, kw_only=True):
     """The weighting that gave the answer, or found the imbalance."""
     ratio_terms: list[Annotated[int, msgspec.Meta(ge=-(2**63), le=2**63 - 1)]] = []
     """What turns a device's own ratio into the two totals: see `consensus.ratio`. Empty if nothing can."""
+    countersignature: str | None = None
+    """The auditor's, of `countersigned_part`, in hex. Without it no device takes a record as fresh."""
 
     def __post_init__(self) -> None:
         if self.version not in FIELDS:
@@ -101,6 +95,19 @@ class Record(msgspec.Struct, frozen=True, dict=True, kw_only=True):
     @cached_property
     def hash(self) -> str:
         return hashlib.sha256(self.body).hexdigest()
+
+    @property
+    def takes_a_countersignature(self) -> bool:
+        return "countersignature" in FIELDS[self.version]
+
+    @property
+    def countersigned_part(self) -> bytes:
+        """All but `committed_at`, since it may be a later leader that hands the record to the ledger."""
+        return msgspec.structs.replace(self, committed_at=0.0, countersignature=None).body
+
+    def leaves_out(self, packed: bytes) -> bool:
+        """Exactly these agents."""
+        return np.array_equal(self.left_out, unpack_agents(packed))
 
     @property
     def left_out(self) -> Index:
@@ -164,6 +171,24 @@ def pack_agents(agents: Index) -> bytes:
 def unpack_agents(packed: bytes) -> Index:
     bitmap = np.frombuffer(_inflate(packed), np.uint8)
     return np.flatnonzero(np.unpackbits(bitmap).view(np.bool_)).astype(np.int32)
+
+
+def pack_flags(agents: Flags) -> bytes:
+    """From flags by agent."""
+    return pack_agents(np.flatnonzero(agents).astype(np.int32))
+
+
+def unpack_flags(packed: bytes, agents: int) -> Flags:
+    """Raises `BadRecord` unless they are all among so many."""
+    try:
+        bits = np.unpackbits(np.frombuffer(_inflate(packed), np.uint8)).view(np.bool_)
+    except zlib.error as error:
+        raise BadRecord(str(error)) from error
+    if bits[agents:].any():
+        raise BadRecord("it names an agent that does not exist")
+    flags = np.zeros(agents, np.bool_)
+    flags[: len(bits)] = bits[:agents]
+    return flags
 
 
 def parse_record(body: bytes) -> Record:

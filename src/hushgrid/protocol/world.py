@@ -67,6 +67,13 @@ class Membership(Protocol):
     def verify_host(self, host: int, certificate: bytes, data: bytes, signature: bytes) -> bool:
         """Whether the authority issued that certificate to that host, it stands, and its key signed."""
 
+    @property
+    def seal_key(self) -> bytes | None:
+        """What this host shares with the auditor. None if the directory lists no key that the host holds."""
+
+    def verify_auditor(self, interval: int, data: bytes, signature: bytes) -> bool:
+        """Whether a key of the auditor signed it, and the directory lets that key sign that interval."""
+
     def sign(self, data: bytes) -> bytes: ...
 
     def verify(self, coordinator: int, interval: int, data: bytes, signature: bytes) -> bool:

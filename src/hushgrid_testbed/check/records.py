@@ -44,6 +44,7 @@ class Entry(msgspec.Struct, frozen=True):
     not_acted: list[Number]
     consensus: Literal["tree", "gossip"] | None
     ratio_terms: list[int]
+    countersignature: str | None
     hash: str
 
 

@@ -12,7 +12,8 @@ from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.bids import Bids
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.units import Index
-from hushgrid.protocol.ledger import Conflict, Unavailable
+from hushgrid.protocol.auditor.log import Entry, IntervalLog, Newest
+from hushgrid.protocol.ledger import Conflict, Topic, Unavailable
 from hushgrid.protocol.record import Record
 from hushgrid.services.host.journal import Kind
 from hushgrid.services.host.journal_entry import Damaged, unwrap, wrap
@@ -75,7 +76,7 @@ class SharedLedger:
     confirmed: list[Record] = field(default_factory=list)
     """Every append that ever succeeded, whatever became of it."""
     lease: tuple[object, float] = (None, 0.0)
-    notice: bytes = b""
+    notices: dict[Topic, bytes] = field(default_factory=dict)
     down_until: float = 0.0
     unsure_until: float = 0.0
     """Until then, appends happen but their answers are lost."""
@@ -101,14 +102,14 @@ class VirtualLedger:
         if self.shared.lease[0] is self:
             self.shared.lease = None, 0.0
 
-    def post(self, notice: bytes) -> None:
+    def post(self, notice: bytes, topic: Topic = "notice") -> None:
         with suppress(Unavailable):
             self._reach()
-            self.shared.notice = notice
+            self.shared.notices[topic] = notice
 
-    def notice(self) -> bytes:
+    def notice(self, topic: Topic = "notice") -> bytes:
         self._reach()
-        return self.shared.notice
+        return self.shared.notices.get(topic, b"")
 
     def head(self) -> Record | None:
         self._reach()
@@ -150,6 +151,13 @@ class FixedMembership:
     key_problem: str | None = None
     certificate: bytes = b""
 
+    @property
+    def seal_key(self) -> bytes | None:
+        return FixedAuditorKeys().seal_key(self.number)
+
+    def verify_auditor(self, interval: int, data: bytes, signature: bytes) -> bool:
+        return signature == FixedAuditorKeys().countersign(data)
+
     def adopt(self, signed: bytes) -> None:
         """There is never a newer one."""
 
@@ -161,6 +169,39 @@ class FixedMembership:
 
     def verify_host(self, host: int, certificate: bytes, data: bytes, signature: bytes) -> bool:
         return signature == _stamp(host, data)
+
+
+class FixedAuditorKeys:
+    def seal_key(self, host: int) -> bytes:
+        return _stamp(host, b"seal key")
+
+    def countersign(self, data: bytes) -> bytes:
+        return _stamp(-1, data)
+
+
+@dataclass(eq=False)
+class SharedAuditLog:
+    """The auditor's store, which its replicas share."""
+
+    now: Callable[[], float]
+    """Unix seconds."""
+    created_at: float
+    entries: list[Entry] = field(default_factory=list)
+    confirmed: list[Entry] = field(default_factory=list)
+    """Every append that ever succeeded, whatever became of it."""
+    down_until: float = 0.0
+
+    def newest(self) -> Newest:
+        if self.now() < self.down_until:
+            raise Unavailable("no quorum")
+        entries = [entry for entry in self.entries if entry.interval == self.entries[-1].interval]
+        return Newest(self.created_at, IntervalLog(tuple(entries)) if entries else None)
+
+    def append(self, after: Newest, entries: list[Entry]) -> None:
+        if after != self.newest():
+            raise Conflict
+        self.entries += entries
+        self.confirmed += entries
 
 
 def _stamp(signer: int, data: bytes) -> bytes:

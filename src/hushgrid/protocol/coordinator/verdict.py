@@ -3,7 +3,6 @@
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 
-import numpy as np
 from msgspec.structs import replace
 
 from hushgrid.fleet.fleet import Fleet
@@ -11,7 +10,7 @@ from hushgrid.market.bracket import Bracket
 from hushgrid.market.units import Flags
 from hushgrid.protocol.coordinator.health import Complaint
 from hushgrid.protocol.messages import Consensus
-from hushgrid.protocol.record import Record, pack_agents
+from hushgrid.protocol.record import Record, pack_flags
 
 
 @dataclass(frozen=True, eq=False)
@@ -69,10 +68,10 @@ def record_of(gate: Gate, verdict: Verdict, passes: int, rounds: int, not_acted:
         prev_hash=previous.hash if previous else None,
         homes_enrolled=int(fleet.homes.sum()),
         consensus=verdict.consensus,
-        packed_not_acted=_packed(not_acted),
+        packed_not_acted=pack_flags(not_acted),
     )
     if verdict.participants is not None:
-        left_out = _packed(fleet.active & ~verdict.participants)
+        left_out = pack_flags(fleet.active & ~verdict.participants)
         record = replace(
             record, packed_left_out=left_out, homes=int((verdict.participants & fleet.homes).sum())
         )
@@ -94,7 +93,3 @@ def record_of(gate: Gate, verdict: Verdict, passes: int, rounds: int, not_acted:
         bound_kw=verdict.bound_kw,
         ratio_terms=verdict.ratio_terms,
     )
-
-
-def _packed(agents: Flags) -> bytes:
-    return pack_agents(np.flatnonzero(agents).astype(np.int32))
