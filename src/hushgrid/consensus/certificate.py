@@ -1,12 +1,13 @@
 """The columns of a device's mass, and the canaries that certify their totals.
 
-A row is: net power at each probe, a *size*, the canaries, and, in the open rounds only, a weight. Canaries
-are public numbers as large as the largest bid. They cross the same edges under the same masks as the real
+A row is: net power at each probe, the canaries, and, in the open rounds only, a weight. Canaries are public
+numbers as large as the largest bid and its seal. They cross the same edges under the same masks as the real
 columns, and their true total is known, so their error measures the real columns' error whatever its cause.
-They also prove who is in the total, since each depends on its agent's number.
+They also prove who is in the total, since each depends on its agent's number. The first is *sealed* as the
+probes are, so a wrong seal key shows as well. All this is known before any real column is opened.
 
 The ratio of a real column's error to the canaries' root mean square is about Student's t. The factors
-below put a false pass under 1e-9, with room for a bracket's two probes and the size. Gathering is exact, so
+below put a false pass under 1e-9, with room for a bracket's two probes. A tree is exact, so
 there the error is zero or the size of a mask, and two canaries are plenty.
 """
 
@@ -15,9 +16,9 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from hushgrid.market.units import UNITS_PER_KW, Floats, Index, Ints
+from hushgrid.market.units import UNITS_PER_KW, Index, Ints
 
-_CANARY_BITS = 47
+_CANARY_BITS = 52
 TREE_CANARIES, GOSSIP_CANARIES = 2, 8
 _FACTORS = {TREE_CANARIES: 1e5, GOSSIP_CANARIES: 50.0}
 
@@ -34,11 +35,16 @@ class Columns:
 
     @property
     def first_canary(self) -> int:
+        return self.probes
+
+    @property
+    def sealed(self) -> int:
+        """How many columns carry a seal."""
         return self.probes + 1
 
     @property
     def secret(self) -> int:
-        return self.probes + 1 + self.canaries
+        return self.probes + self.canaries
 
     @property
     def open(self) -> int:
@@ -47,9 +53,8 @@ class Columns:
 
 @dataclass(frozen=True, eq=False)
 class Totals:
-    at_probes_kw: Floats
-    size_kw: float
-    """In an exact pass a lower bound on demand. In a scouting pass the homes' power, whichever way."""
+    at_probes: list[int]
+    """With the seals still on."""
     bound_kw: float
 
 
@@ -65,7 +70,10 @@ def canaries(pass_id: int, agents: Index, count: int) -> Ints:
 
 
 def certify(columns: Columns, pass_id: int, participants: Index, read: Ints, correction: Ints) -> Totals:
-    """total = ratio x (participants - C.weight) + C, where the ratio is that of the mass `read`."""
+    """total = ratio x (participants - C.weight) + C, where the ratio is that of the mass `read`.
+
+    The correction C includes taking the seals off the sealed canary.
+    """
     *mass, weight = read.tolist()
     *corrected, corrected_weight = correction.tolist()
     in_play = len(participants) * columns.weight_unit - corrected_weight
@@ -74,10 +82,9 @@ def certify(columns: Columns, pass_id: int, participants: Index, read: Ints, cor
         scaled = [(2 * value * in_play + weight) // (2 * weight) if weight > 0 else 0 for value in mass]
     total = [signed(value + extra) for value, extra in zip(scaled, corrected, strict=True)]
     truth = canaries(pass_id, participants, columns.canaries).sum(axis=0).tolist()
-    errors = [signed(got - due) for got, due in zip(total[columns.probes + 1 :], truth, strict=True)]
+    errors = [signed(got - due) for got, due in zip(total[columns.first_canary :], truth, strict=True)]
     bound = bound_factor(columns.canaries) * math.sqrt(sum(error**2 for error in errors) / len(errors))
-    total_kw = np.array(total[: columns.probes + 1], np.float64) / UNITS_PER_KW
-    return Totals(total_kw[:-1], float(total_kw[-1]), bound / UNITS_PER_KW)
+    return Totals(total[: columns.probes], bound / UNITS_PER_KW)
 
 
 def bound_factor(canaries: int) -> float:

@@ -1,7 +1,8 @@
 """After a failed certificate: finding who spoiled it.
 
-The canaries and the weight start from public numbers, so every device may show those columns of all its
-running sums. If the tests below all pass, the canaries' total is right. So when it is not, one of them fails:
+The canaries and the weight start from public numbers, and the auditor shows the sealed canary's seals. So
+every device may show those columns of all its running sums. If the tests below all pass, the canaries' total
+is right. So when it is not, one of them fails:
 
 1. A device holds what it started with, plus what it heard, less what it sent.
 2. What it shows now is what it reported, and handed in, before.
@@ -75,9 +76,11 @@ class Inspection:
             self._running_sums[fact][self.subjects(fact, host)] = rows
         self._shown[self._graph.fleet.agents_of(host)] = alive
 
-    def blame(self, pass_id: int) -> Blame:
+    def blame(self, pass_id: int, canary_seals: Ints) -> Blame:
+        """`canary_seals` are by agent, from the auditor."""
         live = self._recovery.live & self._shown
         inputs = canaries(pass_id, np.arange(len(live), dtype=np.int32), self._columns.canaries)
+        inputs[:, 0] += canary_seals
         hiding = self._recovery.live & ~self._shown
         self._stand_in_for(hiding)
         unbalanced = self._unbalanced(inputs)

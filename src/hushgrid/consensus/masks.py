@@ -1,30 +1,20 @@
-"""The noise that hides a home.
+"""The noise that hides a home's messages.
 
 *Masks* go on each edge in each secret round. They shrink by a factor of four a round and the smallest is
-still above the largest bid allowed. *Scouting noise* goes on a home's input in a scouting pass and is never
-taken back. Both come from AES in counter mode, under a key that is drawn for one pass and never stored.
+still above the largest bid allowed. They come from AES in counter mode, under a key that is drawn for one
+pass and never stored.
 """
-
-import math
 
 import numpy as np
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
-from hushgrid.market.units import UNITS_PER_KW, Ints
+from hushgrid.market.units import Ints
 
 SECRET_ROUNDS = 3
 FIRST_MASK_BITS = 52  # 450 GW either way
 DECAY_BITS = 2
 KEY_BYTES = 16
-
-# One part is common to all of a home's probes, so that averaging over the probes can't remove it.
-COMMON_KW, OWN_KW = 7.0, 2.5
 _ZEROS = bytes(1 << 16)
-
-
-def scouting_spread_kw(homes: int) -> float:
-    """The standard deviation that scouting noise gives a total."""
-    return math.sqrt(homes * (COMMON_KW**2 + OWN_KW**2) / 3)
 
 
 class Masks:
@@ -35,10 +25,6 @@ class Masks:
         noise = self._uniform(edges.stop - edges.start, columns)
         noise >>= 63 - FIRST_MASK_BITS + DECAY_BITS * round_number
         return noise
-
-    def for_scouting(self, agents: int, columns: int) -> Ints:
-        common = self._uniform(agents, 1) * (COMMON_KW * UNITS_PER_KW / 2**63)
-        return (common + self._uniform(agents, columns) * (OWN_KW * UNITS_PER_KW / 2**63)).astype(np.int64)
 
     def _uniform(self, rows: int, columns: int) -> Ints:
         size = rows * columns * 8

@@ -1,10 +1,11 @@
 """From a device's own ratio to the fleet's totals, with no help but the record's public terms.
 
-    total = mass / weight x (weight in play) + correction
+    total = mass / weight x (weight in play) + correction - seals
 
-A device needs only the two columns that bracket the price, the canaries and the weight. The terms hold each
-canary's correction less its true total, so a device's canaries come out as their own error. That bounds the
-error of its two totals, just as the certificate does for the coordinator's.
+A device needs only the two columns that bracket the price, the canaries and the weight. Its ratio is sealed,
+and says nothing until the record's terms take the seals off. They hold each canary's correction less its true
+total, so a device's canaries come out as their own error. That bounds the error of its two totals, just as
+the certificate does for the coordinator's.
 """
 
 from typing import NamedTuple
@@ -35,12 +36,10 @@ def bracketing(columns: Columns, probes: Floats, price_lo: float, price_hi: floa
     return [int(found[0][0]), int(found[1][0]), *range(columns.first_canary, columns.open)]
 
 
-def public_terms(
-    columns: Columns, needed: list[int], pass_id: int, participants: Index, correction: Ints
-) -> list[int]:
-    """One for each of the `needed` columns. The last is the weight in play."""
-    *terms, weight = correction[needed].tolist()
-    truth = [0, 0, *canaries(pass_id, participants, columns.canaries).sum(axis=0).tolist()]
+def public_terms(columns: Columns, pass_id: int, participants: Index, correction: Ints) -> list[int]:
+    """One for each column. The last is the weight in play."""
+    *terms, weight = correction.tolist()
+    truth = [0] * columns.probes + canaries(pass_id, participants, columns.canaries).sum(axis=0).tolist()
     in_play = len(participants) * columns.weight_unit - weight
     return [signed(term) for term in [*(term - due for term, due in zip(terms, truth, strict=True)), in_play]]
 

@@ -74,9 +74,10 @@ class Reports:
 
 
 class Recovery:
-    def __init__(self, graph: Graph, roll: Roll, reports: Reports, columns: Columns, gossip: bool) -> None:
+    def __init__(self, graph: Graph, roll: Roll, reports: Reports, columns: Columns, one_ratio: bool) -> None:
+        """With `one_ratio` a single device is read, as gossip allows. Otherwise all that hold mass are."""
         self._graph, self._roll, self._reports = graph, roll, reports
-        self._columns, self._gossip = columns, gossip
+        self._columns, self._one_ratio = columns, one_ratio
         self._live = roll.present & reports.alive
         self.evicted = np.zeros_like(self._live)
         self._known = {fact: np.zeros(max(len(graph), len(self._live)), bool) for fact in Fact}
@@ -84,7 +85,7 @@ class Recovery:
         self._needed: dict[Fact, Index] = {}
         # Mass that gossip sent in its last turn on an edge is already at the agreed ratio.
         behind = (reports.sent >= 0) & (reports.heard < reports.sent) & (roll.counted >= 0)
-        if gossip:
+        if one_ratio:
             behind &= (reports.heard < 0) | (reports.heard < reports.sent - LAYERS)
         self._behind = np.flatnonzero(behind).astype(np.int32)
 
@@ -120,14 +121,19 @@ class Recovery:
         return {fact: needed[~self._known[fact][needed]] for fact, needed in self._needed.items()}
 
     def stripped(self) -> int:
-        """How many live devices have only evicted neighbours left. They would refuse, and be evicted too."""
+        """How many live devices would refuse what is needed of them, and be evicted too.
+
+        They have only evicted neighbours left, or have handed in the masked input of one.
+        """
         graph, secret = self._graph, (Fact.SECRET_SENT, Fact.SECRET_HEARD)
         asked = np.concatenate([self.holders(fact, self._needed[fact]) for fact in secret])
         agents, lost = np.unique(asked[self._live[asked]], return_counts=True)
         agents, lost = agents[lost >= 2], lost[lost >= 2]  # the roll call left each with at least two
         leaving, entering = (self._counted(side.of_all(agents)) for side in (graph.out_of, graph.into))
         ends = np.searchsorted(agents, np.concatenate([graph.src[leaving], graph.dst[entering]]))
-        return int((np.bincount(ends, minlength=len(agents)) == lost).sum())
+        heard = self._needed[Fact.SECRET_HEARD]
+        witnesses = graph.dst[heard[self._known[Fact.MASKED_INPUT][heard]]]
+        return len(np.union1d(agents[np.bincount(ends, minlength=len(agents)) == lost], witnesses))
 
     def holders(self, fact: Fact, about: Index) -> Index:
         if fact is Fact.MASS:
@@ -148,6 +154,12 @@ class Recovery:
             correction += sign * self._sum(fact)
         correction[-1] += len(self._needed[Fact.MASKED_INPUT]) * self._columns.weight_unit
         return self._sum(Fact.MASS), correction
+
+    def typical_mass(self) -> Ints:
+        """Of one of the devices that were read."""
+        holders, masses = self.counted_rows(Fact.MASS)
+        mass: Ints = masses[self._typical(holders)].sum(axis=0)
+        return mass
 
     def correction_for(self, reader: int | None) -> Ints | None:
         """What turns one device's ratio into the totals: any device's in gossip, and in a tree its reader's.
@@ -201,12 +213,13 @@ class Recovery:
             self.evicted[dst[forwards]] = self.evicted[src[backwards]] = True
 
     def _readers(self) -> Index:
+        holders = np.flatnonzero(self._reports.weight * self._live > 0).astype(np.int32)
+        return holders[self._typical(holders)] if self._one_ratio else holders
+
+    def _typical(self, holders: Index) -> Ints:
         """In gossip any one device will do. Take that of median weight, which its canaries have no say in.
 
         The heaviest is often one that has just had a late message, and is the least well mixed.
         """
-        weight = self._reports.weight * self._live
-        if self._gossip and (weight > 0).any():
-            holders = np.flatnonzero(weight > 0)
-            return holders[np.argsort(weight[holders], kind="stable")[[len(holders) // 2]]].astype(np.int32)
-        return np.flatnonzero(weight > 0).astype(np.int32)
+        middle = len(holders) // 2
+        return np.argsort(self._reports.weight[holders], kind="stable")[middle : middle + 1]

@@ -1,8 +1,8 @@
 """A device's side of the recovery: what it hands in, and what it refuses.
 
 Open running sums, masked inputs and masses are safe to show. A secret running sum is shown only for an
-evicted neighbour, and only while the device keeps a counted edge to a neighbour that is not evicted.
-Otherwise it stays silent, and is evicted with them.
+evicted neighbour, and only while the device keeps a counted edge to a neighbour that is not evicted. It is
+never shown for an edge whose masked input has been. Otherwise it stays silent, and is evicted with them.
 """
 
 import numpy as np
@@ -23,6 +23,7 @@ class RecoveryReplies:
         self._wiring, self._running_sums = wiring, running_sums
         self._counted_in, self._counted_out = counted
         self._evicted = np.empty(0, np.int32)
+        self._inputs_given = np.zeros(len(wiring.into), np.bool_)
         self._step = -1
 
     def answer(
@@ -47,9 +48,12 @@ class RecoveryReplies:
             if fact is Fact.MASKED_INPUT and lost_in[about].any():
                 raise Improper("masked_input_of_an_evicted_neighbour")
             local_indices = self._local_indices(fact, about)
-            given.append(
-                alive[local_indices] & hidden[local_indices] if fact.secret else alive[local_indices]
-            )
+            gives = alive[local_indices] & hidden[local_indices] if fact.secret else alive[local_indices]
+            if fact is Fact.SECRET_HEARD:
+                gives &= ~self._inputs_given[about]
+            elif fact is Fact.MASKED_INPUT:
+                self._inputs_given[about] |= gives
+            given.append(gives)
         return given, [
             self._running_sums[fact][wanted[fact][gives]] for fact, gives in zip(wanted, given, strict=True)
         ]

@@ -1,8 +1,8 @@
 """The roll call: who is present, which edges count, and the way to the reader.
 
 An edge counts if both ends are present and the receiver heard any secret round on it. A device sits out if
-it has too little cover, or if it is in an island, whose sum the total would otherwise show. With twelve edges
-and a need for two, one device sitting out almost never makes another do so.
+it has too little `cover`, or if it is in an island, whose sum the total would otherwise show. With twelve
+edges and a need for two, one device sitting out almost never makes another do so.
 
 Routes are the coordinator's to choose. That gives it nothing: masked inputs are safe to show to anyone.
 """
@@ -11,17 +11,13 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from hushgrid.consensus.cover import covered
 from hushgrid.fleet.wiring import Graph
 from hushgrid.market.units import Flags, Index, Ints
 
 MAY_SIT_OUT = 0.002
 """The share of live devices that a pass may lose for want of cover. Beyond it the pass is run again."""
 _READERS_TRIED = 4
-
-
-def covered(edges: Ints, present_agents: int) -> Flags:
-    """Whether so many counted edges hide a device. A fleet of one can't be hidden: its total is public."""
-    return (edges >= 2) | (present_agents == 1)
 
 
 @dataclass(frozen=True, eq=False)
@@ -41,7 +37,7 @@ class Roll:
         return int(np.argmax(self.depth == 0))
 
 
-def call_roll(graph: Graph, answered: Flags, heard: np.ndarray, draw: int) -> Roll:
+def call_roll(graph: Graph, answered: Flags, heard: np.ndarray, home_edges_needed: Ints, draw: int) -> Roll:
     """`heard` is by edge: the newest secret round that its receiver heard. `draw` picks the reader."""
     counted, present = heard.copy(), answered.copy()
     _void(graph, counted, np.flatnonzero(~answered))
@@ -50,7 +46,9 @@ def call_roll(graph: Graph, answered: Flags, heard: np.ndarray, draw: int) -> Ro
     while True:
         ends = np.concatenate([graph.src[void], graph.dst[void]])
         edges = graph.degree - np.bincount(ends, minlength=len(present))
-        bare = np.flatnonzero(present & ~covered(edges, int(answered.sum())))
+        to_homes = ~graph.fleet.generator[np.concatenate([graph.dst[void], graph.src[void]])]
+        home_edges = graph.home_degree - np.bincount(ends[to_homes], minlength=len(present))
+        bare = np.flatnonzero(present & ~covered(graph.fleet, edges, home_edges, home_edges_needed))
         if not len(bare):
             break
         present[bare] = False

@@ -3,8 +3,9 @@
 The graph is `LAYERS` permutations. In each, the founding agents stand in a ring, host by host in a drawn
 order, and send one host's length ahead: neighbours land on other hosts, host links are few, and uneven
 hosts need no special case. A later cohort is spliced in, and an agent that has left is stepped over, so
-joining or leaving moves only that agent's own edges. An agent's *backup neighbours* are the agents further
-along each ring: they are used when a pass steps over absent hosts in the same way.
+joining or leaving moves only that agent's own edges. An agent's *backup neighbours* are the next agents along
+each ring, one on each of `BACKUPS` hosts: they are used when a pass steps over absent hosts. The list is
+short, or the operator could choose a home's neighbours by shutting out all the hosts in between.
 
 Where the fleet names its own host links, each link gets drawn matchings instead, and only a host that
 is left with no link wires its agents to each other.
@@ -13,7 +14,7 @@ is left with no link wires its agents to each other.
 import hashlib
 import itertools
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import lru_cache
 
@@ -23,6 +24,7 @@ from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.units import Flags, Index, Ints
 
 LAYERS = 6
+BACKUPS = 7
 
 
 @dataclass(frozen=True, eq=False)
@@ -54,14 +56,26 @@ def draw_edges(fleet: Fleet, standing_in_for: Sequence[int] = ()) -> Edges:
 
 def _ring_edges(fleet: Fleet, taking_part: Flags) -> Iterator[tuple[Index, Index, int]]:
     src = np.flatnonzero(taking_part).astype(np.int32)
+    absent = fleet.active & ~taking_part
     for layer, ring in enumerate(_rings(fleet)):
-        ahead = ring.copy()
-        for _ in range(fleet.agents.bit_length() if len(src) < fleet.agents else 0):
-            skipping = np.flatnonzero(~taking_part[ahead])
-            ahead[skipping] = ahead[ahead[skipping]]
-            if taking_part[ahead[src]].all():
-                break
-        yield src, ahead[src], layer
+        ahead = _stepping_over(ring, lambda ahead: fleet.active.any() & ~fleet.active[ahead])
+        dst = ahead[src]
+        if absent.any():
+            next_host = _stepping_over(ahead, lambda ahead: absent & (fleet.host[ahead] == fleet.host))
+            for _ in range(BACKUPS):
+                dst = np.where(absent[dst], next_host[dst], dst)
+        yield src[taking_part[dst]], dst[taking_part[dst]], layer
+
+
+def _stepping_over(ring: Index, skips: Callable[[Index], Flags]) -> Index:
+    """Each agent's successor. `skips` says, given those so far, which agents must look further."""
+    ahead = ring.copy()
+    for _ in range(len(ring).bit_length()):
+        skipping = np.flatnonzero(skips(ahead))
+        if not len(skipping):
+            break
+        ahead[skipping] = ahead[ahead[skipping]]
+    return ahead
 
 
 @lru_cache(maxsize=2)
@@ -73,7 +87,7 @@ def _rings(fleet: Fleet) -> list[Index]:
     founders = cohort_ends[0]
     _, host, sizes = np.unique(fleet.host[:founders], return_inverse=True, return_counts=True)
     stride = int(max(1, min(sizes.max(), founders - sizes.max())))
-    # Each lap ends a few places along, so that the ring is one cycle, and anyone can be a backup.
+    # Each lap ends a few places along, so that the ring is one cycle.
     twist = next(twist for twist in itertools.count() if math.gcd(founders - twist, stride) == 1)
     rings = []
     for layer, rank in enumerate(_host_orders(fleet.seed, len(sizes))):

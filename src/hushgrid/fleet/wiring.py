@@ -6,12 +6,13 @@ A *local index* is an agent's position among its host's agents.
 """
 
 from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
 
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.graph import Edges, sort_order
-from hushgrid.market.units import Index, Ints
+from hushgrid.market.units import Flags, Index, Ints
 
 
 @dataclass(frozen=True, eq=False)
@@ -20,6 +21,8 @@ class Side:
 
     local_index: Index
     neighbour: Index
+    to_home: Flags
+    """Whether the neighbour is a home."""
     layer: Index
     links: dict[int, slice]
     """The edges shared with each neighbouring host."""
@@ -47,12 +50,21 @@ class Wiring:
         self.out = self._side(fleet, outgoing.src, outgoing.dst, outgoing.layer)
         self.into = self._side(fleet, incoming.dst, incoming.src, incoming.layer)
 
+    def count_edges(self, into: Flags, out: Flags) -> Ints:
+        """By local index: how many of these in-edges and out-edges each agent has."""
+        ends = np.concatenate([self.into.local_index[into], self.out.local_index[out]])
+        return np.bincount(ends, minlength=len(self.agents))
+
+    @cached_property
+    def home_degree(self) -> Ints:
+        return self.count_edges(self.into.to_home, self.out.to_home)
+
     def _side(self, fleet: Fleet, own: Index, neighbour: Index, layer: Index) -> Side:
         order = sort_order(fleet.host[neighbour])
         hosts, first, count = np.unique(fleet.host[neighbour[order]], return_index=True, return_counts=True)
         links = {int(h): slice(int(a), int(a + n)) for h, a, n in zip(hosts, first, count, strict=True)}
         local_index = np.searchsorted(self.agents, own[order]).astype(np.int32)
-        return Side(local_index, neighbour[order], layer[order], links)
+        return Side(local_index, neighbour[order], ~fleet.generator[neighbour[order]], layer[order], links)
 
 
 class Groups:
@@ -90,6 +102,12 @@ class Graph:
         self.fleet, self.src, self.dst = fleet, edges.src, edges.dst
         self.out_of, self.into = Groups(self.src, fleet.agents), Groups(self.dst, fleet.agents)
         self.degree = self.out_of.count + self.into.count
+        generators = np.flatnonzero(fleet.generator)
+        beside = np.concatenate(
+            [self.dst[self.out_of.of_all(generators)], self.src[self.into.of_all(generators)]]
+        )
+        self.home_degree = self.degree - np.bincount(beside, minlength=fleet.agents)
+        """By agent: its edges to and from homes."""
         self.out_of_host = Groups(fleet.host[self.src], fleet.hosts)
         self.into_host = Groups(fleet.host[self.dst], fleet.hosts)
         self.out_position, self.in_position = self.out_of_host.positions(), self.into_host.positions()

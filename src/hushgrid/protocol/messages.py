@@ -111,8 +111,6 @@ class Hello(_Message, frozen=True):
     pass_number: Annotated[int, msgspec.Meta(ge=0, le=MAX_PASSES)]
     """The newest pass that the host has seen, or zero."""
     gate_closed_at: Seconds
-    exact_roll: bytes = b""
-    """bool by agent: who was present in that interval's latest exact pass, if the host remembers one."""
 
 
 class NewDirectory(_Message, frozen=True):
@@ -132,8 +130,6 @@ class Announce(_Message, frozen=True):
     """Hosts that are not in this pass, ascending. Without `backups`, perhaps only neighbouring ones."""
     backups: bool
     probes: Annotated[list[Price], msgspec.Meta(min_length=1, max_length=MAX_PROBES)]
-    exact: bool
-    """Otherwise it only scouts, and each home adds noise that never cancels."""
     fanout: Annotated[int, msgspec.Meta(ge=0, le=64)]
     """Neighbours a round in gossip. Zero means the tree."""
     timeout_s: Seconds
@@ -160,7 +156,8 @@ class InPass(_Message, frozen=True):
 
 RefusalReason = Literal[
     "replayed_announcement", "not_caught_up", "other_directory", "impossible_announcement",
-    "too_many_passes", "too_few_homes", "second_exact_total", "no_bids", "journal_failed", "left_the_pass",
+    "too_many_passes", "too_few_homes", "second_token", "gate_not_closed", "missed_the_gate", "no_seal_key",
+    "no_bids", "journal_failed", "left_the_pass",
 ]  # fmt: skip
 
 
@@ -172,7 +169,7 @@ class Refusal(InPass, frozen=True):
 class Turn(NamedTuple):
     """Names one of the leader's requests in a pass, and the reply to it."""
 
-    request: Literal["Announce", "RollCall", "RecoveryRequest", "Inspect", "Propose"]
+    request: Literal["Announce", "RollCall", "RecoveryRequest", "Inspect"]
     step: Count = 0
 
 
@@ -210,6 +207,8 @@ class Shares(InPass, frozen=True):
     """int32, ascending: positions among the edges from the one host to the other."""
     totals: memoryview
     """int64, a row for each of `edges`: the edge's running total, or its sender's masked input."""
+    digest: bytes = b""
+    """Of the announcement, in the secret rounds. So an edge counts only if both ends were shown the same."""
 
 
 class SignedRatio(msgspec.Struct, frozen=True, array_like=True):
@@ -255,7 +254,6 @@ class RollCall(InPass, frozen=True):
     """One host's part of the roll call."""
 
     homes: Count
-    agents: Count
     """How many are present in the whole fleet."""
     present: memoryview
     """bool by agent."""
@@ -323,7 +321,10 @@ class Statement(InPass, frozen=True):
 
 
 class Propose(InPass, frozen=True):
-    """Asks a host's generators for their setpoints, and a tree's reader to spread its ratio."""
+    """Asks a host's generators for their setpoints, and a tree's reader to spread its ratio.
+
+    It is answered from the journal, so the host need no longer be in the pass.
+    """
 
     price_lo: Price
     price_hi: Price
@@ -437,11 +438,18 @@ class AuditRefusal(_Message, frozen=True):
 
 AuditRequest = AskStanding | AskCanarySeals | AskOpening | AskCountersignature
 AuditReply = AuditStanding | CanarySeals | Opening | Countersignature | AuditRefusal
-Request = Announce | RollCall | RecoveryRequest | Inspect | Propose
-Reply = Present | Report | RecoveryReply | Statement | Dispatch
+AUDIT_REPLIES: dict[type[AuditRequest], type[AuditReply]] = {
+    AskStanding: AuditStanding,
+    AskCanarySeals: CanarySeals,
+    AskOpening: Opening,
+    AskCountersignature: Countersignature,
+}
+Request = Announce | RollCall | RecoveryRequest | Inspect
+Reply = Present | Report | RecoveryReply | Statement
 Message = (
     Request | Reply | Summon | Hello | NewDirectory | Refusal | Poll | Progress | Repeat
-    | Shares | Ratio | Heartbeat | Gone | Recheck | Commit | Acted | Ping | AuditRequest | AuditReply
+    | Propose | Dispatch | Shares | Ratio | Heartbeat | Gone | Recheck | Commit | Acted | Ping
+    | AuditRequest | AuditReply
 )  # fmt: skip
 
 _PREFIX = msgspec.msgpack.encode((VERSION, None))[:-1]

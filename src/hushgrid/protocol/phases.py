@@ -3,19 +3,23 @@
 Three machines run side by side. A *leader* takes intervals one at a time. For each it runs a *clearing*,
 which is a series of passes. In each pass every *device* follows the clearing's requests:
 
-    clearing                          device
-    SECRET_ROUNDS  -- Announce ------>  FREEZING, SENDING_SECRETS, HEARING_SECRETS, SAVING
-                   <- Present --------  AWAITING_ROLL_CALL
-    OPEN_ROUNDS    -- RollCall ------>  SENDING_MASKED_INPUT, OPEN_ROUNDS
-                   <- Report ---------  ANSWERING
-    RECOVERING     -- RecoveryRequest, and its reply; as often as devices fall silent
-    INSPECTING     -- Inspect, Statement; only if the certificate failed
-    PROPOSING      -- Propose, Dispatch; only once a price is found
+    auditor                clearing                          device
+    token, sets so far --> CONSULTING
+                           SECRET_ROUNDS  -- Announce ------>  FREEZING ... SAVING
+                                          <- Present --------  AWAITING_ROLL_CALL
+                           OPEN_ROUNDS    -- RollCall ------>  SENDING_MASKED_INPUT, OPEN_ROUNDS
+                                          <- Report ---------  ANSWERING
+                           RECOVERING     -- RecoveryRequest, and its reply; as often as devices fall silent
+    the canary's seals --> CERTIFYING
+                           INSPECTING     -- Inspect, Statement; only if the certificate failed
+    one column's seals --> OPENING           a few times; another pass if the ladder has missed the price
+                           PROPOSING      -- Propose, Dispatch
+    its signature -------> COUNTERSIGNING
 
 A device only moves forward, and leaves a pass for good. That is what keeps it private: it gives each thing
 once, in an order in which each is safe to give. A clearing may drop a pass at any point, which costs only
-time. Neither can make an answer wrong, because only a record counts, and a leader commits one only on a
-certificate.
+time until its first opening, and then one of the few sets that the auditor allows. Neither can make an answer
+wrong, because only a record counts, and a leader commits one only on a certificate.
 
 Some moves are open from every phase, and so are not listed. A device forgets its pass when a later pass or
 the record comes, when its leader's link is lost, or when it is given up on. A clearing ends at its deadline.
@@ -68,12 +72,16 @@ DEVICE_ACCEPTS: Mapping[type[m.InPass], tuple[DevicePhase, str]] = {
     m.RollCall: (DevicePhase.AWAITING_ROLL_CALL, "roll_call"),
     m.RecoveryRequest: (DevicePhase.ANSWERING, "recovery"),
     m.Inspect: (DevicePhase.ANSWERING, "inspection"),
-    m.Propose: (DevicePhase.ANSWERING, "proposal"),
 }
 """The one phase in which each request is taken, and what it is called when it is rejected."""
 
 
 class ClearingPhase(Enum):
+    BEGINNING = auto()
+    CONSULTING = auto()
+    """Asking the auditor what it has allowed in this interval so far."""
+    RESUMING = auto()
+    """Reading the sealed totals that an earlier leader may have left."""
     MUSTERING = auto()
     """Waiting until enough hosts are ready for a pass."""
     SECRET_ROUNDS = auto()
@@ -81,20 +89,36 @@ class ClearingPhase(Enum):
     """Too few homes answered, and only a host that was not asked can change that."""
     OPEN_ROUNDS = auto()
     RECOVERING = auto()
+    CERTIFYING = auto()
     INSPECTING = auto()
+    DOUBTING = auto()
+    """If the pass lacks much of the fleet, another coordinator gets a moment to do better."""
+    SAVING = auto()
+    """The sealed totals, for a successor."""
+    OPENING = auto()
     PROPOSING = auto()
+    COUNTERSIGNING = auto()
     DECIDED = auto()
 
 
-_PASS_ENDS = {ClearingPhase.MUSTERING, ClearingPhase.DECIDED}
+_PASS_ENDS = {ClearingPhase.CONSULTING, ClearingPhase.DECIDED}
+_OUT_OF_SETS = {ClearingPhase.PROPOSING, *_PASS_ENDS}
 CLEARING_MOVES: Mapping[ClearingPhase, set[ClearingPhase]] = {
-    ClearingPhase.MUSTERING: {ClearingPhase.SECRET_ROUNDS, ClearingPhase.DECIDED},
-    ClearingPhase.SECRET_ROUNDS: {ClearingPhase.OPEN_ROUNDS, ClearingPhase.AWAITING_NEWCOMERS, *_PASS_ENDS},
+    ClearingPhase.BEGINNING: {ClearingPhase.CONSULTING, ClearingPhase.DECIDED},
+    ClearingPhase.CONSULTING: {ClearingPhase.RESUMING, ClearingPhase.MUSTERING, ClearingPhase.DECIDED},
+    ClearingPhase.RESUMING: {ClearingPhase.OPENING, ClearingPhase.MUSTERING},
+    ClearingPhase.MUSTERING: {ClearingPhase.SECRET_ROUNDS, ClearingPhase.PROPOSING, ClearingPhase.DECIDED},
+    ClearingPhase.SECRET_ROUNDS: {ClearingPhase.OPEN_ROUNDS, ClearingPhase.AWAITING_NEWCOMERS, *_OUT_OF_SETS},
     ClearingPhase.AWAITING_NEWCOMERS: _PASS_ENDS,
     ClearingPhase.OPEN_ROUNDS: {ClearingPhase.RECOVERING, *_PASS_ENDS},
-    ClearingPhase.RECOVERING: {ClearingPhase.INSPECTING, ClearingPhase.PROPOSING, *_PASS_ENDS},
+    ClearingPhase.RECOVERING: {ClearingPhase.CERTIFYING, *_PASS_ENDS},
+    ClearingPhase.CERTIFYING: {ClearingPhase.DOUBTING, ClearingPhase.INSPECTING, *_PASS_ENDS},
     ClearingPhase.INSPECTING: _PASS_ENDS,
-    ClearingPhase.PROPOSING: _PASS_ENDS,
+    ClearingPhase.DOUBTING: {ClearingPhase.SAVING},
+    ClearingPhase.SAVING: {ClearingPhase.OPENING},
+    ClearingPhase.OPENING: {ClearingPhase.PROPOSING, *_PASS_ENDS},
+    ClearingPhase.PROPOSING: {ClearingPhase.COUNTERSIGNING, *_PASS_ENDS},
+    ClearingPhase.COUNTERSIGNING: _PASS_ENDS,
     ClearingPhase.DECIDED: set(),
 }
 
@@ -110,7 +134,7 @@ class LeaderPhase(Enum):
     """The gate is due, and some hosts are a moment from being ready."""
     CLEARING = auto()
     DOUBTING = auto()
-    """The verdict lacks much of the fleet, so another coordinator gets a moment to do better."""
+    """A refusal comes of lacking much of the fleet, so another coordinator gets a moment to do better."""
     COMMITTING = auto()
     DELIVERING = auto()
 

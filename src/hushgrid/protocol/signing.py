@@ -19,6 +19,15 @@ def open_record(signed: SignedRecord, membership: Membership) -> Record:
     return record
 
 
+def is_countersigned(record: Record, membership: Membership) -> bool:
+    """The auditor's signature says another: it is the one fresh record of its interval."""
+    try:
+        signature = bytes.fromhex(record.countersignature or "")
+    except ValueError:
+        return False
+    return membership.verify_auditor(record.interval, record.countersigned_part, signature)
+
+
 def by_revoked_key(signed: SignedRecord, membership: Membership) -> bool:
     """Whether it opens, but only under a key that has since been revoked. A thief could have backdated it."""
     record = _parsed(signed)

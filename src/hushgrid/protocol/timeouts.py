@@ -60,6 +60,8 @@ RESEND_GROWTH = 1.3
 LONGEST_RESEND_S = 5.0
 ASK_FOR_CHECK_S = 0.5  # before the first, for a price check that a host has promised
 LEDGER_RETRY_S = 0.2
+AUDITOR_ANSWERS_WITHIN_S = 1.0  # or health says that it does not
+SEALED_TOTALS_SAVED_WITHIN_S = 1.0  # or they are opened all the same
 
 # The leader, between passes.
 

@@ -50,6 +50,10 @@ class Membership(Protocol):
     def fleet(self) -> Fleet: ...
 
     @property
+    def auditors(self) -> int:
+        """How many replicas the directory lists."""
+
+    @property
     def signed(self) -> bytes:
         """The directory with the authority's signature, for passing on."""
 

@@ -5,8 +5,8 @@ them. A frame that loses all its rows is not sent, so with one agent a process t
 silence.
 
 Victims crash at uniform moments of the clearing, whose length is taken from recent intervals. Any that are
-left when their host has reported on the exact pass crash then, so that all fall between gate closure and
-commit. Those on a stalled host, which may sleep through both, crash at the gate.
+left crash as soon as their host can tell that the last pass is over, so that all fall between gate closure
+and commit. Those on a stalled host, which may sleep through both, crash at the gate.
 """
 
 import heapq
@@ -21,11 +21,12 @@ import numpy as np
 
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.names import Peer
+from hushgrid.market.price_grid import price_grid
 from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import Flags, Index
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.device.device import Device
-from hushgrid.protocol.record import parse_record
+from hushgrid.protocol.record import Record, parse_record
 from hushgrid.protocol.world import Membership, Node, World
 from hushgrid.services.host.equipment import Equipment
 from hushgrid.services.host.host import Host
@@ -158,6 +159,8 @@ class _ControlWire(Relay):
         return max(1e-4, self._late[0][0] - self.now()) if self._late else np.inf
 
     def _copies_now(self, peer: Peer, message: m.Message) -> int:
+        if peer.role == "auditor":
+            return 1
         control = peer.role != self._role
         if control and self._draw.random() < self._faults.control_loss:
             return 0
@@ -231,9 +234,11 @@ def _some(frame: ByEdge, chosen: Flags) -> ByEdge:
     return msgspec.structs.replace(frame, edges=edges, totals=m.pack(totals.take(rows, axis=0)))
 
 
-def _reaches(commit: m.Commit, interval: int) -> bool:
-    """Or is it a late copy of an earlier one?"""
-    return any(parse_record(signed.body).interval >= interval for signed in commit.records[-1:])
+def _reaching(commit: m.Commit, interval: int) -> list[Record]:
+    """Its last record, unless it is a late copy of an earlier commit."""
+    return [
+        record for signed in commit.records[-1:] if (record := parse_record(signed.body)).interval >= interval
+    ]
 
 
 class _Meter(Relay):
@@ -316,7 +321,15 @@ class FaultyHost:
         self.host.disconnected(peer)
 
     def receive(self, peer: Peer, message: m.Message) -> None:
-        if isinstance(message, m.Commit) and self._interval is not None and _reaches(message, self._interval):
+        current = self.device.current
+        if isinstance(message, m.Commit) and self._interval is not None:
+            for record in _reaching(message, self._interval):  # they have done nothing since it was committed
+                self._crash(1.0, record.committed_at)
+        elif (
+            isinstance(message, m.Propose | m.Ratio)
+            and current
+            and message.pass_id == current.announce.pass_id
+        ):
             self._crash(1.0)
         self.host.receive(peer, message)
         if self._interval is not None and self.device.next_interval > self._interval:
@@ -344,7 +357,8 @@ class FaultyHost:
 
     def _sent(self, message: m.Message) -> None:
         current = self.device.current
-        self._settling |= isinstance(message, m.Report) and current is not None and current.announce.exact
+        if isinstance(message, m.Report) and current:
+            self._settling |= len(current.announce.probes) == len(price_grid(self._membership.fleet.limits))
 
     def _open(self, announce: m.Announce) -> None:
         fleet, faults, interval = self._membership.fleet, self._faults, announce.interval
@@ -364,9 +378,11 @@ class FaultyHost:
             self._note("slow_host", self.device.agents, announce.gate_closed_at)
             self._crash_agents(len(self._victims), announce.gate_closed_at)
 
-    def _crash(self, progress: float) -> None:
+    def _crash(self, progress: float, no_later_than: float = np.inf) -> None:
         self._crashed_at = self._world.now()
-        self._crash_agents(int(np.searchsorted(self._moments, progress)), self._world.wall())
+        self._crash_agents(
+            int(np.searchsorted(self._moments, progress)), min(self._world.wall(), no_later_than)
+        )
         if self._kill_moment <= progress:
             self._kill_moment = np.inf
             self._note("host_kill", self.device.agents, self._world.wall())

@@ -17,14 +17,18 @@ from hushgrid.market.units import Flags, Index
 from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid.protocol.messages import Message
 from hushgrid.protocol.world import Node, World
+from hushgrid.services.auditor.auditor import Auditor
 from hushgrid.services.coordinator.coordinator import Coordinator
 from hushgrid_testbed.faults.injection import Faults, FaultyCoordinator, FaultyHost, Relay
-from hushgrid_testbed.simulator.machines import Killed, Network, Process
+from hushgrid_testbed.simulator.machines import EPOCH, Killed, Network, Process
 from hushgrid_testbed.simulator.stores import (
     Act,
     Disk,
+    FixedAuditorKeys,
     FixedMembership,
+    SharedAuditLog,
     SharedLedger,
+    VirtualAuditLog,
     VirtualEquipment,
     VirtualJournal,
     VirtualLedger,
@@ -57,6 +61,7 @@ class Setup:
     tuning: Tuning = field(default_factory=Tuning)
     coordinators: int = 1
     wrap: Callable[[Peer, World, Build], Node] = lambda _, world, build: build(world)
+    auditors: int = 1
 
 
 class Cluster:
@@ -65,13 +70,15 @@ class Cluster:
         self.bids_of = lru_cache(maxsize=4)(setup.bids_of)
         self.hosts = [Peer("host", number) for number in np.flatnonzero(setup.fleet.host_sizes).tolist()]
         self.coordinators = [Peer("coordinator", number) for number in range(setup.coordinators)]
+        self.auditors = [Peer("auditor", number) for number in range(setup.auditors)]
+        self.audit_log = SharedAuditLog(lambda: EPOCH + self.network.now, EPOCH)
         self.disks = {peer: Disk() for peer in self.hosts}
         self.clock_offsets_s: Counter[Peer] = Counter()
         self.acts: list[Act] = []
         self.notes: list[dict[str, object]] = []
         self.traffic: list[dict[str, object]] = []
         self.on_moment: Callable[[Peer, str], None] = lambda peer, name: None
-        for peer in self.coordinators + self.hosts:
+        for peer in self.auditors + self.coordinators + self.hosts:
             self._start(peer)
 
     @property
@@ -105,10 +112,10 @@ class Cluster:
 
     def _start(self, peer: Peer) -> None:
         process = Process(self.network, peer, lambda: self.clock_offsets_s[peer])
-        build = self._host if peer.role == "host" else self._coordinator
+        build = {"host": self._host, "coordinator": self._coordinator, "auditor": self._auditor}[peer.role]
         process.start(lambda world: self.setup.wrap(peer, world, partial(build, process)))
-        for coordinator in self.coordinators if peer.role == "host" else []:
-            self.network.dial(process, coordinator)
+        for callee in {"host": self.coordinators, "coordinator": self.auditors}.get(peer.role, []):
+            self.network.dial(process, callee)
 
     def _moment(self, process: Process, name: str) -> None:
         self.on_moment(process.peer, name)
@@ -133,13 +140,19 @@ class Cluster:
         ledger = VirtualLedger(
             self.ledger, process.now, partial(self.network.is_cut, process.peer, LEDGER), moment
         )
-        membership = FixedMembership(setup.fleet, number)
+        membership = FixedMembership(setup.fleet, number, auditors=setup.auditors)
         return FaultyCoordinator(
             _Momentous(world, moment),
             setup.faults,
             number,
             lambda slow: Coordinator(slow, number, membership, setup.timetable, ledger, setup.tuning),
         )
+
+    def _auditor(self, process: Process, world: World) -> Node:
+        moment = partial(self._moment, process)
+        membership = FixedMembership(self.setup.fleet, process.peer.number)
+        log = VirtualAuditLog(self.audit_log, moment)
+        return Auditor(_Momentous(world, moment), membership, FixedAuditorKeys(), self.setup.timetable, log)
 
 
 class _Momentous(Relay):

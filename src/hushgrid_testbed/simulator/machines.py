@@ -26,6 +26,7 @@ EPOCH = 1_800_000_000.0
 _LINK_TIMEOUT_S = 8.0
 _REDIAL_S = 0.5
 _STEP_S = 1e-4
+_DIALLING_ORDER = ("host", "coordinator", "auditor")
 
 
 class Killed(BaseException):
@@ -82,17 +83,17 @@ class Network:
         else:
             self._carry(link, source, frame)
 
-    def dial(self, host: "Process", coordinator: Peer) -> None:
-        if not host.alive or (host.peer, coordinator) in self._links:
+    def dial(self, caller: "Process", callee: Peer) -> None:
+        if not caller.alive or (caller.peer, callee) in self._links:
             return
-        other = self.processes.get(coordinator)
-        blocked = self.is_cut(host.peer, coordinator) or self.is_cut(coordinator, host.peer)
-        if other is None or blocked or max(host.paused_until, other.paused_until) > self.now:
-            self.after(_REDIAL_S * self.draw.uniform(0.5, 1), partial(self.dial, host, coordinator))
+        other = self.processes.get(callee)
+        blocked = self.is_cut(caller.peer, callee) or self.is_cut(callee, caller.peer)
+        if other is None or blocked or max(caller.paused_until, other.paused_until) > self.now:
+            self.after(_REDIAL_S * self.draw.uniform(0.5, 1), partial(self.dial, caller, callee))
             return
-        self._links[host.peer, coordinator] = _Link((host, other))
-        for end, far in ((host, other), (other, host)):
-            end.deliver(partial(end.link, far.peer, self._links[host.peer, coordinator]))
+        self._links[caller.peer, callee] = _Link((caller, other))
+        for end, far in ((caller, other), (other, caller)):
+            end.deliver(partial(end.link, far.peer, self._links[caller.peer, callee]))
 
     def remove(self, process: "Process", silently: bool) -> None:
         del self.processes[process.peer]
@@ -124,14 +125,19 @@ class Network:
         first, second = link.ends
         link.up = False
         del self._links[first.peer, second.peer]
-        if second.peer.role == "coordinator":
+        if second.peer.role != first.peer.role:
             for end, far in ((first, second), (second, first)):
                 self.after(noticed_after_s, partial(end.deliver, partial(end.unlink, far.peer, link)))
             self.after(noticed_after_s + redial_after_s, partial(self.dial, first, second.peer))
 
 
 def _key(source: Peer, target: Peer) -> tuple[Peer, Peer]:
-    return (target, source) if source.role == "coordinator" else (source, target)
+    """Whoever dials comes first: a host dials coordinators, and a coordinator auditors."""
+    return (
+        (target, source)
+        if _DIALLING_ORDER.index(source.role) > _DIALLING_ORDER.index(target.role)
+        else (source, target)
+    )
 
 
 class Process:

@@ -71,7 +71,7 @@ def without_facts(*dropped: Fact) -> AbstractContextManager[object]:
 def without_certificate() -> AbstractContextManager[object]:
     def trusting(*arguments: Any) -> Totals:
         totals = certify(*arguments)
-        return Totals(totals.at_probes_kw, totals.size_kw, 0.0)
+        return Totals(totals.at_probes, 0.0)
 
     return patch("hushgrid.protocol.coordinator.coordinator_pass.certify", trusting)
 

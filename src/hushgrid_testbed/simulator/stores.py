@@ -150,6 +150,7 @@ class FixedMembership:
     signed: bytes = b""
     key_problem: str | None = None
     certificate: bytes = b""
+    auditors: int = 1
 
     @property
     def seal_key(self) -> bytes | None:
@@ -202,6 +203,22 @@ class SharedAuditLog:
             raise Conflict
         self.entries += entries
         self.confirmed += entries
+
+
+@dataclass(frozen=True)
+class VirtualAuditLog:
+    """One replica's connection to it."""
+
+    shared: SharedAuditLog
+    moment: Moment
+
+    def newest(self) -> Newest:
+        return self.shared.newest()
+
+    def append(self, after: Newest, entries: list[Entry]) -> None:
+        self.moment("before logging")
+        self.shared.append(after, entries)
+        self.moment("after logging")
 
 
 def _stamp(signer: int, data: bytes) -> bytes:

@@ -17,11 +17,13 @@ from hushgrid.fleet.wiring import Graph
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
+from hushgrid.protocol.coordinator.auditor_link import AuditorLink
 from hushgrid.protocol.coordinator.exchange import FromHost
 from hushgrid.protocol.coordinator.handover import Handover, StartOver
 from hushgrid.protocol.coordinator.health import SHOWN_AS, TOO_SLOW, Health, HostHealth
 from hushgrid.protocol.coordinator.jobs import Campaign, Resign, Standings
-from hushgrid.protocol.coordinator.leader import Leader, Office
+from hushgrid.protocol.coordinator.leader import Leader
+from hushgrid.protocol.coordinator.office import Office
 from hushgrid.protocol.coordinator.reach import Reach
 from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid.protocol.ledger import Unavailable
@@ -43,6 +45,7 @@ class CoordinatorMachine:
         self._connected: set[int] = set()
         self._reach = Reach(context, membership, self._connected)
         self._handover = Handover(context, number, self._reach)
+        self._auditor = AuditorLink(context, membership)
         self._graphs = lru_cache(maxsize=3)(_graph)
         self._graphs(membership.fleet, ())
         self._office = Office(
@@ -53,6 +56,7 @@ class CoordinatorMachine:
             tuning,
             self._graphs,
             self._handover,
+            self._auditor,
             self._connected,
             senses.now(),
         )
@@ -77,6 +81,10 @@ class CoordinatorMachine:
                 self._host_connected(host)
             case Disconnected(Peer("host", host)):
                 self._host_disconnected(host)
+            case Connected(Peer("auditor", replica)):
+                self._auditor.connected(replica)
+            case Disconnected(Peer("auditor", replica)):
+                self._auditor.disconnected(replica)
         return self._context.end_step()
 
     def health(self) -> Health:
@@ -84,8 +92,9 @@ class CoordinatorMachine:
         sizes = self._membership.fleet.host_sizes.tolist()
         hosts = [self._host_health(host, agents) for host, agents in enumerate(sizes) if agents]
         if leader is None:
+            problem = self._key_problem or self._ledger_problem
             return Health(
-                self._number, False, "following", self._key_problem or self._ledger_problem, 0, hosts, {}
+                self._number, False, "following", problem, 0, hosts, {}, auditor=self._auditor.health()
             )
         problem = leader.problem or self._ledger_problem
         if problem is None and (forked := leader.delivery.forked):
@@ -101,6 +110,7 @@ class CoordinatorMachine:
             guilty=leader.conduct.guilty,
             idle_generators=leader.idle_generators(),
             price_checks=leader.delivery.price_checks(leader.next_interval),
+            auditor=self._auditor.health(),
         )
 
     def _host_health(self, host: int, agents: int) -> HostHealth:
@@ -125,11 +135,13 @@ class CoordinatorMachine:
                 log.warning("no host is connected")
 
     def _receive(self, peer: Peer, message: m.Message) -> None:
-        if peer.role == "host" and isinstance(message, FromHost | m.Hello | m.Acted):
+        if peer.role == "host" and isinstance(message, FromHost | m.Dispatch | m.Hello | m.Acted):
             if self.leader:
                 self.leader.receive(peer.number, message)
         elif peer.role == "host" and isinstance(message, m.Ping):
             self._reach.heard(peer.number)
+        elif peer.role == "auditor" and isinstance(message, m.AuditReply):
+            self._auditor.receive(peer.number, message)
         elif not isinstance(message, m.NewDirectory):  # the membership has that already
             raise Rejected("unexpected_message")
 
@@ -197,6 +209,7 @@ class CoordinatorMachine:
         if self.leader:
             log.warning("no longer leading: %s", why)
             self.leader = None
+            self._auditor.drop()
 
 
 def _graph(fleet: Fleet, standing_in_for: tuple[int, ...]) -> Graph:

@@ -4,27 +4,29 @@ It sees who answered, and masked running sums. `Clearing` decides which request 
 """
 
 from collections import Counter
+from collections.abc import Callable
 
 import numpy as np
 from msgspec.structs import replace
 
 from hushgrid.consensus.certificate import Columns, Totals, certify
+from hushgrid.consensus.cover import home_edges_needed
 from hushgrid.consensus.inspection import SHOWN, Blame, Inspection
 from hushgrid.consensus.masks import SECRET_ROUNDS
 from hushgrid.consensus.open_rounds import gossip_rounds
-from hushgrid.consensus.ratio import bracketing, public_terms
+from hushgrid.consensus.ratio import public_terms
 from hushgrid.consensus.recovery import Fact, Recovery, Reports
 from hushgrid.consensus.roll_call import MAY_SIT_OUT, Roll, call_roll
 from hushgrid.fleet.wiring import Graph, Groups
-from hushgrid.market.bracket import Bracket
-from hushgrid.market.units import Flags, Index
+from hushgrid.market.units import Flags, Index, Ints
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.coordinator.exchange import Exchange
 from hushgrid.protocol.coordinator.failure_detector import Timeouts
 from hushgrid.protocol.coordinator.neighbourhood import by_neighbour
 from hushgrid.protocol.coordinator.offenders import Offenders
-from hushgrid.protocol.coordinator.retries import Retries
+from hushgrid.protocol.coordinator.sealed_totals import SealedTotals
 from hushgrid.protocol.messages import pack, view
+from hushgrid.protocol.record import pack_flags
 from hushgrid.protocol.step import Context
 from hushgrid.system.errors import Rejected
 
@@ -46,7 +48,6 @@ class CoordinatorPass:
         announce: m.Announce,
         roster: set[int],
         limits: Timeouts,
-        retries: Retries,
         offenders: Offenders,
     ) -> None:
         """It is announced at once."""
@@ -54,7 +55,6 @@ class CoordinatorPass:
         self.announce = announce
         self.rounds = 0
         self._fleet = graph.fleet
-        self._retries = retries
         self._offenders = offenders
         self._columns = Columns.of(len(announce.probes), announce.fanout, self._fleet.agents)
         self._answered = np.zeros(self._fleet.agents, np.bool_)
@@ -63,7 +63,6 @@ class CoordinatorPass:
         self._asked: dict[int, list[Index]] = {}
         self._steps = 0
         self._steps_withheld: Counter[int] = Counter()
-        self._generators_kw: dict[int, float] = {}
         self.exchange = Exchange(context, graph, announce, self._columns.open, roster, limits)
         self.exchange.begin(self._announcements(), m.Present, self._enter_present, SECRET_ROUNDS)
 
@@ -87,14 +86,14 @@ class CoordinatorPass:
         self._heard[edges] = rounds
         self.exchange.accuse(host, present.too_slow)
 
-    def take_roll(self) -> Roll:
+    def take_roll(self, admit: Callable[[Flags], Flags], usual: Graph) -> Roll:
+        """`admit` chooses among those that answered. The `usual` graph has no backup neighbours."""
         self.rounds = SECRET_ROUNDS
         self._silence_the_gone(self._answered)
-        self._answered &= ~self._offenders.excluded
+        admitted = admit(self._answered & ~self._offenders.excluded)
         self._offenders.void_disputed(self.graph, self._heard)
-        if self.announce.exact:
-            self._answered[self._retries.bench(self._answered, self.announce.pass_id)] = False
-        self._roll = call_roll(self.graph, self._answered, self._heard, self.announce.pass_id)
+        needed = home_edges_needed(self._fleet, self._fleet.generator, usual.home_degree)
+        self._roll = call_roll(self.graph, admitted, self._heard, needed, self.announce.pass_id)
         return self._roll
 
     # RollCall, and Report.
@@ -105,11 +104,10 @@ class CoordinatorPass:
         # Each lost message holds its mass back by a round. What is still on its way at the end is recovered.
         rounds = deepest + 2 + deepest // 8
         if self.announce.fanout:
-            rounds = gossip_rounds(self.announce.fanout, self.announce.exact)
+            rounds = gossip_rounds(self.announce.fanout)
         start = (deepest - roll.depth).astype(np.int16)
         route = np.append(graph.out_position, np.int32(-1)).take(roll.route)  # -1 stays -1
         homes_present = int((roll.present & self._fleet.homes).sum())
-        agents_present = int(roll.present.sum())
         reader = roll.reader
         calls = {}
         for host in self._hosts_of(roll.present):
@@ -117,7 +115,6 @@ class CoordinatorPass:
             calls[host] = m.RollCall(
                 pass_id=self.announce.pass_id,
                 homes=homes_present,
-                agents=agents_present,
                 present=pack(roll.present.take(agents)),
                 counted_in=pack(roll.counted.take(graph.into_host.of(host))),
                 counted_out=pack(roll.counted.take(graph.out_of_host.of(host))),
@@ -140,19 +137,12 @@ class CoordinatorPass:
         self._reports.masked_inputs[into] = view(report.masked_inputs, np.bool_, len(into))
         self._reports.alive[agents] = view(report.alive, np.bool_, len(agents))
 
-    def crashed_share(self) -> float:
-        """Of the agents on the hosts that stayed."""
-        agents = self._fleet.host_sizes[sorted(self.exchange.staying)].sum()
-        return max(0.0, 1 - float(self._reports.alive.sum() / max(1, agents)))
-
     # RecoveryRequest, and RecoveryReply.
 
-    def begin_recovery(self) -> Flags:
+    def begin_recovery(self, one_ratio: bool) -> Flags:
         """Returns the agents that were present, and have not reported."""
         self._silence_the_gone(self._reports.alive)
-        self.recovery = Recovery(
-            self.graph, self._roll, self._reports, self._columns, self.announce.fanout > 0
-        )
+        self.recovery = Recovery(self.graph, self._roll, self._reports, self._columns, one_ratio)
         return self._roll.present & ~self._reports.alive
 
     def take_recovery_replies(self) -> bool:
@@ -199,26 +189,50 @@ class CoordinatorPass:
         for entry in facts:
             self.recovery.hand_in(*entry)
 
-    def certify(self) -> Totals:
-        return certify(self._columns, self.announce.pass_id, self._participants(), *self.recovery.sums())
+    def certify(self, canary_seals: int) -> Totals:
+        """`canary_seals` is the auditor's total for the participants."""
+        return self._certify(*self.recovery.sums(), canary_seals)
 
-    def ratio_terms(self, bracket: Bracket) -> list[int]:
-        needed = bracketing(self._columns, np.array(self.announce.probes), bracket.price_lo, bracket.price_hi)
+    def mixing_error_kw(self, canary_seals: int) -> float:
+        """In gossip: a bound on how far a typical device's own ratio is from the totals."""
+        return self._certify(self.recovery.typical_mass(), self.recovery.sums()[1], canary_seals).bound_kw
+
+    def sealed(self, totals: Totals, canary_seals: int) -> SealedTotals:
         reader = self._roll.reader if self.announce.consensus == "tree" else None
-        correction = self.recovery.correction_for(reader)
-        if needed is None or correction is None:
-            return []
-        return public_terms(self._columns, needed, self.announce.pass_id, self._participants(), correction)
+        terms = []
+        if (correction := self.recovery.correction_for(reader)) is not None:
+            correction = self._unsealed(correction, canary_seals)
+            terms = public_terms(self._columns, self.announce.pass_id, self._participants(), correction)
+        return SealedTotals(
+            announce=self.announce,
+            participants=pack_flags(self.recovery.participants),
+            at_probes=totals.at_probes,
+            bound_kw=totals.bound_kw,
+            canary_seals=canary_seals,
+            ratio_terms=terms,
+            reader=reader if terms else None,
+        )
+
+    def _certify(self, read: Ints, correction: Ints, canary_seals: int) -> Totals:
+        correction = self._unsealed(correction, canary_seals)
+        return certify(self._columns, self.announce.pass_id, self._participants(), read, correction)
+
+    def _unsealed(self, correction: Ints, canary_seals: int) -> Ints:
+        seals = np.zeros_like(correction)
+        seals[self._columns.first_canary] = canary_seals
+        return correction - seals
 
     def _participants(self) -> Index:
         return np.flatnonzero(self.recovery.participants).astype(np.int32)
 
     # Inspect, and Statement.
 
-    def inspect(self) -> None:
+    def inspect(self) -> Flags:
+        """Returns the agents that are asked."""
         self._inspection = Inspection(self.graph, self._roll, self._reports, self.recovery, self._columns)
         requests = dict.fromkeys(self._hosts_of(self._roll.present), m.Inspect(self.announce.pass_id))
         self.exchange.begin(requests, m.Statement, self._enter_statement)
+        return self._roll.present
 
     def _enter_statement(self, host: int, statement: m.Statement) -> None:
         if len(statement.running_sums) != len(SHOWN):
@@ -229,30 +243,11 @@ class CoordinatorPass:
         ]
         self._inspection.enter(host, view(statement.alive, np.bool_, len(sums[0])), sums)
 
-    def blame(self) -> Blame:
-        return self._inspection.blame(self.announce.pass_id)
-
-    # Propose, and Dispatch.
-
-    def propose(self, bracket: Bracket) -> None:
-        self._generators = self.recovery.participants & self._fleet.generator
-        asked = self._generators.copy()
-        asked[self._roll.reader] |= (
-            self.announce.consensus == "tree" and self.recovery.live[self._roll.reader]
+    def blame(self, canary_seals: bytes) -> Blame:
+        """The auditor's, by agent. Its directory may be newer, and list more agents."""
+        return self._inspection.blame(
+            self.announce.pass_id, view(canary_seals, np.int64)[: self._fleet.agents]
         )
-        request = m.Propose(self.announce.pass_id, bracket.price_lo, bracket.price_hi, bracket.fill)
-        self.exchange.begin(dict.fromkeys(self._hosts_of(asked), request), m.Dispatch, self._enter_dispatch)
-
-    def _enter_dispatch(self, host: int, dispatch: m.Dispatch) -> None:
-        agents = self._fleet.agents_of(host)
-        due = set(agents[self._generators[agents]].tolist())
-        self._generators_kw |= {agent: kw for agent, kw in dispatch.generators.items() if agent in due}
-
-    def generators_kw(self) -> dict[int, float] | None:
-        """Every participating generator's setpoint, or None if one is silent."""
-        if len(self._generators_kw) < self._generators.sum():
-            return None
-        return dict(sorted(self._generators_kw.items()))
 
     def _silence_the_gone(self, agents: Flags) -> None:
         for host in self.exchange.gone:

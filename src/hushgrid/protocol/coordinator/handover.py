@@ -15,17 +15,15 @@ import math
 import msgspec
 
 from hushgrid.protocol import timeouts
-from hushgrid.protocol.coordinator.clearing import Clearing
 from hushgrid.protocol.coordinator.jobs import Campaign, PostNotice, Resign
 from hushgrid.protocol.coordinator.reach import Reach
 from hushgrid.protocol.coordinator.verdict import Gate
-from hushgrid.protocol.phases import ClearingPhase
 from hushgrid.protocol.step import Context
 
 _CLEARLY_MORE = 1.05
 _FAR_MORE = 2.0
 _DOUBTFUL_SHARE = 0.6
-"""A verdict that lost the hosts of all but this share of the agents waits for offers."""
+"""A pass that lost the hosts of all but this share of the agents waits for offers."""
 
 
 class StartOver(Exception):
@@ -94,14 +92,12 @@ class Handover:
         elif self._checking_since <= now - timeouts.PING_ANSWER_S:
             self._post(agents, offer=True)
 
-    def doubt(self, clearing: Clearing) -> "Doubt | None":
-        """If a clearing lost many agents, followers get time to offer before its verdict counts."""
-        if clearing.current is None or clearing.phase.now is not ClearingPhase.DECIDED:
-            return None
-        served = self._reach.agents_on(clearing.current.exchange.staying)
+    def doubt(self, gate: Gate, staying: set[int]) -> "Doubt | None":
+        """If a pass kept few of the hosts, followers get time to offer before anything comes of it."""
+        served = self._reach.agents_on(staying)
         if served >= _DOUBTFUL_SHARE * self._reach.enrolled:
             return None
-        return Doubt(self._context, self, self._reach, clearing.gate, served)
+        return Doubt(self._context, self, self._reach, gate, served)
 
     def _rival(self) -> Notice | None:
         """Another coordinator's offer, while it stands."""

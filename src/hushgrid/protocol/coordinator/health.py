@@ -67,6 +67,13 @@ class PriceChecks(msgspec.Struct, frozen=True):
     """Hosts whose devices hold because the record contradicts itself, and how it does."""
 
 
+class AuditorHealth(msgspec.Struct, frozen=True):
+    replicas: list[bool] = []
+    """Whether each is connected to this coordinator."""
+    problem: str | None = None
+    """Why intervals can't be opened."""
+
+
 class Health(msgspec.Struct, frozen=True):
     coordinator: int
     leading: bool
@@ -82,3 +89,4 @@ class Health(msgspec.Struct, frozen=True):
     idle_generators: list[int] = []
     """In the newest record's schedule, but have not said that they acted on it."""
     price_checks: PriceChecks = msgspec.field(default_factory=PriceChecks)
+    auditor: AuditorHealth = msgspec.field(default_factory=AuditorHealth)

@@ -9,10 +9,6 @@ class Inheritance:
     def __init__(self, hellos: Mapping[int, Hello], interval: int) -> None:
         self._begun = {host: hello for host, hello in hellos.items() if has_begun(hello, interval)}
 
-    @property
-    def exact_rolls(self) -> dict[int, bytes]:
-        return {host: hello.exact_roll for host, hello in self._begun.items()}
-
     def passes(self, lone_claim_at_most: int) -> int:
         *_, second, highest = sorted([0, 0, *(hello.pass_number for hello in self._begun.values())])
         return min(highest, second + lone_claim_at_most)

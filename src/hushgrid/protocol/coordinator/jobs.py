@@ -32,7 +32,17 @@ class Append(Job[Record | None]):
     record: Record
 
 
+@dataclass(eq=False)
+class SaveSealedTotals(Job[None]):
+    data: bytes
+
+
 # To do.
+
+
+@dataclass(eq=False)
+class ReadSealedTotals(Job[bytes]):
+    pass
 
 
 @dataclass(eq=False)

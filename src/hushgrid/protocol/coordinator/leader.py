@@ -1,6 +1,7 @@
 """One spell as leader: take over, then close each gate, clear, commit and deliver, in order.
 
 `phases.LEADER_MOVES` is its outline. Each phase has one method, which says whether the phase is over.
+- A fresh record is countersigned by the auditor before anything else.
 - A record goes into the ledger first. Only then is it signed and sent.
 - Hosts hold signed records, so a ledger that has lost some is healed from them before anything is added.
   If the gap is more than they can fill, the leader refuses to serve, and says so.
@@ -11,52 +12,33 @@
 import logging
 import math
 from collections.abc import Callable
-from dataclasses import dataclass
 from functools import partial
 from typing import ClassVar
 
 import numpy as np
 
-from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.coordinator.attendance import Attendance
-from hushgrid.protocol.coordinator.clearing import Clearing, Graphs
+from hushgrid.protocol.coordinator.clearing import Clearing
 from hushgrid.protocol.coordinator.conduct import Conduct
 from hushgrid.protocol.coordinator.delivery import Delivery, Standing
 from hushgrid.protocol.coordinator.exchange import FromHost
-from hushgrid.protocol.coordinator.handover import Doubt, Handover, StartOver
+from hushgrid.protocol.coordinator.handover import Doubt, StartOver
 from hushgrid.protocol.coordinator.inheritance import Inheritance, has_begun
 from hushgrid.protocol.coordinator.jobs import Append, ReadHead, Retried
 from hushgrid.protocol.coordinator.lost_records import LostRecords
+from hushgrid.protocol.coordinator.office import Office
 from hushgrid.protocol.coordinator.roster import Roster
-from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid.protocol.coordinator.verdict import Gate, Verdict, record_of
 from hushgrid.protocol.coordinator.waiting import Waiting
 from hushgrid.protocol.phases import LEADER_MOVES, ClearingPhase, LeaderPhase, Phases
 from hushgrid.protocol.record import Record
-from hushgrid.protocol.step import Context
-from hushgrid.protocol.world import Membership
 from hushgrid.system.errors import Rejected
 
 log = logging.getLogger(__name__)
 
 _TIMES_KEPT = 288
-
-
-@dataclass(frozen=True)
-class Office:
-    """What a coordinator lends to each of its spells as leader."""
-
-    context: Context
-    number: int
-    membership: Membership
-    timetable: Timetable
-    tuning: Tuning
-    graphs: Graphs
-    handover: Handover
-    connected: set[int]
-    listening_since: float
 
 
 class Leader:
@@ -150,13 +132,13 @@ class Leader:
         if self.phase.now is LeaderPhase.CLEARING and self._clearing.current:
             self._clearing.current.exchange.lose(host, "disconnected")
 
-    def receive(self, host: int, message: FromHost | m.Hello | m.Acted) -> None:
+    def receive(self, host: int, message: FromHost | m.Dispatch | m.Hello | m.Acted) -> None:
         if isinstance(message, m.Hello):
             self._greet(host, message)
         elif isinstance(message, m.Acted):
             self._acted(host, message)
-        elif self.phase.now is LeaderPhase.CLEARING and self._clearing.current:
-            self._clearing.current.exchange.receive(host, message)
+        elif self.phase.now is LeaderPhase.CLEARING:
+            self._clearing.receive(host, message)
 
     def _greet(self, host: int, hello: m.Hello) -> None:
         if not self._attendance.awaits(host, hello.nonce):
@@ -236,7 +218,7 @@ class Leader:
         gate = self._gate()
         roster = Roster(gate, partial(self.delivery.ready, gate.interval, gate.fleet.version))
         self._clearing = Clearing(
-            self._context, gate, self._tuning, self._office.graphs, roster, self._attendance.may_be_dialling
+            self._office, gate, roster, self._attendance.may_be_dialling, self._record_of
         )
         return self._enter(LeaderPhase.CLEARING)
 
@@ -246,9 +228,11 @@ class Leader:
             raise StartOver("starting the interval again, with the new directory")
         if not self._past_the_deadline():
             clearing.advance()
-        if clearing.phase.now is not ClearingPhase.DECIDED and not self._past_the_deadline():
-            return False
-        if doubt := self._office.handover.doubt(clearing):
+        if clearing.phase.now is not ClearingPhase.DECIDED:
+            if not self._past_the_deadline():
+                return False
+            clearing.give_up()
+        elif doubt := clearing.doubt():
             self._doubt = doubt
             return self._enter(LeaderPhase.DOUBTING)
         return self._begin_commit()
@@ -371,7 +355,6 @@ class Leader:
             began_at=self._context.now() - max(0.0, clock - closed_at),
             deadline_s=self._timetable.deadline_s,
             passes_before=inheritance.passes(self._tuning.max_passes),
-            exact_rolls=inheritance.exact_rolls,
             suspected=self.conduct.suspect(),
         )
 
@@ -389,11 +372,15 @@ class Leader:
 
     def _record_to_try(self) -> Record:
         """If the ledger is away until after the deadline, the answer that waited for it is no longer one."""
-        clearing, verdict = self._clearing, self._clearing.verdict
-        if self._past_the_deadline() and verdict.bracket:
+        verdict = self._clearing.verdict
+        if self._past_the_deadline() and verdict.countersigned:
             verdict = Verdict("deadline")
         if self._tried and (self._tried[-1].reason == verdict.reason):
             return self._tried[-1]
+        return self._record_of(verdict)
+
+    def _record_of(self, verdict: Verdict) -> Record:
+        clearing = self._clearing
         not_acted = self.delivery.not_acted(self.head)
         return record_of(
             clearing.gate, verdict, clearing.passes, clearing.rounds, not_acted, self.delivery.clock()[0]

@@ -25,8 +25,6 @@ class Gate:
     deadline_s: float
     passes_before: int
     """Run by an earlier leader."""
-    exact_rolls: dict[int, bytes]
-    """By host: who was present in that leader's exact pass."""
     suspected: Mapping[int, Complaint]
     """It may shrink, since a host's word that it runs freely may come after the gate."""
 
@@ -48,10 +46,14 @@ class Verdict:
     bound_kw: float | None = None
     consensus: Consensus | None = None
     ratio_terms: list[int] = field(default_factory=list)
+    countersigned: Record | None = None
+    """The record that has been made of the rest, by this leader or an earlier one."""
 
 
 def record_of(gate: Gate, verdict: Verdict, passes: int, rounds: int, not_acted: Flags, now: float) -> Record:
     """`not_acted` is by agent, about the previous record."""
+    if verdict.countersigned:
+        return replace(verdict.countersigned, committed_at=float(now))
     fleet, previous = gate.fleet, gate.previous
     record = Record(
         interval=gate.interval,

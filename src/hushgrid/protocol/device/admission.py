@@ -22,6 +22,6 @@ def objection(
         return "too_many_passes"
     if fleet.host_homes.sum() - fleet.host_homes[off_roster].sum() < fleet.fewest_homes:
         return "too_few_homes"
-    if announce.exact and any(other.exact and np.isin(probes, other.probes).any() for other in earlier):
-        return "second_exact_total"
+    if earlier and announce.token != earlier[0].token:
+        return "second_token"  # an auditor that had lost its log would open a second set
     return None

@@ -22,11 +22,13 @@ log = logging.getLogger(__name__)
 
 
 class Chain:
-    def __init__(self, context: Context, membership: Membership, timetable: Timetable) -> None:
+    def __init__(
+        self, context: Context, membership: Membership, timetable: Timetable, clock: MarketClock
+    ) -> None:
         self._context = context
         self._membership = membership
         self._timetable = timetable
-        self._clock = MarketClock(context)
+        self._clock = clock
         self.head: Record | None = None
         self._signed_head: SignedRecord | None = None
         self._held_through = -1

@@ -18,7 +18,9 @@ from hushgrid.protocol.device.admission import objection
 from hushgrid.protocol.device.chain import Chain
 from hushgrid.protocol.device.device_pass import DevicePass
 from hushgrid.protocol.device.early_frames import EarlyFrames
-from hushgrid.protocol.device.jobs import Account, GiveAccount, Recover, Recovered
+from hushgrid.protocol.device.gates import Gates
+from hushgrid.protocol.device.jobs import Account, GiveAccount, Quote, Recover, Recovered
+from hushgrid.protocol.device.market_clock import MarketClock
 from hushgrid.protocol.device.neighbours import LinkHistory
 from hushgrid.protocol.device.price_checks import PriceChecks
 from hushgrid.protocol.device.stalls import Stalls
@@ -41,7 +43,9 @@ class Device:
             lambda fleet, absent: Wiring(fleet, draw_edges(fleet, absent), number)
         )
         self._life = self._context.nonce()
-        self._chain = Chain(self._context, membership, timetable)
+        clock = MarketClock(self._context)
+        self._gates = Gates(self._context, timetable, clock)
+        self._chain = Chain(self._context, membership, timetable, clock)
         self._chain.start_from(recovered.head)
         self._last_commit: tuple[Peer, m.Commit] | None = None
         self._stalls = Stalls(senses.now())
@@ -49,7 +53,8 @@ class Device:
         self._passes = recovered.passes
         """Those that it has joined in the newest interval."""
         self.current: DevicePass | None = None
-        self._exact_roll = b""
+        self._proposals: dict[int, m.Propose] = {}
+        """By pass, in the newest interval."""
         self._checks = PriceChecks(self._context, finished=self._acknowledge)
         self._links = LinkHistory()
         self._early = EarlyFrames(_EARLY_FRAMES, _EARLY_BYTES)
@@ -90,6 +95,8 @@ class Device:
                 job.finish(result, error)
                 if isinstance(job, GiveAccount) and not error:
                     self._give_account(job, result)
+                elif isinstance(job, Quote) and not error:
+                    self._context.send([job.leader], m.Dispatch(job.propose.pass_id, result))
                 elif isinstance(job, Recover) and not error:
                     self._chain.start_from(result.head)
             case Disconnected(peer) if self.current and self.current.leader == peer:
@@ -100,7 +107,7 @@ class Device:
         self._stalls.running(self._context.now())
         self._follow_directory()
         self._chain.hold_if_overdue(self.agents)
-        wake_in_s = timeouts.IDLE_TICK_S
+        wake_in_s = min(timeouts.IDLE_TICK_S, self._gates.tick(self.agents, self.next_interval))
         if self.current:
             wake_in_s = min(wake_in_s, self.current.tick())
             self._checks.ratio = self.current.ratio or self._checks.ratio
@@ -116,6 +123,8 @@ class Device:
                 self._checks.hear(peer.number, message)
             case "coordinator", m.Announce():
                 self._join(peer, message)
+            case "coordinator", m.Propose():
+                self._quote(peer, message)
             case "coordinator", m.InPass():
                 self._from_leader(peer, message)
             case "coordinator", m.Commit():
@@ -154,6 +163,8 @@ class Device:
             if fleet
             else "other_directory"
         )
+        if reason is None and self._gates.is_still_open(announce.interval):
+            reason = "gate_not_closed"
         if reason:
             newest_number = earlier[-1].number if earlier else 0
             self._context.send([leader], m.Refusal(announce.pass_id, reason, newest_number))
@@ -161,11 +172,13 @@ class Device:
         assert fleet
         if not earlier:
             self._chain.gate_closed()
-            self._exact_roll = b""
+            self._proposals.clear()
         self._passes = [*earlier, announce]
         wiring = self._wiring(fleet, tuple(announce.off_roster) if announce.backups else ())
+        usual = self._wiring(fleet, ())
+        late = self._gates.closed_before_the_start(announce.interval) and not wiring.generator.all()
         self.current = DevicePass(
-            self._context, self._membership, leader, announce, fleet, wiring, self._links
+            self._context, self._membership, leader, announce, fleet, wiring, usual, self._links, late
         )
         self.lose(self._down)
         for host, frame in self._early.take(announce.pass_id):
@@ -202,8 +215,17 @@ class Device:
                 self.current = None
             case _ if current:
                 current.from_leader(message)
-                if isinstance(message, m.RollCall) and current.announce.exact:
-                    self._exact_roll = bytes(message.present)
+
+    def _quote(self, leader: Peer, propose: m.Propose) -> None:
+        """Only generators answer, at one price a pass. Their setpoints are public; a home's never is."""
+        announce = next((each for each in self._passes if each.pass_id == propose.pass_id), None)
+        if announce is None:
+            return self._context.send([leader], m.Dispatch(propose.pass_id, {}))
+        if self._proposals.setdefault(propose.pass_id, propose) != propose:
+            raise Rejected("second_proposal")
+        self._checks.propose(propose)
+        generators = np.setdiff1d(self.agents[self.wiring.generator], self._down)
+        self._context.do(Quote(leader, announce.interval, propose, generators))
 
     # Records.
 
@@ -241,7 +263,6 @@ class Device:
             pass_interval=last.interval if last else 0,
             pass_number=last.number if last else 0,
             gate_closed_at=last.gate_closed_at if last else 0.0,
-            exact_roll=self._exact_roll,
         )
         self._context.send([job.leader], hello)
 

@@ -19,12 +19,11 @@ from hushgrid.consensus.inputs import inputs
 from hushgrid.consensus.masks import KEY_BYTES, SECRET_ROUNDS, Masks
 from hushgrid.consensus.recovery import Fact
 from hushgrid.consensus.recovery_reply import Improper
+from hushgrid.consensus.seals import Seals
 from hushgrid.consensus.secret_rounds import SecretRounds
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.names import Peer
 from hushgrid.fleet.wiring import Wiring
-from hushgrid.market.dispatch import row_setpoints_kw
-from hushgrid.market.ladder import Ladder
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.device.early_frames import EarlyFrames
@@ -58,7 +57,9 @@ class DevicePass:
         announce: m.Announce,
         fleet: Fleet,
         wiring: Wiring,
+        usual_wiring: Wiring,
         links: LinkHistory,
+        missed_the_gate: bool,
     ) -> None:
         self.phase = Phases(DEVICE_MOVES)
         self.leader = leader
@@ -67,8 +68,9 @@ class DevicePass:
         self.alive = np.ones(len(wiring.agents), np.bool_)
         self._context = context
         self._fleet = fleet
+        self._usual_wiring = usual_wiring
         self._columns = Columns.of(len(announce.probes), announce.fanout, fleet.agents)
-        self._frozen = context.save(FreezeBids(announce.interval, wiring.agents))
+        self._frozen = context.save(FreezeBids(announce.interval, wiring.agents, missed_the_gate))
         self._noted = context.save(NotePass(announce, wiring.agents))
         outweighed_by = int(fleet.host_sizes.max()) - len(wiring.agents)
         self._neighbours = Neighbours(
@@ -83,7 +85,7 @@ class DevicePass:
         self._early = EarlyFrames(_EARLY_FRAMES_A_PIECE * pieces, _EARLY_ROUNDS * round_bytes)
         self._setting = Setting(context, membership, announce, fleet, wiring, self._columns, self.alive)
         self.ratio: OwnRatio | None = None
-        """From `ANSWERING` on, in an exact pass."""
+        """From `ANSWERING` on."""
         self._began_at = self._ticked_at = context.now()
 
     @property
@@ -112,14 +114,23 @@ class DevicePass:
             return False
         if self._frozen.error:
             return self._refuse("no_bids")
-        bids, unsound = self._frozen.result()
-        self.alive &= ~np.isin(self.wiring.agents, unsound)
-        masks = Masks(self._context.entropy(KEY_BYTES))
-        ladder = Ladder(np.array(self.announce.probes), self.announce.exact)
+        if (frozen := self._frozen.result()) is None:
+            return self._refuse("missed_the_gate")
+        if (seal_key := self._setting.membership.seal_key) is None:
+            return self._refuse("no_seal_key")
+        self.alive &= ~np.isin(self.wiring.agents, frozen.unsound)
+        announce, agents = self.announce, self.wiring.agents
+        seals = Seals(seal_key, announce.digest)
         mass = inputs(
-            bids, self._fleet.limits, self.wiring, ladder, self._columns, self.announce.pass_id, masks
+            frozen.sound,
+            self._fleet.limits,
+            agents,
+            np.array(announce.probes),
+            self._columns,
+            announce.pass_id,
+            seals,
         )
-        self._secret = SecretRounds(self.wiring, mass, masks)
+        self._secret = SecretRounds(self.wiring, mass, Masks(self._context.entropy(KEY_BYTES)))
         return self._enter(DevicePhase.SENDING_SECRETS)
 
     def _send_secrets(self) -> bool:
@@ -159,7 +170,7 @@ class DevicePass:
         check_roll_call(roll, self._fleet, self.wiring, self._secret)
         self._link.owe(roll)
         self.open = OpenPhase(self.wiring, self._columns, self.announce.fanout, self._secret, roll)
-        self.alive &= self.open.taking_part()
+        self.alive &= self.open.taking_part(self._fleet, self._usual_wiring)
         self._neighbours.keep_counted(self.open.counted_in, self.open.counted_out)
         # One piece a step, so that a stall between any two is noticed.
         self._unsent.extend([piece] for batch in self._batches for piece in batch)
@@ -189,9 +200,8 @@ class DevicePass:
         if round_number == self.open.roll.rounds:
             self.open.rounds.assert_mass_is_conserved()
             self._link.give(self.open.report(self.alive))
-            if self.announce.exact:
-                kind = SpreadRatio if self.announce.consensus == "tree" else OwnRatio
-                self.ratio = kind(self._setting, self.open)
+            kind = SpreadRatio if self.announce.consensus == "tree" else OwnRatio
+            self.ratio = kind(self._setting, self.open)
             return self._enter(DevicePhase.ANSWERING)
         sending = self.open.rounds.push(round_number, self.alive)
         self._neighbours.send_open_round(
@@ -273,8 +283,6 @@ class DevicePass:
                 self._answer(message, self._recovery_reply(message))
             case m.Inspect():
                 self._answer(message, self._statement())
-            case m.Propose():
-                self._answer(message, self._dispatch(message))
             case _:
                 raise Rejected("unexpected_message")
 
@@ -297,20 +305,6 @@ class DevicePass:
     def _statement(self) -> m.Statement:
         sums = self.open.replies.public_columns(self._columns, self.alive)
         return m.Statement(self.announce.pass_id, pack(self.alive.copy()), [*map(pack, sums)])
-
-    def _dispatch(self, propose: m.Propose) -> m.Dispatch:
-        """Only generators answer. Their setpoints are public, and a home's never is."""
-        if self.ratio is None:
-            raise Rejected("early_proposal")
-        self.ratio.propose(propose)
-        generators = self.wiring.agents[self.wiring.generator & self.alive]
-        bids = self._frozen.result().sound
-        bids = bids.select(np.isin(bids.agent, generators))
-        rows_kw = row_setpoints_kw(bids, propose.price_lo, propose.price_hi, propose.fill, self._fleet.limits)
-        setpoints_kw = np.bincount(np.searchsorted(generators, bids.agent), rows_kw, len(generators))
-        return m.Dispatch(
-            propose.pass_id, dict(zip(generators.tolist(), map(float, setpoints_kw), strict=True))
-        )
 
     # Heartbeats.
 

@@ -7,7 +7,7 @@ from hushgrid.fleet.names import Peer
 from hushgrid.market.bids import Bids
 from hushgrid.market.own_prices import OwnPrices
 from hushgrid.market.units import Index
-from hushgrid.protocol.messages import Announce, Contradiction, SignedRecord, Summon
+from hushgrid.protocol.messages import Announce, Contradiction, Propose, SignedRecord, Summon
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.step import Job
 
@@ -41,11 +41,21 @@ class Account(NamedTuple):
 
 
 @dataclass(eq=False)
-class FreezeBids(Job[FrozenBids]):
+class CloseGate(Job[None]):
+    """Freeze the bids and put them on disk, although no pass has been announced."""
+
+    interval: int
+    agents: Index
+
+
+@dataclass(eq=False)
+class FreezeBids(Job[FrozenBids | None]):
     """An interval's bids never change once they have been asked for."""
 
     interval: int
     agents: Index
+    only_if_saved: bool = False
+    """If they are not, it gives None."""
 
 
 @dataclass(eq=False)
@@ -79,6 +89,16 @@ class FollowRecord(Job[None]):
     agents: Index
     down: Index
     """Agents that have crashed, and can't act."""
+
+
+@dataclass(eq=False)
+class Quote(Job[dict[int, float]]):
+    """The setpoints that these generators would take, if the journal shows that they were in the pass."""
+
+    leader: Peer
+    interval: int
+    propose: Propose
+    generators: Index
 
 
 @dataclass(eq=False)

@@ -40,6 +40,7 @@ class Neighbours:
         self._context = context
         self._wiring = wiring
         self._announce = announce
+        self._digest = announce.digest
         self._history = history
         self._step_s = step_s
         off_roster = set(announce.off_roster)
@@ -56,7 +57,10 @@ class Neighbours:
         """Some of this round's messages on one link. `edges` are out-edges, ascending."""
         if host in self._out and len(edges):
             on_link = (edges - self._out[host].start).astype(np.int32)
-            shares = Shares(self._announce.pass_id, phase, self.rounds_sent, pack(on_link), pack(totals))
+            digest = self._digest if phase == "secret" else b""
+            shares = Shares(
+                self._announce.pass_id, phase, self.rounds_sent, pack(on_link), pack(totals), digest
+            )
             self._context.send([Peer("host", host)], shares)
 
     def send_open_round(self, sending: Flags, running_sums: Ints) -> None:
@@ -86,6 +90,8 @@ class Neighbours:
 
     def unpack(self, host: int, shares: Shares, columns: int) -> tuple[Index, Ints]:
         """The in-edges that a frame speaks of, and their rows."""
+        if shares.phase == "secret" and shares.digest != self._digest:
+            raise Rejected("other_announcement")
         edges = edges_of(self._wiring.into, host, shares.edges)
         return edges, view(shares.totals, np.int64, len(edges), columns)
 

@@ -3,11 +3,11 @@
 import numpy as np
 
 from hushgrid.consensus.certificate import Columns
+from hushgrid.consensus.cover import covered, home_edges_needed
 from hushgrid.consensus.masks import SECRET_ROUNDS
 from hushgrid.consensus.open_rounds import Gossip, OpenRounds, Tree
 from hushgrid.consensus.recovery import Fact
 from hushgrid.consensus.recovery_reply import RecoveryReplies
-from hushgrid.consensus.roll_call import covered
 from hushgrid.consensus.secret_rounds import SecretRounds
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.wiring import Wiring
@@ -70,12 +70,15 @@ class OpenPhase:
         }
         self.replies = RecoveryReplies(wiring, sums, (self.counted_in, self.counted_out))
 
-    def taking_part(self) -> Flags:
-        """A device checks its own cover, whatever the roll call says."""
-        agents = len(self._wiring.agents)
-        in_edges = np.bincount(self._wiring.into.local_index[self.counted_in], minlength=agents)
-        out_edges = np.bincount(self._wiring.out.local_index[self.counted_out], minlength=agents)
-        return view(self.roll.present, np.bool_) & covered(in_edges + out_edges, self.roll.agents)
+    def taking_part(self, fleet: Fleet, usual: Wiring) -> Flags:
+        """A device checks its own cover, whatever the roll call says. `usual` has no backup neighbours."""
+        wiring = self._wiring
+        edges = wiring.count_edges(self.counted_in, self.counted_out)
+        home_edges = wiring.count_edges(
+            self.counted_in & wiring.into.to_home, self.counted_out & wiring.out.to_home
+        )
+        needed = home_edges_needed(fleet, wiring.generator, usual.home_degree)
+        return view(self.roll.present, np.bool_) & covered(fleet, edges, home_edges, needed)
 
     def hear(self, shares: m.Shares, edges: Index, rows: Ints) -> None:
         if not self.counted_in[edges].all():

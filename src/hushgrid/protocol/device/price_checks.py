@@ -31,7 +31,7 @@ class PriceChecks:
         self._context = context
         self._finished = finished
         self.ratio: OwnRatio | None = None
-        """Of the newest exact pass that this host has played to its end."""
+        """Of the newest pass that this host has played to its end."""
         self.newest: m.PriceCheck | None = None
         self._pending: _Pending | None = None
         self._saving: SaveOwnPrices | None = None
@@ -44,6 +44,10 @@ class PriceChecks:
         for ratio in self._ratios():
             if ratio.pass_id == message.pass_id:
                 ratio.hear(host, message)
+
+    def propose(self, propose: m.Propose) -> None:
+        if self.ratio and self.ratio.pass_id == propose.pass_id:
+            self.ratio.propose(propose)
 
     def begin(self, record: Record) -> None:
         """A new record has come."""

@@ -1,6 +1,7 @@
 """A device's two checks of a fresh record.
 
-1. Does it agree with itself, and with the ladder that the device bid on? If not, the device *holds*.
+1. Has the auditor countersigned it, and does it agree with itself and with the ladder that the device bid on?
+If not, the device *holds*.
 2. Do its totals agree with the device's own ratio? If not, the device *acts, and raises an alarm*. It can't
    tell a false record from a lying neighbour, and one lying home must not be able to halt the fleet.
 
@@ -26,7 +27,7 @@ def contradiction(record: Record, announce: Announce, limits: Limits) -> Contrad
     claimed, bound_kw = record.bracket, record.bound_kw
     if claimed is None or bound_kw is None:
         return "no_bracket"
-    if not (announce.exact and claimed.price_lo in announce.probes and claimed.price_hi in announce.probes):
+    if not (claimed.price_lo in announce.probes and claimed.price_hi in announce.probes):
         return "off_the_ladder"
     due = _bracket_due(claimed, bound_kw, record.rounding_kw, limits)
     if due is None or (bound_kw and announce.consensus == "tree"):

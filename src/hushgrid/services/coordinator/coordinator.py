@@ -39,6 +39,10 @@ class Coordinator(Driver):
             case jobs.Campaign(leading, free_if):
                 notice = self._ledger.notice()
                 return jobs.Standings((leading or notice == free_if) and self._ledger.lead(), notice)
+            case jobs.SaveSealedTotals(data):
+                return self._ledger.post(data, "sealed_totals")
+            case jobs.ReadSealedTotals():
+                return self._ledger.notice("sealed_totals")
             case jobs.Resign():
                 return self._ledger.resign()
             case jobs.PostNotice(notice):

@@ -67,8 +67,12 @@ class Host(Driver):
 
     def _run_job(self, job: Job[Any]) -> Any:
         match job:
-            case jobs.FreezeBids(interval, agents):
-                return self._store.freeze(interval, agents)
+            case jobs.CloseGate(interval, agents):
+                return self._store.close_gate(interval, agents)
+            case jobs.FreezeBids(interval, agents, only_if_saved):
+                return self._store.freeze(interval, agents, only_if_saved)
+            case jobs.Quote(_, interval, propose, generators):
+                return self._store.quote(interval, propose, generators)
             case jobs.NotePass(announce, agents):
                 return self._store.note(announce, agents)
             case jobs.FollowRecord():

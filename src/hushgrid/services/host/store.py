@@ -7,7 +7,7 @@ After construction every method runs on the worker thread, in the order submitte
 - An agent that was retired before that pass gets none either, although its bid may have been frozen.
 - The record is saved before the equipment moves, so a restart never falls back to an older setpoint.
 - A record's age is judged at the last moment. One that is too old is never fresh: its devices hold.
-- Devices also hold if the record contradicts itself, or the ladder that they bid on.
+- Devices also hold if the record is not countersigned, or contradicts itself or the ladder that they bid on.
 - A full disk keeps a host out of new passes, but not from acting on one it was part of.
 - An entry that is damaged is set aside, and the host carries on as if it had never been saved.
 """
@@ -21,15 +21,15 @@ import msgspec
 import numpy as np
 
 from hushgrid.market.bids import Bids
-from hushgrid.market.dispatch import Schedule, dispatch
+from hushgrid.market.dispatch import Schedule, dispatch, row_setpoints_kw
 from hushgrid.market.own_prices import OwnPrices
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.units import Index
 from hushgrid.protocol.device.jobs import Account, FollowRecord, FrozenBids, Recovered
 from hushgrid.protocol.device.record_check import contradiction
-from hushgrid.protocol.messages import Announce, Contradiction, SignedRecord
+from hushgrid.protocol.messages import Announce, Contradiction, Propose, SignedRecord
 from hushgrid.protocol.record import Record
-from hushgrid.protocol.signing import open_record
+from hushgrid.protocol.signing import is_countersigned, open_record
 from hushgrid.protocol.step import Senses
 from hushgrid.protocol.world import Membership
 from hushgrid.services.host.equipment import Equipment
@@ -86,6 +86,7 @@ class Store:
         self._limits = membership.fleet.limits
         self._expire_after = expire_after
         self._frozen: Frozen | None = None
+        self._on_disk: Frozen | None = None
         self._unsaved: deque[tuple[Kind, int, bytes]] = deque(maxlen=_MAX_UNSAVED)
         self._set_aside_at: list[float] = []
         self._last: Setpoints | None = None
@@ -130,9 +131,15 @@ class Store:
         passes = [noted.announce for interval in newest for noted in self._passes(interval)]
         return Recovered(head[1] if head else None, passes)
 
-    def freeze(self, interval: int, agents: Index) -> FrozenBids:
+    def close_gate(self, interval: int, agents: Index) -> None:
+        self.freeze(interval, agents)
+        self._save_bids(interval)
+
+    def freeze(self, interval: int, agents: Index, only_if_saved: bool = False) -> FrozenBids | None:
         frozen = self._saved_bids(interval)
         if frozen is None:
+            if only_if_saved:
+                return None
             if self._passes(interval):
                 raise OSError("the bids that went into an earlier pass are lost")
             frozen = self._read_bids(interval, agents)
@@ -142,17 +149,21 @@ class Store:
 
     def note(self, announce: Announce, agents: Index) -> None:
         interval = announce.interval
-        self._flush()
-        if self._frozen is None or self._frozen.interval != interval:
-            raise OSError("the bids could not be read")
+        bidders = self._save_bids(interval).whole.agent
         earlier = self._passes(interval)
-        if not earlier:
-            self._journal.save("bids", interval, self._frozen.whole.to_bytes())
-        bidders = self._frozen.whole.agent
         retired = np.unique(bidders[~np.isin(bidders, agents)]).tolist()
         self._journal.save(
             "passes", interval, msgspec.msgpack.encode([*earlier, NotedPass(announce, retired)])
         )
+
+    def quote(self, interval: int, propose: Propose, generators: Index) -> dict[int, float]:
+        frozen = self._saved_bids(interval)
+        if frozen is None or self._joined(interval, propose.pass_id) is None:
+            return {}
+        bids = frozen.sound.select(np.isin(frozen.sound.agent, generators))
+        rows_kw = row_setpoints_kw(bids, propose.price_lo, propose.price_hi, propose.fill, self._limits)
+        setpoints_kw = np.bincount(np.searchsorted(generators, bids.agent), rows_kw, len(generators))
+        return dict(zip(generators.tolist(), map(float, setpoints_kw), strict=True))
 
     def follow(self, job: FollowRecord) -> None:
         record, entry = job.record, msgspec.msgpack.encode(job.signed)
@@ -195,6 +206,15 @@ class Store:
         except OSError as error:
             log.error("the journal can't be written; free some disk space: %s", error)
 
+    def _save_bids(self, interval: int) -> Frozen:
+        self._flush()
+        if self._frozen is None or self._frozen.interval != interval:
+            raise OSError("the bids could not be read")
+        if self._on_disk is not self._frozen:
+            self._journal.save("bids", interval, self._frozen.whole.to_bytes())
+            self._on_disk = self._frozen
+        return self._frozen
+
     def _dealt_with(self, record: Record) -> bool:
         """Whether only the record itself was lost, and the devices have its setpoints or later ones."""
         last = self._last
@@ -221,7 +241,7 @@ class Store:
                 moved = replace(setpoints, acted_at=np.where(acting, acted_at, np.nan))
                 self._equipment.act(moved.select(acting))
                 setpoints = moved
-                if not late and not self._contradiction and self._joined(record):
+                if not late and not self._contradiction and self._joined(record.interval, record.pass_id):
                     self._followed = job.agents[~np.isin(job.agents, job.down)]
         finally:
             self._remember(record, setpoints)
@@ -238,12 +258,12 @@ class Store:
     def _dispatch(self, bids: Bids, record: Record, in_time: bool) -> Setpoints:
         schedule = Schedule(record.interval, record.hash, record.price)
         if record.status == "fresh":
-            joined = self._joined(record)
+            joined = self._joined(record.interval, record.pass_id)
             if joined is None:
                 bids = bids.select(np.isin(bids.agent, record.left_out))
             elif joined.retired:
                 bids = bids.select(~np.isin(bids.agent, joined.retired))
-            if joined and contradiction(record, joined.announce, self._limits):
+            if joined and self._contradiction_in(record, joined):
                 schedule = replace(schedule, price=self._last.price if self._last else None)
             elif joined and in_time:
                 assert record.price_lo is not None and record.price_hi is not None
@@ -253,13 +273,18 @@ class Store:
         return dispatch(bids, schedule, record.left_out, self._last, self._limits, self._expire_after)
 
     def _fault_in(self, record: Record) -> Contradiction | None:
-        joined = self._joined(record) if record.status == "fresh" else None
-        return contradiction(record, joined.announce, self._limits) if joined else None
+        joined = self._joined(record.interval, record.pass_id) if record.status == "fresh" else None
+        return self._contradiction_in(record, joined) if joined else None
 
-    def _joined(self, record: Record) -> NotedPass | None:
-        """The record's pass, if the journal holds it and the bids that went into it."""
-        noted = (noted for noted in self._passes(record.interval) if noted.announce.pass_id == record.pass_id)
-        return next(noted, None) if self._saved_bids(record.interval) else None
+    def _contradiction_in(self, record: Record, joined: NotedPass) -> Contradiction | None:
+        if fault := contradiction(record, joined.announce, self._limits):
+            return fault
+        return None if is_countersigned(record, self._membership) else "not_countersigned"
+
+    def _joined(self, interval: int, pass_id: int | None) -> NotedPass | None:
+        """That pass, if the journal holds it and the bids that went into it."""
+        noted = (noted for noted in self._passes(interval) if noted.announce.pass_id == pass_id)
+        return next(noted, None) if self._saved_bids(interval) else None
 
     def _limits_of(self, frozen: Frozen) -> Bids:
         """The sound bids. A device with no sound bid has no known limits, but is still told what to hold."""
@@ -292,7 +317,11 @@ class Store:
 
     def _passes(self, interval: int) -> list[NotedPass]:
         data = self._load("passes", interval)
-        return [] if data is None else msgspec.msgpack.decode(data, type=list[NotedPass])
+        try:
+            return [] if data is None else msgspec.msgpack.decode(data, type=list[NotedPass])
+        except msgspec.DecodeError:
+            self._set_aside("passes", interval, f"passes/{interval} is from another release")
+            return []
 
     def _newest_record(self, before: float = np.inf) -> tuple[Record, SignedRecord] | None:
         older = (interval for interval in reversed(self._journal.intervals("record")) if interval < before)

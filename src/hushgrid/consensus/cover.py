@@ -1,0 +1,25 @@
+"""How many counted edges hide a device. Both it and the leader work that out from the directory alone.
+
+It needs two. For a home, generators are no cover, since they may well be the operator's: it also needs two
+edges to homes, or fewer where the usual graph gives it too few to count on.
+"""
+
+import numpy as np
+
+from hushgrid.fleet.fleet import Fleet
+from hushgrid.market.units import Flags, Ints
+
+_EDGES = 2
+_HOME_EDGES_TO_COUNT_ON_ONE = 3
+_FEW_HOMES = 100
+
+
+def home_edges_needed(fleet: Fleet, generator: Flags, usual_home_edges: Ints) -> Ints:
+    """For some agents. None in a small fleet whose rules let a total hold one home alone."""
+    needed: Ints = np.minimum(_EDGES, usual_home_edges // _HOME_EDGES_TO_COUNT_ON_ONE) * ~generator
+    return needed * (fleet.fewest_homes > 1 or fleet.homes.sum() >= _FEW_HOMES)
+
+
+def covered(fleet: Fleet, edges: Ints, home_edges: Ints, needed: Ints) -> Flags:
+    """A fleet of one can't be hidden: its total is public."""
+    return ((edges >= _EDGES) & (home_edges >= needed)) | (int(fleet.host_sizes.sum()) == 1)
