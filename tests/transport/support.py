@@ -26,10 +26,15 @@ from tests.support import eventually, free_port
 
 HOST_0, HOST_1, HOST_2 = (Peer("host", number) for number in range(3))
 COORDINATOR = Peer("coordinator", 0)
+AUDITOR = Peer("auditor", 0)
 
 
 class BareCoordinatorConfig(NodeConfig, frozen=True, kw_only=True):
     role = "coordinator"
+
+
+class BareAuditorConfig(NodeConfig, frozen=True, kw_only=True):
+    role = "auditor"
 
 
 def free_addresses(count):
@@ -44,12 +49,13 @@ def small_fleet(hosts=3, agents=12):
 
 
 def provision_small(folder):
-    configs = [*(HostConfig(number=number) for number in range(3)), BareCoordinatorConfig(number=0)]
-    return provision(folder, small_fleet(), list(zip(free_addresses(4), configs, strict=True)))
+    configs = [HostConfig(number=number) for number in range(3)]
+    configs += [BareCoordinatorConfig(number=0), BareAuditorConfig(number=0)]
+    return provision(folder, small_fleet(), list(zip(free_addresses(5), configs, strict=True)))
 
 
 def config_of(made, peer, **changes):
-    kind = HostConfig if peer.role == "host" else BareCoordinatorConfig
+    kind = {"host": HostConfig, "coordinator": BareCoordinatorConfig, "auditor": BareAuditorConfig}[peer.role]
     config = msgspec.structs.replace(load_config(made.config_path(peer), kind), **changes)
     config.data_dir.mkdir(exist_ok=True)
     return config

@@ -9,6 +9,7 @@ from hushgrid.fleet.identity import Identity, read_certificate, read_key
 from hushgrid.fleet.names import Peer
 from hushgrid.transport.config import Limits
 from tests.transport.support import (
+    AUDITOR,
     COORDINATOR,
     HOST_0,
     HOST_1,
@@ -54,18 +55,27 @@ def test_a_send_reaches_the_socket_without_a_turn_of_the_loop(net):
     assert caller.makefile("rb").read(4 + len(HELLO)) == bytes(4) + HELLO
 
 
-def test_a_host_finds_its_coordinator_again_after_a_restart(net):
-    host = net.start(HOST_0)
-    host.links.send(COORDINATOR, b"lost")
+@pytest.mark.parametrize(("caller", "called"), [(HOST_0, COORDINATOR), (COORDINATOR, AUDITOR)])
+def test_a_two_way_link_comes_back_after_a_restart(net, caller, called):
+    dialling = net.start(caller)
+    dialling.links.send(called, b"lost")
     for events in (1, 3):
-        coordinator = net.start(COORDINATOR)
-        net.until(lambda: len(host.events) == events)  # noqa: B023
-        host.links.send(COORDINATOR, b"up")
-        coordinator.links.send(HOST_0, b"down")
-        net.until(lambda: host.frames and coordinator.frames)  # noqa: B023
-        assert (host.frames.pop(), coordinator.frames) == ((COORDINATOR, b"down"), [(HOST_0, b"up")])
-        coordinator.close()
-    assert host.events == [("up", COORDINATOR), ("down", COORDINATOR), ("up", COORDINATOR)]
+        answering = net.start(called)
+        net.until(lambda: len(dialling.events) == events)  # noqa: B023
+        dialling.links.send(called, b"up")
+        answering.links.send(caller, b"down")
+        net.until(lambda: dialling.frames and answering.frames)  # noqa: B023
+        assert (dialling.frames.pop(), answering.frames) == ((called, b"down"), [(caller, b"up")])
+        answering.close()
+    assert dialling.events == [("up", called), ("down", called), ("up", called)]
+
+
+@pytest.mark.parametrize(("caller", "called"), [(HOST_0, AUDITOR), (AUDITOR, HOST_0), (AUDITOR, COORDINATOR)])
+def test_an_auditor_only_ever_answers_a_coordinator(net, caller, called):
+    end = net.start(called)
+    net.call_as(end, caller)
+    net.until(lambda: end.dropped["wrong_peer"])
+    assert not end.events
 
 
 def test_frames_queued_for_a_failed_dial_are_dropped(net):

@@ -7,7 +7,14 @@ import numpy as np
 import pytest
 
 from hushgrid.fleet.authority import Authority
-from hushgrid.fleet.directory import Directory, RecordKey, decode_directory, encode_directory, sign_directory
+from hushgrid.fleet.directory import (
+    FORMAT,
+    Directory,
+    RecordKey,
+    decode_directory,
+    encode_directory,
+    sign_directory,
+)
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.system.errors import BadInput, Rejected
 from hushgrid.transport.membership import FileMembership
@@ -88,11 +95,12 @@ def test_a_directory_adopted_on_a_full_disk_is_saved_later(made, monkeypatch):
 
     config = config_of(made, HOST_0)
     membership = FileMembership(config)
+    before = set(config.data_dir.iterdir())
     with monkeypatch.context() as patch:
         patch.setattr(os, "fsync", full)
         membership.adopt(newer(made))
         membership.refresh()
-    assert membership.fleet.version == 2 and not list(config.data_dir.iterdir())
+    assert membership.fleet.version == 2 and set(config.data_dir.iterdir()) == before
     membership.refresh()
     assert FileMembership(config).fleet.version == 2
 
@@ -127,7 +135,7 @@ def test_records_verify_under_old_keys_and_only_for_their_signer(made):
 
 def test_a_directory_from_a_later_release_is_not_taken_for_a_forgery(made, monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setattr("hushgrid.fleet.directory.FORMAT", 3)
+        patch.setattr("hushgrid.fleet.directory.FORMAT", FORMAT + 1)
         signed = newer(made)
     with pytest.raises(Rejected, match="newer_directory"):
         FileMembership(config_of(made, HOST_0)).adopt(signed)

@@ -18,7 +18,7 @@ import msgspec
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
-from hushgrid.fleet.directory import FORMAT, NO_INTERVAL
+from hushgrid.fleet.directory import NO_INTERVAL
 from hushgrid.fleet.identity import CERTIFICATE_FILE, read_issued
 from hushgrid.fleet.key_files import write_keys
 from hushgrid.fleet.names import Peer, peer_name
@@ -144,7 +144,7 @@ def opened(folder: Path) -> Iterator[Deployment]:
         raise BadInput(f"{folder}: it holds no enrolment authority; create one with `hushgrid init`")
     with _writing(folder), locked(authority):
         register = Register.load(authority)
-        if register.directory.format < FORMAT:
+        if register.directory.format == 1:
             paths = (folder / _NODES_FOLDER).glob(f"*/{CERTIFICATE_FILE}")
             register.upgrade(read_issued(path, register.authority.certificate) for path in paths)
         yield Deployment(folder, register, load_table(authority / _SETTINGS_FILE, Settings))

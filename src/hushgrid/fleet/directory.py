@@ -9,24 +9,29 @@ A new format only ever adds fields at the end of the body, so every release can 
 
 import math
 import zlib
-from dataclasses import dataclass
-from typing import Annotated, NamedTuple
+from dataclasses import dataclass, field
+from typing import Annotated, NamedTuple, Self
 
 import msgspec
 import numpy as np
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
+from hushgrid.fleet.exchange import KEY_BYTES, NO_KEY, ExchangeKey
 from hushgrid.fleet.fleet import Fleet
-from hushgrid.fleet.names import Peer
+from hushgrid.fleet.names import Peer, Role
 from hushgrid.market.units import MAX_PRICE, Flags, Floats, Index
 from hushgrid.system.addresses import parse_address
 
-FORMAT = 2
-"""Format 1 had no ratings, no least share of homes, and no last interval for a key."""
+FORMAT = 3
+"""Format 2 had no auditor and no exchange keys.
+
+Format 1 also had no ratings, no least share of homes, and no last interval for a key.
+"""
 NO_INTERVAL = -1
 """The last interval of a key that may sign none."""
 Count = Annotated[int, msgspec.Meta(ge=0, lt=2**31)]
+_PublicKey = Annotated[bytes, msgspec.Meta(min_length=KEY_BYTES, max_length=KEY_BYTES)]
 
 END_OF_TIME = 1 << 63
 """An interval that never comes. Only a key that has not been revoked may sign it."""
@@ -45,14 +50,31 @@ class NewerDirectory(BadDirectory):
 
 
 class RecordKey(NamedTuple):
-    """A coordinator's public key, and the intervals whose records it may sign."""
+    """A coordinator's or the auditor's public key, and the intervals whose records it may sign."""
 
-    public: bytes
+    public: _PublicKey
     last_interval: int | None = None
     """None until it is revoked. A current key may sign any interval: leaders sign old records again."""
 
     def covers(self, interval: int) -> bool:
         return self.last_interval is None or interval <= self.last_interval
+
+
+class AuditorListing(NamedTuple):
+    """Its replicas share these keys. Each also has a certificate of its own, for its links."""
+
+    replicas: tuple[str, ...] = ()
+    """Addresses by number."""
+    record_keys: tuple[RecordKey, ...] = ()
+    """Every key that it has had for countersigning, oldest first."""
+    exchange_key: _PublicKey = NO_KEY
+    """That of its newest key."""
+
+    def with_key(self, key: Ed25519PrivateKey) -> Self:
+        record_key = RecordKey(key.public_key().public_bytes_raw())
+        return self._replace(
+            record_keys=(*self.record_keys, record_key), exchange_key=ExchangeKey(key).public
+        )
 
 
 @dataclass(frozen=True, eq=False)
@@ -65,6 +87,9 @@ class Directory:
     """By coordinator: every key that it has had, oldest first, so that old records still verify."""
     revoked: frozenset[int] = frozenset()
     """Serial numbers of certificates."""
+    auditor: AuditorListing = field(default_factory=AuditorListing)
+    exchange_keys: bytes = b""
+    """The hosts', end to end by number. Hosts beyond its end have none."""
     format: int = FORMAT
     """The one that it was read in. It is always written in the newest."""
 
@@ -72,13 +97,25 @@ class Directory:
         _check_fleet(self.fleet)
         if len(self.hosts) != self.fleet.hosts or len(self.record_keys) != len(self.coordinators):
             raise ValueError("every host and every coordinator needs one address")
-        for address in self.hosts + self.coordinators:
+        if len(self.exchange_keys) % KEY_BYTES:
+            raise ValueError(f"an exchange key has {KEY_BYTES} bytes")
+        for address in self.every_address:
             parse_address(address)
+
+    @property
+    def every_address(self) -> tuple[str, ...]:
+        return self.hosts + self.coordinators + self.auditor.replicas
+
+    def addresses(self, role: Role) -> tuple[str, ...]:
+        return {"host": self.hosts, "coordinator": self.coordinators, "auditor": self.auditor.replicas}[role]
 
     def address(self, peer: Peer) -> str | None:
         """None for a node that is not enrolled."""
-        addresses = self.hosts if peer.role == "host" else self.coordinators
+        addresses = self.addresses(peer.role)
         return addresses[peer.number] if 0 <= peer.number < len(addresses) else None
+
+    def exchange_key(self, host: int) -> bytes:
+        return self.exchange_keys[KEY_BYTES * host : KEY_BYTES * (host + 1)] or NO_KEY
 
 
 class _Body(msgspec.Struct, array_like=True):
@@ -96,12 +133,14 @@ class _Body(msgspec.Struct, array_like=True):
     links: bytes
     hosts: tuple[str, ...]
     coordinators: tuple[str, ...]
-    record_keys: tuple[tuple[Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)], ...], ...]
+    record_keys: tuple[tuple[_PublicKey, ...], ...]
     revoked: list[int]
     format: int = 1
     last_intervals: tuple[tuple[int | None, ...], ...] = ()
     min_share: float = 0.0
     rating_kw: bytes | None = None
+    auditor: AuditorListing = AuditorListing()
+    exchange_keys: bytes = b""
 
 
 def sign_directory(directory: Directory, authority: Ed25519PrivateKey) -> bytes:
@@ -141,6 +180,8 @@ def encode_directory(directory: Directory) -> bytes:
         last_intervals=tuple(tuple(key.last_interval for key in keys) for keys in directory.record_keys),
         min_share=float(fleet.min_share),
         rating_kw=None if fleet.rating_kw is None else _pack_floats(fleet.rating_kw),
+        auditor=directory.auditor,
+        exchange_keys=directory.exchange_keys,
     )
     return msgspec.msgpack.encode(body)
 
@@ -167,8 +208,16 @@ def decode_directory(data: bytes) -> Directory:
             min_share=body.min_share,
             rating_kw=None if body.rating_kw is None else _unpack_floats(body.rating_kw, body.agents),
         )
-        keys = _record_keys(body)
-        return Directory(fleet, body.hosts, body.coordinators, keys, frozenset(body.revoked), body.format)
+        return Directory(
+            fleet=fleet,
+            hosts=body.hosts,
+            coordinators=body.coordinators,
+            record_keys=_record_keys(body),
+            revoked=frozenset(body.revoked),
+            auditor=body.auditor,
+            exchange_keys=body.exchange_keys,
+            format=body.format,
+        )
     except (msgspec.DecodeError, ValueError, RecursionError, zlib.error) as error:
         raise BadDirectory(str(error)) from error
 

@@ -14,12 +14,14 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 from cryptography.hazmat.primitives.serialization import Encoding, load_pem_private_key
 
 from hushgrid.fleet.authority import certificate_pem, key_pem
+from hushgrid.fleet.exchange import ExchangeKey
 from hushgrid.fleet.names import Peer, parse_peer, peer_name
 from hushgrid.system.errors import BadInput
 
 KEY_FILE = "node.key"
 CERTIFICATE_FILE = "node.crt"
 AUTHORITY_FILE = "authority.crt"
+AUDITOR_KEY_FILE = "auditor.key"
 
 
 class Credential(NamedTuple):
@@ -41,6 +43,7 @@ class Identity:
         if holder != peer_name(peer):
             raise BadInput(f"{certificate_file}: it is {holder}'s, but the config is {peer_name(peer)}'s")
         self.key = read_key_of(certificate, key_file)
+        self.exchange_key = ExchangeKey(self.key)
         self.authority = public_key(authority)
         self._issuer = authority
         self.certificate = certificate.public_bytes(Encoding.DER)

@@ -32,7 +32,7 @@ class Node(Protocol):
         """An authenticated, well-formed message. Raises `Rejected` if it makes no sense."""
 
     def connected(self, peer: Peer) -> None:
-        """A link between a host and a coordinator came up. Links between hosts are not reported."""
+        """A coordinator's link with a host or an auditor came up. Links between hosts are not reported."""
 
     def disconnected(self, peer: Peer) -> None: ...
 

@@ -1,8 +1,11 @@
 """All of one node's links: whom to dial, whom to let in, and when to try again.
 
-Only hosts dial. A host keeps one two-way link to each coordinator. It dials another host when it first
-has something to send there, and that link carries frames one way. There is at most one link each way for
-a peer: a new one replaces the old, which may be the remains of a machine that lost power.
+    host -> host            dialled when there is first something to send; frames go one way
+    host -> coordinator     to each, and kept up; frames go both ways
+    coordinator -> auditor  likewise, to each replica
+
+Nobody else is let in. There is at most one link each way for a peer: a new one replaces the old, which may
+be the remains of a machine that lost power.
 """
 
 import asyncio
@@ -13,7 +16,7 @@ from collections.abc import Iterable
 from typing import Protocol
 
 from hushgrid.fleet.identity import Credential
-from hushgrid.fleet.names import Peer, peer_name
+from hushgrid.fleet.names import Peer, Role, peer_name
 from hushgrid.system import tcp
 from hushgrid.system.errors import Rejected
 from hushgrid.transport.acceptor import Acceptor
@@ -21,8 +24,11 @@ from hushgrid.transport.config import NodeConfig
 from hushgrid.transport.link import BULK_CHUNK_BYTES, Link
 from hushgrid.transport.membership import FileMembership
 
+_KEEPS_LINKS_TO: dict[Role, Role] = {"host": "coordinator", "coordinator": "auditor"}
+_ANSWERS: dict[Role, Role] = {"host": "host", "coordinator": "host", "auditor": "coordinator"}
+
 _FIRST_RETRY_S = 0.05
-_LONGEST_RETRY_S = {"coordinator": 0.75, "host": 2.0}
+_LONGEST_RETRY_S = {"auditor": 0.75, "coordinator": 0.75, "host": 2.0}
 _COORDINATOR_RETRY_S_A_HOST = 5e-4  # so that a whole fleet dials only a few thousand times a second
 _REVIEW_EVERY_S = 10.0
 
@@ -74,10 +80,10 @@ class Links:
         self._review()
 
     def send(self, peer: Peer, frame: bytes) -> None:
-        if self._config.role == "coordinator":
-            link = self._answered.get(peer)
+        if peer.role == self._config.role == "host":
+            link = self._dial(peer)
         else:
-            link = self._dial(peer) if peer.role == "host" else self._dialled.get(peer)
+            link = self._dialled.get(peer) or self._answered.get(peer)
         if link is None or not (link.up or peer.role == "host"):
             return
         limit_bytes = link.deframer.limit_bytes or self.frame_limit_bytes(peer)
@@ -127,7 +133,7 @@ class Links:
         peer = credential.peer
         if link.dialled is not None and peer != link.dialled:
             raise Rejected("wrong_peer")
-        if link.dialled is None and (peer.role != "host" or peer == self._config.peer):
+        if link.dialled is None and (peer.role != _ANSWERS[self._config.role] or peer == self._config.peer):
             raise Rejected("wrong_peer")
         if (reason := self._objection(credential)) is not None:
             raise Rejected(reason)
@@ -193,9 +199,9 @@ class Links:
                 link.close(reason)
             elif changed:
                 link.deframer.limit_bytes = self.frame_limit_bytes(link.peer)
-        if self._config.role == "host":
-            for number in range(len(self._reviewed.coordinators)):
-                self._dial(Peer("coordinator", number))
+        if role := _KEEPS_LINKS_TO.get(self._config.role):
+            for number in range(len(self._reviewed.addresses(role))):
+                self._dial(Peer(role, number))
 
     def _dial(self, peer: Peer) -> Link | None:
         """The link to `peer`, new if there is none. None if the peer is not enrolled, or is cut off."""
@@ -223,7 +229,7 @@ class Links:
         link.start(connection)
 
     def _retry_later(self, peer: Peer) -> None:
-        if not self._closing and (peer.role == "coordinator" or peer in self._prepared):
+        if not self._closing and (peer.role != "host" or peer in self._prepared):
             wait_s = self._retry_s.get(peer, _FIRST_RETRY_S)
             longest_s = _LONGEST_RETRY_S[peer.role]
             if peer.role == "coordinator":

@@ -203,7 +203,7 @@ class Runtime:
         self._wake()
 
     def _log_link(self, event: str, peer: Peer) -> None:
-        level = logging.INFO if peer.role == "coordinator" else logging.DEBUG  # hosts come in thousands
+        level = logging.DEBUG if peer.role == "host" else logging.INFO  # hosts come in thousands
         log.log(level, event, extra={"fields": {"peer": peer_name(peer)}})
 
     def _wake(self) -> None:

@@ -2,6 +2,7 @@
 
     FOLDER/directory.signed          shared by every node, and watched by them
     FOLDER/host-3/node.toml          with node.key, node.crt and authority.crt beside it
+    FOLDER/auditor-0/node.toml       likewise, and with auditor.key
 
 The authority's key is never written. Nothing is synced: a deployment that must last uses `hushgrid init`.
 """
@@ -15,9 +16,10 @@ import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from hushgrid.fleet.authority import Authority
-from hushgrid.fleet.directory import Directory, RecordKey, sign_directory
+from hushgrid.fleet.directory import AuditorListing, Directory, RecordKey, sign_directory
+from hushgrid.fleet.exchange import ExchangeKey
 from hushgrid.fleet.fleet import Fleet
-from hushgrid.fleet.key_files import write_keys
+from hushgrid.fleet.key_files import write_auditor_key, write_keys
 from hushgrid.fleet.names import Peer, peer_name
 from hushgrid.system.files import replace_file
 from hushgrid.transport.config import CONFIG_FILE, DIRECTORY_FILE, NodeConfig, write_config
@@ -44,13 +46,15 @@ class Provisioned:
 
 
 def provision(folder: Path, fleet: Fleet, nodes: Sequence[tuple[str, NodeConfig]]) -> Provisioned:
-    """`nodes` holds the advertised address and the config of every host and every coordinator.
+    """`nodes` holds the advertised address and the config of every host, coordinator and auditor.
 
     Each config's `keys` and `directory` are filled in. A relative path in it is relative to its own folder.
     """
     authority = Authority.create()
-    addresses: dict[str, list[str]] = {"host": [], "coordinator": []}
+    auditor_key = Ed25519PrivateKey.generate()
+    addresses: dict[str, list[str]] = {"host": [], "coordinator": [], "auditor": []}
     record_keys = []
+    exchange_keys = []
     for address, config in sorted(nodes, key=lambda node: node[1].peer):
         if config.number != len(addresses[config.role]):
             raise ValueError(f"{config.role}s must be numbered from 0 with no gaps")
@@ -59,10 +63,20 @@ def provision(folder: Path, fleet: Fleet, nodes: Sequence[tuple[str, NodeConfig]
         write_keys(home, authority, authority.issue(config.peer, key.public_key()), key, durable=False)
         placed = msgspec.structs.replace(config, keys=Path(), directory=Path("..", DIRECTORY_FILE))
         write_config(home / CONFIG_FILE, placed, durable=False)
-        if config.role == "coordinator":
-            record_keys.append((RecordKey(key.public_key().public_bytes_raw()),))
+        match config.role:
+            case "host":
+                exchange_keys.append(ExchangeKey(key).public)
+            case "coordinator":
+                record_keys.append((RecordKey(key.public_key().public_bytes_raw()),))
+            case "auditor":
+                write_auditor_key(home, auditor_key, durable=False)
     directory = Directory(
-        fleet, tuple(addresses["host"]), tuple(addresses["coordinator"]), tuple(record_keys)
+        fleet=fleet,
+        hosts=tuple(addresses["host"]),
+        coordinators=tuple(addresses["coordinator"]),
+        record_keys=tuple(record_keys),
+        auditor=AuditorListing(tuple(addresses["auditor"])).with_key(auditor_key),
+        exchange_keys=b"".join(exchange_keys),
     )
     provisioned = Provisioned(folder, authority, directory)
     provisioned.publish(directory)

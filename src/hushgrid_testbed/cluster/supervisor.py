@@ -33,7 +33,7 @@ _LOG_TAIL_BYTES = 2000
 
 @dataclass
 class Program:
-    role: Literal["host", "coordinator", "ledger"]
+    role: Literal["host", "coordinator", "auditor", "ledger"]
     index: int
     argv: list[str]
     agents: list[int] = field(default_factory=list)

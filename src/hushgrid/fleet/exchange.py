@@ -1,0 +1,33 @@
+"""Exchange keys: X25519 keys, with which two parties agree on a secret without ever talking to each other.
+
+Each is derived from an Ed25519 key that its holder has anyway, so there is no other file to copy or to lose.
+The directory lists the public halves.
+"""
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
+from cryptography.hazmat.primitives.hashes import SHA256
+from cryptography.hazmat.primitives.kdf.hkdf import HKDF
+
+KEY_BYTES = 32
+NO_KEY = bytes(KEY_BYTES)
+"""Stands for the public half where there is none. Nobody can agree on a secret with it."""
+
+
+class ExchangeKey:
+    def __init__(self, source: Ed25519PrivateKey) -> None:
+        seed = _derive(source.private_bytes_raw(), b"hushgrid exchange key 1")
+        self._private = X25519PrivateKey.from_private_bytes(seed)
+        self.public = self._private.public_key().public_bytes_raw()
+
+    def seal_key(self, other: bytes, host: int) -> bytes | None:
+        """What a host and the auditor share, worked out at either end. None if `other` is no usable key."""
+        try:
+            secret = self._private.exchange(X25519PublicKey.from_public_bytes(other))
+        except ValueError:
+            return None
+        return _derive(secret, b"hushgrid seal key 1 host-%d" % host)
+
+
+def _derive(secret: bytes, purpose: bytes) -> bytes:
+    return HKDF(SHA256(), KEY_BYTES, salt=None, info=purpose).derive(secret)

@@ -1,0 +1,70 @@
+import dataclasses
+
+import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from hushgrid.fleet.exchange import NO_KEY
+from hushgrid.fleet.key_files import write_auditor_key
+from hushgrid.system.errors import BadInput
+from hushgrid.transport.auditor_keys import FileAuditorKeys
+from hushgrid.transport.membership import FileMembership
+from tests.transport.support import (
+    AUDITOR,
+    COORDINATOR,
+    HOST_0,
+    HOST_1,
+    config_of,
+    next_version,
+    provision_small,
+)
+
+
+@pytest.fixture
+def made(tmp_path):
+    return provision_small(tmp_path)
+
+
+def auditor_keys(made):
+    config = config_of(made, AUDITOR)
+    return FileAuditorKeys(config, FileMembership(config))
+
+
+def test_each_host_shares_a_key_of_its_own_with_the_auditor(made):
+    first, second = (FileMembership(config_of(made, host)).seal_key for host in (HOST_0, HOST_1))
+    keys = auditor_keys(made)
+    assert first == keys.seal_key(0) != keys.seal_key(1) == second
+
+
+def test_a_countersignature_is_the_auditors_alone(made):
+    host, coordinator = (FileMembership(config_of(made, peer)) for peer in (HOST_0, COORDINATOR))
+    signature = auditor_keys(made).countersign(b"record")
+    assert host.verify_auditor(7, b"record", signature)
+    assert not host.verify_auditor(7, b"another", signature)
+    assert not host.verify_auditor(7, b"record", coordinator.sign(b"record"))
+    assert not host.verify(0, 7, b"record", signature)
+
+
+@pytest.mark.parametrize("listed", [b"", NO_KEY, b"\1" + NO_KEY[1:]], ids=["none", "revoked", "low order"])
+def test_a_host_with_no_usable_key_gets_seals_that_only_the_auditor_knows(made, tmp_path, listed):
+    other = provision_small(tmp_path / "another-grid")
+    for deployment in (made, other):
+        deployment.publish(dataclasses.replace(deployment.directory, exchange_keys=listed))
+    assert FileMembership(config_of(made, HOST_0)).seal_key is None
+    assert auditor_keys(made).seal_key(0) == auditor_keys(made).seal_key(0) != auditor_keys(other).seal_key(0)
+
+
+def test_a_key_that_the_directory_does_not_list_is_named_at_start(made):
+    write_auditor_key(config_of(made, AUDITOR).keys, Ed25519PrivateKey.generate())
+    with pytest.raises(BadInput, match=r"auditor\.key: it is not the auditor's key"):
+        auditor_keys(made)
+
+
+def test_a_replica_that_lacks_a_newly_listed_key_gives_no_seals(made):
+    config = config_of(made, AUDITOR)
+    membership = FileMembership(config)
+    keys = FileAuditorKeys(config, membership)
+    listing = made.directory.auditor.with_key(Ed25519PrivateKey.generate())
+    made.publish(next_version(made.directory, auditor=listing))
+    membership.refresh()
+    with pytest.raises(BadInput, match=r"copy the newest auditor\.key"):
+        keys.seal_key(0)
