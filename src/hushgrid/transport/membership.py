@@ -58,6 +58,10 @@ class FileMembership:
         return self.directory.fleet
 
     @property
+    def auditors(self) -> int:
+        return len(self.directory.auditor.replicas)
+
+    @property
     def key_problem(self) -> str | None:
         copy_keys = f"copy the newest {KEY_FILE} and {CERTIFICATE_FILE} to {self._config.keys}"
         if self.identity.credential.serial in self.directory.revoked:

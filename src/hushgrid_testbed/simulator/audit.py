@@ -1,13 +1,19 @@
 """Holds a simulated run against the promises: the usual judge, and what only an outside witness can see."""
 
+from collections import defaultdict
 from collections.abc import Iterator
 
 import msgspec
 import numpy as np
 
+from hushgrid.protocol.auditor.log import Countersigned, Entry, Opened, SetFixed
+from hushgrid.protocol.auditor.rules import MAX_OPENINGS
+from hushgrid.protocol.record import parse_record, unpack_flags
 from hushgrid_testbed.check.evidence import Acts, Fault, Terms
 from hushgrid_testbed.check.judge import judge
 from hushgrid_testbed.simulator.cluster import Cluster
+
+_FEWEST_TO_BENCH = 5000
 
 
 def audit(cluster: Cluster) -> list[str]:
@@ -30,7 +36,12 @@ def audit(cluster: Cluster) -> list[str]:
         faults=[msgspec.convert(line, Fault) for line in cluster.notes],
     )
     wrong = [f"interval {interval}: a device's own price is wrong" for interval in verdict.wrong_own_price]
-    witnessed = [*_ledger_history(cluster), *_device_history(cluster), *_false_alarms(cluster)]
+    witnessed = [
+        *_ledger_history(cluster),
+        *_device_history(cluster),
+        *_false_alarms(cluster),
+        *_audit_history(cluster),
+    ]
     return [*map(str, verdict.findings), *wrong, *witnessed]
 
 
@@ -38,6 +49,28 @@ def _false_alarms(cluster: Cluster) -> Iterator[str]:
     for record in cluster.ledger.records:
         if differing := sum(int(prices.differs.sum()) for prices in cluster.own_prices(record.interval)):
             yield f"interval {record.interval}: {differing} devices raised the alarm"
+
+
+def _audit_history(cluster: Cluster) -> Iterator[str]:
+    """All that the auditor ever allowed, even if it has lost its log since."""
+    fleet = cluster.setup.fleet
+    by_interval: defaultdict[int, list[Entry]] = defaultdict(list)
+    for entry in cluster.audit_log.confirmed:
+        by_interval[entry.interval].append(entry)
+    for interval, entries in by_interval.items():
+        sets = [
+            unpack_flags(each.participants, fleet.agents) for each in entries if isinstance(each, SetFixed)
+        ]
+        if fleet.agents < _FEWEST_TO_BENCH and len({(each & fleet.homes).tobytes() for each in sets}) > 1:
+            yield f"interval {interval}: two sets of homes were opened"
+        if sum(isinstance(each, Opened) for each in entries) > MAX_OPENINGS:
+            yield f"interval {interval}: too many columns were opened"
+        signed = [parse_record(each.record) for each in entries if isinstance(each, Countersigned)]
+        fresh = [
+            each for each in cluster.ledger.confirmed if (each.interval, each.status) == (interval, "fresh")
+        ]
+        if len({record.countersigned_part for record in signed + fresh}) > len(signed[:1]):
+            yield f"interval {interval}: there is a fresh record besides the one countersigned"
 
 
 def _ledger_history(cluster: Cluster) -> Iterator[str]:

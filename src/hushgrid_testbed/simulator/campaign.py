@@ -18,6 +18,7 @@ from hushgrid.consensus.certificate import TREE_CANARIES, Columns, Totals, certi
 from hushgrid.consensus.open_rounds import USUAL_FANOUT
 from hushgrid.fleet.names import Peer
 from hushgrid.market.timetable import Timetable
+from hushgrid.protocol.auditor.log import Entry
 from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid_testbed.faults.damage import damaged
 from hushgrid_testbed.faults.injection import Faults
@@ -33,6 +34,7 @@ _LONGEST_S = 14.0
 _OUTAGE_S = 70.0  # several periods, and deadlines
 _HOSTS_TO_OUTVOTE_ONE = 4
 _AFTERMATH_S = 10.0  # for dead links to be noticed
+_FOR_WANT_OF_A_NODE = ("deadline", "no_auditor", "auditor_refused")
 _RARE_MOMENTS = (
     "appending",
     "acting",
@@ -42,6 +44,9 @@ _RARE_MOMENTS = (
     "RecoveryRequest",
     "RecoveryReply",
     "RollCall",
+    "logging",
+    "Opening",
+    "Countersignature",
 )
 
 
@@ -85,6 +90,7 @@ def draw_setup(seed: int, plain: bool = False, fanouts: Sequence[int] = _FANOUTS
         faults,
         _tuning(draw.choice(fanouts)),
         coordinators=draw.choice([1, 3]),
+        auditors=draw.choice([1, 3]),
     )
 
 
@@ -127,7 +133,7 @@ class Nemesis:
             self._left -= 1
             seconds = self._draw.choice([0.3, 1.5, 4.0, _LONGEST_S])
             strike = self._draw.choice(self._strikes(peer))
-            if self._more.random() < self._more_often:
+            if peer.role != "auditor" and self._more.random() < self._more_often:
                 strike = self._damage_disk if peer.role == "host" else self._lose_quorum
                 if "appending" in name or "Commit" in name:
                     strike, seconds = (
@@ -153,6 +159,8 @@ class Nemesis:
         ]
         if peer.role == "host":
             return [*either, self._wipe, self._roll_back, self._fill_disk, self._cut_one_way]
+        if peer.role == "auditor":
+            return [*either, self._wipe_log, self._roll_back_log, self._lose_log_quorum]
         return [
             *either,
             self._pause,
@@ -184,11 +192,11 @@ class Nemesis:
         self._cluster.kill(peer, seconds, power_loss=True)
 
     def _blackout(self, _: Peer, seconds: float) -> None:
-        for peer in self._cluster.hosts + self._cluster.coordinators:
+        for peer in self._cluster.nodes:
             self._power_loss(peer, seconds * self._draw.uniform(0.8, 1))
 
     def _partition(self, peer: Peer, seconds: float) -> None:
-        everyone = self._cluster.hosts + self._cluster.coordinators
+        everyone = self._cluster.nodes
         side = [other for other in everyone if other == peer or self._draw.random() < 0.25]
         paths = [(near, far) for near in side for far in [*everyone, LEDGER] if far not in side]
         self._excuse(self._cluster.hosts, "partitioned", seconds)
@@ -234,6 +242,25 @@ class Nemesis:
     def _lose_quorum(self, _: Peer, seconds: float) -> None:
         self._excuse([], "no_quorum", seconds)
         self._cluster.ledger.down_until = self._cluster.network.now + seconds
+
+    def _lose_log_quorum(self, _: Peer, seconds: float) -> None:
+        self._excuse([], "no_quorum", seconds)
+        self._cluster.audit_log.down_until = EPOCH + self._cluster.network.now + seconds
+
+    def _wipe_log(self, peer: Peer, seconds: float) -> None:
+        self._replace_log([], seconds)
+        self._cluster.audit_log.created_at = EPOCH + self._cluster.network.now + seconds
+
+    def _roll_back_log(self, peer: Peer, seconds: float) -> None:
+        """To a backup from before this interval."""
+        kept = self._draw.randint(0, self._cluster.interval)
+        self._replace_log([each for each in self._cluster.audit_log.entries if each.interval < kept], seconds)
+
+    def _replace_log(self, entries: list[Entry], seconds: float) -> None:
+        self._excuse([], "log_lost", seconds)
+        self._cluster.audit_log.entries = entries
+        for auditor in self._cluster.auditors:
+            self._cluster.kill(auditor, seconds)
 
     def _expire_lease(self, _: Peer, seconds: float) -> None:
         self._cluster.ledger.lease = None, self._cluster.network.now + seconds
@@ -285,7 +312,7 @@ def play(
         findings.append("an interval used up its passes without a certificate")
     for record in cluster.ledger.records:
         in_peace = not nemesis.struck or record.gate_closed_at - EPOCH > nemesis.quiet_from
-        if in_peace and record.reason == "deadline" and not cluster.setup.faults.slow_hosts:
-            findings.append(f"interval {record.interval}: missed its deadline after the faults had stopped")
+        if in_peace and record.reason in _FOR_WANT_OF_A_NODE and not cluster.setup.faults.slow_hosts:
+            findings.append(f"interval {record.interval}: {record.reason} after the faults had stopped")
     told = [f"0.000 s: {liar[1]} host {liar[0].number} all through the run"] if liar else []
     return cluster, told + nemesis.struck, findings

@@ -71,6 +71,7 @@ class Cluster:
         self.hosts = [Peer("host", number) for number in np.flatnonzero(setup.fleet.host_sizes).tolist()]
         self.coordinators = [Peer("coordinator", number) for number in range(setup.coordinators)]
         self.auditors = [Peer("auditor", number) for number in range(setup.auditors)]
+        self.nodes = self.auditors + self.coordinators + self.hosts
         self.audit_log = SharedAuditLog(lambda: EPOCH + self.network.now, EPOCH)
         self.disks = {peer: Disk() for peer in self.hosts}
         self.clock_offsets_s: Counter[Peer] = Counter()
@@ -78,7 +79,7 @@ class Cluster:
         self.notes: list[dict[str, object]] = []
         self.traffic: list[dict[str, object]] = []
         self.on_moment: Callable[[Peer, str], None] = lambda peer, name: None
-        for peer in self.auditors + self.coordinators + self.hosts:
+        for peer in self.nodes:
             self._start(peer)
 
     @property
