@@ -19,12 +19,12 @@ BAD = Peer("host", 9)
 INTERVALS = 3
 
 
-def play(wrap, playing: list):
+def play(wrap, playing: list, left_out=frozenset({BAD.number})):
     market = steady(20, INTERVALS)
     timetable = Timetable(30.0, EPOCH + 1, 25.0, INTERVALS)
     playing.append(cluster := cluster_for(market, hosts=len(market.roles), timetable=timetable, wrap=wrap))
     cluster.run(limit_s=90)
-    assert outcomes(cluster) == [("fresh", {BAD.number})] * INTERVALS
+    assert outcomes(cluster) == [("fresh", left_out)] * INTERVALS
     return cluster
 
 
@@ -50,7 +50,8 @@ def test_a_home_that_sends_heartbeats_and_never_answers(withheld):
             if len(heartbeats) == 1 or heartbeats[-2].pass_id != message.pass_id:
                 beat(world, message.pass_id)
 
-    cluster = play(sending_through(BAD, send), playing)
+    # Once it has sent its masked input it is recovered from that, and the interval needs no other pass.
+    cluster = play(sending_through(BAD, send), playing, {BAD.number} if withheld is m.Present else set())
     assert named(cluster) == {BAD.number: "overdue"}
     assert max(clearing_s(cluster)[1:]) < 1
 

@@ -4,8 +4,8 @@ from dataclasses import replace
 
 import pytest
 
+from hushgrid.market.crossing import Crossing
 from hushgrid.market.dispatch import row_setpoints_kw
-from hushgrid.market.ladder import Search
 from hushgrid.market.timetable import Timetable
 from hushgrid_testbed.simulator.machines import EPOCH
 from tests.findings.simulated import health, once_at, play_until, steady
@@ -13,13 +13,13 @@ from tests.protocol.simulated.support import cluster_for
 
 
 def test_a_dispatch_that_is_out_of_balance_shows_in_the_ledger(monkeypatch):
-    totalled = Search.totalled
+    finding = Crossing.finding
 
     def with_a_wrong_fill(*arguments):
-        found = totalled(*arguments)
+        found = finding(*arguments)
         return found and replace(found, fill=float(found.fill < 0.5))
 
-    monkeypatch.setattr(Search, "totalled", with_a_wrong_fill)
+    monkeypatch.setattr(Crossing, "finding", with_a_wrong_fill)
     cluster = cluster_for(steady(40, 1))
     cluster.run()
     (record,) = cluster.ledger.records

@@ -3,7 +3,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from hushgrid.fleet.graph import LAYERS, draw_edges
+from hushgrid.fleet.graph import BACKUPS, LAYERS, draw_edges
 from hushgrid.fleet.wiring import Graph, Wiring
 from hushgrid_testbed.simulator.cluster import make_fleet
 
@@ -50,11 +50,27 @@ def test_backup_neighbours_replace_only_the_absent():
     assert standing_in.src.min() == standing_in.dst.min() == 90
 
 
-@pytest.mark.parametrize("sizes", [[30] * 3, [1, 12, 2, 2, 16], [6, 6], [9, 3]])
+@pytest.mark.parametrize("sizes", [[30] * 3, [30] * (BACKUPS + 1), [6, 6], [9, 3]])
 def test_backup_neighbours_join_up_whichever_host_is_left(sizes):
     for left in range(len(sizes)):
         edges = draw_edges(fleet_of(sizes), [host for host in range(len(sizes)) if host != left])
         assert len(edges.src) == LAYERS * sizes[left] * (sizes[left] > 1)
+
+
+def test_among_very_uneven_hosts_the_one_left_has_most_of_its_edges():
+    sizes = [1, 12, 2, 2, 16]
+    for left in (1, 4):
+        edges = draw_edges(fleet_of(sizes), [host for host in range(len(sizes)) if host != left])
+        _, degrees = np.unique([edges.src, edges.dst], return_counts=True)
+        assert len(degrees) == sizes[left] and degrees.min() >= LAYERS
+
+
+def test_shutting_hosts_out_gives_a_home_no_neighbour_beyond_a_short_list():
+    fleet, draw, neighbours = fleet_of([1] * 400), np.random.default_rng(1), set()
+    for share in np.linspace(0, 1, 200):
+        edges = draw_edges(fleet, np.flatnonzero(draw.random(399) < share) + 1)
+        neighbours |= {*edges.dst[edges.src == 0].tolist()}
+    assert LAYERS < len(neighbours) <= LAYERS * (1 + BACKUPS)
 
 
 def test_imposed_links_are_the_only_ones_used():

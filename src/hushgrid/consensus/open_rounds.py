@@ -73,15 +73,16 @@ class Tree:
         return edges
 
 
-def gossip_rounds(fanout: int) -> int:
+def gossip_rounds(fanout: int, thorough: bool = False) -> int:
     """Enough to shrink the masks below the balance tolerance, on an expander.
 
     A round too few costs a whole pass, so the rates are those of a bad day: 1% lost, and 1% late. It goes
     some bits further than the certificate needs, or a total would often be too near zero for its sign to be
-    known. They are measured in journal/cheaper-gossip.md.
+    known. They are measured in journal/cheaper-gossip.md. If no tree can follow, it is `thorough`, and goes
+    on to the last bit.
     """
     bits_a_round = (0.35, 0.60, 0.76, 0.88, 0.96, 1.0)[min(fanout, LAYERS) - 1]
-    return math.ceil(48 / bits_a_round)
+    return math.ceil((58 if thorough else 48) / bits_a_round)
 
 
 class OpenRounds:

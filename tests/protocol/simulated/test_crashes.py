@@ -16,12 +16,12 @@ FANOUTS = (0, 0, 0, 0, 0, 4)
 
 
 def steps_from_certificate_to_acting(market, coordinators: int) -> list[tuple[int, str]]:
-    """Every step that any node takes from the first proposal on, by its place in the run."""
+    """Every step that any node takes from the first certificate to the next gate, by its place in the run."""
     cluster, names = cluster_for(market, hosts=3, coordinators=coordinators), []
     cluster.on_moment = lambda peer, name: names.append(name)
     cluster.run()
-    first = names.index("sending Propose")
-    return list(enumerate(names))[first : names.index("sending Announce", first)]
+    first = names.index("sending CanarySeals")
+    return list(enumerate(names))[first : names.index("sending AskStanding", first)]
 
 
 @pytest.mark.parametrize("coordinators", [1, 3])
@@ -47,7 +47,7 @@ def strike_at(place, blow, cluster):
     def moment(peer, _name):
         if next(steps) != place:
             return
-        victims = cluster.hosts + cluster.coordinators if blow == "blackout" else [peer]
+        victims = cluster.nodes if blow == "blackout" else [peer]
         for victim in victims:
             if blow == "pause":
                 cluster.network.processes[victim].pause(5.0)
@@ -87,7 +87,7 @@ def test_a_leader_that_wakes_up_deposed_tries_to_append_and_commits_nothing():
     cluster, paused, appended_at = cluster_for(MARKET, hosts=3, coordinators=3), [], []
 
     def pause_once(peer, name):
-        if name == "sending Propose" and not paused:
+        if name == "sending AskCountersignature" and not paused:
             paused.append(peer)
             cluster.network.processes[peer].pause(8.0)
         if name.endswith("appending") and peer in paused:

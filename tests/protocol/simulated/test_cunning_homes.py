@@ -77,12 +77,12 @@ def test_balanced_running_sums_with_a_negative_weight():
 
 
 @pytest.mark.parametrize("min_homes", [1, 10])
-def test_spoil_one_link_of_the_exact_pass_and_then_sit_out(min_homes):
+def test_spoil_one_link_and_then_sit_out(min_homes):
     spoiled = {}
 
     def send(cluster, world, peer, message):
         own = pass_of(cluster, LIAR)
-        secret = own and own.announce.exact and isinstance(message, m.Shares) and message.phase == "secret"
+        secret = own and isinstance(message, m.Shares) and message.phase == "secret"
         if secret and spoiled.setdefault(own.announce.interval, (message.pass_id, peer)) == (
             message.pass_id,
             peer,
@@ -100,11 +100,11 @@ def test_spoil_one_link_of_the_exact_pass_and_then_sit_out(min_homes):
     assert_fine(cluster)
 
 
-def test_a_hello_that_invents_an_exact_roll():
+def test_a_hello_that_invents_an_earlier_pass():
     def send(cluster, world, peer, message):
         if isinstance(message, m.Hello):
             at = message.standing.next_interval
-            message = replace(message, pass_interval=at, pass_number=1, exact_roll=b"\0")
+            message = replace(message, pass_interval=at, pass_number=1)
         world.send([peer], message)
 
     cluster = start(send, fleet={"min_homes": 10})

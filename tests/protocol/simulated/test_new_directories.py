@@ -13,9 +13,9 @@ from tests.findings.simulated import once_at, steady
 from tests.protocol.simulated.support import cluster_for
 
 _HOSTS = 12
-_COORDINATOR = [0]
-_FIRST_HOST = [1]
-_EVERYONE = range(1 + _HOSTS)
+_COORDINATOR = [1]
+_FIRST_HOST = [2]
+_EVERYONE = range(2 + _HOSTS)  # the auditor starts first
 
 _STORIES = {
     # As with a key's renewal and its revocation. A host keeps only its newest two.
@@ -33,8 +33,8 @@ def test_every_home_takes_part(monkeypatch, story):
     steps = list(_STORIES[story])
     memberships = []
 
-    def remembered(*arguments):
-        memberships.append(FixedMembership(*arguments))
+    def remembered(*arguments, **named):
+        memberships.append(FixedMembership(*arguments, **named))
         return memberships[-1]
 
     def publish(_, moment):
@@ -56,8 +56,8 @@ def publishing(monkeypatch, cluster_of):
     """A cluster, and a way to give all its nodes, present and future, another fleet."""
     memberships, newest = [], []
 
-    def remembered(fleet, number):
-        memberships.append(FixedMembership(newest[-1] if newest else fleet, number))
+    def remembered(fleet, number, **named):
+        memberships.append(FixedMembership(newest[-1] if newest else fleet, number, **named))
         return memberships[-1]
 
     def publish(**changes):

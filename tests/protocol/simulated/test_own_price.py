@@ -8,8 +8,9 @@ from msgspec.structs import replace
 
 from hushgrid.fleet.names import Peer
 from hushgrid.market.timetable import Timetable
-from hushgrid.market.units import price_tolerance
+from hushgrid.market.units import UNITS_PER_KW, price_tolerance
 from hushgrid.protocol import messages as m
+from hushgrid.protocol.auditor import rules
 from hushgrid.protocol.coordinator import leader
 from hushgrid.protocol.coordinator.coordinator_pass import CoordinatorPass
 from hushgrid.protocol.coordinator.tuning import Tuning
@@ -137,6 +138,7 @@ def test_devices_hold_on_a_record_that_contradicts_itself_and_follow_the_next(
         return tamper(record) if record.interval == 1 else record
 
     monkeypatch.setattr(leader, "record_of", record_of)
+    monkeypatch.setattr(rules, "check_record", lambda *_: None)  # devices must not depend on the auditor
     cluster = cluster_of(consensus, intervals=3)
     play(cluster, 2)
     assert cluster.ledger.records[1].status == "fresh"
@@ -162,9 +164,9 @@ def test_a_host_that_restarts_does_not_take_up_a_record_that_it_refused(monkeypa
 def test_devices_act_on_forged_totals_and_all_raise_the_alarm(monkeypatch, consensus):
     honest = CoordinatorPass.certify
 
-    def certify(self):
-        totals = honest(self)
-        return changed(totals, at_probes_kw=totals.at_probes_kw + 5.0)
+    def certify(self, canary_seals):
+        totals = honest(self, canary_seals)
+        return changed(totals, at_probes=[total + 5 * UNITS_PER_KW for total in totals.at_probes])
 
     monkeypatch.setattr(CoordinatorPass, "certify", certify)
     play(cluster := cluster_of(consensus))

@@ -277,7 +277,7 @@ class Clearing:
             return self._end_pass(Outcome.TOO_FEW_HOMES)
         self.verdict = Verdict("deadline")
         self._expected = roll.present
-        self._pass.send_roll_call()
+        self._pass.send_roll_call(thorough=self._last_set)
         self.phase.enter(ClearingPhase.OPEN_ROUNDS)
 
     def _await_newcomers(self) -> None:
@@ -399,7 +399,7 @@ class Clearing:
             self.roster.dropped |= dict.fromkeys(self._proposal.silent & self.roster.available(), "silent")
             return self._end_pass(Outcome.GENERATOR_SILENT)
         record = self._record_of(verdict)
-        if 2 * (record.bound_kw or 0.0) > balance_tolerance_kw(record.supply_kw):
+        if 2 * self._sealed.bound_kw > balance_tolerance_kw(record.supply_kw):
             self._fanout = 0
             self._proposal = None
             return self._end_pass(Outcome.GOSSIP_TOO_SLOW)

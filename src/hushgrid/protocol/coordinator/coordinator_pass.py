@@ -98,13 +98,13 @@ class CoordinatorPass:
 
     # RollCall, and Report.
 
-    def send_roll_call(self) -> None:
+    def send_roll_call(self, thorough: bool) -> None:
         graph, roll = self.graph, self._roll
         deepest = int(roll.depth.max())
         # Each lost message holds its mass back by a round. What is still on its way at the end is recovered.
         rounds = deepest + 2 + deepest // 8
         if self.announce.fanout:
-            rounds = gossip_rounds(self.announce.fanout)
+            rounds = gossip_rounds(self.announce.fanout, thorough)
         start = (deepest - roll.depth).astype(np.int16)
         route = np.append(graph.out_position, np.int32(-1)).take(roll.route)  # -1 stays -1
         homes_present = int((roll.present & self._fleet.homes).sum())

@@ -35,7 +35,10 @@ class Roster:
         return self.available() - self.dropped.keys()
 
     def has_enough_homes(self, hosts: set[int]) -> bool:
-        return bool(hosts and self._fleet.host_homes[sorted(hosts)].sum() >= self._fleet.fewest_homes)
+        """An agent that is alone has no cover, unless it is the whole fleet."""
+        fleet, listed = self._fleet, sorted(hosts)
+        alone = fleet.host_sizes[listed].sum() < min(2, fleet.host_sizes.sum())
+        return bool(hosts and not alone and fleet.host_homes[listed].sum() >= fleet.fewest_homes)
 
     def forgive(self) -> None:
         """There are too few without them."""

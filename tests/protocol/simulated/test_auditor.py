@@ -1,0 +1,156 @@
+"""Clearing through the auditor, while it, the leader or a generator fails at each step."""
+
+import itertools
+
+import numpy as np
+import pytest
+
+from hushgrid.fleet.names import Peer
+from hushgrid.market.timetable import Timetable
+from hushgrid.protocol.auditor.log import SetFixed
+from hushgrid.protocol.record import unpack_agents
+from hushgrid_testbed.faults.injection import Faults
+from hushgrid_testbed.simulator.audit import audit
+from hushgrid_testbed.simulator.machines import EPOCH
+from hushgrid_testbed.simulator.stores import FixedMembership
+from tests.findings.simulated import health, once_at, play_until, steady
+from tests.protocol.simulated.support import cluster_for
+
+PERIODIC = Timetable(30.0, EPOCH + 1, 25.0, 2)
+BACK_TO_BACK = Timetable(None, 0.0, 25.0, 2)
+
+
+def small_fleet(timetable=PERIODIC, **setup):
+    """It gets one set, and loses homes all the time, so no second pass could have the same."""
+    return cluster_for(steady(40, 2), faults=Faults(1, agent_churn=0.1), timetable=timetable, **setup)
+
+
+def reasons(cluster):
+    return [record.reason for record in cluster.ledger.records]
+
+
+def struck_at_every_step(cluster_of, role, strike):
+    """Plays once for each step of the first interval that a node of that role takes, from the first request."""
+    for place in itertools.count():
+        cluster, steps, struck = cluster_of(), [], []
+
+        def moment(peer, name, cluster=cluster, steps=steps, struck=struck, place=place):
+            audited = peer.role == "auditor" or name.startswith("sending Ask") or "appending" in name
+            if peer.role == role and audited and not cluster.interval:
+                steps.append(name)
+                if len(steps) == place + 1:
+                    struck.append(name)
+                    strike(cluster, peer)
+
+        cluster.on_moment = moment
+        cluster.run()
+        if not struck:
+            assert place > 8
+            return
+        assert audit(cluster) == [], struck
+        yield cluster
+
+
+def kill(cluster, peer):
+    cluster.kill(peer, down_s=100)
+
+
+def lose_power(cluster, peer):
+    cluster.kill(peer, down_s=100, power_loss=True)
+
+
+def pause(cluster, peer):
+    cluster.network.processes[peer].pause(40)
+
+
+def cut_off(cluster, peer):
+    cluster.network.cut([path for other in cluster.nodes for path in ((peer, other), (other, peer))], 100)
+
+
+@pytest.mark.parametrize("strike", [kill, lose_power, pause, cut_off])
+def test_losing_one_of_three_replicas_costs_no_interval(strike):
+    for cluster in struck_at_every_step(lambda: small_fleet(auditors=3), "auditor", strike):
+        assert reasons(cluster) == [None, None]
+
+
+@pytest.mark.parametrize("strike", [kill, lose_power, pause])
+def test_losing_the_leader_costs_no_interval_although_no_other_set_is_allowed(strike):
+    for cluster in struck_at_every_step(lambda: small_fleet(coordinators=3), "coordinator", strike):
+        assert reasons(cluster) == [None, None]
+
+
+def test_a_lone_auditor_that_restarts_costs_no_interval():
+    for cluster in struck_at_every_step(small_fleet, "auditor", lambda cluster, peer: cluster.kill(peer, 2)):
+        assert reasons(cluster) == [None, None]
+
+
+@pytest.mark.parametrize("timetable", [PERIODIC, BACK_TO_BACK], ids=["periodic", "back to back"])
+def test_an_auditor_that_has_lost_its_log_opens_no_second_set_and_serves_the_next_gate(timetable):
+    def wipe(cluster, peer):
+        cluster.audit_log.entries = []
+        cluster.audit_log.created_at = EPOCH + cluster.network.now + 1
+        cluster.kill(peer, down_s=1)
+
+    for cluster in struck_at_every_step(lambda: small_fleet(timetable), "auditor", wipe):
+        assert reasons(cluster) in ([None, None], ["auditor_refused", None])
+
+
+def test_with_no_auditor_intervals_are_stale_and_health_says_why():
+    cluster = small_fleet()
+    cluster.kill(cluster.auditors[0], down_s=28)
+    play_until(cluster, 10)
+    assert health(cluster).auditor.problem == "no auditor is connected"
+    cluster.run()
+    assert reasons(cluster) == ["no_auditor", None]
+    assert health(cluster).auditor.problem is None
+
+
+@pytest.mark.parametrize(("crashes", "reason"), [(0, None), (1, "out_of_sets"), (12, "out_of_sets")])
+def test_a_new_leader_without_the_sealed_totals_opens_no_set_that_lacks_a_few_homes(crashes, reason):
+    cluster = cluster_for(steady(200, 1), coordinators=3, fleet={"min_homes": 100})
+
+    def strike(peer, name):
+        if name == "sending Propose":
+            cluster.on_moment = lambda *_: None
+            device = cluster.network.processes[Peer("host", 3)].node.device
+            device.lose(device.agents[-crashes:][:crashes])
+            del cluster.ledger.notices["sealed_totals"]
+            cluster.kill(peer, down_s=30)
+
+    cluster.on_moment = strike
+    cluster.run()
+    assert reasons(cluster) == [reason]
+
+
+@pytest.mark.parametrize(("down_s", "reason"), [(3, None), (25, "out_of_sets")])
+def test_a_generator_that_dies_after_the_only_set_is_opened_is_waited_for(down_s, reason):
+    cluster = small_fleet()
+    once_at(cluster, "sending AskOpening", 0, lambda: cluster.kill(cluster.hosts[0], down_s))
+    cluster.run()
+    assert reasons(cluster) == [reason, None]
+
+
+def test_a_later_set_lacks_the_bench_as_well_as_those_that_dropped_out():
+    cluster = cluster_for(steady(5000, 1), hosts=40)
+    once_at(cluster, "sending AskOpening", 0, lambda: cluster.kill(cluster.hosts[20], down_s=30))
+    cluster.run()
+    first, second = (entry for entry in cluster.audit_log.entries if isinstance(entry, SetFixed))
+    lost = np.union1d(unpack_agents(first.bench), cluster.setup.fleet.agents_of(20))
+    assert reasons(cluster) == [None]
+    assert np.array_equal(cluster.ledger.records[0].left_out, lost)
+    assert (len(unpack_agents(first.bench)), second.bench) == (20, b"")
+
+
+def test_a_home_with_the_wrong_seal_key_is_found_before_anything_is_opened(monkeypatch):
+    honest = FixedMembership.seal_key.fget
+    monkeypatch.setattr(
+        FixedMembership, "seal_key", property(lambda own: b"?" if own.number == 9 else honest(own))
+    )
+    market = steady(20, 1)
+    cluster = cluster_for(market, hosts=len(market.roles))
+    cluster.run()
+    assert [(record.status, record.left_out.tolist()) for record in cluster.ledger.records] == [
+        ("fresh", [9])
+    ]
+    assert health(cluster).guilty == [9]
+    assert sum(isinstance(entry, SetFixed) for entry in cluster.audit_log.entries) == 1
