@@ -33,6 +33,7 @@ FULL = f"--homes 400000 --hosts 32 {STANDARD}"
 CASES = {
     "400k": Case(f"{FULL} --intervals 24", clarabel=True),
     "no-stall": Case(f"{FULL} --intervals 24 --slow-hosts 0"),
+    "inelastic": Case(f"{FULL} --intervals 24 --inelastic"),
     "half-speed": Case(f"{FULL} --intervals 12", half_speed=True),
     "2m": Case(f"--homes 2000000 --hosts 32 --intervals 6 {STANDARD}"),
     "50k": Case(f"{SMALL} --intervals 24"),

@@ -36,6 +36,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--start-hour", type=float, default=Recipe.start_hour, help="time of day; default %(default)s")
     add("--seed", type=int, default=Recipe.seed, help="draws the fleet and the weather")
     add("--price-jumps", action="store_true", help="hundredfold spikes, and plunges below zero")
+    add("--inelastic", action="store_true", help="a market in which 0.1%% of demand moves the price 6%%")
     add("--hosts", type=int, help="fix each agent's host; otherwise `run` chooses")
     add("--uneven", type=float, default=1.0, metavar="RATIO", help="largest host's size over the smallest's")
     add("--diameter", type=int, help="allow only the links of a directed host graph of this diameter")

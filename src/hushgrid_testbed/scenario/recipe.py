@@ -11,6 +11,7 @@ import numpy as np
 
 from hushgrid.market.bids import Bids
 from hushgrid_testbed.faults.injection import Faults
+from hushgrid_testbed.scenario.inelastic import inelastic_blocks
 from hushgrid_testbed.scenario.sample_generators import Generators
 from hushgrid_testbed.scenario.sample_homes import Block, Conditions, Homes
 
@@ -34,6 +35,7 @@ class Recipe:
     diameter: int | None = None
     """Imposes a host graph."""
     price_jumps: bool = False
+    inelastic: bool = False
     faults: Faults = field(default_factory=Faults)
 
 
@@ -44,6 +46,9 @@ def sample_bids(recipe: Recipe) -> Iterator[Bids]:
     generators = Generators(rng, numbers, homes.peak_kw, PRICE_CAP)
     for now in _weather(recipe):
         blocks = homes.blocks(now)
+        if recipe.inelastic:
+            yield _join(inelastic_blocks(blocks, numbers, now, PRICE_CAP))
+            continue
         least_kw = sum(float(np.maximum(block.p_min_kw, 0).sum()) for block in blocks)
         most_kw = sum(float(block.p_max_kw.sum()) for block in blocks)
         yield _join(blocks + generators.blocks(now, least_kw, most_kw))
