@@ -1,7 +1,9 @@
 """Finding where one ladder's totals cross zero, by opening as few of its columns as possible.
 
 Totals are demand less supply, so they fall as the price rises. It opens the probe at which the price is
-expected, strides away from that until the sign changes, and then bisects. The other columns stay sealed.
+expected, and then the one at which a straight line through the nearest totals crosses zero. Each is inside
+the range that is still in doubt. On steps a line is a poor guide, so it never strays so far from the middle
+that bisection could not finish in time (as in the ITP method). The other columns stay sealed.
 """
 
 from dataclasses import dataclass
@@ -10,9 +12,12 @@ from typing import Literal
 import numpy as np
 
 from hushgrid.market.bracket import Bracket, bracket_at, bracket_between
+from hushgrid.market.price_grid import price_grid
 from hushgrid.market.units import Floats, Limits
 
-_STRIDE_GROWTH = 4
+_SPARE_OPENINGS = 3
+"""How many more than bisection a ladder may take."""
+_FLATTEST_KW_A_CELL = 1e-9
 
 
 @dataclass(frozen=True)
@@ -22,13 +27,23 @@ class Imbalance:
 
 
 class Crossing:
-    """A *rung* is a probe's position in the ladder."""
+    """A *rung* is a probe's position in the ladder, and a *cell* is its position in the grid."""
 
     def __init__(
-        self, probes: Floats, limits: Limits, expected_price: float, bound_kw: float, rounding_kw: float
+        self,
+        probes: Floats,
+        limits: Limits,
+        expected_cell: int,
+        kw_a_cell: float,
+        bound_kw: float,
+        rounding_kw: float,
     ) -> None:
-        """Each total is right to `bound_kw`. An imbalance of up to `rounding_kw` may be only rounding."""
+        """Totals are expected to fall by `kw_a_cell`, through zero at `expected_cell`.
+
+        Each is right to `bound_kw`. An imbalance of up to `rounding_kw` may be only rounding.
+        """
         self.probes = probes
+        self.cells = np.searchsorted(price_grid(limits), probes)
         self.totals_kw: dict[int, float] = {}
         """By rung, in the order opened."""
         self.short = -1
@@ -38,7 +53,8 @@ class Crossing:
         self.level: int | None = None
         """A rung whose total is zero, as far as the bound can tell."""
         self._limits = limits
-        self._first = int(np.argmin(np.abs(probes - expected_price)))
+        self._expected_cell = expected_cell
+        self._kw_a_cell = kw_a_cell
         self._bound_kw = bound_kw
         self._rounding_kw = rounding_kw
 
@@ -47,14 +63,13 @@ class Crossing:
         unknown = self.long - self.short - 1
         if self.level is not None or unknown <= 0 or openings_left <= 0:
             return None
-        middle = (self.short + self.long) // 2
-        if openings_left <= unknown.bit_length():
-            return middle  # there is none to spare for a guess
-        if not self.totals_kw:
-            return self._first
-        stride = _STRIDE_GROWTH ** (len(self.totals_kw) - 1)
-        rung = self.short + stride if self.short >= self._first else self.long - stride
-        return rung if self.short < rung < self.long and stride < unknown / 2 else middle
+        allowance = len(self.probes).bit_length() + _SPARE_OPENINGS - len(self.totals_kw)
+        openings = min(openings_left, allowance)
+        # After this opening, the rest must be able to bisect whichever side is left. If nothing could, gamble.
+        reach = 2 ** (openings - 1) if openings >= unknown.bit_length() else unknown
+        lowest = max(self.short + 1, self.long - reach)
+        highest = min(self.long - 1, self.short + reach)
+        return lowest + int(np.argmin(np.abs(self.cells[lowest : highest + 1] - self._likeliest_cell())))
 
     def opened(self, rung: int, total_kw: float) -> None:
         self.totals_kw[rung] = total_kw
@@ -88,3 +103,15 @@ class Crossing:
         if self._bound_kw > self._rounding_kw:
             return None  # the true price may be far off, on a flat curve
         return bracket_at(float(self.probes[rung]), self.totals_kw[rung], self._limits)
+
+    def _likeliest_cell(self) -> float:
+        if not self.totals_kw:
+            return self._expected_cell
+        bracketed = self.short >= 0 and self.long < len(self.probes)
+        rungs = [self.short, self.long] if bracketed else list(self.totals_kw)[-2:]
+        cells = self.cells[rungs].tolist()
+        totals_kw = [self.totals_kw[rung] for rung in rungs]
+        kw_a_cell = self._kw_a_cell
+        if len(rungs) == 2:
+            kw_a_cell = (totals_kw[0] - totals_kw[1]) / (cells[1] - cells[0])
+        return float(cells[-1] + totals_kw[-1] / max(kw_a_cell, _FLATTEST_KW_A_CELL))
