@@ -15,7 +15,7 @@ from hushgrid.market.bracket import Bracket, bracket_at, bracket_between
 from hushgrid.market.price_grid import price_grid
 from hushgrid.market.units import Floats, Limits
 
-_SPARE_OPENINGS = 3
+_SPARE_OPENINGS = 2
 """How many more than bisection a ladder may take."""
 _FLATTEST_KW_A_CELL = 1e-9
 

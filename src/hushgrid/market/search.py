@@ -29,13 +29,14 @@ _WORTH_EVERY_CELL = 36
 """Up to this span, probing every cell costs less than another pass."""
 _MARGIN = 1
 _MARGIN2 = 3
-_FIRST_LOSS = 0.01
+_FIRST_LOSS = 0.02
 """The share of homes that may drop out before the second pass."""
 _LOSS_GROWTH = 1.5
 """Later, as many may drop out as did before the last pass, times this."""
 _KW_A_HOME_A_CELL = 0.007
 """How steep a fleet's curve is taken to be until it has been seen."""
-_DROP = 2
+_DROP = 1
+_WINGS=2
 _ANCHOR = 6
 _COVER = 0.75
 
@@ -115,7 +116,7 @@ class Search:
         wings = np.empty(0, int)
         room = self._longest
         if self._sets_left == 2 and self._longest <= self._end:
-            wings = _across(Span(0, self._end), min(2 * self._end // self._longest, self._longest // 4))
+            wings = _across(Span(0, self._end), min(max(_WINGS,2 * self._end // self._longest), self._longest // 4))
             room -= len(wings)
         if self._sets_left > 2 and now.width > _WORTH_EVERY_CELL:
             core = _across(span, _STEPS)
