@@ -22,6 +22,7 @@ _GENERATOR_SHARES = 2.0
 """A generator may be as large as so many average ones."""
 _LEARN = 1
 _MISS = 4
+_OWN=1
 
 
 class Turnout(NamedTuple):
@@ -105,7 +106,7 @@ def _pieced_together(crossing: Crossing, earlier_kw: Floats) -> Floats:
     cells = crossing.cells[rungs]
     totals_kw = [crossing.totals_kw[rung] for rung in rungs]
     every = np.arange(len(earlier_kw))
-    if not earlier_kw.any() or (len(rungs) > 1 and totals_kw[0] * totals_kw[-1] > 0):
+    if not earlier_kw.any() or (_OWN and len(rungs) > 1 and totals_kw[0] * totals_kw[-1] > 0):
         earlier_kw = every * (totals_kw[-1] - totals_kw[0]) / max(1, cells[-1] - cells[0])
     beyond_kw = earlier_kw - earlier_kw[every.clip(cells[0], cells[-1])]
     curve_kw: Floats = np.interp(every, cells, totals_kw) + beyond_kw

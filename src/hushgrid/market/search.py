@@ -36,6 +36,8 @@ _LOSS_GROWTH = 1.5
 _KW_A_HOME_A_CELL = 0.007
 """How steep a fleet's curve is taken to be until it has been seen."""
 _DROP = 1
+_CAP=1
+_LASTO=0
 _WINGS=2
 _ANCHOR = 6
 _COVER = 0.75
@@ -58,9 +60,11 @@ class Search:
         self._sets_left = 0
         self._loss = _FIRST_LOSS * homes
 
-    def ladder(self, expected: Turnout, sets_left: int) -> Floats:
+    def ladder(self, expected: Turnout, sets_left: int, *, openings_left: int = 24) -> Floats:
         """`sets_left` counts this pass's own."""
         self._sets_left = sets_left
+        self._longest = min(max(_HOME_PROBES_A_PASS // self._homes, _SHORTEST_LONGEST), 2**openings_left-1 if _CAP else 9999)
+        if openings_left<=_LASTO: self._sets_left=1
         forecast = self._forecast()
         if forecast:
             self._expected = expected

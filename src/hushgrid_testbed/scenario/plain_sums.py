@@ -180,7 +180,6 @@ def _announce(fleet: Fleet, number: int, probes: Floats) -> Announce:
         off_roster=[],
         backups=False,
         probes=probes.tolist(),
-        exact=True,
         fanout=0,
         timeout_s=1.0,
     )
