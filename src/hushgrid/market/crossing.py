@@ -58,6 +58,10 @@ class Crossing:
         self._bound_kw = bound_kw
         self._rounding_kw = rounding_kw
 
+    @property
+    def is_bracketed(self) -> bool:
+        return self.short >= 0 and self.long < len(self.probes)
+
     def next_rung(self, openings_left: int) -> int | None:
         """None once this ladder has no more to tell."""
         unknown = self.long - self.short - 1
@@ -65,7 +69,7 @@ class Crossing:
             return None
         allowance = len(self.probes).bit_length() + _SPARE_OPENINGS - len(self.totals_kw)
         openings = min(openings_left, allowance)
-        # After this opening, the rest must be able to bisect whichever side is left. If nothing could, gamble.
+        # The openings after this one must be able to bisect whichever side is left. If none could, gamble.
         reach = 2 ** (openings - 1) if openings >= unknown.bit_length() else unknown
         lowest = max(self.short + 1, self.long - reach)
         highest = min(self.long - 1, self.short + reach)
@@ -89,7 +93,7 @@ class Crossing:
             return self._at_the_end(self.short, "shortage")
         if self.long < len(self.probes) and self.probes[self.long] < floor:
             return self._at_the_end(self.long, "surplus")
-        if self.short < 0 or self.long == len(self.probes):
+        if not self.is_bracketed:
             return None
         low, high = self.probes[[self.short, self.long]].tolist()
         return bracket_between(low, high, self.totals_kw[self.short], self.totals_kw[self.long], self._limits)
@@ -107,8 +111,7 @@ class Crossing:
     def _likeliest_cell(self) -> float:
         if not self.totals_kw:
             return self._expected_cell
-        bracketed = self.short >= 0 and self.long < len(self.probes)
-        rungs = [self.short, self.long] if bracketed else list(self.totals_kw)[-2:]
+        rungs = [self.short, self.long] if self.is_bracketed else list(self.totals_kw)[-2:]
         cells = self.cells[rungs].tolist()
         totals_kw = [self.totals_kw[rung] for rung in rungs]
         kw_a_cell = self._kw_a_cell

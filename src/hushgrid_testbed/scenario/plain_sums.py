@@ -134,7 +134,7 @@ class PlainMarket:
         present = fleet.active
         for number in range(1, _MOST_PASSES + 1):
             invited = audit.allowed()
-            probes = search.ladder(self._turnout(present & invited), audit.sets_left())
+            probes = search.ladder(self._turnout(present & invited), audit.sets_left(), audit.openings_left())
             cleared.probes.append(len(probes))
             present = invited & ~outage.agents if outage and number in outage.passes else invited
             present[victims[moments < number]] = False

@@ -496,7 +496,7 @@ class Clearing:
             gate_closed_at=self.gate.closed_at,
             off_roster=off_roster,
             backups=backups,
-            probes=self._search.ladder(turnout, sets_left).tolist(),
+            probes=self._search.ladder(turnout, sets_left, self._allowance.openings_left).tolist(),
             fanout=self._fanout,
             timeout_s=timeouts.SILENCES_IN_A_TIMEOUT
             * self._silence_s
