@@ -1,4 +1,7 @@
-"""Verifies one running member's copy of every ledger. etcd keeps no checksum of its database."""
+"""Verifies one running member's copy of every ledger and auditor's log.
+
+etcd keeps no checksum of its database.
+"""
 
 import base64
 import re
@@ -6,6 +9,8 @@ from collections.abc import Iterable, Iterator
 
 import httpx
 
+from hushgrid.ledger.audit.etcd import EtcdAuditStore
+from hushgrid.ledger.audit.log import AuditReader
 from hushgrid.ledger.chain import BrokenChain, walk
 from hushgrid.ledger.etcd import EtcdReader
 from hushgrid.ledger.gateway import Gateway, encoded
@@ -15,7 +20,9 @@ from hushgrid.protocol.record import Record
 Heads = dict[str, tuple[int, str]]
 """For each ledger's prefix, the interval and hash of its newest record."""
 
-_LEDGER_KEY = re.compile(rb"(?P<prefix>.*)(head|(?P<record>records/\d{12}))", re.DOTALL)
+_KEY = re.compile(
+    rb"(?P<prefix>.*)(head|records/\d{12}|(?P<audit>audit/newest|audit/pages/\d{12}))", re.DOTALL
+)
 
 
 class Replica:
@@ -29,7 +36,10 @@ class Replica:
 
     def walk(self) -> Iterator[Record]:
         """Raises `BrokenChain`."""
-        for prefix in sorted(set(self._prefixes())):
+        for prefix, is_audit in sorted(set(self._prefixes())):
+            if is_audit:
+                self._verify_audit_log(prefix)
+                continue
             for record in walk(self._reader(prefix)):
                 self.heads[prefix] = (record.interval, record.hash)
                 yield record
@@ -44,11 +54,18 @@ class Replica:
             if found != [wanted]:
                 raise BrokenChain(f"it lacks record {interval} of {prefix}, which a member has held")
 
+    def _verify_audit_log(self, prefix: str) -> None:
+        """Only what the auditor's rules read. Older pages are checked by whoever reads them."""
+        try:
+            AuditReader(EtcdAuditStore(self._client, [self._url], prefix)).newest_interval()
+        except Damaged as error:
+            raise BrokenChain(str(error)) from error
+
     def _reader(self, prefix: str) -> EtcdReader:
         return EtcdReader(self._client, [self._url], prefix)
 
-    def _prefixes(self) -> Iterator[str]:
-        """Steps through the keys, and skips each ledger's records after the first."""
+    def _prefixes(self) -> Iterator[tuple[str, bool]]:
+        """Each with whether it is an auditor's. It skips the records or pages of each after the first."""
         gateway = Gateway(self._client, [self._url])
         start = b"\0"
         request = {"range_end": encoded(b"\0"), "limit": 1, "keys_only": True}
@@ -57,7 +74,7 @@ class Replica:
             if key < start:
                 raise BrokenChain(f"the key {key!r} is out of order")
             start = key + b"\0"
-            if match := _LEDGER_KEY.fullmatch(key):
-                yield match["prefix"].decode(errors="replace")
-                if match["record"]:
-                    start = match["prefix"] + b"records0"
+            if match := _KEY.fullmatch(key):
+                yield match["prefix"].decode(errors="replace"), match["audit"] is not None
+                if key[-1:].isdigit():
+                    start = key.rpartition(b"/")[0] + b"0"

@@ -12,7 +12,7 @@ from typing import NoReturn
 from msgspec.structs import replace
 
 from hushgrid.ledger.chain import BrokenChain, last
-from hushgrid.ledger.etcd import REPORTS
+from hushgrid.ledger.etcd_store import REPORTS
 from hushgrid.ledger.gateway import Gateway, client_context, encoded, http_client
 from hushgrid.ledger.scrub import Scrub
 from hushgrid.protocol.ledger import NeedsUpgrade, Unavailable

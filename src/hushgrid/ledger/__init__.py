@@ -1,1 +1,1 @@
-"""Where records are kept: SQLite and etcd."""
+"""Where records and the auditor's log are kept: SQLite and etcd."""

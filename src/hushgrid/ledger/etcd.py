@@ -9,8 +9,6 @@ Keys, under the configured prefix:
     notice                          what coordinators tell each other about who should lead
     sealed_totals                   what the leader is about to have opened, for its successor
 
-Outside every prefix, `hushgrid-reports/<member>` holds what a member wants an operator to see.
-
 An append is one transaction: if `leader` names my lease and `head` names my record's predecessor,
 write the record and move `head`. etcd judges both at the moment of commit, so a leader that was paused or
 deposed commits nothing, however late its request arrives. All reads are linearizable, and checked: if one
@@ -26,7 +24,8 @@ from typing import Any, TypeVar
 
 import httpx
 
-from hushgrid.ledger.gateway import Gateway, client_context, encoded, http_client
+from hushgrid.ledger.etcd_store import EtcdStore, connect, holds, only_value, put, value_of
+from hushgrid.ledger.gateway import encoded
 from hushgrid.ledger.lease import GRACE_S, Lease, exists
 from hushgrid.ledger.location import LedgerConfig
 from hushgrid.ledger.stored import EMPTY, Fetch, Head, read_checked, read_newest
@@ -35,50 +34,26 @@ from hushgrid.protocol.record import Record, parse_record
 
 T = TypeVar("T")
 
-REPORTS = "hushgrid-reports/"
 _PAGE_RECORDS = 64
 _END_INTERVAL = 10**12 - 1
 
 
-def connect(config: LedgerConfig) -> httpx.Client:
-    return http_client(client_context(config.ca_file, config.cert_file, config.key_file))
-
-
-class EtcdReader:
+class EtcdReader(EtcdStore):
     def __init__(
         self, client: httpx.Client, endpoints: Sequence[str], prefix: str, first_endpoint: int = 0
     ) -> None:
-        self._client = client
-        self._gateway = Gateway(client, endpoints, first_endpoint)
-        self._members = len(endpoints)
-        self._prefix = prefix
-        self._head_key = encoded(f"{prefix}head")
+        super().__init__(client, endpoints, prefix, first_endpoint)
         self._newest: Record | None = None
         self._agreed: dict[str, bytes] = {}
 
     def head(self) -> Record | None:
-        return self._from_an_intact_member(self._read_newest)
+        return self._checked(self._read_newest)
 
     def read(self, first: int, limit: int) -> list[Record]:
-        return self._from_an_intact_member(partial(read_checked, first=first, limit=limit))
+        return self._checked(partial(read_checked, first=first, limit=limit))
 
-    def reports(self) -> list[str]:
-        request = {"key": encoded(REPORTS), "range_end": encoded(f"{REPORTS}~")}
-        found = self._gateway.call("kv/range", request).get("kvs", [])
-        return [report for one in found for report in _value(one).decode(errors="replace").splitlines()]
-
-    def close(self) -> None:
-        self._client.close()
-
-    def _from_an_intact_member(self, read: Callable[[Head, Fetch], T]) -> T:
-        for _ in range(self._members):
-            answer = self._gateway.call("kv/range", {"key": self._head_key})
-            try:
-                return read(_head(_only(answer)), partial(self._fetch, answer["header"]["revision"]))
-            except Damaged as error:
-                damage = error
-                self._gateway.pass_over()
-        raise Damaged(f"etcd, under {self._prefix}: {damage}")
+    def _checked(self, read: Callable[[Head, Fetch], T]) -> T:
+        return self._from_an_intact_member(lambda mark, at: read(_head(mark), partial(self._fetch, at)))
 
     def _read_newest(self, head: Head, fetch: Fetch) -> Record | None:
         newest = self._newest
@@ -93,7 +68,7 @@ class EtcdReader:
             stop = min(start + _PAGE_RECORDS, end)
             keys = {"key": self._record_key(start), "range_end": self._record_key(stop)}
             page = self._gateway.call("kv/range", keys | {"revision": revision}).get("kvs", [])
-            bodies += map(_value, page)
+            bodies += map(value_of, page)
             if len(page) < stop - start:
                 break
         return bodies
@@ -106,7 +81,7 @@ class EtcdReader:
         """
         before = self._agreed.get(key)
         for _ in range(2 * self._members):
-            value = _only(self._gateway.call("kv/range", {"key": key}))
+            value = only_value(self._gateway.call("kv/range", {"key": key}))
             if value == before:
                 self._agreed[key] = value
                 return value
@@ -146,13 +121,10 @@ class EtcdLedger(EtcdReader):
         previous = b"" if record.follows(None) else _mark(record.interval - 1, record.prev_hash)
         transaction = {
             "compare": [
-                _holds(self._leader_key, self._claim(self._lease)),
-                _holds(self._head_key, previous),
+                holds(self._leader_key, self._claim(self._lease)),
+                holds(self._head_key, previous),
             ],
-            "success": [
-                {"request_put": {"key": key, "value": encoded(record.body)}},
-                {"request_put": {"key": self._head_key, "value": encoded(mark)}},
-            ],
+            "success": [put(key, record.body), put(self._head_key, mark)],
             "failure": [{"request_range": {"key": self._head_key}}],
         }
         answer = self._gateway.call("kv/txn", transaction)
@@ -165,7 +137,7 @@ class EtcdLedger(EtcdReader):
         """Hands over at once if etcd answers, and otherwise when the lease runs out."""
         if self._lease is not None:
             resign = {
-                "compare": [_holds(self._leader_key, self._claim(self._lease))],
+                "compare": [holds(self._leader_key, self._claim(self._lease))],
                 "success": [{"request_delete_range": {"key": self._leader_key}}],
             }
             with suppress(Unavailable):
@@ -197,8 +169,8 @@ class EtcdLedger(EtcdReader):
         self._lease = Lease(self._gateway)
         claim, look = self._claim(self._lease), {"request_range": {"key": self._leader_key}}
         transaction = {
-            "compare": [_holds(self._leader_key, leader)],
-            "success": [{"request_put": {"key": self._leader_key, "value": encoded(claim)}}, look],
+            "compare": [holds(self._leader_key, leader)],
+            "success": [put(self._leader_key, claim), look],
             "failure": [look],
         }
         return _read_back(self._gateway.call("kv/txn", transaction)) == claim
@@ -210,13 +182,6 @@ class EtcdLedger(EtcdReader):
         if self._lease is not None:
             self._lease.drop()
             self._lease = None
-
-
-def _holds(key: str, value: bytes) -> dict[str, object]:
-    """A transaction's condition. An empty value stands for a key that is not there."""
-    if not value:
-        return {"key": key, "target": "CREATE", "create_revision": 0}
-    return {"key": key, "target": "VALUE", "value": encoded(value)}
 
 
 def _mark(interval: int, record_hash: str | None) -> bytes:
@@ -232,14 +197,5 @@ def _head(mark: bytes) -> Head:
     return Head(int(interval), record_hash.decode(errors="replace"))
 
 
-def _only(answer: Any) -> bytes:
-    """The value in the answer to a read of one key. Empty if there is none."""
-    return _value(answer.get("kvs", [{}])[0])
-
-
 def _read_back(answer: Any) -> bytes:
-    return _only(answer["responses"][-1]["response_range"])
-
-
-def _value(found: Any) -> bytes:
-    return base64.b64decode(found.get("value", ""))
+    return only_value(answer["responses"][-1]["response_range"])

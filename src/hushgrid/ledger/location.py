@@ -58,7 +58,8 @@ def open_ledger(config: LedgerConfig, coordinator: int) -> Ledger:
 def open_reader(config: LedgerConfig) -> ReportingReader:
     """Safe to share between threads. It creates nothing: a file that is not there yet is `Unavailable`."""
     if config.kind == "etcd":
-        from hushgrid.ledger.etcd import EtcdReader, connect
+        from hushgrid.ledger.etcd import EtcdReader
+        from hushgrid.ledger.etcd_store import connect
 
         return EtcdReader(connect(config), config.endpoints, config.prefix)
     from hushgrid.ledger.sqlite import SqliteReader

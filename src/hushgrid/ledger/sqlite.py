@@ -1,28 +1,23 @@
 """A ledger in one SQLite file, for one machine.
 
-- An append returns only after the write-ahead log is synced.
 - The leader is whoever holds an exclusive lock on `<file>.lock`. The kernel frees it when its holder dies.
   A paused holder keeps it, so the others wait: there is never a second writer to fence off.
-- Readers open the file read-only, see a snapshot, and never make the writer wait.
-- After any error the connection is dropped and the next call opens a new one, so a disk that was full
-  needs no restart. The same happens when the file is replaced: writes to an unlinked file would be lost.
 - SQLite keeps no checksums. So each row holds its record's hash, and the head is read from an index of those:
   a second copy, which also shows when rows have dropped off the table's end.
 """
 
 import fcntl
-import glob
 import logging
 import os
 import sqlite3
-import threading
 import time
-from collections.abc import Callable, Iterable, Iterator
-from contextlib import closing, contextmanager, suppress
+from collections.abc import Callable, Iterable
+from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
+from hushgrid.ledger.sqlite_file import SET_ASIDE, Schema, SqliteFile, connect, inode
 from hushgrid.ledger.stored import EMPTY, Fetch, Head, read_checked, read_newest
 from hushgrid.protocol.ledger import Conflict, Damaged, Topic, Unavailable
 from hushgrid.protocol.record import Record, parse_record
@@ -33,19 +28,13 @@ log = logging.getLogger(__name__)
 T = TypeVar("T")
 
 _INSERT = "INSERT INTO records VALUES (?, ?, ?)"
-_DAMAGE_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
-_SET_ASIDE = ".damaged-"
 _REMEDY = "Stop the coordinators, move the file aside, and restore a backup; hosts supply the newer records"
-_BUSY_TIMEOUT_S = 2.0
 _LAST_INTERVAL = (1 << 63) - 1
 
 
 class SqliteReader:
-    def __init__(self, path: Path) -> None:
-        self._path = path.absolute()
-        self._mutex = threading.RLock()
-        self._connection: sqlite3.Connection | None = None
-        self._inode: int | None = None
+    def __init__(self, path: Path, schema: Schema | None = None) -> None:
+        self._file = SqliteFile(path, _REMEDY, schema)
 
     def head(self) -> Record | None:
         return self._checked(read_newest)
@@ -54,53 +43,19 @@ class SqliteReader:
         return self._checked(partial(read_checked, first=first, limit=limit))
 
     def reports(self) -> list[str]:
-        copies = sorted(self._path.parent.glob(f"{glob.escape(self._path.name)}{_SET_ASIDE}*[0-9]"))
-        return [f"a damaged ledger was set aside as {copy}" for copy in copies]
+        return [f"a damaged ledger was set aside as {copy}" for copy in self._file.copies_set_aside()]
 
     def close(self) -> None:
-        self._disconnect()
+        self._file.close()
 
     def _checked(self, read: Callable[[Head, Fetch], T]) -> T:
-        with self._database() as database, database:
-            database.execute("BEGIN")
+        with self._file.snapshot() as database:
             return read(_head(database), partial(_fetch, database))
-
-    @contextmanager
-    def _database(self) -> Iterator[sqlite3.Connection]:
-        with self._mutex:
-            try:
-                if self._connection is None or self._inode != _inode(self._path):
-                    self._disconnect()
-                    self._connection = self._connect()
-                    self._prepare(self._connection)
-                    self._inode = _inode(self._path)
-                    # A writer killed between its write and its sync leaves a record that opening the file
-                    # brings back from the page cache. It must be on disk before anyone is told of it.
-                    with suppress(FileNotFoundError):
-                        sync(Path(f"{self._path.resolve()}-wal"))
-                yield self._connection
-            except (sqlite3.Error, OSError, UnicodeDecodeError, Damaged) as error:
-                self._disconnect()
-                if _is_damage(error):
-                    raise Damaged(f"{self._path} is damaged: {error}. {_REMEDY}") from error
-                raise Unavailable(f"{self._path}: {error}") from error
-
-    def _connect(self) -> sqlite3.Connection:
-        return _open(self._path, "ro")
-
-    def _prepare(self, connection: sqlite3.Connection) -> None:
-        connection.execute("SELECT 1 FROM records LIMIT 1").fetchall()
-
-    def _disconnect(self) -> None:
-        with self._mutex:
-            if self._connection is not None:
-                self._connection.close()
-                self._connection = None
 
 
 class SqliteLedger(SqliteReader):
     def __init__(self, path: Path) -> None:
-        super().__init__(path)
+        super().__init__(path, _update_schema)
         self._lock_path = Path(f"{path.resolve()}.lock")
         self._notices_beside = path.resolve()
         self._lock: int | None = None
@@ -117,7 +72,7 @@ class SqliteLedger(SqliteReader):
         if self._leads():
             return True
         self.resign()
-        with self._database():
+        with self._file.connection():
             lock = os.open(self._lock_path, os.O_RDWR | os.O_CREAT, 0o600)
             try:
                 fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -153,7 +108,7 @@ class SqliteLedger(SqliteReader):
             return
         if not record.follows(head):
             raise Conflict(f"record {record.interval} does not follow the head")
-        with self._database() as database:
+        with self._file.connection() as database:
             database.execute(_INSERT, _row(record))
 
     def close(self) -> None:
@@ -162,14 +117,14 @@ class SqliteLedger(SqliteReader):
 
     def _give_up_newest(self) -> bool:
         """Only if its own bytes are damaged, so nothing intact is lost. A host gives it back."""
-        with self._database() as database:
+        with self._file.connection() as database:
             head = _head(database)
             query = "SELECT CAST(body AS BLOB) FROM records NOT INDEXED WHERE interval >= ? AND hash = ?"
             rows = database.execute(query, head).fetchall()
             if len(rows) != 1 or head.names(rows[0][0] or b""):
                 return False
-            copy = Path(f"{self._path}{_SET_ASIDE}{head.interval}-{time.time_ns()}")
-            with closing(_open(copy, "rwc")) as aside:
+            copy = Path(f"{self._file.path}{SET_ASIDE}{head.interval}-{time.time_ns()}")
+            with closing(connect(copy, "rwc")) as aside:
                 database.backup(aside)
             sync(copy.parent)
             database.execute("DELETE FROM records WHERE interval = ?", (head.interval,))
@@ -178,27 +133,13 @@ class SqliteLedger(SqliteReader):
 
     def _leads(self) -> bool:
         """A lock on a file that has been deleted keeps nobody out."""
-        return self._lock is not None and os.fstat(self._lock).st_ino == _inode(self._lock_path)
-
-    def _connect(self) -> sqlite3.Connection:
-        self._path.parent.mkdir(parents=True, exist_ok=True)
-        return _open(self._path, "rwc")
-
-    def _prepare(self, connection: sqlite3.Connection) -> None:
-        connection.execute("PRAGMA journal_mode = WAL").fetchall()
-        connection.execute("PRAGMA synchronous = FULL")
-        # SQLite drops a damaged log without a word, so a record does not stay in the log alone.
-        connection.execute("PRAGMA wal_autocheckpoint = 1").fetchall()
-        _update_schema(connection)
-        for folder in self._path.parents[:2]:  # the file's name, and its folder's, may both be new
-            with suppress(PermissionError):
-                sync(folder)
+        return self._lock is not None and os.fstat(self._lock).st_ino == inode(self._lock_path)
 
 
 def write_database(path: Path, records: Iterable[Record]) -> None:
     """A new ledger file in one go, with no log beside it. The caller syncs it, or discards it on failure."""
     try:
-        with closing(_open(path, "rwc")) as database:
+        with closing(connect(path, "rwc")) as database:
             database.execute("PRAGMA journal_mode = OFF").fetchall()
             _update_schema(database)
             database.execute("BEGIN")
@@ -248,26 +189,3 @@ def _fetch(database: sqlite3.Connection, first: int, end: int) -> list[bytes]:
 
 def _row(record: Record) -> tuple[int, bytes, str]:
     return record.interval, record.body, record.hash
-
-
-def _is_damage(error: Exception) -> bool:
-    """A `UnicodeDecodeError` comes from SQLite's complaint about a damaged schema, which quotes it."""
-    code = getattr(error, "sqlite_errorcode", 0) & 0xFF
-    return code in _DAMAGE_CODES or isinstance(error, Damaged | UnicodeDecodeError)
-
-
-def _open(path: Path, mode: str) -> sqlite3.Connection:
-    return sqlite3.connect(
-        f"{path.absolute().as_uri()}?mode={mode}",
-        uri=True,
-        timeout=_BUSY_TIMEOUT_S,
-        isolation_level=None,
-        check_same_thread=False,
-    )
-
-
-def _inode(path: Path) -> int | None:
-    try:
-        return path.stat().st_ino
-    except OSError:
-        return None

@@ -8,7 +8,7 @@ from typing import Annotated, ClassVar, Literal, TypeVar
 
 import msgspec
 
-from hushgrid.fleet.names import Peer, parse_peer
+from hushgrid.fleet.names import Peer, Role, parse_peer
 from hushgrid.market.timetable import Timetable, check_timetable
 from hushgrid.system.addresses import parse_address
 from hushgrid.system.config import Positive, load_table, write_table
@@ -28,7 +28,7 @@ class Limits(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    role: ClassVar[Literal["host", "coordinator"]]
+    role: ClassVar[Role]
 
     number: Annotated[int, msgspec.Meta(ge=0, lt=2**31)]
     keys: Path = Path()

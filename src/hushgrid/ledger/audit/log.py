@@ -1,0 +1,169 @@
+"""The auditor's log on any store, which hands back only what was written.
+
+A page holds all the entries of an interval, and is rewritten by each append. The head says when the log was
+created, and vouches for the newest page. Both start with their own checksum.
+
+The rules read only the newest page. If that or the head is damaged, a new log is begun. That is as safe as a
+wiped disk: the interval in progress loses its token, and its seals stay shut.
+"""
+
+import hashlib
+import logging
+import time
+from typing import NamedTuple, TypeVar
+
+import msgspec
+
+from hushgrid.ledger.audit.store import Fetch, Page, Store
+from hushgrid.protocol.auditor.log import Entry, IntervalLog, Newest
+from hushgrid.protocol.ledger import Conflict, Damaged, NeedsUpgrade, Unavailable
+
+log = logging.getLogger(__name__)
+
+T = TypeVar("T")
+
+_CHECKSUM_BYTES = 32
+
+
+class _Head(msgspec.Struct, frozen=True):
+    created_at: float
+    interval: int | None = None
+    page_checksum: bytes = b""
+
+
+class _State(NamedTuple):
+    head: bytes
+    newest: Newest
+
+
+class AuditReader:
+    """Safe to share between threads. Calls block, and may raise `Unavailable`."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self._damaged: frozenset[int] = frozenset()
+
+    def read(self, first_interval: int, limit: int) -> list[IntervalLog]:
+        """Up to `limit` intervals from `first_interval` on, in order.
+
+        There are gaps where the auditor was never asked, and where a page is damaged: see `reports`.
+        """
+        logs: list[IntervalLog] = []
+        first_interval = max(first_interval, 0)
+        while len(logs) < limit and (pages := self._pages(first_interval, limit - len(logs))):
+            for page in pages:
+                try:
+                    logs.append(_parse(page))
+                except Damaged:
+                    self._damaged |= {page.interval}
+            first_interval = max(first_interval, pages[-1].interval) + 1
+        return logs
+
+    def newest_interval(self) -> int | None:
+        """None if the log is empty. Raises `Damaged` unless all that the rules would read is intact."""
+        state = self._store.snapshot(_read_state)
+        return state.newest.log.interval if state and state.newest.log else None
+
+    def reports(self) -> list[str]:
+        """What the auditor's staff should see, such as a damaged log that was set aside."""
+        damaged = [f"the entries of interval {interval} are damaged" for interval in sorted(self._damaged)]
+        return self._store.reports() + damaged
+
+    def close(self) -> None:
+        self._store.close()
+
+    def _pages(self, first: int, limit: int) -> list[Page]:
+        return self._store.snapshot(lambda _, fetch: fetch(first, limit))
+
+
+class StoredAuditLog(AuditReader):
+    """An `AuditLog`. Only one thread may call `newest` and `append`."""
+
+    def __init__(self, store: Store) -> None:
+        super().__init__(store)
+        self._known: _State | None = None
+        """The last that was read or written. While the head is the same, no page need be read."""
+
+    def newest(self) -> Newest:
+        self._known = self._look() or self._look()
+        if self._known is None:
+            raise Unavailable("the store does not keep the new log that it is given")
+        return self._known.newest
+
+    def append(self, after: Newest, entries: list[Entry]) -> None:
+        if self._known is None or self._known.newest != after:
+            self.newest()
+        assert self._known is not None
+        interval = entries[0].interval
+        earlier = after.log.entries if after.log and after.log.interval == interval else ()
+        extended = IntervalLog((*earlier, *entries))
+        page = Page(interval, _with_checksum(extended.entries))
+        head = _with_checksum(_Head(after.created_at, interval, page.data[:_CHECKSUM_BYTES]))
+        if self._known.newest != after or not self._store.swap(self._known.head, head, page):
+            raise Conflict("the log has changed since it was read")
+        self._known = _State(head, Newest(after.created_at, extended))
+
+    def _look(self) -> _State | None:
+        """None if a new log had to be begun. Another replica may have been quicker, so look again."""
+        try:
+            if state := self._store.snapshot(self._read_unless_known):
+                return state
+            before = b""
+        except Damaged as error:
+            log.error("beginning a new log, as the old one can't be trusted: %s", error)
+            before = self._store.set_aside()
+        self._store.swap(before, _with_checksum(_Head(time.time())))
+        return None
+
+    def _read_unless_known(self, head: bytes, fetch: Fetch) -> _State | None:
+        known = self._known
+        if known and known.head == head:
+            return known
+        state = _read_state(head, fetch)
+        if known and state and _has_forgotten(state.newest, known.newest):
+            raise Damaged("it has lost entries that it held before")
+        return state
+
+
+def _read_state(head: bytes, fetch: Fetch) -> _State | None:
+    """None for a store that has never been used."""
+    if not head:
+        if fetch(0, 1):
+            raise Damaged("the log's head is missing")
+        return None
+    parsed = _checked(head, _Head, "the log's head")
+    if parsed.interval is None:
+        return _State(head, Newest(parsed.created_at, None))
+    pages = fetch(parsed.interval, 1)
+    if not pages or not pages[0].data.startswith(parsed.page_checksum):
+        raise Damaged(f"the page of interval {parsed.interval} is not the last that was written")
+    return _State(head, Newest(parsed.created_at, _parse(pages[0])))
+
+
+def _has_forgotten(now: Newest, before: Newest) -> bool:
+    """A log that goes back within an interval keeps its token, and would allow everything again."""
+    if now.log is None or before.log is None or now.log.begun != before.log.begun:
+        return False
+    return now.log.entries[: len(before.log.entries)] != before.log.entries
+
+
+def _parse(page: Page) -> IntervalLog:
+    parsed = IntervalLog(_checked(page.data, tuple[Entry, ...], f"the page of interval {page.interval}"))
+    if parsed.interval != page.interval:
+        raise Damaged(f"the page of interval {parsed.interval} is in the place of {page.interval}")
+    return parsed
+
+
+def _with_checksum(value: object) -> bytes:
+    body = msgspec.msgpack.encode(value)
+    return hashlib.sha256(body).digest() + body
+
+
+def _checked(data: bytes, kind: type[T], name: str) -> T:
+    body = data[_CHECKSUM_BYTES:]
+    if hashlib.sha256(body).digest() != data[:_CHECKSUM_BYTES]:
+        raise Damaged(f"{name} is altered")
+    try:
+        return msgspec.msgpack.decode(body, type=kind)
+    except msgspec.DecodeError as error:
+        raise NeedsUpgrade(f"{name} is from a later release: upgrade hushgrid") from error

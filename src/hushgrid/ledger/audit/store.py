@@ -1,0 +1,38 @@
+"""What the auditor's log needs of a store: one *page* of bytes for each interval, and a *head*."""
+
+from collections.abc import Callable
+from typing import NamedTuple, Protocol, TypeVar
+
+T = TypeVar("T")
+
+KEPT_INTERVALS = 10_000
+"""Five weeks of five-minute intervals. Older pages are deleted."""
+
+
+class Page(NamedTuple):
+    interval: int
+    data: bytes
+
+
+Fetch = Callable[[int, int], list[Page]]
+"""Up to so many pages from an interval on, and at least one if there is any."""
+
+
+class Store(Protocol):
+    """Every call blocks for a bounded time, and may raise `Unavailable`."""
+
+    def snapshot(self, read: Callable[[bytes, Fetch], T]) -> T:
+        """`read` gets the head, empty in a new store, and the pages as they were with it.
+
+        If it raises `Damaged`, it is tried on any other copy.
+        """
+
+    def swap(self, before: bytes, head: bytes, page: Page | None = None) -> bool:
+        """If the head is still `before`, durably write both. False if it is not."""
+
+    def set_aside(self) -> bytes:
+        """Make way for a new log, and add that to the reports. Returns the head to swap from."""
+
+    def reports(self) -> list[str]: ...
+
+    def close(self) -> None: ...

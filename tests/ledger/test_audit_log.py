@@ -1,0 +1,200 @@
+"""The auditor's log, on both stores."""
+
+import shutil
+import signal
+import sqlite3
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing, suppress
+
+import pytest
+
+from hushgrid.ledger.audit.location import open_audit_log, open_audit_reader
+from hushgrid.ledger.audit.store import KEPT_INTERVALS
+from hushgrid.ledger.chain import BrokenChain
+from hushgrid.ledger.etcd_store import REPORTS, connect, only_value
+from hushgrid.ledger.gateway import Gateway, encoded
+from hushgrid.ledger.location import LedgerConfig
+from hushgrid.protocol.auditor.log import Begun, Countersigned, IntervalLog, Opened, SetFixed
+from hushgrid.protocol.ledger import Conflict, Unavailable
+from hushgrid_etcd.replica import Replica
+from tests.ledger.support import ALL, chain, eventually, fill
+
+
+def entries_of(interval):
+    fixed = SetFixed(interval, 0, 7, b"digest", b"participants", b"left out", 200, b"bench")
+    return [Begun(interval, b"token", 1.5), fixed, Opened(interval, 0, 40.0), Countersigned(interval, b"r")]
+
+
+def add(log, entries):
+    """As an auditor would: it reads again after any failure, and finds out whether the append took."""
+
+    def added():
+        newest = log.newest()
+        return (newest.log and entries[-1] in newest.log.entries) or log.append(newest, entries)
+
+    eventually(added)
+
+
+@pytest.fixture
+def opened():
+    with ExitStack() as stack:
+        yield lambda config, opener=open_audit_log: stack.enter_context(closing(opener(config)))
+
+
+@pytest.fixture
+def file(tmp_path):
+    return LedgerConfig(path=tmp_path / "disk" / "log.db")
+
+
+def test_replicas_and_members_read_what_was_appended(config, opened):
+    log = opened(config)
+    empty = log.newest()
+    assert empty.log is None
+    for interval in (3, 4, 9):
+        add(log, entries_of(interval)[:1])
+        add(log, entries_of(interval)[1:])
+    wanted = [IntervalLog(tuple(entries_of(interval))) for interval in (3, 4, 9)]
+    newest = opened(config).newest()
+    assert (newest.created_at, newest.log) == (empty.created_at, wanted[-1])
+    reader = opened(config, open_audit_reader)
+    assert (reader.read(0, 100), reader.read(4, 1), reader.read(5, 1)) == (wanted, wanted[1:2], wanted[2:])
+    assert (reader.read(10, 1), reader.read(2**70, 2**70), reader.newest_interval()) == ([], [], 9)
+
+
+def test_an_append_after_an_old_read_is_refused(config, opened):
+    one, other = opened(config), opened(config)
+    before = one.newest()
+    add(other, entries_of(0))
+    for log in (one, other, opened(config)):
+        with pytest.raises(Conflict):
+            log.append(before, [Begun(0, b"another token", 2.0)])
+    assert one.newest().log == IntervalLog(tuple(entries_of(0)))
+
+
+def test_racing_replicas_never_pass_a_limit_that_each_checks(config, opened):
+    add(opened(config), entries_of(0)[:1])
+
+    def race(log, replica):
+        granted = []
+        while len((newest := log.newest()).log.openings) < 24:
+            entry = Opened(0, replica, float(len(newest.log.openings)))
+            with suppress(Conflict, Unavailable):
+                log.append(newest, [entry])
+                granted.append(entry)
+        return granted
+
+    with ThreadPoolExecutor(3) as pool:
+        granted = [entry for some in pool.map(race, [opened(config) for _ in ALL], ALL) for entry in some]
+    openings = opened(config).newest().log.openings
+    assert [entry.price for entry in openings] == list(range(24))
+    assert set(granted) <= set(openings)
+
+
+def test_old_intervals_are_deleted(config, opened):
+    log = opened(config)
+    for interval in (0, 1, 2, KEPT_INTERVALS + 1):
+        add(log, entries_of(interval))
+    assert [page.interval for page in log.read(0, 9)] == [2, KEPT_INTERVALS + 1]
+
+
+def test_a_reader_creates_nothing(file, opened):
+    with pytest.raises(Unavailable):
+        opened(file, open_audit_reader).read(0, 1)
+    assert not file.path.parent.exists()
+
+
+def test_a_ledger_is_not_taken_for_a_damaged_log(file, opened):
+    fill(file, chain(1))
+    with pytest.raises(Unavailable, match="a file of its own"):
+        opened(file).newest()
+
+
+def test_a_disk_wiped_under_the_auditor_is_a_new_log(file, opened):
+    log = opened(file)
+    add(log, entries_of(0)[:1])
+    before = log.newest()
+    shutil.rmtree(file.path.parent)
+    assert log.newest().log is None
+    assert log.newest().created_at > before.created_at
+    with pytest.raises(Conflict):
+        log.append(before, entries_of(0)[1:])
+
+
+def test_a_file_that_goes_back_within_an_interval_is_set_aside(file, opened):
+    log = opened(file)
+    add(log, entries_of(0)[:1])
+    backup = shutil.copy(file.path, file.path.with_name("backup"))
+    add(log, entries_of(0)[1:])
+    backup.rename(file.path)
+    assert log.newest().log is None
+    assert "set aside" in log.reports()[0]
+
+
+def test_whichever_byte_of_the_file_rots_the_log_is_whole_or_new_or_refused(file):
+    with closing(open_audit_log(file)) as log:
+        add(log, entries_of(0))
+        add(log, entries_of(1)[:2])
+        add(log, entries_of(1)[2:])
+        written = log.newest()
+    intact = file.path.read_bytes()
+    healed = 0
+    for at in [at for at, byte in enumerate(intact) if byte][::3]:
+        shutil.rmtree(file.path.parent)
+        file.path.parent.mkdir()
+        file.path.write_bytes(intact[:at] + bytes([intact[at] ^ 1 << at % 8]) + intact[at + 1 :])
+        with closing(open_audit_log(file)) as log, suppress(Unavailable):
+            newest = log.newest()
+            if newest != written:
+                assert newest.log is None
+                assert newest.created_at > written.created_at
+                healed += len(log.reports())
+    assert healed > 50
+
+
+def test_an_old_page_that_rots_is_left_out_and_reported(file, opened):
+    log = opened(file)
+    for interval in range(3):
+        add(log, entries_of(interval))
+    with closing(sqlite3.connect(file.path)) as database, database:
+        database.execute("UPDATE pages SET data = data || 'x' WHERE interval = 0")
+    reader = opened(file, open_audit_reader)
+    assert [page.interval for page in reader.read(0, 2)] == [1, 2]
+    assert reader.reports() == ["the entries of interval 0 are damaged"]
+
+
+@pytest.mark.parametrize("key", ["audit/newest", "audit/pages/000000000001"])
+def test_damage_in_etcd_is_seen_by_the_supervisor_and_healed_by_the_auditor(cluster, opened, key):
+    config = cluster.ledger
+    log = opened(config)
+    add(log, entries_of(0))
+    add(log, entries_of(1))
+    with connect(config) as client:
+        gateway, replica = Gateway(client, config.endpoints), Replica(client, config.endpoints[0])
+        list(replica.walk())
+        where = {"key": encoded(config.prefix + key)}
+        altered = only_value(gateway.call("kv/range", where))[:-1]
+        gateway.call("kv/put", where | {"value": encoded(altered)})
+        with pytest.raises(BrokenChain):
+            list(replica.walk())
+        restarted = opened(config)
+        assert restarted.newest().log is None
+        assert any("a new one was begun" in report for report in restarted.reports())
+        gateway.call("kv/deleterange", {"key": encoded(f"{REPORTS}audit")})
+    assert restarted.read(0, 1) == [IntervalLog(tuple(entries_of(0)))]
+
+
+def test_the_log_outlives_a_paused_member_a_wiped_one_and_a_blackout(cluster, opened):
+    log = opened(cluster.ledger)
+    add(log, entries_of(0))
+    created_at = log.newest().created_at
+    cluster.send(signal.SIGSTOP, 0)
+    add(log, entries_of(1))
+    cluster.kill(0)
+    cluster.swap_disk(0, None)
+    cluster.heal()
+    add(log, entries_of(2))
+    cluster.kill(*ALL)
+    cluster.heal()
+    restarted = opened(cluster.ledger)
+    assert restarted.newest().created_at == created_at
+    assert [page.interval for page in restarted.read(0, 9)] == [0, 1, 2]
