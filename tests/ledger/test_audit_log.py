@@ -123,8 +123,10 @@ def test_a_disk_wiped_under_the_auditor_is_a_new_log(file, opened):
 def test_a_file_that_goes_back_within_an_interval_is_set_aside(file, opened):
     log = opened(file)
     add(log, entries_of(0)[:1])
-    backup = shutil.copy(file.path, file.path.with_name("backup"))
+    backup = shutil.copy(file.path, file.path.parent.with_name("backup"))
     add(log, entries_of(0)[1:])
+    shutil.rmtree(file.path.parent)
+    file.path.parent.mkdir()
     backup.rename(file.path)
     assert log.newest().log is None
     assert "set aside" in log.reports()[0]

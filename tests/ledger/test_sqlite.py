@@ -33,7 +33,7 @@ def test_a_reader_in_mid_read_does_not_hold_up_the_writer(tmp_path):
 
 
 def test_every_commit_is_synced(tmp_path):
-    with closing(SqliteLedger(tmp_path / "ledger.db")) as ledger, ledger._database() as database:
+    with closing(SqliteLedger(tmp_path / "ledger.db")) as ledger, ledger._file.connection() as database:
         assert database.execute("PRAGMA synchronous").fetchone() == (2,)
 
 
