@@ -35,7 +35,7 @@ def provision(given: argparse.Namespace) -> int:
     fleet = {"seed": given.seed, "hosts": hosts, "price_jumps": True, "faults": STANDARD_FAULTS}
     recipe = Recipe(given.homes, given.generators, given.intervals, **fleet)
     tuning = msgspec.convert(tomllib.loads("\n".join(given.tuning)), Tuning)
-    options = Options(None, 3, "etcd", given.deadline_s, given.period_s, tuning=tuning)
+    options = Options(None, 3, "etcd", given.deadline_s, given.period_s, tuning=tuning, auditors=3)
     layout = Layout(machines, given.port, recipe, given.period_s is not None, kills)
     provision(given.folder, given.kits / f"{given.folder.name}.kit", layout, options, given.first_gate_in_s)
     return 0
@@ -119,7 +119,7 @@ def _parser() -> argparse.ArgumentParser:
         "--port",
         type=int,
         default=7400,
-        help="the first of seven; give runs that follow each other their own",
+        help="the first of twelve; give runs that follow each other their own",
     )
     add("--ledger-apart", action="store_true", help="etcd on machines 3 to 5, not beside the coordinators")
     add("--tuning", action="append", default=[], metavar="KEY=VALUE", help="of the coordinators")

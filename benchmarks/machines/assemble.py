@@ -55,7 +55,8 @@ def assemble(folder: Path, sources: Sequence[Path], cuts: Sequence[Pause]) -> tu
     for number in (layout.machines[n].host for n in missing if layout.machines[n].host is not None):
         whole_run = {"interval": 0, "until": len(records) - 1, "at": records[0].gate_closed_at}
         faults.append(whole_run | {"kind": "disk_wipe", "agents": programs[number].agents})
-    clearing_s = gather(run, records, faults)
+    openings = max((ending["openings"] for ending in endings), key=len, default=[])
+    clearing_s = gather(run, records, openings, faults)
     kept = [parcel for own in lives.values() for parcel in own]
     figures = {
         "machines_missing": missing,

@@ -7,8 +7,10 @@ import msgspec
 from hushgrid_testbed.scenario.recipe import Recipe
 
 COORDINATORS = 3
-CLOCK_PORT, COORDINATOR_PORT, HOST_PORT, LEDGER_PORT = range(4)
-"""Above the run's first port. A ledger member takes four."""
+CLOCK_PORT, COORDINATOR_PORT, HOST_PORT, AUDITOR_PORT = range(4)
+"""Above the run's first port."""
+STORE_PORTS = {"ledger": range(4, 8), "auditor_store": range(8, 12)}
+"""Likewise, for a member of each etcd."""
 FILE = "layout.json"
 
 
@@ -28,7 +30,9 @@ class Machine(msgspec.Struct, frozen=True):
 
     @property
     def names(self) -> list[str]:
-        roles = {"ledger": self.ledger, "coordinator": self.coordinator, "host": self.host}
+        """The auditor shares the operator's machines, as it never would in a deployment."""
+        roles = dict.fromkeys(STORE_PORTS, self.ledger)
+        roles |= {"auditor": self.coordinator, "coordinator": self.coordinator, "host": self.host}
         return [f"{role}-{number}" for role, number in roles.items() if number is not None]
 
 

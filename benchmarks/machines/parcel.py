@@ -22,7 +22,13 @@ from hushgrid_testbed.cluster.run_folder import RunFolder
 from hushgrid_testbed.cluster.supervisor import Death
 
 SUFFIX = ".parcel"
-_LOG_TAIL_BYTES = {"host": 4000, "coordinator": 100_000, "ledger": 30_000}
+_LOG_TAIL_BYTES = {
+    "host": 4000,
+    "coordinator": 100_000,
+    "ledger": 30_000,
+    "auditor": 30_000,
+    "auditor_store": 30_000,
+}
 
 
 class Act(msgspec.Struct, frozen=True, array_like=True):

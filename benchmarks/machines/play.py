@@ -18,9 +18,10 @@ import msgspec
 import numpy as np
 
 from benchmarks.machines import clocks
-from benchmarks.machines.layout import FILE, Layout, read_layout
+from benchmarks.machines.layout import FILE, STORE_PORTS, Layout, read_layout
 from benchmarks.machines.logbook import Logbook, append, entries
-from hushgrid.ledger.location import LedgerFile, open_reader
+from hushgrid.ledger.audit.location import open_audit_reader
+from hushgrid.ledger.location import LedgerConfig, LedgerFile, open_reader
 from hushgrid.protocol.ledger import LedgerReader, Unavailable
 from hushgrid.protocol.record import Record
 from hushgrid.services.coordinator.config import HEALTH_FILE
@@ -30,6 +31,7 @@ from hushgrid.system.config import load_table
 from hushgrid.transport.config import load_config
 from hushgrid.transport.membership import FileMembership
 from hushgrid_testbed.cluster.feed import write_feeds
+from hushgrid_testbed.cluster.openings import Line, Openings
 from hushgrid_testbed.cluster.run_folder import RunFolder
 from hushgrid_testbed.cluster.supervisor import Program, Supervisor
 from hushgrid_testbed.scenario.recipe import sample_bids
@@ -53,7 +55,7 @@ def unpack(kit: Path, index: int, work: Path, disks: Path) -> Layout:
         archive.extract(f"setup/{FILE}", work, filter="data")
         layout = read_layout(run.setup)
         machine = layout.machines[index]
-        own = [*machine.names, *(["ledger"] if machine.host is None else [])]
+        own = [*machine.names, *(STORE_PORTS if machine.host is None else [])]
         wanted = [one for one in archive if one.name.count("/") < 2 or one.name.split("/")[1] in own]
         archive.extractall(work, [one for one in wanted if one.isfile()], filter="data")
     disks.mkdir(parents=True, exist_ok=True)
@@ -112,20 +114,29 @@ class Player:
             if not layout.timetabled and not self._book.seen.exists():
                 self._await_hosts(askers)
             self._nodes.revive(f"coordinator-{number}")
-        ledger = load_table(self._run.setup / "ledger" / "client" / "ledger.toml", LedgerFile).ledger
-        with closing(open_reader(ledger)) as reader:
+        with closing(open_reader(self._store("ledger"))) as reader:
             seen = len(entries(self._book.seen))
             self._read(reader, seen, lambda record: append(self._book.seen, (time.time(), record.body)))
             records = self._read(reader, 0, lambda _: None)
         self._wait(lambda: False, _LINGER_S)
         ending = {
             "records": [record.body for record in records],
+            "openings": self._openings(),
             "cpu_s": self._nodes.meter.cpu_s(records[0].gate_closed_at, records[-1].committed_at),
             "clearing_s": self._health().get("clearing_s", {}),
         }
         append(self._book.ending, ending)
         self._wait(self._hosts_gone, _LONGEST_LINGER_S + self._vigil_s())
         self._wait(lambda: False, _LINGER_S)  # the other machines need a quorum to read the ledger back
+
+    def _openings(self) -> list[Line]:
+        with closing(open_audit_reader(self._store("auditor_store"))) as reader:
+            openings = Openings(reader)
+            self._wait(lambda: openings.copy(0), _LONGEST_LINGER_S)
+        return openings.lines
+
+    def _store(self, role: str) -> LedgerConfig:
+        return load_table(self._run.setup / role / "client" / "ledger.toml", LedgerFile).ledger
 
     def _vigil_s(self) -> float:
         """The living stay until the dead are back and have caught up."""
@@ -196,8 +207,10 @@ class Player:
     def _program(self, name: str) -> Program:
         role, number = name.split("-")
         argv = ["benchmarks.machines.node", str(self._run.root), name]
-        if role == "ledger":
-            config = self._run.setup / "ledger" / f"member-{number}" / "member.toml"
+        if role in STORE_PORTS:
+            config = self._run.setup / role / f"member-{number}" / "member.toml"
             argv = ["hushgrid.cli", "ledger", "member", str(config)]
+        elif role == "auditor":
+            argv = ["hushgrid.cli", "auditor", str(self._run.config(name))]
         path = {"PYTHONPATH": os.pathsep.join(sys.path)}
         return Program(role, int(number), [sys.executable, "-P", "-m", *argv], env=path)

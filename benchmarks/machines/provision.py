@@ -16,7 +16,7 @@ from hushgrid.system.process import allow_open_files
 from hushgrid_etcd.config import Address
 from hushgrid_etcd.provision import provision as provision_members
 from hushgrid_testbed.cluster.folders import new_folder
-from hushgrid_testbed.cluster.prepare import Options, prepare, release
+from hushgrid_testbed.cluster.prepare import Options, Stores, prepare, release
 from hushgrid_testbed.cluster.run_folder import RunFolder
 from hushgrid_testbed.scenario.generate import generate
 from hushgrid_testbed.scenario.scenario import load_scenario
@@ -28,7 +28,8 @@ def provision(folder: Path, kit: Path, layout: at.Layout, options: Options, firs
         generate(folder / "scenario", layout.recipe)
         scenario, run = load_scenario(folder / "scenario"), RunFolder(folder / "prepared")
         assert scenario.host is not None
-        prepare(run, scenario, scenario.host, _addresses(layout), _ledger(run, layout), options)
+        stores = Stores(_store(run, layout, "ledger"), _store(run, layout, "auditor_store"))
+        prepare(run, scenario, scenario.host, _addresses(layout), stores, options)
         for host in range(layout.hosts):
             run.feed(host).unlink()
         release(run, time.time() + first_gate_in_s if layout.timetabled else None)
@@ -42,19 +43,19 @@ def _addresses(layout: at.Layout) -> dict[Peer, str]:
     addresses = {}
     for machine in layout.machines:
         if machine.coordinator is not None:
-            port = layout.port + at.COORDINATOR_PORT
-            addresses[Peer("coordinator", machine.coordinator)] = f"{machine.address}:{port}"
+            for role, port in (("coordinator", at.COORDINATOR_PORT), ("auditor", at.AUDITOR_PORT)):
+                addresses[Peer(role, machine.coordinator)] = f"{machine.address}:{layout.port + port}"
         if machine.host is not None:
             addresses[Peer("host", machine.host)] = f"{machine.address}:{layout.port + at.HOST_PORT}"
     return addresses
 
 
-def _ledger(run: RunFolder, layout: at.Layout) -> LedgerConfig:
+def _store(run: RunFolder, layout: at.Layout, role: str) -> LedgerConfig:
     """With every path relative, since machines choose their own folders."""
-    ports = range(layout.port + at.LEDGER_PORT, layout.port + at.LEDGER_PORT + 4)
+    ports = [layout.port + port for port in at.STORE_PORTS[role]]
     members = [Address(machine.address, *ports) for machine in layout.machines if machine.ledger is not None]
-    disks = [RunFolder(Path("../../..")).disk(f"ledger-{number}") for number in range(len(members))]
-    ledger = provision_members(run.setup / "ledger", members, disks, tls=True).ledger
+    disks = [RunFolder(Path("../../..")).disk(f"{role}-{number}") for number in range(len(members))]
+    ledger = provision_members(run.setup / role, members, disks, tls=True).ledger
     files = {key: getattr(ledger, key) for key in ("ca_file", "cert_file", "key_file")}
     relative = {key: Path("..", file.relative_to(run.setup.absolute())) for key, file in files.items()}
     return msgspec.structs.replace(ledger, path=LedgerConfig().path, **relative)

@@ -57,7 +57,7 @@ class Replica:
     def _verify_audit_log(self, prefix: str) -> None:
         """Only what the auditor's rules read. Older pages are checked by whoever reads them."""
         try:
-            AuditReader(EtcdAuditStore(self._client, [self._url], prefix)).newest_interval()
+            AuditReader(EtcdAuditStore(self._client, [self._url], prefix)).peek()
         except Damaged as error:
             raise BrokenChain(str(error)) from error
 

@@ -3,6 +3,7 @@
 import shutil
 import signal
 import sqlite3
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
 
@@ -95,6 +96,16 @@ def test_old_intervals_are_deleted(config, opened):
     for interval in (0, 1, 2, KEPT_INTERVALS + 1):
         add(log, entries_of(interval))
     assert [page.interval for page in log.read(0, 9)] == [2, KEPT_INTERVALS + 1]
+
+
+def test_a_log_begun_by_a_clock_that_was_ahead_serves_once_that_is_put_right(config, opened, monkeypatch):
+    log, tomorrow = opened(config), time.time() + 86_400
+    with monkeypatch.context() as patched:
+        patched.setattr(time, "time", lambda: tomorrow)
+        add(log, entries_of(0))
+    newest = log.newest()
+    assert newest.created_at <= time.time()
+    assert newest.log == IntervalLog(tuple(entries_of(0)))
 
 
 def test_a_reader_creates_nothing(file, opened):

@@ -32,6 +32,7 @@ COMMANDS = {
     "init": Command("create a deployment and its enrolment authority", "operator"),
     "enroll": Command("issue, renew or revoke a node's keys", None),
     "coordinator": Command("run a coordinator", "operator"),
+    "auditor": Command("run the auditor, or one of its replicas", "operator"),
     "host": Command("run a host", None),
     "home": Command("run one home's agent", None),
     "ledger": Command("run a ledger member, or export, back up, restore or verify a ledger", "operator"),

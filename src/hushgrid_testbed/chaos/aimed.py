@@ -19,7 +19,9 @@ from hushgrid_testbed.chaos.storms import (
     AimedKind,
     Blow,
     of_role,
+    role_of,
 )
+from hushgrid_testbed.cluster.roles import STORE_ROLES
 from hushgrid_testbed.faults.misdeeds import MISDEEDS
 
 T = TypeVar("T")
@@ -69,6 +71,7 @@ class _Dealer:
         ]
         if of_role(self._names, "ledger"):
             cards += [("damage", "ledger"), ("outage", "ledger")]
+        cards += [("damage", role) for role in ("auditor", "auditor_store") if of_role(self._names, role)]
         if self._liars:
             cards += [("misbehave", "host"), ("misbehave", "host")]
         return cards
@@ -95,10 +98,10 @@ class _Dealer:
 
     def _damage(self, blow: Blow, storm: Sequence[Blow]) -> list[Blow]:
         """A member's own copy is used only when all three restart, so they do."""
-        members = of_role(blow.victims, "ledger")
-        if not members:
+        role = role_of(blow.victims[0])
+        if role not in STORE_ROLES:
             victims = self._draw.sample(blow.victims, min(2, len(blow.victims)))
             return [replace(blow, victims=tuple(sorted(victims)))]
         spoiled = [name for other in storm if other.kind in DISK_LOSSES for name in other.victims]
-        victim = self._draw.choice(of_role(spoiled, "ledger") or members)
+        victim = self._draw.choice(of_role(spoiled, role) or blow.victims)
         return [replace(blow, kind="kill", seed=0), replace(blow, victims=(victim,))]

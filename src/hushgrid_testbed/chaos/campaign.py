@@ -6,7 +6,7 @@
         report = campaign.finish()
 
 After each storm comes a calm. It lasts until an interval has cleared with every host in it, and every
-ledger member serves again, so that no storm can take the second copy of a record.
+etcd member serves again, so that no storm can take the second copy of a record.
 """
 
 import dataclasses
@@ -31,10 +31,9 @@ from hushgrid_testbed.chaos.injector import Injector
 from hushgrid_testbed.chaos.judge import HostHistory, Report, judge
 from hushgrid_testbed.chaos.ledger_rules import RECOVERY_S
 from hushgrid_testbed.chaos.logs import errors, failures, logged_commits
-from hushgrid_testbed.chaos.storms import Blow
+from hushgrid_testbed.chaos.storms import DISK_LOSSES, Blow
 from hushgrid_testbed.chaos.witness import acts_folder, read_acts, true_time
 from hushgrid_testbed.check.files import check_run
-from hushgrid_testbed.cluster.etcd import MEMBERS
 from hushgrid_testbed.cluster.feed import Feed
 from hushgrid_testbed.cluster.launcher import Launcher, RunFailed
 from hushgrid_testbed.cluster.ports import check_free
@@ -102,6 +101,8 @@ class Campaign:
     def strike(self, blow: Blow) -> Struck:
         """An outage first waits for a commit."""
         self._end_calm()
+        if blow.kind in DISK_LOSSES:
+            self.launcher.copy_openings()
         if blow.kind == "outage":
             self.injector.aim(blow)
             self.wait_until(lambda: self.injector.caught or self._ending())
@@ -139,6 +140,7 @@ class Campaign:
         try:
             launcher.collect()
             history = History(self._timetable, self.injector.struck, self._calms, sightings)
+            history.auditors = launcher.options.auditors
             history.errors = {name: errors(run, name) for name in self.names}
             history.failures += failures(run, self.names, launcher.nodes.deaths)
             history.failures += [f"host-{host} never got the last record" for host in behind]
@@ -186,13 +188,10 @@ class Campaign:
             launcher.poll()
             if self.clients.newest + 1 >= self.intervals:
                 return True
-            return any(map(cleared, launcher.records[first:])) and self._ledger_whole()
+            return any(map(cleared, launcher.records[first:])) and launcher.stores_serve
 
         self.wait_until(recovered)
         self._say(f"interval {self.clients.newest + 1}: recovered")
-
-    def _ledger_whole(self) -> bool:
-        return self.launcher.etcd is None or len(self.launcher.etcd.serving()) == MEMBERS
 
     def _end_calm(self) -> None:
         if self._calm_since is not None:

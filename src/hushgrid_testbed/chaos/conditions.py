@@ -16,7 +16,7 @@ class Conditions(msgspec.Struct, frozen=True):
     owners: dict[int, str]
     """The node behind each port."""
     relays: dict[str, tuple[int, int]]
-    """For each ledger member: the Raft port that the others dial, and the one that its etcd really has."""
+    """For each etcd member: the Raft port that the others dial, and the one that its etcd really has."""
     cut: frozenset[tuple[str, str]] = frozenset()
     """Senders and receivers."""
     full: frozenset[str] = frozenset()

@@ -15,6 +15,7 @@ from contextlib import suppress
 
 from hushgrid_testbed.chaos.conditions import Conditions
 from hushgrid_testbed.chaos.storms import role_of
+from hushgrid_testbed.cluster.roles import STORE_ROLES
 
 _IP_MINTTL = 21
 _MUTE_TTL, _LEAST_TTL, _USUAL_TTL, _DEAF_TTL = 1, 2, 64, 255
@@ -49,6 +50,6 @@ class Cuts:
 
     def _set(self, tcp: socket.socket, peer: str) -> None:
         mute = (self._name, peer) in self._conditions.cut
-        deaf = (peer, self._name) in self._conditions.cut or (mute and role_of(peer) == "ledger")
+        deaf = (peer, self._name) in self._conditions.cut or (mute and role_of(peer) in STORE_ROLES)
         tcp.setsockopt(socket.IPPROTO_IP, socket.IP_TTL, _MUTE_TTL if mute else _USUAL_TTL)
         tcp.setsockopt(socket.IPPROTO_IP, _IP_MINTTL, _DEAF_TTL if deaf else 0)

@@ -2,7 +2,9 @@
 
 A host is excused while it is dead, paused, short of disk, misbehaving, or cut off from a coordinator or from
 several hosts, and for as long afterwards as a dead link takes to be noticed and dialled again. A cut of a
-single path between two hosts, a wrong clock, and a blow to a coordinator or the ledger excuse nobody.
+single path between two hosts, a wrong clock, and a blow to any other node excuse nobody.
+
+Only the loss of a lone auditor's disk excuses a gap in `openings.jsonl`. Replicas must never lose their log.
 """
 
 from collections.abc import Iterator, Mapping, Sequence
@@ -35,6 +37,8 @@ def excuses(history: History, intervals: int, agents: Mapping[str, list[int]]) -
         lines += [(f"disk_{blow.kind}", struck.until)] if blow.kind in DISK_LOSSES else []
         for kind, until in lines if hit or blow.kind == "clock" else []:
             yield _line(spans, kind, hit, struck.at, until)
+        if blow.kind in DISK_LOSSES and history.auditors == 1 and of_role(blow.victims, "auditor"):
+            yield _line(spans, "auditor_wipe", [], struck.at, struck.until)
 
 
 def _line(

@@ -56,6 +56,7 @@ class History(msgspec.Struct):
     """Nodes that died, or logged an exception, by their own fault."""
     errors: dict[str, list[str]] = {}
     """By node, what it logged as errors."""
+    auditors: int = 1
 
     def spans(self, intervals: int) -> list[tuple[float, float]]:
         """For each interval, times between which its gate surely closed and its record was committed."""

@@ -49,8 +49,9 @@ class Injector:
         self._conditions = Conditions(owners, {})
         for name, program in launcher.programs.items():
             program.argv = chaos_argv(self._run, name)
-        for member_file in launcher.etcd.member_files if launcher.etcd else []:
-            self._add_member(member_file)
+        for role, etcd in launcher.etcds.items():
+            for member_file in etcd.member_files:
+                self._add_member(role, member_file)
         write_conditions(self._run, self._conditions)
 
     @property
@@ -158,10 +159,10 @@ class Injector:
             if kind == "rollback" and copy.exists():
                 copy.rename(disk)
 
-    def _add_member(self, member_file: Path) -> None:
+    def _add_member(self, role: str, member_file: Path) -> None:
         """Its etcd is started through a script that moves the Raft port behind the relay."""
         config, etcd_port = load_table(member_file, MemberConfig), self._launcher.ports.reserve()
-        name, script = f"ledger-{config.number}", member_file.with_name("etcd")
+        name, script = f"{role}-{config.number}", member_file.with_name("etcd")
         self._conditions.owners.update(dict.fromkeys(config.address.ports, name))
         self._conditions.relays[name] = config.address.peer_port, etcd_port
         moved = f"--listen-peer-urls={config.url(config.bind, etcd_port)}"

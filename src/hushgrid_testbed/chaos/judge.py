@@ -15,7 +15,7 @@ from hushgrid_testbed.chaos.witness import Act
 from hushgrid_testbed.check.verdict import Verdict
 
 RULES = {
-    "check": "the run's files keep promises 1 to 5",
+    "check": "the run's files keep promises 1 to 5, and the auditor's rules",
     "only_committed": "the ledger, API, metrics and logs showed only records that are still committed",
     "never_backwards": "no client saw an older record after a newer one",
     "never_early": "no interval had a record before its gate closed",
@@ -25,7 +25,7 @@ RULES = {
     "right_setpoints": "every setpoint was the committed one, held, or rightly expired",
     "stale_on_time": "devices with no record marked themselves stale on time",
     "fresh_once_calm": "once the faults stopped, intervals were fresh",
-    "fresh_if_harmless": "no misbehaving home, and no new key, made an interval stale",
+    "fresh_if_harmless": "no misbehaving home, new key or lost replica of the auditor made an interval stale",
     "damage_reported": "every node that started from a damaged file said so",
     "no_false_alarm": "no device refused a record, disputed its totals, or worked out a wrong price",
     "no_failures": "no node crashed or logged an exception",

@@ -9,7 +9,7 @@ import numpy as np
 
 from hushgrid.protocol.record import Record
 from hushgrid_testbed.chaos.history import History, Sighting
-from hushgrid_testbed.chaos.storms import HARMLESS
+from hushgrid_testbed.chaos.storms import HARMLESS, of_role
 
 RECOVERY_S = 30.0
 """What the cluster may need after a storm. A test's short deadline is not held against it for so long."""
@@ -70,14 +70,20 @@ def fresh_once_calm(history: History, intervals: int, feasible_but_stale: Collec
 
 
 def fresh_if_harmless(history: History, intervals: int, feasible_but_stale: Collection[int]) -> Iterator[str]:
-    """A misbehaving home or a new key costs no interval, unless the deadline leaves no time to cope."""
+    """A misbehaving home, a new key or a lost replica costs no interval, if the deadline leaves time."""
     if history.timetable.deadline_s < RECOVERY_S:
         return
     spans = history.spans(intervals)
     for interval in feasible_but_stale:
         blows = [struck.blow for struck in history.during(*spans[interval])]
-        if blows and all(blow.kind in HARMLESS for blow in blows):
+        hit = {name for blow in blows if blow.kind not in HARMLESS for name in blow.victims}
+        if blows and _can_be_spared(sorted(hit), history.auditors):
             yield f"interval {interval} is stale, with no fault but {blows[0]}"
+
+
+def _can_be_spared(names: Sequence[str], auditors: int) -> bool:
+    replicas, members = of_role(names, "auditor"), of_role(names, "auditor_store")
+    return len(replicas) + len(members) == len(names) and len(replicas) < auditors and len(members) <= 1
 
 
 class Knowledge:

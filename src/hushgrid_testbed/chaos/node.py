@@ -2,7 +2,7 @@
 
 The node's code is unchanged, and nothing outside this process is touched:
 - its clock is `time.time` plus an offset;
-- its links are cut by `cuts`, and a ledger member's Raft traffic by `relay`;
+- its links are cut by `cuts`, and an etcd member's Raft traffic by `relay`;
 - a host's misdeeds alter what it sends, and a leader waits at the commit for an `ambush`;
 - a host's full disk fails every opening for writing under its folder with ENOSPC. SQLite and etcd keep
   their files open, so theirs is a file size limit of zero, under which every write fails.

@@ -1,4 +1,4 @@
-"""Stands in front of a ledger member's Raft port, so that members can be cut off from each other.
+"""Stands in front of an etcd member's Raft port, so that members can be cut off from each other.
 
 etcd's own sockets are out of reach. The relay finds out from /proc which member is calling, and holds back
 the bytes that would cross a cut. It runs in the member's process, so it pauses and dies with it.
@@ -15,6 +15,7 @@ from pathlib import Path
 import msgspec
 
 from hushgrid_testbed.chaos.conditions import Conditions
+from hushgrid_testbed.chaos.storms import role_of
 from hushgrid_testbed.cluster.meter import children
 from hushgrid_testbed.cluster.run_folder import RunFolder
 
@@ -60,12 +61,12 @@ class Relay:
         rows = map(str.split, Path("/proc/net/tcp").read_text().splitlines())
         sockets = {f"socket:[{row[9]}]" for row in rows if row[1:3] == ends}
         processes = msgspec.json.decode((self._run.root / "processes.json").read_bytes(), type=list[_Process])
-        for member in (process for process in processes if process.role == "ledger"):
+        for member in (process for process in processes if process.role == role_of(self._name)):
             for etcd in children(member.pid):
                 for descriptor in Path(f"/proc/{etcd}/fd").glob("*"):
                     with suppress(OSError):
                         if str(descriptor.readlink()) in sockets:
-                            return f"ledger-{member.index}"
+                            return f"{member.role}-{member.index}"
         return None
 
 

@@ -10,7 +10,7 @@ from hushgrid_testbed.chaos.storms import role_of
 from hushgrid_testbed.faults.damage import damaged
 
 _MOST_FILES = 3
-_LEDGER_FILES = ("life-*/member/snap/db", "life-*/member/wal/*.wal", "life-*/verified-heads")
+_ETCD_FILES = ("life-*/member/snap/db", "life-*/member/wal/*.wal", "life-*/verified-heads")
 
 
 def damage_disk(name: str, disk: Path, draw: random.Random) -> list[str]:
@@ -31,8 +31,10 @@ def damage_disk(name: str, disk: Path, draw: random.Random) -> list[str]:
                         must_report[files[-1]] = f"{kind}/{interval}"
         case "coordinator":
             files += [*disk.glob("*.key"), *disk.glob("*.json")]
-        case "ledger":
-            files += [file for pattern in _LEDGER_FILES for file in disk.glob(pattern)]
+        case "auditor":
+            files += [*disk.glob("*.key"), *disk.glob("log.db"), *disk.glob("log.db-wal")]
+        case "ledger" | "auditor_store":
+            files += [file for pattern in _ETCD_FILES for file in disk.glob(pattern)]
     files = sorted([*files, *disk.glob(KEPT_FILE)])
     chosen = draw.sample(files, min(len(files), draw.randint(1, _MOST_FILES)))
     for file in chosen:

@@ -1,8 +1,8 @@
 """What a seed means: storms of overlapping blows. No I/O.
 
 Blows are dealt from a shuffled deck of every kind for every role, so a short campaign misses little. A
-storm spoils at most one ledger member's disk, because a record is promised to be on only two. For the same
-reason it never spoils a SQLite ledger, which is on one.
+storm spoils at most one member's disk in each etcd, because a record is promised to be on only two. For the
+same reason it never spoils a SQLite ledger, which is on one. A lone auditor's log is fair game.
 """
 
 import random
@@ -11,6 +11,7 @@ from typing import Literal, get_args
 
 import msgspec
 
+from hushgrid_testbed.cluster.roles import STORE_ROLES
 from hushgrid_testbed.faults.misdeeds import Misdeed
 
 Kind = Literal["kill", "pause", "cut", "wipe", "rollback", "full", "clock"]
@@ -24,6 +25,13 @@ HARMLESS = ("misbehave", "rotate")
 LEADER = "leader"
 """Stands for whichever coordinator leads when the blow lands."""
 
+_TALKS_TO = {
+    "host": ("host", "coordinator"),
+    "coordinator": ("host", "ledger", "auditor"),
+    "ledger": ("ledger", "coordinator"),
+    "auditor": ("auditor_store", "coordinator"),
+    "auditor_store": ("auditor_store", "auditor"),
+}
 _BLOWS_A_STORM = (4, 7)
 STARTS_WITHIN_S = 5.0
 LASTS_S = (0.2, 1.0, 3.0, 6.0, 11.0)  # either side of a host's silence, a lease, and a link's silence
@@ -85,20 +93,19 @@ def _deck(draw: random.Random, names: Sequence[str], kinds: Sequence[Kind]) -> I
     cards = [(kind, role) for kind in kinds for role in sorted(set(map(role_of, names)))]
     cards += [card for card in cards if card[0] in ("kill", "cut")]
     if not of_role(names, "ledger") and len(of_role(names, "coordinator")) == 1:
-        cards = [(kind, role) for kind, role in cards if role == "host" or kind not in DISK_LOSSES]
+        cards = [(kind, role) for kind, role in cards if role != "coordinator" or kind not in DISK_LOSSES]
     while True:
         yield from draw.sample(cards, len(cards))
 
 
 def _storm(draw: random.Random, names: Sequence[str], deck: Iterator[tuple[Kind, str]]) -> list[Blow]:
-    members = of_role(names, "ledger")
-    spoilable = (draw.choice(members),) if members else ()
+    spoilable = {role: draw.choice(members) for role in STORE_ROLES if (members := of_role(names, role))}
     blows = []
     for _ in range(draw.randint(*_BLOWS_A_STORM)):
         kind, role = next(deck)
         victims = _victims(draw, of_role(names, role), kind)
-        if role == "ledger" and kind in DISK_LOSSES:
-            victims = spoilable
+        if role in STORE_ROLES and kind in DISK_LOSSES:
+            victims = (spoilable[role],)
         blow = Blow(kind, victims, draw.uniform(0.1, STARTS_WITHIN_S), draw.choice(LASTS_S))
         if kind == "cut":
             blow = _cut(draw, names, blow)
@@ -119,8 +126,7 @@ def _victims(draw: random.Random, among: tuple[str, ...], kind: Kind) -> tuple[s
 
 def _cut(draw: random.Random, names: Sequence[str], blow: Blow) -> Blow:
     role, others = role_of(blow.victims[0]), tuple(name for name in names if name not in blow.victims)
-    heard_from = ["host", "ledger"] if role == "coordinator" else [role, "coordinator"]
-    peers = draw.choice([others, *(of_role(others, each) for each in heard_from)]) or others
+    peers = draw.choice([others, *(of_role(others, each) for each in _TALKS_TO[role])]) or others
     if draw.random() < 0.25:
         peers = (draw.choice(peers),)
     return msgspec.structs.replace(blow, peers=peers, way=draw.choice(["both", "both", "out", "in"]))

@@ -40,6 +40,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--intervals", type=int, default=200, help="without a SCENARIO; default %(default)s")
     add("--hosts", type=int, metavar="H", help="by default 12 to 32, to suit the fleet and the machine")
     add("--coordinators", type=int, default=3, metavar="C", help="default %(default)s")
+    add("--auditors", type=int, default=3, metavar="A", help="default %(default)s")
     add("--ledger", choices=["sqlite", "etcd"], default="etcd", help="default %(default)s")
     add("--deadline-s", type=float, default=Options.deadline_s, metavar="S", help="default %(default)s")
     add("--period-s", type=float, metavar="S", help="close gates by the wall clock, and not back to back")
@@ -47,9 +48,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def main(arguments: argparse.Namespace) -> int:
-    given = {
-        key: vars(arguments)[key] for key in ("hosts", "coordinators", "ledger", "deadline_s", "period_s")
-    }
+    keys = "hosts", "coordinators", "auditors", "ledger", "deadline_s", "period_s"
+    given = {key: vars(arguments)[key] for key in keys}
     options, out = Options(**given, tuning=parse_tuning(arguments)), arguments.out
     if arguments.storms is not None and arguments.storms < 0:
         raise BadInput("--storms can't be negative")

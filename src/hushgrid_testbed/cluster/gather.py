@@ -23,6 +23,7 @@ from hushgrid.market.units import Floats, Index
 from hushgrid.protocol.record import Record
 from hushgrid.services.host.journal import FileJournal
 from hushgrid.services.host.journal_entry import Damaged
+from hushgrid_testbed.cluster.openings import Line
 from hushgrid_testbed.cluster.run_folder import RunFolder
 from hushgrid_testbed.cluster.stage import read_lines
 
@@ -43,8 +44,10 @@ _SCHEMA = pa.schema(
 )
 
 
-def gather(run: RunFolder, records: Sequence[Record], more_faults: Iterable[dict[str, Any]]) -> Floats:
-    """Write `ledger.jsonl`, `faults.jsonl` and `setpoints/`, and return each interval's clearing time.
+def gather(
+    run: RunFolder, records: Sequence[Record], openings: Iterable[Line], more_faults: Iterable[dict[str, Any]]
+) -> Floats:
+    """Write the `.jsonl` files and `setpoints/`, and return each interval's clearing time.
 
     `more_faults` are those that the hosts did not note themselves. A clearing time runs from gate closure
     until the last participant that stayed up acted, and at least until the commit.
@@ -53,6 +56,7 @@ def gather(run: RunFolder, records: Sequence[Record], more_faults: Iterable[dict
     noted = (line for host in hosts for line in read_lines(run.notes(host)))
     faults = sorted([*noted, *more_faults], key=lambda fault: fault["at"])
     _write_lines(run.root / "ledger.jsonl", (record.to_json() for record in records))
+    _write_lines(run.root / "openings.jsonl", openings)
     _write_lines(run.root / "faults.jsonl", faults)
     crashed: defaultdict[int, list[int]] = defaultdict(list)
     for fault in faults:

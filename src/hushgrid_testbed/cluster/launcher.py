@@ -13,26 +13,39 @@ bounded. The launcher only watches the ledger and the journals: it is no part of
 import math
 import time
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any, Self
 
 import numpy as np
 
 from hushgrid.fleet.names import peer_name
+from hushgrid.ledger.audit.location import open_audit_log, open_audit_reader
 from hushgrid.ledger.location import LedgerConfig, LedgerFile, open_reader
 from hushgrid.protocol.ledger import Unavailable
 from hushgrid.protocol.record import Record
+from hushgrid.services.auditor.config import AuditorConfig
 from hushgrid.services.host.journal import FileJournal
 from hushgrid.system.config import load_table
 from hushgrid.system.process import allow_open_files
+from hushgrid.transport.config import load_config
 from hushgrid_testbed.cluster.etcd import MEMBERS, EtcdCluster, provision_etcd
 from hushgrid_testbed.cluster.folders import new_folder
 from hushgrid_testbed.cluster.gather import gather
 from hushgrid_testbed.cluster.node import node_argv
+from hushgrid_testbed.cluster.openings import Openings
 from hushgrid_testbed.cluster.outages import Outages
 from hushgrid_testbed.cluster.ports import Ports, check_free
-from hushgrid_testbed.cluster.prepare import Options, peers, prepare, release, sqlite_ledger
+from hushgrid_testbed.cluster.prepare import (
+    Options,
+    Stores,
+    peers,
+    prepare,
+    release,
+    sqlite_audit_log,
+    sqlite_ledger,
+)
+from hushgrid_testbed.cluster.roles import StoreRole
 from hushgrid_testbed.cluster.run_folder import RunFolder
 from hushgrid_testbed.cluster.summary import Summary, measure_usage, write_summary
 from hushgrid_testbed.cluster.supervisor import Program, Supervisor
@@ -46,6 +59,7 @@ _CRASHES_AT_START = 3
 _LOADING_S = 600.0
 _OWN_PRICES_S = 5.0
 _DELIVERY_S = 120.0
+_LOG_BACK_S = 20.0
 _SPARE_S = 300.0
 """Beyond a period and a deadline, how long the ledger may stand still before the run is given up."""
 
@@ -66,7 +80,7 @@ class Launcher:
         self.faults: list[dict[str, Any]] = []
         """Lines for `faults.jsonl` beyond the kills, pauses and wipes of hosts, which are seen anyway."""
         self.first_gate_at: float | None = None
-        self.etcd: EtcdCluster | None = None
+        self.etcds: dict[StoreRole, EtcdCluster] = {}
         self.ports = Ports()
         allow_open_files()
         try:
@@ -77,7 +91,15 @@ class Launcher:
             raise
         self.nodes = Supervisor(self.run, list(self.programs.values()))
         self._reader = open_reader(self.ledger)
+        self._audit_reader = open_audit_reader(self.audit_log)
+        self._openings = Openings(self._audit_reader)
+        self._log_created_at: float | None = None
         self._progress_s = time.monotonic()
+
+    @property
+    def stores_serve(self) -> bool:
+        """Every member of every etcd does."""
+        return all(len(etcd.serving()) == MEMBERS for etcd in self.etcds.values())
 
     def __enter__(self) -> Self:
         return self
@@ -103,6 +125,7 @@ class Launcher:
         with suppress(Unavailable):
             while fresh := self._reader.read(len(self.records), _RECORDS_AT_ONCE):
                 self.records += fresh
+                self.copy_openings()
                 self._progress_s = time.monotonic()
         still_s = time.monotonic() - self._progress_s
         limit_s = 2 * (self.options.period_s or 0) + self.options.deadline_s + _SPARE_S
@@ -110,6 +133,10 @@ class Launcher:
             raise RunFailed(
                 f"interval {len(self.records)} has no record after {still_s:.0f} s: see {self.run.logs}"
             )
+
+    def copy_openings(self) -> bool:
+        """From the auditor's log, before anything befalls it. False if it is unavailable."""
+        return self._openings.copy(len(self.records))
 
     def wait_for(self, interval: int, watch: Callable[[], None] = lambda: None) -> Record:
         """Its record, once committed. `watch` is called several times a second meanwhile."""
@@ -152,10 +179,13 @@ class Launcher:
     def collect(self) -> Summary:
         """Read the ledger back, stop the nodes and write the run's files."""
         self._read_back()
+        self._wait_until(self.copy_openings, _LOG_BACK_S)
+        new_log_at = self._new_log_at()
         self.close()
         outages = Outages(self.run, self.records, self.nodes.deaths, self.nodes.pauses)
         seen = [fault for host in self.programs.values() if host.agents for fault in outages.faults(host)]
-        clearing_s = gather(self.run, self.records, self.faults + seen)
+        seen += outages.auditor_faults(new_log_at)
+        clearing_s = gather(self.run, self.records, self._openings.lines, self.faults + seen)
         convert_logs(self.run.message_logs, self.prepared.provisioned.directory.fleet, self.run.transcripts)
         homes = self.run.read_plan().homes
         usage = measure_usage(self.nodes.meter, self.nodes.deaths, self.records, clearing_s, homes)
@@ -170,38 +200,55 @@ class Launcher:
 
     def close(self) -> None:
         self._reader.close()
+        self._audit_reader.close()
         self.nodes.close()
         self.ports.close()
         for host in range(self.hosts):
             self.run.feed(host).unlink(missing_ok=True)
 
     def _prepare(self) -> None:
-        if self.options.http is not None:
-            check_free(self.options.http, self.options.coordinators)
-        ledger = (
-            self._add_etcd() if self.options.ledger == "etcd" else sqlite_ledger(self.options.coordinators)
+        options = self.options
+        if options.http is not None:
+            check_free(options.http, options.coordinators)
+        stores = Stores(
+            self._add_etcd("ledger") if options.ledger == "etcd" else sqlite_ledger(options.coordinators),
+            self._add_etcd("auditor_store") if options.auditors > 1 else sqlite_audit_log(),
         )
-        nodes = peers(self.hosts, self.options.coordinators)
+        nodes = peers(self.hosts, options.coordinators, options.auditors)
         self.addresses = {peer: f"127.0.0.1:{self.ports.reserve()}" for peer in nodes}
-        self.prepared = prepare(self.run, self.scenario, self.host, self.addresses, ledger, self.options)
+        self.prepared = prepare(self.run, self.scenario, self.host, self.addresses, stores, options)
         self.ledger = load_table(self.run.config("coordinator-0"), LedgerFile).ledger
+        self.audit_log = load_config(self.run.config("auditor-0"), AuditorConfig).log
         fleet = self.prepared.provisioned.directory.fleet
         for peer in nodes:
             agents = fleet.agents_of(peer.number).tolist() if peer.role == "host" else []
             name = peer_name(peer)
             self.programs[name] = Program(peer.role, peer.number, node_argv(self.run, name), agents)
 
-    def _add_etcd(self) -> LedgerConfig:
-        disks = [self.run.disk(f"ledger-{number}") for number in range(MEMBERS)]
-        self.etcd = provision_etcd(self.run.setup / "ledger", disks, self.ports.reserve)
-        for number, argv in enumerate(self.etcd.argv):
-            self.programs[f"ledger-{number}"] = Program("ledger", number, argv)
-        return self.etcd.ledger
+    def _add_etcd(self, role: StoreRole) -> LedgerConfig:
+        disks = [self.run.disk(f"{role}-{number}") for number in range(MEMBERS)]
+        etcd = self.etcds[role] = provision_etcd(self.run.setup / role, disks, self.ports.reserve)
+        for number, argv in enumerate(etcd.argv):
+            self.programs[f"{role}-{number}"] = Program(role, number, argv)
+        return etcd.ledger
 
     def _loaded(self) -> bool:
         if not all(self.run.loaded(peer_name(peer)).exists() for peer in self.addresses):
             return False
-        return self.etcd is None or len(self.etcd.serving()) == MEMBERS
+        return self.stores_serve and self._begin_log()
+
+    def _begin_log(self) -> bool:
+        """An auditor would, but a slow one might do so after the first gate, and then have to refuse it."""
+        with closing(open_audit_log(self.audit_log)) as log, suppress(Unavailable):
+            self._log_created_at = log.newest().created_at
+        return self._log_created_at is not None
+
+    def _new_log_at(self) -> float | None:
+        """When the auditor's log was last lost, if it was. One that can't be read is as good as lost."""
+        with suppress(Unavailable):
+            if newest := self._audit_reader.peek():
+                return None if newest.created_at == self._log_created_at else newest.created_at
+        return time.time()
 
     def _journalled(self, host: int, interval: int) -> bool:
         """Setpoints are the last thing that a host saves."""

@@ -12,8 +12,7 @@ from pathlib import Path
 import numpy as np
 
 from hushgrid.market.units import Floats
-
-ROLES = ("host", "coordinator", "ledger")
+from hushgrid_testbed.cluster.roles import ROLES, STORE_ROLES
 
 _EVERY_S = 0.1
 _MOST_BUSY = 0.02  # the share of a core that sampling may take
@@ -23,7 +22,7 @@ _AT, _MEMORY, _CPU = 0, 1, slice(2, None)
 
 class Meter:
     def __init__(self) -> None:
-        self._retired_s = dict.fromkeys(ROLES, 0.0)
+        self._retired_s: dict[str, float] = dict.fromkeys(ROLES, 0.0)
         self._samples = np.zeros((_MOST_SAMPLES, 2 + len(ROLES)))
         self._count = 0
         self._every_s, self._due_s = _EVERY_S, 0.0
@@ -40,7 +39,9 @@ class Meter:
         started_s = time.thread_time()
         cpu_s, memory_bytes = self._retired_s.copy(), _usage(os.getpid())[1]
         for role, pid in processes:
-            for used_s, resident_bytes in map(_usage, [pid, *children(pid)] if role == "ledger" else [pid]):
+            for used_s, resident_bytes in map(
+                _usage, [pid, *children(pid)] if role in STORE_ROLES else [pid]
+            ):
                 cpu_s[role] += used_s
                 memory_bytes += resident_bytes
         if self._count == _MOST_SAMPLES:
@@ -72,7 +73,7 @@ class Meter:
 
 
 def children(pid: int) -> list[int]:
-    """A ledger member runs etcd as its child."""
+    """A member runs etcd as its child."""
     try:
         return [int(child) for child in Path(f"/proc/{pid}/task/{pid}/children").read_bytes().split()]
     except OSError:

@@ -1,4 +1,4 @@
-"""`python -m hushgrid_testbed.cluster.node RUN NAME`: one host or coordinator of a prepared run.
+"""`python -m hushgrid_testbed.cluster.node RUN NAME`: one host, coordinator or auditor of a prepared run.
 
 It is the deployed service, with the scenario's faults around its logic and a feed for its equipment. Each
 role imports only its own code, and does so before it says that it is loaded.
@@ -10,7 +10,7 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
-from hushgrid.fleet.names import parse_peer
+from hushgrid.fleet.names import Role, parse_peer
 from hushgrid.protocol.world import Membership, Node, World
 from hushgrid.services.host.equipment import Equipment
 from hushgrid.system.errors import BadInput
@@ -65,6 +65,14 @@ def _serve_coordinator(run: RunFolder, name: str) -> None:
     serve(load_config(run.config(name), CoordinatorConfig), wrap)
 
 
+def _serve_auditor(run: RunFolder, name: str) -> None:
+    from hushgrid.services.auditor.config import AuditorConfig
+    from hushgrid.services.auditor.service import serve
+
+    _await_release(run, name)
+    serve(load_config(run.config(name), AuditorConfig))
+
+
 def _recorded(run: RunFolder, name: str, world: World, build: Callable[[World], Node]) -> Node:
     if not run.read_plan().record_transcripts:
         return build(world)
@@ -84,10 +92,13 @@ def main(
     altered: Altered = lambda world: world,
 ) -> None:
     """`watched` and `altered` go around a host's equipment and its world."""
-    serve_host = partial(_serve_host, watched=watched, altered=altered)
-    serve = serve_host if parse_peer(name).role == "host" else _serve_coordinator
+    serve: dict[Role, Callable[[RunFolder, str], None]] = {
+        "host": partial(_serve_host, watched=watched, altered=altered),
+        "coordinator": _serve_coordinator,
+        "auditor": _serve_auditor,
+    }
     try:
-        serve(RunFolder(Path(root)), name)
+        serve[parse_peer(name).role](RunFolder(Path(root)), name)
     except BadInput as error:
         sys.exit(f"{name}: {error}")
 

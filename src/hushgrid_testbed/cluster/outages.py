@@ -31,6 +31,16 @@ class Outages:
         for kind, at, interval in (*self._kills(host, starts), *self._stalls(host), *self._wipes(starts)):
             yield {"interval": interval, "until": interval, "kind": kind, "agents": host.agents, "at": at}
 
+    def auditor_faults(self, new_log_at: float | None) -> Iterator[dict[str, Any]]:
+        """They hit no agent. They say when the auditor's log may have lost entries."""
+        killed_at = [
+            death.at for death in self._deaths if death.name.startswith("auditor") and not death.crash
+        ]
+        events = [("auditor_kill", at) for at in killed_at]
+        events += [("auditor_wipe", new_log_at)] if new_log_at else []
+        for kind, at in events:
+            yield {"interval": max(self._touched(0, at), default=0), "kind": kind, "agents": [], "at": at}
+
     def _kills(self, host: Program, starts: list[dict[str, Any]]) -> Iterator[tuple[str, float, int]]:
         """A kill that the scenario asked for has its line already, but may outlast its interval."""
         own = [line for line in read_lines(self._run.notes(host.index)) if line["kind"] == "host_kill"]

@@ -8,7 +8,7 @@ import tomllib
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 import numpy as np
@@ -16,11 +16,12 @@ import tomli_w
 
 from hushgrid.console.settings import HttpConfig, mint_token, split_listen
 from hushgrid.fleet.fleet import Fleet
-from hushgrid.fleet.names import Peer, peer_name
+from hushgrid.fleet.names import Peer, Role, peer_name
 from hushgrid.ledger.location import LedgerConfig
 from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import Index
 from hushgrid.protocol.coordinator.tuning import Tuning
+from hushgrid.services.auditor.config import AuditorConfig
 from hushgrid.services.coordinator.config import CoordinatorConfig
 from hushgrid.services.host.config import HostConfig
 from hushgrid.system.errors import BadInput
@@ -30,7 +31,7 @@ from hushgrid_testbed.cluster.provision import Provisioned, provision
 from hushgrid_testbed.cluster.run_folder import Plan, RunFolder
 from hushgrid_testbed.scenario.scenario import Scenario
 
-_MAX_COORDINATORS = 16
+_MAX_REPLICAS = 16
 _MAX_SECONDS = 86_400
 
 
@@ -46,10 +47,13 @@ class Options:
     record_transcripts: bool = False
     http: str | None = None
     tuning: Tuning = field(default_factory=Tuning)
+    auditors: int = 1
 
     def __post_init__(self) -> None:
-        if not 1 <= self.coordinators <= _MAX_COORDINATORS:
-            raise BadInput(f"--coordinators must be from 1 to {_MAX_COORDINATORS}")
+        if not 1 <= self.coordinators <= _MAX_REPLICAS:
+            raise BadInput(f"--coordinators must be from 1 to {_MAX_REPLICAS}")
+        if not 1 <= self.auditors <= _MAX_REPLICAS:
+            raise BadInput(f"--auditors must be from 1 to {_MAX_REPLICAS}: only an auditor can open a total")
         for flag, seconds in (("--deadline-s", self.deadline_s), ("--period-s", self.period_s)):
             if seconds is not None and not 0 < seconds <= _MAX_SECONDS:
                 raise BadInput(f"{flag} is {seconds}, and must be above 0 and at most {_MAX_SECONDS}")
@@ -62,8 +66,20 @@ class Prepared:
     """By coordinator. Each carries the run's token, which is kept nowhere else."""
 
 
-def peers(hosts: int, coordinators: int) -> list[Peer]:
-    return [Peer("coordinator", n) for n in range(coordinators)] + [Peer("host", n) for n in range(hosts)]
+class Stores(NamedTuple):
+    """Any relative path is as seen from the folder of a node's config."""
+
+    ledger: LedgerConfig
+    audit_log: LedgerConfig
+
+
+def peers(hosts: int, coordinators: int, auditors: int) -> list[Peer]:
+    counts: dict[Role, int] = {"auditor": auditors, "coordinator": coordinators, "host": hosts}
+    return [Peer(role, number) for role, count in counts.items() for number in range(count)]
+
+
+def sqlite_audit_log() -> LedgerConfig:
+    return LedgerConfig(path=_disk("auditor-0") / "log.db")
 
 
 def sqlite_ledger(coordinators: int) -> LedgerConfig:
@@ -76,7 +92,7 @@ def prepare(
     scenario: Scenario,
     host: Index,
     addresses: Mapping[Peer, str],
-    ledger: LedgerConfig,
+    stores: Stores,
     options: Options,
 ) -> Prepared:
     """`host` is by agent. This reads every bid, and so raises `BadInput` for a bad one."""
@@ -84,13 +100,17 @@ def prepare(
     timetable = Timetable(options.period_s, deadline_s=options.deadline_s, intervals=settings.intervals)
     consoles, links = _consoles(options)
     nodes: list[tuple[str, NodeConfig]] = []
-    for peer in peers(fleet.hosts, options.coordinators):
+    for peer in peers(fleet.hosts, options.coordinators, options.auditors):
         config: NodeConfig
         if peer.role == "host":
             config = HostConfig(number=peer.number, keep_intervals=None)
+        elif peer.role == "auditor":
+            config = AuditorConfig(number=peer.number, log=stores.audit_log)
         else:
             http = msgspec.to_builtins(consoles[peer.number]) if consoles else None
-            config = CoordinatorConfig(number=peer.number, ledger=ledger, tuning=options.tuning, http=http)
+            config = CoordinatorConfig(
+                number=peer.number, ledger=stores.ledger, tuning=options.tuning, http=http
+            )
         placed = msgspec.structs.replace(config, data_dir=_disk(peer_name(peer)), timetable=timetable)
         nodes.append((addresses[peer], placed))
     provisioned = provision(run.setup, fleet, nodes)
@@ -101,6 +121,7 @@ def prepare(
         record_transcripts=options.record_transcripts,
         hosts=fleet.hosts,
         coordinators=options.coordinators,
+        auditors=options.auditors,
         homes=int(fleet.homes.sum()),
         intervals=settings.intervals,
         deadline_s=options.deadline_s,
@@ -114,7 +135,7 @@ def release(run: RunFolder, first_gate_at: float | None) -> None:
     """Let the nodes begin. Only a run with a period has a time for its first gate."""
     if first_gate_at is not None:
         plan = run.read_plan()
-        for peer in peers(plan.hosts, plan.coordinators):
+        for peer in peers(plan.hosts, plan.coordinators, plan.auditors):
             path = run.config(peer_name(peer))
             config = tomllib.loads(path.read_text())
             config["timetable"]["first_gate_at"] = first_gate_at

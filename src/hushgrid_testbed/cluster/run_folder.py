@@ -26,6 +26,7 @@ class Plan(msgspec.Struct, frozen=True):
     intervals: int
     deadline_s: float | None = None
     period_s: float | None = None
+    auditors: int = 1
 
 
 @dataclass(frozen=True)

@@ -41,6 +41,7 @@ class Summary(msgspec.Struct, frozen=True):
     clearing_s: list[float]
     passes: list[int]
     rounds: list[int]
+    openings: list[int]
     usage: Usage | None
 
 
@@ -49,6 +50,7 @@ def write_summary(
 ) -> Summary:
     plan = run.read_plan()
     bytes_mean, bytes_max = _bytes_per_home(run, plan.hosts)
+    openings = Counter(line["interval"] for line in read_lines(run.root / "openings.jsonl"))
     summary = Summary(
         homes=plan.homes,
         hosts=plan.hosts,
@@ -64,6 +66,7 @@ def write_summary(
         clearing_s=clearing_s.tolist(),
         passes=[record.passes for record in records],
         rounds=[record.rounds for record in records],
+        openings=[openings[record.interval] for record in records],
         usage=usage,
     )
     (run.root / "summary.json").write_bytes(msgspec.json.format(msgspec.json.encode(summary)) + b"\n")

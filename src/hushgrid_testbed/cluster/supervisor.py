@@ -15,17 +15,15 @@ from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Literal, NamedTuple, get_args
+from typing import NamedTuple
 
 import msgspec
 
 from hushgrid.fleet.names import Role
 from hushgrid.system.files import replace_file
 from hushgrid_testbed.cluster.meter import Meter
+from hushgrid_testbed.cluster.roles import STORE_ROLES, StoreRole
 from hushgrid_testbed.cluster.run_folder import RunFolder
-
-StoreRole = Literal["ledger", "auditor_store"]
-"""A member of the operator's etcd, or of the auditor's."""
 
 _TETHER = Path(__file__).with_name("tether.py")
 _RESTART_S = 0.2
@@ -225,7 +223,7 @@ class Supervisor:
         self._closing.set()
         with self._changed:
             for slot in self._slots.values():
-                _signal(slot, signal.SIGKILL if slot.program.role in get_args(StoreRole) else signal.SIGTERM)
+                _signal(slot, signal.SIGKILL if slot.program.role in STORE_ROLES else signal.SIGTERM)
                 _signal(slot, signal.SIGCONT)
             kill_at_s = time.monotonic() + _GRACE_S
             while alive := [slot for slot in self._slots.values() if slot.alive]:

@@ -26,7 +26,7 @@ _CHECKSUM_BYTES = 32
 
 
 class _Head(msgspec.Struct, frozen=True):
-    created_at: float
+    created_at: float = 0.0
     interval: int | None = None
     page_checksum: bytes = b""
 
@@ -59,10 +59,14 @@ class AuditReader:
             first_interval = max(first_interval, pages[-1].interval) + 1
         return logs
 
-    def newest_interval(self) -> int | None:
-        """None if the log is empty. Raises `Damaged` unless all that the rules would read is intact."""
+    def peek(self) -> Newest | None:
+        """What the rules would read, or `Damaged`. None if no log has been begun."""
         state = self._store.snapshot(_read_state)
-        return state.newest.log.interval if state and state.newest.log else None
+        return state.newest if state else None
+
+    def newest_interval(self) -> int | None:
+        newest = self.peek()
+        return newest.log.interval if newest and newest.log else None
 
     def reports(self) -> list[str]:
         """What the auditor's staff should see, such as a damaged log that was set aside."""
@@ -104,16 +108,23 @@ class StoredAuditLog(AuditReader):
         self._known = _State(head, Newest(after.created_at, extended))
 
     def _look(self) -> _State | None:
-        """None if a new log had to be begun. Another replica may have been quicker, so look again."""
+        """None if it had to write a head. Another replica may have been quicker, so look again."""
         try:
-            if state := self._store.snapshot(self._read_unless_known):
-                return state
-            before = b""
+            state = self._store.snapshot(self._read_unless_known)
         except Damaged as error:
             log.error("beginning a new log, as the old one can't be trusted: %s", error)
-            before = self._store.set_aside()
-        self._store.swap(before, _with_checksum(_Head(time.time())))
+            self._stamp(self._store.set_aside(), _Head())
+            return None
+        if state is None:
+            self._stamp(b"", _Head())
+        elif state.newest.created_at > time.time():  # by a clock that was ahead: it would serve no gate
+            self._stamp(state.head, _checked(state.head, _Head, "the log's head"))
+        else:
+            return state
         return None
+
+    def _stamp(self, before: bytes, head: _Head) -> None:
+        self._store.swap(before, _with_checksum(msgspec.structs.replace(head, created_at=time.time())))
 
     def _read_unless_known(self, head: bytes, fetch: Fetch) -> _State | None:
         known = self._known

@@ -1,0 +1,61 @@
+"""An auditor as a real process: its logic, its keys and its log."""
+
+import contextlib
+import logging
+from concurrent.futures import Future
+
+from hushgrid.ledger.audit.location import open_audit_log
+from hushgrid.protocol.auditor.log import AuditLog
+from hushgrid.protocol.ledger import Unavailable
+from hushgrid.protocol.world import World
+from hushgrid.services.auditor.auditor import Auditor
+from hushgrid.services.auditor.config import AuditorConfig
+from hushgrid.transport.auditor_keys import FileAuditorKeys
+from hushgrid.transport.runtime import Runtime
+
+log = logging.getLogger(__name__)
+
+_LOOK_EVERY_S = 1.0
+
+
+def serve(config: AuditorConfig) -> None:
+    """Run until SIGTERM or SIGINT."""
+    with contextlib.ExitStack() as stack:
+        runtime = stack.enter_context(Runtime(config))
+        keys = FileAuditorKeys(config, runtime.membership)
+        audit_log = open_audit_log(config.log, config.number)
+        stack.callback(runtime.submit, audit_log.close)  # on the thread that uses it, after its last call
+        runtime.every(_LOOK_EVERY_S, _Upkeep(runtime, audit_log).look)
+        runtime.run(Auditor(runtime, runtime.membership, keys, config.timetable, audit_log))
+
+
+class _Upkeep:
+    """Reads the log between requests.
+
+    A log serves only gates that close after it was created. So one that is missing or damaged must be begun
+    at once, and not when the next gate has closed. An etcd member that has gone is also noticed meanwhile.
+    """
+
+    def __init__(self, world: World, audit_log: AuditLog) -> None:
+        self._world = world
+        self._audit_log = audit_log
+        self._reading: Future[None] | None = None
+        self._away = False
+        self._created_at: float | None = None
+
+    def look(self) -> None:
+        if self._reading is None or self._reading.done():
+            self._reading = self._world.submit(self._read)
+
+    def _read(self) -> None:
+        try:
+            created_at = self._audit_log.newest().created_at
+        except Unavailable as error:
+            if not self._away:
+                log.warning("the log is unavailable: %s", error)
+            self._away = True
+            return
+        if self._away or created_at != self._created_at:
+            log.info("using the log", extra={"fields": {"created_at": created_at}})
+        self._away = False
+        self._created_at = created_at
