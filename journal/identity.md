@@ -42,3 +42,27 @@ pass (`tests/findings/test_s1_key_rotation.py`). The price is a second file that
 We expected the last step, revoking the old certificate, to be free. In 20 rotations in random order, on five hosts with a
 period of 1 s, 4 of 70 intervals were stale. Each time the generator's host dropped its link to the old certificate during a
 clearing, and was back within 10 ms. Hence the advice to revoke between clearings.
+
+## The keys of seals
+
+Each host must share a secret with the auditor, and the operator carries all that passes between them. These were
+decided by reasoning:
+
+- **X25519 between listed keys, not a secret handed out at enrolment.** A host that keeps its own key is still sent nothing
+  secret, hosts never need a link to the auditor, and the auditor stores nothing for a host.
+- **A host's exchange key is derived from `node.key`**, by HKDF. A file of its own would make a rotation four files, and
+  24 orders. The price: the authority can't work the public half out from a certificate, so it travels in the signing
+  request, and hosts enrolled earlier must send one again.
+- **The directory lists the key of a host's oldest certificate that stands.** With the newest, a directory that arrived before the
+  key would leave the host out. With both, the auditor would need telling which one each host had used. With the
+  oldest, the change comes with `revoke --superseded`, which had to be last anyway. All six orders pass, with and without
+  restarts (`tests/findings/test_s1_key_rotation.py`).
+- **A host with no usable key gets seals that only the auditor knows.** If they were zero, or known to the thief of a revoked
+  key, the operator could name that host's homes in any set, and so meet the quorum with homes that are not there.
+- **The auditor's key is derived from the authority's.** The same party holds both, and there is no second backup to forget.
+  Keys are numbered by the register, so after restoring an old backup, replace the key as often as was done since, and once more.
+- **A replica that lacks the listed key stops.** With the old key its seals would be wrong, which looks like homes that cheat.
+
+Agreeing on one key takes 36 µs, so 14 s for 400,000 hosts. A replica does it when a host first takes part, and keeps the result
+through new directories. The keys are one packed array: at 400,000 hosts they take the directory from 6.9 MB to 19.7 MB, and its
+decoding from 0.30 s to 0.36 s.

@@ -1,6 +1,7 @@
 import csv
 import json
 import math
+import re
 import shutil
 import subprocess
 import sys
@@ -13,11 +14,13 @@ import pytest
 from hushgrid.cli.main import main
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.signing import by_revoked_key, open_record, sign_record
-from hushgrid.services.coordinator.config import CoordinatorConfig
+from hushgrid.services.auditor.config import AuditorConfig
 from hushgrid.services.host.config import HostConfig
 from hushgrid.system.errors import Rejected
+from hushgrid.transport.auditor_keys import FileAuditorKeys
 from hushgrid.transport.config import load_config
 from hushgrid.transport.membership import FileMembership
+from tests.findings.enrolled import CONFIGS
 from tests.support import eventually
 from tests.transport.support import free_addresses
 
@@ -39,10 +42,19 @@ def hushgrid(tmp_path, monkeypatch, capsys):
 @pytest.fixture
 def node(tmp_path):
     def membership(name):
-        kind = HostConfig if name.startswith("host") else CoordinatorConfig
-        return FileMembership(load_config(tmp_path / "grid/nodes" / name / "node.toml", kind))
+        config = load_config(tmp_path / "grid/nodes" / name / "node.toml", CONFIGS[name.split("-")[0]])
+        return FileMembership(config)
 
     return membership
+
+
+@pytest.fixture
+def auditor(tmp_path):
+    def keys(number=0):
+        config = load_config(tmp_path / f"grid/nodes/auditor-{number}/node.toml", AuditorConfig)
+        return FileAuditorKeys(config, FileMembership(config))
+
+    return keys
 
 
 @pytest.fixture
@@ -72,12 +84,56 @@ def test_the_authoritys_key_is_on_no_node(grid, tmp_path):
     assert all(path.stat().st_mode & 0o077 == 0 for path in tmp_path.glob("grid/**/*.key"))
 
 
-def test_a_node_can_keep_its_own_key(grid, hushgrid, node, tmp_path):
+def test_only_replicas_have_the_auditors_key_and_the_authority_can_restore_it(grid, hushgrid, tmp_path):
+    path = tmp_path / "grid/nodes/auditor-0/auditor.key"
+    secret = path.read_bytes()
+    assert [file for file in tmp_path.rglob("*") if file.is_file() and secret in file.read_bytes()] == [path]
+    shutil.rmtree(path.parent)
+    hushgrid("enroll grid renew auditor-0 --new-key")
+    assert path.read_bytes() == secret
+
+
+def test_replicas_share_a_key_and_a_log_of_their_own(hushgrid, node, auditor, tmp_path):
+    hushgrid("init grid --auditor a:1 --auditor b:1 --auditor-etcd http://board:1")
+    hushgrid("enroll grid auditor --address c:1")
+    hushgrid("enroll grid move auditor-1 --address d:1")
+    assert "replace-auditor-key" in hushgrid("enroll grid revoke auditor-0")
+    assert node("coordinator-0").directory.auditor.replicas == ("a:1", "d:1", "c:1")
+    assert re.search(r"auditor-0 .* revoked\nauditor-1 +d:1 .* valid", hushgrid("enroll grid list"))
+    assert auditor(1).countersign(b"record") == auditor(2).countersign(b"record")
+    log = load_config(tmp_path / "grid/nodes/auditor-2/node.toml", AuditorConfig).log
+    assert log.endpoints == ("http://board:1",)
+    assert "board" not in (tmp_path / "grid/nodes/coordinator-0/node.toml").read_text()
+
+
+def test_a_replaced_auditors_key_countersigns_only_the_intervals_that_had_closed(hushgrid, node, auditor):
+    hushgrid(f"init grid --period-s 86400 --first-gate-at {time.time() - 9.5 * 86_400}")
+    old = auditor().countersign(b"record")
+    hushgrid("enroll grid replace-auditor-key")
+    assert node("coordinator-0").verify_auditor(10, b"record", old)
+    for flags, first_refused in (("", 10), ("--compromised-since 4", 4), ("", 4)):
+        assert f"from interval {first_refused} on" in hushgrid(f"enroll grid revoke-auditor-keys {flags}")
+        verify = node("coordinator-0").verify_auditor
+        assert verify(first_refused - 1, b"record", old) and not verify(first_refused, b"record", old)
+    assert verify(10, b"record", auditor().countersign(b"record"))
+
+
+def test_the_thief_of_a_revoked_hosts_key_does_not_know_its_seals(grid, hushgrid, node, auditor):
+    stolen = node("host-0").seal_key
+    assert auditor().seal_key(0) == stolen
+    hushgrid("enroll grid revoke host-0")
+    assert auditor().seal_key(0) != stolen
+    assert "To do" not in hushgrid("enroll grid renew host-0 --new-key")
+    assert auditor().seal_key(0) == node("host-0").seal_key != stolen
+
+
+def test_a_node_can_keep_its_own_key(grid, hushgrid, node, auditor, tmp_path):
     hushgrid("enroll mine request")
     hushgrid("enroll grid host --address c.example:1 --homes 1 --csr mine/node.csr")
     assert not (tmp_path / "grid/nodes/host-2/node.key").exists()
     shutil.copy(tmp_path / "mine/node.key", tmp_path / "grid/nodes/host-2")
     assert node("host-2").fleet.agents_of(2).tolist() == [6]
+    assert node("host-2").seal_key == auditor().seal_key(2)
     assert "is host-2's" in hushgrid("enroll grid renew coordinator-0 --csr mine/node.csr", code=2)
 
 
@@ -175,6 +231,26 @@ def test_a_register_in_format_1_is_checked_against_the_certificates(format_1, hu
     assert "lacks host-0's certificate" in hushgrid("enroll grid revoke host-0", code=2)
 
 
+def test_a_deployment_in_format_2_is_told_what_it_lacks(hushgrid, node, auditor, tmp_path):
+    """Made by commit d747515. Host 1 keeps its `own` key. Coordinator 0's first key ended at interval 4."""
+    shutil.copytree(Path(__file__).with_name("format_2"), tmp_path, dirs_exist_ok=True)
+    assert node("host-0").seal_key is None
+    printed = hushgrid("enroll grid list")
+    assert "now at version 6" in printed and "auditor --address" in printed and "left out: host-1." in printed
+    assert "request again" in hushgrid("enroll grid renew host-1 --csr own/node.csr", code=2)
+
+    hushgrid("enroll grid auditor --address a:1 --auditor-etcd http://board:1")
+    hushgrid("enroll grid auditor --address b:1")
+    hushgrid("enroll own request")
+    assert "To do" not in hushgrid("enroll grid renew host-1 --csr own/node.csr")
+    shutil.copy(tmp_path / "own/node.key", tmp_path / "grid/nodes/host-1")
+    for number in range(2):
+        host = node(f"host-{number}")
+        host.adopt((tmp_path / "grid/directory.signed").read_bytes())
+        assert host.seal_key == auditor(1).seal_key(number)
+    assert [key.last_interval for key in host.directory.record_keys[0]] == [4, None]
+
+
 @pytest.mark.parametrize(
     ("line", "said"),
     [
@@ -182,6 +258,12 @@ def test_a_register_in_format_1_is_checked_against_the_certificates(format_1, hu
         ("init other --price-floor 5 --price-cap 5", "floor must be below the cap"),
         ("init other --ledger etcd", "--etcd"),
         ("init other --coordinator a:1 --coordinator b:1", "--ledger etcd"),
+        ("init other --auditor a:1 --auditor b:1", "--auditor-etcd"),
+        ("init other --ledger etcd --etcd http://a:1 --auditor-etcd http://a:1", "an etcd of its own"),
+        ("init other --auditor-etcd https://a:1", "--auditor-etcd-ca"),
+        ("enroll grid auditor --address c:1", "one replica"),
+        ("enroll grid auditor --address c:1 --auditor-etcd http://a:1", "the first replica fixed"),
+        ("enroll grid revoke-auditor-keys", "replace it first"),
         ("init other --period-s 60 --deadline-s 61", "--deadline-s"),
         ("enroll other list", "hushgrid init"),
         ("enroll grid host --address a.example:7401 --homes 1", "another node is at"),
@@ -222,8 +304,9 @@ def start(tmp_path):
 
 
 def test_a_deployment_clears_takes_in_a_host_and_cuts_one_off(hushgrid, start, tmp_path):
-    addresses, nodes = free_addresses(7), tmp_path / "grid/nodes"
-    hushgrid(f"init grid --coordinator {addresses.pop()} --min-homes 5 --period-s 4")
+    addresses, nodes = free_addresses(8), tmp_path / "grid/nodes"
+    servers = f"--coordinator {addresses.pop()} --auditor {addresses.pop()}"
+    hushgrid(f"init grid {servers} --min-homes 5 --period-s 4")
 
     def enrol(number, generators):
         hushgrid(f"enroll grid host --address {addresses.pop()} --homes 5 --generators {generators}")
@@ -240,7 +323,9 @@ def test_a_deployment_clears_takes_in_a_host_and_cuts_one_off(hushgrid, start, t
 
     for number in range(5):
         enrol(number, generators=int(number == 0))
-    running = [start(name) for name in ("coordinator-0", *(f"host-{number}" for number in range(5)))]
+    running = [
+        start(name) for name in ("auditor-0", "coordinator-0", *(f"host-{number}" for number in range(5)))
+    ]
     eventually(lambda: generates(50))
     enrol(5, generators=0)
     running.append(start("host-5"))
@@ -251,7 +336,7 @@ def test_a_deployment_clears_takes_in_a_host_and_cuts_one_off(hushgrid, start, t
     assert health["dropped"]["revoked"] and health["health"]["hosts"][2]["state"] == "gone"
     for process in running:
         process.terminate()
-    assert [process.wait(60) for process in running] == [0] * 7
+    assert [process.wait(60) for process in running] == [0] * 8
 
 
 def test_a_coordinator_keeps_its_console_running_and_takes_it_along(hushgrid, start, tmp_path):

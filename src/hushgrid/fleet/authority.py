@@ -2,24 +2,38 @@
 
 It is not the operator's key. Whoever holds it can pose as any neighbour, so it never goes on a node. A
 certificate's common name is the node's name, which binds its role and number, and no node's certificate
-can sign another.
+can sign another. The auditor's key is derived from it, so one backup restores both.
 """
 
 import secrets
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
-from typing import Self
+from typing import NamedTuple, Self
 
 from cryptography import x509
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
+from hushgrid.fleet.exchange import KEY_BYTES, ExchangeKey, derive_key
 from hushgrid.fleet.names import Peer, peer_name
 
 CERTIFICATE_DAYS = 365
 _AUTHORITY_DAYS = 30 * 365
 _BACKDATED = timedelta(days=30)  # so that a node whose clock is behind accepts a new certificate
+_EXCHANGE_KEY = x509.ObjectIdentifier("2.25.20677990579973558600570563496176297512")  # a UUID: ITU-T X.667
+
+
+class PublicKeys(NamedTuple):
+    """What the authority needs to know of a node's key."""
+
+    signing: Ed25519PublicKey
+    exchange: bytes = b""
+    """Empty if it is not known. Only a host needs one."""
+
+    @classmethod
+    def of(cls, key: Ed25519PrivateKey) -> Self:
+        return cls(key.public_key(), ExchangeKey(key).public)
 
 
 @dataclass(frozen=True)
@@ -44,6 +58,11 @@ class Authority:
         builder = builder.add_extension(both_ends, critical=False).add_extension(issuer, critical=False)
         return builder.sign(self.key, None)
 
+    def auditor_key(self, number: int) -> Ed25519PrivateKey:
+        """The auditor's first key is number 0, and the one that replaces it number 1."""
+        seed = derive_key(self.key.private_bytes_raw(), b"hushgrid auditor key 1 number %d" % number)
+        return Ed25519PrivateKey.from_private_bytes(seed)
+
 
 def key_pem(key: Ed25519PrivateKey) -> bytes:
     return key.private_bytes(
@@ -57,16 +76,21 @@ def certificate_pem(certificate: x509.Certificate) -> bytes:
 
 def request_pem(key: Ed25519PrivateKey) -> bytes:
     """A signing request. It only proves that the node holds the key: the authority chooses the name."""
-    request = x509.CertificateSigningRequestBuilder().subject_name(_name("hushgrid node")).sign(key, None)
+    exchange_key = x509.UnrecognizedExtension(_EXCHANGE_KEY, ExchangeKey(key).public)
+    builder = x509.CertificateSigningRequestBuilder().subject_name(_name("hushgrid node"))
+    request = builder.add_extension(exchange_key, critical=False).sign(key, None)
     return request.public_bytes(serialization.Encoding.PEM)
 
 
-def requested_key(pem: bytes) -> Ed25519PublicKey:
+def requested_keys(pem: bytes) -> PublicKeys:
     request = x509.load_pem_x509_csr(pem)
     key = request.public_key()
     if not isinstance(key, Ed25519PublicKey) or not request.is_signature_valid:
         raise ValueError("the request must be for an Ed25519 key, and signed by that key")
-    return key
+    extensions = {extension.oid: extension.value.public_bytes() for extension in request.extensions}
+    if len(exchange_key := extensions.get(_EXCHANGE_KEY, b"")) != KEY_BYTES:
+        raise ValueError("it has no exchange key; upgrade hushgrid on the node, and make the request again")
+    return PublicKeys(key, exchange_key)
 
 
 def _name(common_name: str) -> x509.Name:

@@ -4,6 +4,9 @@ Each change is made in memory and saved as one file, before anything is handed o
 leaves nothing behind, and no certificate exists that can't be revoked. A key belongs to one node for
 ever, and a key whose certificates are all revoked is never certified again.
 
+The directory lists one exchange key for a host: that of its oldest certificate that stands. So a new key
+takes over only when the old is revoked, by which time the host has it.
+
 The file holds a checksum: with one wrong digit in a serial number, a revocation would miss.
 """
 
@@ -12,14 +15,14 @@ import hashlib
 import secrets
 from collections.abc import Iterable
 from pathlib import Path
-from typing import Any, Literal, Self
+from typing import Any, Self
 
 import msgspec
 import numpy as np
 from cryptography import x509
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from hushgrid.fleet.authority import Authority, certificate_pem, key_pem
+from hushgrid.fleet.authority import Authority, PublicKeys, certificate_pem, key_pem
 from hushgrid.fleet.directory import (
     FORMAT,
     MAX_AGENTS,
@@ -30,9 +33,10 @@ from hushgrid.fleet.directory import (
     open_directory,
     sign_directory,
 )
+from hushgrid.fleet.exchange import NO_KEY
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.identity import AUTHORITY_FILE, holder_of, public_key, read_authority, read_key_of
-from hushgrid.fleet.names import Peer, peer_name
+from hushgrid.fleet.names import Peer, Role, parse_peer, peer_name
 from hushgrid.market.units import Floats, Index
 from hushgrid.system.addresses import parse_address
 from hushgrid.system.errors import BadInput
@@ -42,11 +46,13 @@ _KEY_FILE = "authority.key"
 REGISTER_FILE = "register.json"
 
 
-class Issued(msgspec.Struct, frozen=True):
+class Issued(msgspec.Struct, frozen=True, omit_defaults=True):
     node: str
     serial: int
     key: bytes
     expires_at: float
+    exchange_key: bytes = b""
+    """Left out if it is not known, so that checksums from before format 3 still hold."""
 
 
 class _Saved(msgspec.Struct):
@@ -94,8 +100,20 @@ class Register:
         """Whether `save` will make a new version of the directory."""
         return self.directory is not self._saved
 
-    def upgrade(self, handed_out: Iterable[x509.Certificate]) -> None:
-        """From format 1, which had no checksum, and did not note when a key was revoked.
+    def upgrade(self, handed_out: Iterable[x509.Certificate], keys: Iterable[PublicKeys]) -> None:
+        """From an older format, which had no exchange keys. Only hosts whose `keys` are at hand get one."""
+        if self.directory.format == 1:
+            self._upgrade_format_1(handed_out)
+        known = {key.signing.public_bytes_raw(): key.exchange for key in keys}
+        self._issued = [
+            msgspec.structs.replace(issued, exchange_key=known.get(issued.key, b""))
+            for issued in self._issued
+        ]
+        self.directory = dataclasses.replace(self.directory, format=FORMAT)
+        self._list_exchange_keys()
+
+    def _upgrade_format_1(self, handed_out: Iterable[x509.Certificate]) -> None:
+        """It had no checksum, and did not note when a key was revoked.
 
         So the register is checked against the certificates `handed_out`, and such a key may sign nothing.
         """
@@ -103,7 +121,7 @@ class Register:
             if (issued := _entry(certificate)) not in self._issued:
                 raise BadInput(f"{REGISTER_FILE} lacks {issued.node}'s certificate; restore it from a backup")
         keys = tuple(tuple(RecordKey(key.public) for key in own) for own in self.directory.record_keys)
-        self.directory = dataclasses.replace(self.directory, record_keys=keys, format=FORMAT)
+        self.directory = dataclasses.replace(self.directory, record_keys=keys)
         self._end_revoked_keys(self._issued, NO_INTERVAL)
 
     def save(self, folder: Path) -> bytes:
@@ -128,28 +146,45 @@ class Register:
     def newest_certificates(self) -> dict[str, Issued]:
         return {issued.node: issued for issued in self._issued}
 
-    def add_node(self, role: Literal["host", "coordinator"], address: str) -> Peer:
-        old = self.directory
+    def add_node(self, role: Role, address: str) -> Peer:
         self._check_address(address)
-        if role == "host":
-            fleet = dataclasses.replace(old.fleet, hosts=old.fleet.hosts + 1)
-            self.directory = dataclasses.replace(old, fleet=fleet, hosts=(*old.hosts, address))
-            return Peer(role, len(old.hosts))
-        self.directory = dataclasses.replace(
-            old, coordinators=(*old.coordinators, address), record_keys=(*old.record_keys, ())
-        )
-        return Peer(role, len(old.coordinators))
+        others = self.directory.addresses(role)
+        self.directory = self.directory.with_addresses(role, (*others, address))
+        if role == "auditor" and not others:
+            self._add_auditor_key()
+        return Peer(role, len(others))
 
     def move(self, peer: Peer, address: str) -> None:
         self._require(peer)
         self._check_address(address)
-        old = self.directory
-        addresses = list(old.hosts if peer.role == "host" else old.coordinators)
+        addresses = list(self.directory.addresses(peer.role))
         addresses[peer.number] = address
-        if peer.role == "host":
-            self.directory = dataclasses.replace(old, hosts=tuple(addresses))
-        else:
-            self.directory = dataclasses.replace(old, coordinators=tuple(addresses))
+        self.directory = self.directory.with_addresses(peer.role, tuple(addresses))
+
+    @property
+    def auditor_key(self) -> Ed25519PrivateKey:
+        """The newest."""
+        return self.authority.auditor_key(len(self.directory.auditor.record_keys) - 1)
+
+    def replace_auditor_key(self) -> None:
+        """Seals change at once. The old key may still countersign, until it is revoked."""
+        self._require(Peer("auditor", 0))
+        self._add_auditor_key()
+
+    def revoke_auditor_keys(self, last_interval: int) -> None:
+        """All but the newest may countersign nothing after `last_interval`."""
+        self._require(Peer("auditor", 0))
+        *older, newest = self.directory.auditor.record_keys
+        if not older:
+            raise BadInput("the auditor has had only one key; replace it first")
+        keys = (*(key.ending_by(last_interval) for key in older), newest)
+        auditor = self.directory.auditor._replace(record_keys=keys)
+        self.directory = dataclasses.replace(self.directory, auditor=auditor)
+
+    def _add_auditor_key(self) -> None:
+        auditor = self.directory.auditor
+        key = self.authority.auditor_key(len(auditor.record_keys))
+        self.directory = dataclasses.replace(self.directory, auditor=auditor.with_key(key))
 
     def add_agents(self, host: Peer, homes: int, generators: int) -> range:
         """One new cohort, with no ratings yet: the homes, then the generators. Returns their numbers."""
@@ -194,9 +229,9 @@ class Register:
     def require_share(self, min_share: float) -> None:
         self._change_fleet(min_share=min_share)
 
-    def issue(self, peer: Peer, key: Ed25519PublicKey, days: float) -> x509.Certificate:
+    def issue(self, peer: Peer, keys: PublicKeys, days: float) -> x509.Certificate:
         self._require(peer)
-        raw, name = key.public_bytes_raw(), peer_name(peer)
+        raw, name = keys.signing.public_bytes_raw(), peer_name(peer)
         earlier = [issued for issued in self._issued if issued.key == raw]
         if earlier and earlier[0].node != name:
             raise BadInput(f"that key is {earlier[0].node}'s; every node needs a key of its own")
@@ -206,12 +241,13 @@ class Register:
             )
         if not 0 < days <= 3650:
             raise BadInput(f"a certificate can last up to 3650 days, not {days:g}")
-        certificate = self.authority.issue(peer, key, days)
-        self._issued.append(_entry(certificate))
+        certificate = self.authority.issue(peer, keys.signing, days)
+        self._issued.append(_entry(certificate, keys.exchange))
+        self._list_exchange_keys()
         if peer.role == "coordinator" and not earlier:
-            keys = list(self.directory.record_keys)
-            keys[peer.number] += (RecordKey(raw),)
-            self.directory = dataclasses.replace(self.directory, record_keys=tuple(keys))
+            record_keys = list(self.directory.record_keys)
+            record_keys[peer.number] += (RecordKey(raw),)
+            self.directory = dataclasses.replace(self.directory, record_keys=tuple(record_keys))
         return certificate
 
     def revoke(self, certificates: list[Issued], last_interval: int) -> None:
@@ -219,14 +255,32 @@ class Register:
         revoked = self.directory.revoked | {issued.serial for issued in certificates}
         self.directory = dataclasses.replace(self.directory, revoked=revoked)
         self._end_revoked_keys(certificates, last_interval)
+        self._list_exchange_keys()
+
+    def hosts_without_exchange_key(self) -> list[Peer]:
+        """Those that were enrolled before format 3, are not revoked, and have sent no request since."""
+        standing = {parse_peer(one.node) for one in self._issued if one.serial not in self.directory.revoked}
+        hosts = sorted(peer for peer in standing if peer.role == "host")
+        return [host for host in hosts if self.directory.exchange_key(host.number) == NO_KEY]
+
+    def _list_exchange_keys(self) -> None:
+        standing: dict[int, bytes] = {}
+        for issued in self._issued:
+            peer = parse_peer(issued.node)
+            if peer.role == "host" and standing.get(peer.number, NO_KEY) == NO_KEY:
+                usable = issued.exchange_key and issued.serial not in self.directory.revoked
+                standing[peer.number] = issued.exchange_key if usable else NO_KEY
+        hosts = range(self.directory.fleet.hosts)
+        listed = b"".join(standing.get(host) or self.directory.exchange_key(host) for host in hosts)
+        if listed != self.directory.exchange_keys:
+            self.directory = dataclasses.replace(self.directory, exchange_keys=listed)
 
     def _end_revoked_keys(self, certificates: list[Issued], last_interval: int) -> None:
-        """A key's range can shrink, but never grows again."""
         concerned = {issued.key for issued in certificates}
 
         def ended(key: RecordKey) -> RecordKey:
-            if key.public in concerned and key.covers(last_interval) and self._is_revoked(key.public):
-                return RecordKey(key.public, last_interval)
+            if key.public in concerned and self._is_revoked(key.public):
+                return key.ending_by(last_interval)
             return key
 
         keys = tuple(tuple(map(ended, own)) for own in self.directory.record_keys)
@@ -253,14 +307,14 @@ class Register:
             raise BadInput(str(error)) from error
         if host in ("0.0.0.0", "::"):
             raise BadInput(f"{address} can't be dialled; give the address at which others reach the node")
-        if address in self.directory.hosts + self.directory.coordinators:
+        if address in self.directory.every_address:
             raise BadInput(f"another node is at {address} already; `hushgrid enroll DIR list` shows which")
 
 
-def _entry(certificate: x509.Certificate) -> Issued:
+def _entry(certificate: x509.Certificate, exchange_key: bytes = b"") -> Issued:
     key = public_key(certificate).public_bytes_raw()
     expires_at = certificate.not_valid_after_utc.timestamp()
-    return Issued(holder_of(certificate), certificate.serial_number, key, expires_at)
+    return Issued(holder_of(certificate), certificate.serial_number, key, expires_at, exchange_key)
 
 
 def _checksum(issued: list[Issued]) -> str:
