@@ -1,4 +1,4 @@
-"""`hushgrid init`: create a deployment, with its enrolment authority and its coordinators."""
+"""`hushgrid init`: create a deployment, with its enrolment authority, its auditor and its coordinators."""
 
 import argparse
 import math
@@ -7,6 +7,7 @@ from datetime import UTC, datetime
 from pathlib import Path
 
 from hushgrid.cli.deployment import HOME_RATING_KW, Settings, creating, parse_rating
+from hushgrid.cli.etcd_options import AUDITOR_ETCD, LEDGER_ETCD
 from hushgrid.fleet.authority import CERTIFICATE_DAYS
 from hushgrid.fleet.register import Register
 from hushgrid.ledger.location import LedgerConfig
@@ -14,14 +15,15 @@ from hushgrid.market.timetable import Timetable, check_timetable
 from hushgrid.system.errors import BadInput
 from hushgrid.transport.config import CONFIG_FILE
 
-_ADDRESS = "127.0.0.1:7400"
+_COORDINATOR = "127.0.0.1:7400"
+_AUDITOR = "127.0.0.1:7300"
 _DEADLINE_SHARE = 0.8
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
     add("folder", type=Path, metavar="DIR")
-    add("--coordinator", action="append", metavar="HOST:PORT", help=f"once for each (default {_ADDRESS})")
+    add("--coordinator", action="append", metavar="HOST:PORT", help=f"once for each (default {_COORDINATOR})")
     add("--price-floor", type=float, default=-1000.0, help="per MWh (default -1000)")
     add("--price-cap", type=float, default=17500.0, help="per MWh (default 17500)")
     add("--min-homes", type=int, default=100, help="with fewer, an interval is refused (default 100)")
@@ -31,28 +33,30 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--deadline-s", type=float, help="from gate closure (default: four fifths of the period)")
     add("--first-gate-at", type=float, metavar="UNIX_S", help="default: the next whole period on the clock")
     add("--ledger", choices=("sqlite", "etcd"), default="sqlite")
-    add("--etcd", action="append", default=[], metavar="URL", help="once for each member")
-    for name, what in (("ca", "etcd's authority"), ("cert", "a client certificate"), ("key", "its key")):
-        add(f"--etcd-{name}", type=Path, metavar="FILE", help=f"{what}, as a path on the coordinators")
+    LEDGER_ETCD.add_to(parser)
+    add("--auditor", action="append", metavar="HOST:PORT", help=f"once for each replica (default {_AUDITOR})")
+    AUDITOR_ETCD.add_to(parser)
 
 
 def main(arguments: argparse.Namespace) -> int:
-    settings = Settings(_timetable(arguments), _etcd(arguments), arguments.rating_kw)
+    settings = Settings(_timetable(arguments), _ledger_etcd(arguments), arguments.rating_kw)
     register = Register.create(
         arguments.price_floor, arguments.price_cap, arguments.min_homes, arguments.min_share
     )
     with creating(arguments.folder, register, settings) as deployment:
-        coordinators = [
-            deployment.add_coordinator(address) for address in arguments.coordinator or [_ADDRESS]
-        ]
-        for peer in coordinators:
+        if etcd := AUDITOR_ETCD.read(arguments):
+            deployment.place_auditor_log(etcd)
+        nodes = [deployment.add_auditor(address) for address in arguments.auditor or [_AUDITOR]]
+        nodes += [deployment.add_coordinator(address) for address in arguments.coordinator or [_COORDINATOR]]
+        for peer in nodes:
             deployment.certify(peer, None, CERTIFICATE_DAYS)
     first_gate = datetime.fromtimestamp(settings.timetable.first_gate_at, UTC)
     print(f"Created {arguments.folder}. Its first gate closes at {first_gate:%Y-%m-%d %H:%M:%S} UTC.")
     print(f"Keep {arguments.folder / 'authority'} backed up, and away from the operator and from every node.")
+    print("The auditor must not run on a machine of the operator's. It serves gates from its first start on.")
     print(f"Add hosts:  hushgrid enroll {arguments.folder} host --address HOST:PORT --homes N")
-    for peer in coordinators:
-        print(f"Start:      hushgrid coordinator {deployment.node_folder(peer) / CONFIG_FILE}")
+    for peer in nodes:
+        print(f"Start:      hushgrid {peer.role} {deployment.node_folder(peer) / CONFIG_FILE}")
     return 0
 
 
@@ -74,20 +78,8 @@ def _timetable(arguments: argparse.Namespace) -> Timetable:
     return timetable
 
 
-def _etcd(arguments: argparse.Namespace) -> LedgerConfig | None:
-    files = [arguments.etcd_ca, arguments.etcd_cert, arguments.etcd_key]
-    if arguments.ledger == "sqlite":
-        if arguments.etcd or any(files):
-            raise BadInput("the --etcd options need --ledger etcd")
-        return None
-    ca_file, cert_file, key_file = (None if path is None else path.absolute() for path in files)
-    try:
-        return LedgerConfig(
-            kind="etcd",
-            endpoints=tuple(arguments.etcd),
-            ca_file=ca_file,
-            cert_file=cert_file,
-            key_file=key_file,
-        )
-    except ValueError as error:
-        raise BadInput(f"{error} (the options --etcd, --etcd-ca, --etcd-cert and --etcd-key)") from error
+def _ledger_etcd(arguments: argparse.Namespace) -> LedgerConfig | None:
+    etcd = LEDGER_ETCD.read(arguments)
+    if (etcd is not None) != (arguments.ledger == "etcd"):
+        raise BadInput("--ledger etcd and the --etcd options go together")
+    return etcd
