@@ -25,7 +25,11 @@ from hushgrid_testbed.scenario.recipe import PRICE_CAP, PRICE_FLOOR
 
 _MOST_DROPPED_PASSES = 2
 _MOST_PASSES = 20
-_LONGEST_CHURN = 4.0  # passes
+_FIXED_S, _PASS_S, _COLUMN_S, _OPENING_S = 0.6, 0.33, 0.029, 0.01
+"""Measured at 400,000 homes. At other sizes only their proportions mean anything."""
+_OTHER_COLUMNS = 3
+_SET_IS_FIXED = 0.7  # of the way through a pass
+_FIRST_WINDOW_S = 3.0
 
 
 class Outage(NamedTuple):
@@ -55,6 +59,19 @@ class Cleared:
     price: float | None = None
     kw_a_home: float = 0.0
     """With the price, of the newest schedule: an earlier interval's, if this has none."""
+
+    @property
+    def openings(self) -> int:
+        return sum(len(opened.totals_kw) for opened in self.sets)
+
+    @property
+    def seconds(self) -> float:
+        """By the cost model."""
+        return _FIXED_S + sum(map(_pass_s, self.probes)) + _OPENING_S * self.openings
+
+
+def _pass_s(probes: int) -> float:
+    return _PASS_S + _COLUMN_S * (probes + _OTHER_COLUMNS)
 
 
 def plain_fleet(homes: int, generators: int, hosts: int = 32) -> Fleet:
@@ -122,7 +139,7 @@ class PlainMarket:
     def clear(
         self, last: Cleared | None, draw: np.random.Generator, churn: float, outage: Outage | None = None
     ) -> Cleared:
-        """A share `churn` of the homes crash, at uniform moments of the first one to four passes."""
+        """A share `churn` of the homes crash, at uniform moments of a time as long as `last` took."""
         fleet = self._fleet
         cleared = (
             Cleared(self._bids, price=last.price, kw_a_home=last.kw_a_home) if last else Cleared(self._bids)
@@ -130,14 +147,15 @@ class PlainMarket:
         search = Search(fleet.limits, int(fleet.homes.sum()), cleared.price, cleared.kw_a_home)
         audit = _Audit(fleet, Random(int(draw.integers(2**63))))
         victims = draw.choice(np.flatnonzero(fleet.homes), round(churn * fleet.homes.sum()), replace=False)
-        moments = draw.uniform(0, draw.uniform(1, _LONGEST_CHURN), len(victims))
+        moments = draw.uniform(0, last.seconds - _FIXED_S if last else _FIRST_WINDOW_S, len(victims))
         present = fleet.active
         for number in range(1, _MOST_PASSES + 1):
             invited = audit.allowed()
             probes = search.ladder(self._turnout(present & invited), audit.sets_left(), audit.openings_left())
+            fixed_at_s = cleared.seconds - _FIXED_S + _SET_IS_FIXED * _pass_s(len(probes))
             cleared.probes.append(len(probes))
             present = invited & ~outage.agents if outage and number in outage.passes else invited
-            present[victims[moments < number]] = False
+            present[victims[moments < fixed_at_s]] = False
             turnout = self._turnout(present)
             dropped = number - 1 - len(cleared.sets)
             if dropped < _MOST_DROPPED_PASSES and search.would_miss(probes, turnout):
