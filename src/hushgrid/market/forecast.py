@@ -30,6 +30,9 @@ class Turnout(NamedTuple):
     homes: int
     generators: frozenset[int]
 
+    def less(self, homes: float) -> "Turnout":
+        return Turnout(self.homes - round(homes), self.generators)
+
 
 class Span(NamedTuple):
     """Of cells, with both ends."""
@@ -56,6 +59,11 @@ class Forecast:
                 self._kw_a_home = float(np.clip(fall_kw / lost, *_PLAUSIBLE_KW))
             self._crossing, self._turnout = crossing, turnout
             self._curve_kw = _pieced_together(crossing, self._curve_kw)
+
+    @property
+    def after_a_miss(self) -> bool:
+        """Whether the price was off the last ladder."""
+        return not self._crossing.is_bracketed
 
     def cell(self, turnout: Turnout) -> int:
         """The best guess."""

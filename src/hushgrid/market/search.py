@@ -30,10 +30,12 @@ _STEPS = 14
 _WORTH_EVERY_CELL = 50
 """Up to this span, probing every cell costs less than another pass."""
 _MARGIN = 1
-_FIRST_LOSS = 0.02
-"""The share of the homes that may drop out before the second pass."""
-_LOSS_GROWTH = 2.0
-"""After that, so many times as many may drop out as did the last time."""
+_FIRST_LOSS = 0.01
+"""The share of the homes that is taken to drop out in a pass, until that has been seen."""
+_LIKELY_LOSS, _MOST_LOSS = 1.35, 2.0
+"""The homes that will drop out in the next pass, over those that did in the last."""
+_AIMED_AHEAD = 30
+"""Probes, around where a drifting price will be."""
 _OFF_CENTRE = 0.4
 """The share of its length by which a ladder may lean towards where the price is drifting."""
 _WORTH_A_SET = 0.75
@@ -56,8 +58,8 @@ class Search:
         self._is_last = False
         self._expected: Turnout | None = None
         """Not in the first pass, which also lacks the homes that were away all along."""
-        self._loss = _FIRST_LOSS * homes
-        """How many more homes than expected the next pass may lack."""
+        self._lost = _FIRST_LOSS * homes
+        """How many more homes than expected the last pass lacked."""
 
     def ladder(self, expected: Turnout, sets_left: int, openings_left: int) -> Floats:
         """Both counts include what this pass will use."""
@@ -102,7 +104,7 @@ class Search:
 
     def _count_loss(self, turnout: Turnout) -> None:
         if self._expected:
-            self._loss = _LOSS_GROWTH * max(0, self._expected.homes - turnout.homes)
+            self._lost = max(0, self._expected.homes - turnout.homes)
 
     def _forecast(self) -> Forecast | None:
         opened = [(crossing, turnout) for crossing, turnout in self._passes if crossing.totals_kw]
@@ -118,9 +120,9 @@ class Search:
 
     def _later_ladder(self, forecast: Forecast, expected: Turnout, passes_left: int, longest: int) -> Ints:
         now = forecast.span(expected)
-        thinned = forecast.span(expected._replace(homes=expected.homes - round(self._loss)))
-        low = max(min(now.low, thinned.low) - _MARGIN, 0)
-        high = min(max(now.high, thinned.high) + _MARGIN, self._end)
+        drifted = forecast.span(expected.less(_MOST_LOSS * self._lost))
+        low = max(min(now.low, drifted.low) - _MARGIN, 0)
+        high = min(max(now.high, drifted.high) + _MARGIN, self._end)
         span = Span(low, high)
         if passes_left > 2 and now.width > _WORTH_EVERY_CELL:
             return _across(span, _STEPS)
@@ -128,7 +130,11 @@ class Search:
         room = longest - len(wings)
         if passes_left > 1 and (span.width <= room or now.width > room):
             return np.concatenate([_across(span, room - 1), wings])
-        # It is the last, or can't cover all the drift. That may have stopped, so keep the present price.
+        if passes_left > 2 and not forecast.after_a_miss:
+            # The price is drifting fast. A long pass would only give it time to drift further, so aim ahead.
+            ahead = forecast.cell(expected.less(_LIKELY_LOSS * self._lost))
+            return self._around(ahead, min(_AIMED_AHEAD, room))
+        # The drift may have stopped, so keep the present price on the ladder.
         cell, lean = forecast.cell(expected), int(_OFF_CENTRE * room)
         centre = int(np.clip((low + high) // 2, cell - lean, cell + lean))
         return np.concatenate([self._around(centre, room), wings])
