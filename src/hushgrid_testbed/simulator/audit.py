@@ -6,7 +6,8 @@ from collections.abc import Iterator
 import msgspec
 import numpy as np
 
-from hushgrid.protocol.auditor.log import Countersigned, Entry, Opened, SetFixed
+from hushgrid.market.units import Flags
+from hushgrid.protocol.auditor.log import Begun, Countersigned, Entry, IntervalLog
 from hushgrid.protocol.auditor.rules import MAX_OPENINGS
 from hushgrid.protocol.record import parse_record, unpack_flags
 from hushgrid_testbed.check.evidence import Acts, Fault, Terms
@@ -41,6 +42,7 @@ def audit(cluster: Cluster) -> list[str]:
         *_device_history(cluster),
         *_false_alarms(cluster),
         *_audit_history(cluster),
+        *_countersignatures(cluster),
     ]
     return [*map(str, verdict.findings), *wrong, *witnessed]
 
@@ -52,25 +54,35 @@ def _false_alarms(cluster: Cluster) -> Iterator[str]:
 
 
 def _audit_history(cluster: Cluster) -> Iterator[str]:
-    """All that the auditor ever allowed, even if it has lost its log since."""
+    """All that the auditor ever allowed. One that has lost its log must open no home's bid a second time."""
     fleet = cluster.setup.fleet
-    by_interval: defaultdict[int, list[Entry]] = defaultdict(list)
+    logs: list[list[Entry]] = []
     for entry in cluster.audit_log.confirmed:
-        by_interval[entry.interval].append(entry)
-    for interval, entries in by_interval.items():
-        sets = [
-            unpack_flags(each.participants, fleet.agents) for each in entries if isinstance(each, SetFixed)
-        ]
-        if fleet.agents < _FEWEST_TO_BENCH and len({(each & fleet.homes).tobytes() for each in sets}) > 1:
-            yield f"interval {interval}: two sets of homes were opened"
-        if sum(isinstance(each, Opened) for each in entries) > MAX_OPENINGS:
-            yield f"interval {interval}: too many columns were opened"
-        signed = [parse_record(each.record) for each in entries if isinstance(each, Countersigned)]
-        fresh = [
-            each for each in cluster.ledger.confirmed if (each.interval, each.status) == (interval, "fresh")
-        ]
-        if len({record.countersigned_part for record in signed + fresh}) > len(signed[:1]):
-            yield f"interval {interval}: there is a fresh record besides the one countersigned"
+        if isinstance(entry, Begun):
+            logs.append([])
+        next(log for log in reversed(logs) if not log or log[0].interval == entry.interval).append(entry)
+    bound_to_a_token = fleet.homes.copy()
+    for fault in (msgspec.convert(line, Fault) for line in cluster.notes):
+        bound_to_a_token[fault.agents] &= not fault.kind.startswith("disk_")
+    opened: defaultdict[int, Flags] = defaultdict(lambda: np.zeros_like(fleet.homes))
+    for log in (IntervalLog(tuple(entries)) for entries in logs):
+        sets = [unpack_flags(each.participants, fleet.agents) & fleet.homes for each in log.sets]
+        if fleet.agents < _FEWEST_TO_BENCH and len({homes.tobytes() for homes in sets}) > 1:
+            yield f"interval {log.interval}: two sets of homes were opened"
+        if len(log.openings) > MAX_OPENINGS:
+            yield f"interval {log.interval}: too many columns were opened"
+        for first in sets[:1]:
+            if (first & opened[log.interval] & bound_to_a_token).any():
+                yield f"interval {log.interval}: a home was opened again after the log was lost"
+            opened[log.interval] |= first
+
+
+def _countersignatures(cluster: Cluster) -> Iterator[str]:
+    entries = (entry for entry in cluster.audit_log.confirmed if isinstance(entry, Countersigned))
+    countersigned = {parse_record(entry.record).countersigned_part for entry in entries}
+    for record in cluster.ledger.confirmed:
+        if record.status == "fresh" and record.countersigned_part not in countersigned:
+            yield f"interval {record.interval}: a fresh record is not one that the auditor logged"
 
 
 def _ledger_history(cluster: Cluster) -> Iterator[str]:

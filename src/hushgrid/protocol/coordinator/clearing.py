@@ -262,6 +262,8 @@ class Clearing:
         )
         if self.roster.seen_later_passes(self._pass.exchange):
             return self._end_pass(Outcome.OVERTAKEN)
+        if self.roster.hold_another_token(self._pass.exchange):
+            return self._refused("log_lost")
         if not self._allowance.permits(roll.answered):
             return self._run_out_of_sets()
         if self._too_few_homes(roll.answered):

@@ -64,6 +64,12 @@ class Roster:
             and host not in self._renumbered_for
         }
 
+    def hold_another_token(self, exchange: Exchange) -> bool:
+        """Whether most agents joined this interval before the auditor lost its log."""
+        bound = [host for host, refusal in exchange.refusals.items() if refusal.reason == "second_token"]
+        sizes = self._fleet.host_sizes
+        return bool(sizes[bound].sum() > sizes[sorted(exchange.staying)].sum())
+
     def welcome_back_generators(self, exchange: Exchange) -> bool:
         """Whether a host with a generator only missed the pass, and is here now. Each counts once."""
         missed = self.invited() - exchange.staying - exchange.given_up - self._welcomed_back
