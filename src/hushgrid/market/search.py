@@ -23,7 +23,7 @@ _ALWAYS_AFFORDABLE = 30
 """Probes, however large the fleet."""
 _LAST_OPENINGS = 7
 """With no more than these, a pass is the last, whatever sets are left."""
-_FIRST_LADDER = {2: (64, 1), 3: (8, 40), 4: (2, 12)}
+_FIRST_LADDER = {2: (64, 1), 3: (8, 40), 4: (8, 48), 5: (2, 12)}
 """By the passes left: so many neighbouring cells at the last price, and so many steps across the grid."""
 _STEPS = 14
 """Across a span that is too wide to probe at every cell."""
