@@ -20,8 +20,8 @@ _LEAST_SUPPLY_KW = 1.0
 """For each home, in sizing a generator."""
 _GENERATOR_SHARES = 2.0
 """A generator may be as large as so many average ones."""
-_BEYOND_A_MISS = 4
-"""Cells."""
+_BEYOND_A_MISS = 36
+"""Cells. After a miss, the next step of a staircase may be so far off."""
 
 
 class Turnout(NamedTuple):
@@ -57,6 +57,8 @@ class Forecast:
                 rung, total_kw = list(crossing.totals_kw.items())[-1]
                 fall_kw = self._curve_kw[crossing.cells[rung]] - total_kw
                 self._kw_a_home = float(np.clip(fall_kw / lost, *_PLAUSIBLE_KW))
+            if self.after_a_miss and not crossing.is_bracketed and len(crossing.totals_kw) > 1:
+                self._curve_kw = np.zeros(grid_size)  # it has led to two misses in a row
             self._crossing, self._turnout = crossing, turnout
             self._curve_kw = _pieced_together(crossing, self._curve_kw)
 
@@ -107,13 +109,13 @@ class Forecast:
 def _pieced_together(crossing: Crossing, earlier_kw: Floats) -> Floats:
     """By cell: straight lines between the new totals, and beyond them the earlier curve's shape.
 
-    If there is none, or it has just led to a miss, the new totals' own slope goes on instead.
+    If that is all zeros, the new totals' own slope goes on instead.
     """
     rungs = sorted(crossing.totals_kw)
     cells = crossing.cells[rungs]
     totals_kw = [crossing.totals_kw[rung] for rung in rungs]
     every = np.arange(len(earlier_kw))
-    if len(rungs) > 1 and not (earlier_kw.any() and crossing.is_bracketed):
+    if len(rungs) > 1 and not earlier_kw.any():
         earlier_kw = every * (totals_kw[-1] - totals_kw[0]) / (cells[-1] - cells[0])
     beyond_kw = earlier_kw - earlier_kw[every.clip(cells[0], cells[-1])]
     curve_kw: Floats = np.interp(every, cells, totals_kw) + beyond_kw
