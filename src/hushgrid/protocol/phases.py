@@ -1,9 +1,10 @@
 """Every phase of every role, and the moves between them. docs/protocol.md tells the same story in prose.
 
-Three machines run side by side. A *leader* takes intervals one at a time. For each it runs a *clearing*,
-which is a series of passes. In each pass every *device* follows the clearing's requests:
+Four machines run side by side. A *leader* takes intervals one at a time. For each it runs a *clearing*, which
+has the fleet *summed* once or a few times. A summing runs passes, in which every *device* follows its
+requests:
 
-    auditor                clearing                          device
+    auditor                clearing, and its summing         device
     token, sets so far --> CONSULTING
                            SECRET_ROUNDS  -- Announce ------>  FREEZING ... SAVING
                                           <- Present --------  AWAITING_ROLL_CALL
@@ -76,12 +77,8 @@ DEVICE_ACCEPTS: Mapping[type[m.InPass], tuple[DevicePhase, str]] = {
 """The one phase in which each request is taken, and what it is called when it is rejected."""
 
 
-class ClearingPhase(Enum):
-    BEGINNING = auto()
-    CONSULTING = auto()
-    """Asking the auditor what it has allowed in this interval so far."""
-    RESUMING = auto()
-    """Reading the sealed totals that an earlier leader may have left."""
+class SummingPhase(Enum):
+    IDLE = auto()
     MUSTERING = auto()
     """Waiting until enough hosts are ready for a pass."""
     SECRET_ROUNDS = auto()
@@ -91,6 +88,32 @@ class ClearingPhase(Enum):
     RECOVERING = auto()
     CERTIFYING = auto()
     INSPECTING = auto()
+
+
+SUMMING_MOVES: Mapping[SummingPhase, set[SummingPhase]] = {
+    SummingPhase.IDLE: {SummingPhase.MUSTERING},
+    SummingPhase.MUSTERING: {SummingPhase.SECRET_ROUNDS, SummingPhase.IDLE},
+    SummingPhase.SECRET_ROUNDS: {
+        SummingPhase.OPEN_ROUNDS,
+        SummingPhase.AWAITING_NEWCOMERS,
+        SummingPhase.MUSTERING,
+        SummingPhase.IDLE,
+    },
+    SummingPhase.AWAITING_NEWCOMERS: {SummingPhase.MUSTERING, SummingPhase.IDLE},
+    SummingPhase.OPEN_ROUNDS: {SummingPhase.RECOVERING, SummingPhase.MUSTERING},
+    SummingPhase.RECOVERING: {SummingPhase.CERTIFYING, SummingPhase.MUSTERING},
+    SummingPhase.CERTIFYING: {SummingPhase.IDLE, SummingPhase.INSPECTING, SummingPhase.MUSTERING},
+    SummingPhase.INSPECTING: {SummingPhase.MUSTERING},
+}
+
+
+class ClearingPhase(Enum):
+    BEGINNING = auto()
+    CONSULTING = auto()
+    """Asking the auditor what it has allowed in this interval so far."""
+    RESUMING = auto()
+    """Reading the sealed totals that an earlier leader may have left."""
+    SUMMING = auto()
     DOUBTING = auto()
     """If the pass lacks much of the fleet, another coordinator gets a moment to do better."""
     SAVING = auto()
@@ -101,24 +124,17 @@ class ClearingPhase(Enum):
     DECIDED = auto()
 
 
-_PASS_ENDS = {ClearingPhase.CONSULTING, ClearingPhase.DECIDED}
-_OUT_OF_SETS = {ClearingPhase.PROPOSING, *_PASS_ENDS}
+_SET_IS_SPENT = {ClearingPhase.CONSULTING, ClearingPhase.DECIDED}
 CLEARING_MOVES: Mapping[ClearingPhase, set[ClearingPhase]] = {
     ClearingPhase.BEGINNING: {ClearingPhase.CONSULTING, ClearingPhase.DECIDED},
-    ClearingPhase.CONSULTING: {ClearingPhase.RESUMING, ClearingPhase.MUSTERING, ClearingPhase.DECIDED},
-    ClearingPhase.RESUMING: {ClearingPhase.OPENING, ClearingPhase.MUSTERING},
-    ClearingPhase.MUSTERING: {ClearingPhase.SECRET_ROUNDS, ClearingPhase.PROPOSING, ClearingPhase.DECIDED},
-    ClearingPhase.SECRET_ROUNDS: {ClearingPhase.OPEN_ROUNDS, ClearingPhase.AWAITING_NEWCOMERS, *_OUT_OF_SETS},
-    ClearingPhase.AWAITING_NEWCOMERS: _PASS_ENDS,
-    ClearingPhase.OPEN_ROUNDS: {ClearingPhase.RECOVERING, *_PASS_ENDS},
-    ClearingPhase.RECOVERING: {ClearingPhase.CERTIFYING, *_PASS_ENDS},
-    ClearingPhase.CERTIFYING: {ClearingPhase.DOUBTING, ClearingPhase.INSPECTING, *_PASS_ENDS},
-    ClearingPhase.INSPECTING: _PASS_ENDS,
+    ClearingPhase.CONSULTING: {ClearingPhase.RESUMING, ClearingPhase.SUMMING, ClearingPhase.DECIDED},
+    ClearingPhase.RESUMING: {ClearingPhase.OPENING, ClearingPhase.SUMMING},
+    ClearingPhase.SUMMING: {ClearingPhase.DOUBTING, ClearingPhase.PROPOSING, ClearingPhase.DECIDED},
     ClearingPhase.DOUBTING: {ClearingPhase.SAVING},
     ClearingPhase.SAVING: {ClearingPhase.OPENING},
-    ClearingPhase.OPENING: {ClearingPhase.PROPOSING, *_PASS_ENDS},
-    ClearingPhase.PROPOSING: {ClearingPhase.COUNTERSIGNING, *_PASS_ENDS},
-    ClearingPhase.COUNTERSIGNING: _PASS_ENDS,
+    ClearingPhase.OPENING: {ClearingPhase.PROPOSING, *_SET_IS_SPENT},
+    ClearingPhase.PROPOSING: {ClearingPhase.COUNTERSIGNING, *_SET_IS_SPENT},
+    ClearingPhase.COUNTERSIGNING: _SET_IS_SPENT,
     ClearingPhase.DECIDED: set(),
 }
 

@@ -30,7 +30,7 @@ def reasons(cluster):
 
 
 def struck_at_every_step(cluster_of, role, strike):
-    """Plays once for each step of the first interval that a node of that role takes, from the first request."""
+    """Plays once for each step of the first audit that a node of that role takes."""
     for place in itertools.count():
         cluster, steps, struck = cluster_of(), [], []
 

@@ -1,6 +1,6 @@
 """The coordinator's side of one pass: it puts each request to the hosts, and enters their replies in arrays.
 
-It sees who answered, and masked running sums. `Clearing` decides which request comes next.
+It sees who answered, and masked running sums. `Summing` decides which request comes next.
 """
 
 from collections import Counter

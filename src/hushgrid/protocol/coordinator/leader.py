@@ -383,7 +383,12 @@ class Leader:
         clearing = self._clearing
         not_acted = self.delivery.not_acted(self.head)
         return record_of(
-            clearing.gate, verdict, clearing.passes, clearing.rounds, not_acted, self.delivery.clock()[0]
+            clearing.gate,
+            verdict,
+            clearing.summing.passes,
+            clearing.summing.rounds,
+            not_acted,
+            self.delivery.clock()[0],
         )
 
     def _append(self, record: Callable[[], Record]) -> None:
