@@ -7,6 +7,7 @@ import traceback
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import nullcontext
+from functools import partial
 from multiprocessing import get_context
 
 from hushgrid_testbed.simulator.campaign import play
@@ -17,6 +18,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--seed", type=int, default=0, help="the first seed (default 0)")
     parser.add_argument("--seeds", type=int, default=1, help="how many; a single one is told in full")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)), help="processes to use")
+    parser.add_argument(
+        "--homes", type=int, help="instead of 2 to 60. From 5,000 on, the auditor allows several sets"
+    )
     parser.add_argument("--plant", choices=BUGS, help="plant this bug, to see it caught")
 
 
@@ -28,10 +32,12 @@ def main(arguments: argparse.Namespace) -> int:
 
 def _simulate(arguments: argparse.Namespace) -> int:
     if arguments.seeds == 1:
-        return _tell(arguments.seed)
+        return _tell(arguments.seed, arguments.homes)
     seeds, failed, tally = range(arguments.seed, arguments.seed + arguments.seeds), 0, Counter[str]()
     with ProcessPoolExecutor(max(1, arguments.jobs), get_context("fork")) as pool:
-        for seed, (findings, counts) in zip(seeds, pool.map(_try, seeds, chunksize=4), strict=True):
+        for seed, (findings, counts) in zip(
+            seeds, pool.map(partial(_try, homes=arguments.homes), seeds, chunksize=4), strict=True
+        ):
             tally += counts
             failed += bool(findings)
             if findings:
@@ -41,9 +47,9 @@ def _simulate(arguments: argparse.Namespace) -> int:
     return int(failed > 0)
 
 
-def _try(seed: int) -> tuple[list[str], Counter[str]]:
+def _try(seed: int, homes: int | None) -> tuple[list[str], Counter[str]]:
     try:
-        cluster, struck, findings = play(seed)
+        cluster, struck, findings = play(seed, homes=homes)
     except Exception:
         return [traceback.format_exc(limit=-2)], Counter()
     outcomes = (f"interval:{record.reason or 'fresh'}" for record in cluster.ledger.records)
@@ -51,8 +57,8 @@ def _try(seed: int) -> tuple[list[str], Counter[str]]:
     return findings, Counter([*outcomes, *dropped, *(f"fault:{line.split()[2]}" for line in struck)])
 
 
-def _tell(seed: int) -> int:
-    cluster, struck, findings = play(seed)
+def _tell(seed: int, homes: int | None) -> int:
+    cluster, struck, findings = play(seed, homes=homes)
     setup = cluster.setup
     print(f"hosts of {setup.fleet.host_sizes.tolist()} agents, {setup.coordinators} coordinators")
     print(setup.timetable, setup.faults, setup.tuning, *struck, sep="\n")

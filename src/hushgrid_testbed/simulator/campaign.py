@@ -50,9 +50,11 @@ _RARE_MOMENTS = (
 )
 
 
-def draw_setup(seed: int, plain: bool = False, fanouts: Sequence[int] = _FANOUTS) -> Setup:
+def draw_setup(
+    seed: int, plain: bool = False, fanouts: Sequence[int] = _FANOUTS, homes: int | None = None
+) -> Setup:
     draw = random.Random(seed)
-    market = nasty_market(seed, draw.choice([2, 5, 12, 30, 60]), _INTERVALS)
+    market = nasty_market(seed, draw.choice([homes] if homes else [2, 5, 12, 30, 60]), _INTERVALS)
     agents = len(market.roles)
     hosts = draw.randint(1, min(agents, 7))
     weights = [draw.choice([1, 1, 1, 30]) for _ in range(hosts)]
@@ -291,13 +293,13 @@ def _watched_certify(inexact: list[str], columns: Columns, *arguments: Any) -> T
 
 
 def play(
-    seed: int, plain: bool = False, fanouts: Sequence[int] = _FANOUTS
+    seed: int, plain: bool = False, fanouts: Sequence[int] = _FANOUTS, homes: int | None = None
 ) -> tuple[Cluster, list[str], list[str]]:
     """The finished cluster, the faults that struck it, and every promise that it broke.
 
     A `plain` story has no lost or late control messages, liar, damaged disk or long outage.
     """
-    setup = draw_setup(seed, plain, fanouts)
+    setup = draw_setup(seed, plain, fanouts, homes)
     liar = None if plain else draw_liar(seed, setup)
     cluster = Cluster(dataclasses.replace(setup, wrap=misbehaving(*liar)) if liar else setup, seed)
     nemesis = Nemesis(cluster, seed, plain)
