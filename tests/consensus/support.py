@@ -10,11 +10,13 @@ from hypothesis import settings
 from hypothesis import strategies as st
 
 from hushgrid.consensus.certificate import Columns, Totals, canaries, certify
+from hushgrid.consensus.cover import home_edges_needed
 from hushgrid.consensus.masks import SECRET_ROUNDS, Masks
 from hushgrid.consensus.open_rounds import Gossip, OpenRounds, Tree, gossip_rounds
 from hushgrid.consensus.recovery import Fact, Recovery, Reports
 from hushgrid.consensus.recovery_reply import RecoveryReplies
 from hushgrid.consensus.roll_call import Roll, call_roll
+from hushgrid.consensus.seals import Seals
 from hushgrid.consensus.secret_rounds import SecretRounds
 from hushgrid.fleet.graph import Edges, draw_edges
 from hushgrid.fleet.wiring import Graph, Wiring
@@ -53,8 +55,10 @@ class Pass:
         self.graph = Graph(fleet, edges)
         self.wiring = Wiring(fleet, edges, 0)
         self.columns = Columns.of(PROBES, fanout, agents)
-        power = self._draw.integers(-10 * UNITS_PER_KW, 10 * UNITS_PER_KW, (agents, PROBES + 1))
-        self.inputs = np.hstack([power, canaries(PASS_ID, self.wiring.agents, self.columns.canaries)])
+        self._power = self._draw.integers(-10 * UNITS_PER_KW, 10 * UNITS_PER_KW, (agents, PROBES))
+        self.seals = Seals(seed.to_bytes(32), b"").of(self.wiring.agents, range(self.columns.sealed))
+        self.inputs = np.hstack([self._power, canaries(PASS_ID, self.wiring.agents, self.columns.canaries)])
+        self.inputs[:, : self.columns.sealed] += self.seals
         self.secret = SecretRounds(self.wiring, self.inputs.copy(), masks_for(seed))
         self.secret_messages: list[Ints] = []
         self.alive = np.ones(agents, bool)
@@ -75,7 +79,9 @@ class Pass:
             self.secret.hear(round_number, edges, self.secret_messages[-1][edges])
 
     def roll_call(self) -> Roll:
-        self.roll = call_roll(self.graph, self.alive.copy(), self.secret.heard.round.astype(np.int8), PASS_ID)
+        graph, heard = self.graph, self.secret.heard.round.astype(np.int8)
+        needed = home_edges_needed(graph.fleet, graph.fleet.generator, graph.home_degree)
+        self.roll = call_roll(graph, self.alive.copy(), heard, needed, PASS_ID)
         self.counted = self.roll.counted >= 0
         self.alive &= self.roll.present
         self.masked_inputs, self.secret_sent = self.secret.close(self.roll.counted, self.roll.counted)
@@ -90,7 +96,7 @@ class Pass:
         """`crashes` gives the round before which an agent crashes."""
         deepest = int(self.roll.depth.max())
         if self._fanout:
-            weights, enough = Gossip(self._fanout, self.counted), gossip_rounds(self._fanout, exact=True)
+            weights, enough = Gossip(self._fanout, self.counted), gossip_rounds(self._fanout)
         else:
             weights, enough = Tree(self.roll.route, deepest - self.roll.depth), deepest
         weight = np.full(len(self.alive), self.columns.weight_unit)
@@ -102,9 +108,9 @@ class Pass:
             self.open.hear(round_number, edges, self.open.sent[edges])
         self.crash(crashes)
 
-    def recover(self, crashes: Mapping[int, int] = {}) -> Recovery:
+    def recover(self, crashes: Mapping[int, int] = {}, read_all: bool = False) -> Recovery:
         """`crashes` gives the step before which an agent crashes."""
-        recovery = self.coordinator()
+        recovery = self.coordinator(read_all)
         devices = self.devices()
         self.requests: list[dict[Fact, Index]] = []
         while any(map(len, (wanted := recovery.questions()).values())):
@@ -122,9 +128,10 @@ class Pass:
         self.recovery = recovery
         return recovery
 
-    def coordinator(self) -> Recovery:
+    def coordinator(self, read_all: bool = False) -> Recovery:
         """The coordinator's side of the recovery."""
-        return Recovery(self.graph, self.roll, self._reports(), self.columns, gossip=self._fanout > 0)
+        one_ratio = self._fanout > 0 and not read_all
+        return Recovery(self.graph, self.roll, self._reports(), self.columns, one_ratio)
 
     def devices(self) -> RecoveryReplies:
         """The devices' side of the recovery."""
@@ -138,12 +145,18 @@ class Pass:
         }
         return RecoveryReplies(self.wiring, facts, (self.counted, self.counted))
 
+    def unsealed_sums(self) -> tuple[Ints, Ints]:
+        """As if the auditor had opened every column."""
+        read, correction = self.recovery.sums()
+        correction[: self.columns.sealed] -= self.seals[self.recovery.participants].sum(axis=0)
+        return read, correction
+
     def certify(self) -> Totals:
         participants = np.flatnonzero(self.recovery.participants)
-        return certify(self.columns, PASS_ID, participants, *self.recovery.sums())
+        return certify(self.columns, PASS_ID, participants, *self.unsealed_sums())
 
     def true_totals_kw(self, agents: Flags) -> Floats:
-        return self.inputs[agents, :PROBES].sum(axis=0) / UNITS_PER_KW
+        return self._power[agents].sum(axis=0) / UNITS_PER_KW
 
     def _arriving(self, lost: Collection[int]) -> Index:
         arriving = self.alive[self.graph.src] & self.alive[self.graph.dst]
@@ -160,6 +173,10 @@ class Pass:
             heard=np.where(receiver_alive, self.open.heard.round, -1),
             masked_inputs=self._held & receiver_alive,
         )
+
+
+def at_probes_kw(totals: Totals) -> Floats:
+    return np.array(totals.at_probes) / UNITS_PER_KW
 
 
 def after_the_roll_call(seed: int = 0, absent: Collection[int] = (), **options) -> Pass:

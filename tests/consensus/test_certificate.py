@@ -8,30 +8,41 @@ from scipy import stats
 
 from hushgrid.consensus.certificate import Columns, canaries, certify
 from hushgrid.consensus.recovery import Fact
+from hushgrid.consensus.seals import Seals
 from hushgrid.market.units import MAX_AGENT_KW, MAX_FLEET_KW, UNITS_PER_KW, balance_tolerance_kw
-from tests.consensus.support import AGENTS, PASS_ID, PROBES, after_the_roll_call, examples, seeds
+from tests.consensus.support import (
+    AGENTS,
+    PASS_ID,
+    PROBES,
+    after_the_roll_call,
+    at_probes_kw,
+    examples,
+    losses,
+    seeds,
+    some_agents,
+)
 
 TREE, GOSSIP = 0, 4
 EVERYONE = np.arange(AGENTS, dtype=np.int32)
 USELESS_KW = 1000  # a bound this wide certifies nothing in a fleet of this size
 
 
-def finished(seed=0, rounds=None, crashes=(), **options):
+def finished(seed=0, rounds=None, crashes=(), read_all=False, **options):
     run = after_the_roll_call(seed, **options)
     run.send_masked_inputs()
     run.open_rounds(dict.fromkeys(crashes, 1), rounds)
-    run.recover()
+    run.recover(read_all=read_all)
     return run
 
 
 def error_kw(run, totals):
-    return np.abs(totals.at_probes_kw - run.true_totals_kw(run.recovery.participants)).max()
+    return np.abs(at_probes_kw(totals) - run.true_totals_kw(run.recovery.participants)).max()
 
 
 def whole_mass(columns, power):
     """The mass of the whole fleet, if its total is `power` in every real column."""
     canary_totals = canaries(PASS_ID, EVERYONE, columns.canaries).sum(axis=0)
-    return np.array([*[power] * (PROBES + 1), *canary_totals, AGENTS * columns.weight_unit])
+    return np.array([*[power] * PROBES, *canary_totals, AGENTS * columns.weight_unit])
 
 
 def test_canaries_are_public_so_anyone_can_work_out_any_agents():
@@ -49,6 +60,11 @@ def test_canaries_reach_beyond_the_largest_bid_either_way():
     assert values_kw.max() > MAX_AGENT_KW
 
 
+def test_canaries_are_as_large_as_seals():
+    seals = Seals(b"key", b"").of(EVERYONE, range(16))
+    assert canaries(PASS_ID, EVERYONE, 16).std() > seals.std()
+
+
 @pytest.mark.parametrize("agents", [1, 24, 400_000, 2**25])
 def test_the_whole_fleets_weight_fits_a_column(agents):
     assert 2**59 < agents * Columns.of(PROBES, TREE, agents).weight_unit < 2**62
@@ -62,7 +78,7 @@ def test_a_total_is_exact_however_the_mass_is_split_between_reader_and_correctio
     correction[-1] = seed % AGENTS * columns.weight_unit
     read = whole_mass(columns, total_kw * UNITS_PER_KW) - correction
     totals = certify(columns, PASS_ID, EVERYONE, read, correction)
-    assert [*totals.at_probes_kw, totals.size_kw] == pytest.approx([total_kw] * (PROBES + 1), rel=1e-15)
+    assert totals.at_probes == [total_kw * UNITS_PER_KW] * PROBES
     assert totals.bound_kw == 0
 
 
@@ -70,7 +86,7 @@ def test_a_share_of_the_mass_gives_the_total_by_its_ratio():
     columns = Columns.of(PROBES, GOSSIP, AGENTS)
     a_quarter = whole_mass(columns, 100 * UNITS_PER_KW) // 4
     totals = certify(columns, PASS_ID, EVERYONE, a_quarter, np.zeros_like(a_quarter))
-    assert totals.at_probes_kw.tolist() == [100] * PROBES
+    assert at_probes_kw(totals).tolist() == [100] * PROBES
     assert totals.bound_kw < 1e-5
 
 
@@ -79,7 +95,7 @@ def test_a_false_pass_has_a_chance_below_one_in_a_billion(fanout):
     """A real column's error over the canaries' is Student's t. A bracket rests on three real columns."""
     columns = Columns.of(PROBES, fanout, AGENTS)
     read = whole_mass(columns, 0)
-    read[PROBES + 1 : -1] += UNITS_PER_KW * np.resize([1, -1], columns.canaries)
+    read[columns.first_canary : -1] += UNITS_PER_KW * np.resize([1, -1], columns.canaries)
     bound_for_1_kw = certify(columns, PASS_ID, EVERYONE, read, np.zeros_like(read)).bound_kw
     assert 3 * 2 * stats.t.sf(bound_for_1_kw, df=columns.canaries) < 1e-9
 
@@ -99,6 +115,22 @@ def test_gossip_that_runs_to_its_end_is_certified(crashes):
     assert error_kw(run, totals) <= totals.bound_kw < balance_tolerance_kw(demand_kw=2.5 * AGENTS) / 2
 
 
+@examples
+@given(seeds, st.integers(1, 40), losses, some_agents)
+def test_gossip_is_exact_however_early_it_is_stopped_if_every_device_is_read(seed, rounds, loss, crashes):
+    run = finished(seed, rounds, crashes, read_all=True, fanout=GOSSIP, loss=loss)
+    totals = run.certify()
+    assert error_kw(run, totals) == totals.bound_kw == 0
+
+
+@pytest.mark.parametrize("fanout", [TREE, GOSSIP])
+def test_one_agent_with_a_wrong_seal_key_fails_the_certificate(fanout):
+    run = finished(fanout=fanout)
+    run.seals[3] = Seals(b"another key", b"").of(EVERYONE[3:4], range(run.columns.sealed))
+    totals = run.certify()
+    assert USELESS_KW < error_kw(run, totals) <= totals.bound_kw
+
+
 @pytest.mark.parametrize("fact", [Fact.OPEN_SENT, Fact.OPEN_HEARD, Fact.MASKED_INPUT])
 def test_a_running_sum_that_is_counted_twice_fails_the_certificate(fact):
     run = finished(fanout=GOSSIP, crashes=[3])
@@ -114,7 +146,8 @@ def test_the_certificate_proves_who_is_in_the_total():
     run.crash([3])
     run.send_masked_inputs()
     run.open_rounds()
-    sums = run.recover().sums()
+    run.recover()
+    sums = run.unsealed_sums()
     assert certify(run.columns, PASS_ID, np.delete(EVERYONE, 3), *sums).bound_kw == 0
     for claimed in (EVERYONE, np.delete(EVERYONE, 4), np.delete(EVERYONE, [3, 4])):
         assert certify(run.columns, PASS_ID, claimed, *sums).bound_kw > USELESS_KW
@@ -122,7 +155,7 @@ def test_the_certificate_proves_who_is_in_the_total():
 
 def test_the_mass_of_another_pass_fails_the_certificate():
     run = finished()
-    assert certify(run.columns, PASS_ID + 1, EVERYONE, *run.recovery.sums()).bound_kw > USELESS_KW
+    assert certify(run.columns, PASS_ID + 1, EVERYONE, *run.unsealed_sums()).bound_kw > USELESS_KW
 
 
 def test_a_pass_in_which_nothing_was_read_fails_the_certificate():

@@ -1,11 +1,12 @@
-"""Masks and scouting noise: steps 2 and 4 of a pass in docs/protocol.md."""
+"""Masks: steps 2 and 4 of a pass in docs/protocol.md."""
 
 import numpy as np
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from hushgrid.consensus.masks import SECRET_ROUNDS, scouting_spread_kw
+from hushgrid.consensus.masks import SECRET_ROUNDS
+from hushgrid.consensus.secret_rounds import SecretRounds
 from hushgrid.fleet.graph import LAYERS
 from hushgrid.market.units import MAX_AGENT_KW, UNITS_PER_KW
 from tests.consensus.support import (
@@ -67,6 +68,7 @@ def test_each_round_adds_a_fresh_mask_to_every_edge():
 
 def test_an_agent_takes_its_masks_back_but_each_edge_keeps_a_lasting_secret():
     run = Pass(agents=200)
+    run.secret = SecretRounds(run.wiring, 0 * run.inputs, masks_for(0))  # a seal is as large as a mask
     run.secret_rounds(lost=dict.fromkeys(range(SECRET_ROUNDS), range(len(run.graph))))  # so none is mixed in
     first, *_, last = (sums / UNITS_PER_GW for sums in run.secret_messages)
     by_agent = last[run.graph.out_of.of_all(run.wiring.agents)].reshape(200, LAYERS, -1).sum(axis=1)
@@ -106,19 +108,7 @@ def test_duplicated_and_reordered_messages_change_nothing(repeated_rounds):
     assert np.array_equal(run.masked_inputs, after_the_roll_call().masked_inputs)
 
 
-def test_any_one_masked_input_is_gigawatts_of_noise():
-    masked_gw = after_the_roll_call().masked_inputs[:, :PROBES] / UNITS_PER_GW
+def test_any_one_masked_input_is_gigawatts_of_noise_even_without_its_seal():
+    run = after_the_roll_call()
+    masked_gw = (run.masked_inputs[:, :PROBES] - run.seals[:, :PROBES]) / UNITS_PER_GW
     assert np.median(np.abs(masked_gw)) > 100
-
-
-def test_scouting_noise_is_a_few_kw_and_gives_a_total_the_spread_that_the_search_allows_for():
-    noise_kw = masks_for(0).for_scouting(MANY, 1) / UNITS_PER_KW
-    assert 3 < noise_kw.std() < 6
-    assert noise_kw.reshape(-1, 10).sum(axis=1).std() == pytest.approx(scouting_spread_kw(10), rel=0.05)
-    assert noise_kw.mean() == pytest.approx(0, abs=0.1)
-
-
-def test_scouting_noise_cannot_be_averaged_or_subtracted_away_across_probes():
-    noise_kw = masks_for(0).for_scouting(2000, 50) / UNITS_PER_KW
-    assert noise_kw.mean(axis=1).std() > 3
-    assert (noise_kw[:, 0] - noise_kw[:, -1]).std() > 1.5

@@ -7,7 +7,16 @@ from hypothesis import strategies as st
 
 from hushgrid.consensus.recovery import Fact
 from hushgrid.consensus.recovery_reply import Improper
-from tests.consensus.support import AGENTS, after_the_roll_call, examples, losses, ring, seeds, some_agents
+from tests.consensus.support import (
+    AGENTS,
+    after_the_roll_call,
+    at_probes_kw,
+    examples,
+    losses,
+    ring,
+    seeds,
+    some_agents,
+)
 
 SECRET = Fact.SECRET_SENT, Fact.SECRET_HEARD
 crashes = st.dictionaries(st.integers(0, AGENTS - 1), st.integers(0, 3), max_size=AGENTS // 3)
@@ -49,7 +58,7 @@ def secrets_shown(run):
 def assert_exact(run):
     totals = run.certify()
     assert totals.bound_kw == 0
-    assert np.array_equal(totals.at_probes_kw, run.true_totals_kw(run.recovery.participants))
+    assert np.array_equal(at_probes_kw(totals), run.true_totals_kw(run.recovery.participants))
 
 
 def test_when_nothing_goes_wrong_only_the_readers_mass_is_asked_for():
@@ -139,6 +148,22 @@ def test_the_coordinator_knows_before_it_asks_how_many_would_lose_all_cover(cras
     assert recovery.stripped() == stripped
 
 
+def test_the_coordinator_knows_that_whoever_handed_in_an_evicted_agents_masked_input_will_refuse():
+    run = in_a_ring(crash_after=[3])
+    recovery = run.coordinator()
+    recovery.hand_in(Fact.MASKED_INPUT, recovery.questions()[Fact.MASKED_INPUT], run.masked_inputs[[3]])
+    recovery.unanswered(Fact.OPEN_SENT, np.array([2], np.int32))  # so 2 is evicted, and 3 with it
+    assert 3 in recovery.questions()[Fact.SECRET_HEARD]
+    assert recovery.stripped() == 1
+
+
+@examples
+@given(stories)
+def test_no_edge_has_both_its_masked_input_and_its_secret_running_sum_shown(story):
+    shown = told(story).handed_in
+    assert not shown[Fact.MASKED_INPUT] & shown[Fact.SECRET_HEARD]
+
+
 @examples
 @given(stories)
 def test_the_total_is_exactly_the_participants_whatever_is_lost_and_whoever_crashes(story):
@@ -201,6 +226,11 @@ class TestDevices:
     def test_the_masked_input_of_an_evicted_neighbour_is_withheld(self):
         with pytest.raises(Improper, match="masked_input_of_an_evicted_neighbour"):
             self.gives(Fact.MASKED_INPUT, 3, evicted=[3])
+
+    def test_the_secret_running_sum_is_kept_of_an_edge_whose_masked_input_was_handed_in(self):
+        assert self.gives(Fact.MASKED_INPUT, 3)
+        assert not self.gives(Fact.SECRET_HEARD, 3, evicted=[3], step=1)
+        assert self.gives(Fact.SECRET_HEARD, 6, evicted=[6], step=2)
 
     def test_a_recovery_does_not_start_again(self):
         assert self.gives(Fact.MASS, 3, step=1)

@@ -96,12 +96,6 @@ class Stopped:
                 agents.update(on_link[m.view(entry.message.edges, np.int32)].tolist())
         return agents
 
-    def play_on_to_the_exact_roll_call(self) -> None:
-        def there() -> bool:
-            return self.all(m.Announce)[-1].exact and len(self.all(m.Present)) == len(self.all(m.Announce))
-
-        self.cluster.network.run_until(there, 60)
-
     def all(self, kind: type[Kind]) -> list[Kind]:
         return [e.message for e in self.entries if e.node == HOST and isinstance(e.message, kind)]
 

@@ -54,22 +54,30 @@ def test_a_devices_last_secret_running_sum() -> None:
     assert not any(len(rows) for rows in host.all(m.RecoveryReply)[-1].rows)
 
 
+def test_the_secret_running_sum_of_an_edge_whose_masked_input_was_handed_in() -> None:
+    host = Stopped(at=m.Report)
+    neighbours = host.wiring.into.neighbour
+    other = int(np.flatnonzero(neighbours != neighbours[0])[0])
+    host.tell(host.ask(0, [], {Fact.MASKED_INPUT: [0]}))
+    host.tell(host.ask(1, neighbours[[0, other]].tolist(), {Fact.SECRET_HEARD: [0, other]}))
+    given = host.all(m.RecoveryReply)[-1].given[Fact.SECRET_HEARD]
+    assert m.view(given, np.bool_).tolist() == [False, True]
+
+
 @pytest.mark.parametrize("restarted", [False, True])
-def test_a_second_exact_total_at_one_price(restarted: bool) -> None:
+def test_a_second_token_in_one_interval(restarted: bool) -> None:
     host = Stopped(at=m.Present)
-    host.play_on_to_the_exact_roll_call()
-    first = host.all(m.Announce)[-1]
-    assert first.exact
+    honest = host.next_announcement()
     if restarted:
         host.restart()
-    host.refuses(host.next_announcement(probes=[first.probes[7], 1e6]), "second_exact_total")
-    host.tell(host.next_announcement(probes=[first.probes[7], 1e6], exact=False))
+    host.refuses(replace(honest, token=b"another"), "second_token")
+    host.tell(honest)
 
 
 def test_a_roster_below_min_homes() -> None:
     host = Stopped(at=m.Present)
-    host.refuses(host.next_announcement(exact=False, off_roster=[1, 2]), "too_few_homes")
-    host.tell(host.next_announcement(exact=False, off_roster=[1]))
+    host.refuses(host.next_announcement(off_roster=[1, 2]), "too_few_homes")
+    host.tell(host.next_announcement(off_roster=[1]))
 
 
 @pytest.mark.parametrize("restarted", [False, True])
