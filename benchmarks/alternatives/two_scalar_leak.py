@@ -45,10 +45,15 @@ def overhear_two_scalar(fleet: Fleet, bids: Bids, method: Method) -> Transcript:
 
 
 def overhear_hushgrid(case: Case, bids: Bids) -> Transcript:
-    """The secret rounds and the masked inputs, of a pass that probes the clearing price itself."""
+    """The secret rounds and the masked inputs, of a pass that probes the clearing price itself.
+
+    The attacker is given the seals, so that it is the masks that are compared.
+    """
     run = LockStep(case, bids)
-    columns = (rows[:, 0] / UNITS_PER_KW for rows in (run.first_sent, run.secret_sent, run.masked_inputs))
-    return Transcript(draw_edges(run.fleet), *columns)
+    edges, seals = draw_edges(run.fleet), run.seals[:, 0]
+    first = run.first_sent[:, 0] - (seals // (np.bincount(edges.src) + 1))[edges.src]
+    heard = first, run.secret_sent[:, 0], run.masked_inputs[:, 0] - seals
+    return Transcript(edges, *(column / UNITS_PER_KW for column in heard))
 
 
 def attacks(heard: Transcript, draw: np.random.Generator) -> Iterator[tuple[str, Floats]]:

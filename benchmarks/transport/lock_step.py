@@ -11,17 +11,18 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from hushgrid.consensus.certificate import GOSSIP_CANARIES, Columns, Totals, certify
+from hushgrid.consensus.cover import home_edges_needed
 from hushgrid.consensus.inputs import inputs
 from hushgrid.consensus.masks import DECAY_BITS, FIRST_MASK_BITS, KEY_BYTES, SECRET_ROUNDS, Masks
 from hushgrid.consensus.open_rounds import Gossip, OpenRounds, Tree
 from hushgrid.consensus.recovery import Fact, Recovery, Reports
 from hushgrid.consensus.roll_call import call_roll
+from hushgrid.consensus.seals import Seals
 from hushgrid.consensus.secret_rounds import SecretRounds
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.graph import draw_edges
 from hushgrid.fleet.wiring import Graph, Wiring
 from hushgrid.market.bids import Bids
-from hushgrid.market.ladder import Ladder
 from hushgrid.market.units import UNITS_PER_KW, Flags, Floats, Index, Ints
 from hushgrid_testbed.check.central import Curves, Optimum, solve
 from hushgrid_testbed.scenario.generate import PRICE_CAP, PRICE_FLOOR, Recipe, ring_of_layers, sample_bids
@@ -74,6 +75,17 @@ class _SizedMasks(Masks):
         return self._uniform(edges.stop - edges.start, columns) >> (63 - bits)
 
 
+class _SizedSeals(Seals):
+    """As large as the case's first mask."""
+
+    def __init__(self, case: Case) -> None:
+        super().__init__(str(case.seed).encode(), b"")
+        self._fewer_bits = FIRST_MASK_BITS - case.mask_bits
+
+    def of(self, agents: Index, columns: range) -> Ints:
+        return super().of(agents, columns) << max(0, -self._fewer_bits) >> max(0, self._fewer_bits)
+
+
 class LockStep:
     """Constructing it plays the secret rounds, the roll call and the masked inputs."""
 
@@ -86,8 +98,13 @@ class LockStep:
         self._pass_id = int(self.draw.integers(2**62))
         self._columns = replace(Columns.of(case.probes, 1, self.fleet.agents), canaries=case.canaries)
         masks = _SizedMasks(self.draw.bytes(KEY_BYTES), case)
-        ladder = Ladder(optimum_of(bids).middle + np.arange(case.probes), exact=True)
-        self.inputs = inputs(bids, self.fleet.limits, wiring, ladder, self._columns, self._pass_id, masks)
+        probes, seals = optimum_of(bids).middle + np.arange(case.probes), _SizedSeals(case)
+        self.inputs = inputs(
+            bids, self.fleet.limits, wiring.agents, probes, self._columns, self._pass_id, seals
+        )
+        self.seals = seals.of(wiring.agents, range(self._columns.sealed))
+        self.powers = self.inputs[:, : case.probes] - self.seals[:, : case.probes]
+        """By agent and probe."""
         self.alive = self.fleet.host >= case.stalled_hosts
         secret = SecretRounds(wiring, self.inputs.copy(), masks)
         for round_number in range(SECRET_ROUNDS):
@@ -97,7 +114,8 @@ class LockStep:
             secret.hear(round_number, arriving, totals[arriving])
             if not round_number:
                 self.first_sent = totals
-        self.roll = roll = call_roll(self._graph, self.alive, secret.heard.round, self._pass_id)
+        needed = home_edges_needed(seated, seated.generator, self._graph.home_degree)
+        self.roll = roll = call_roll(self._graph, self.alive, secret.heard.round, needed, self._pass_id)
         self.masked_inputs, self.secret_sent = secret.close(roll.counted, roll.counted)
         self._secret_running_sums = {
             Fact.SECRET_SENT: self.secret_sent,
@@ -134,9 +152,9 @@ class LockStep:
         recovery = self._settle()
         read, correction = recovery.sums()
         counted = np.flatnonzero(recovery.participants if settled else self.roll.present).astype(np.int32)
-        totals = certify(self._columns, self._pass_id, counted, read, correction * settled)
-        truth_kw = self.inputs[counted, : self.case.probes].sum(axis=0) / UNITS_PER_KW
-        return totals, totals.at_probes_kw - truth_kw
+        totals = self._certify(counted, read, correction * settled)
+        truth = self.powers[counted].sum(axis=0)
+        return totals, (np.array(totals.at_probes) - truth) / UNITS_PER_KW
 
     def own_bounds_kw(self) -> Floats:
         """By live device: the bound that its own canaries put on its own totals, given the correction."""
@@ -144,8 +162,14 @@ class LockStep:
         correction = recovery.sums()[1]
         counted = np.flatnonzero(recovery.participants).astype(np.int32)
         rows = self.open.mass[self.alive]
-        own = [certify(self._columns, self._pass_id, counted, row, correction) for row in rows]
+        own = [self._certify(counted, row, correction) for row in rows]
         return np.array([totals.bound_kw for totals in own])
+
+    def _certify(self, counted: Index, read: Ints, correction: Ints) -> Totals:
+        """As if the auditor had opened every column."""
+        seals = np.zeros_like(correction)
+        seals[: self._columns.sealed] = self.seals[counted].sum(axis=0)
+        return certify(self._columns, self._pass_id, counted, read, correction - seals)
 
     def _settle(self) -> Recovery:
         graph, rounds = self._graph, self.open
@@ -153,7 +177,7 @@ class LockStep:
         sent, heard = np.where(sending, rounds.changed, -1), np.where(hearing, rounds.heard.round, -1)
         weight = rounds.mass[:, -1].astype(np.float32)
         reports = Reports(self.alive, weight, sent, heard, self._masked_input_held & hearing)
-        recovery = Recovery(graph, self.roll, reports, self._columns, gossip=self.case.fanout > 0)
+        recovery = Recovery(graph, self.roll, reports, self._columns, one_ratio=self.case.fanout > 0)
         running_sums = {
             Fact.MASS: rounds.mass,
             Fact.OPEN_SENT: rounds.sent,
