@@ -51,7 +51,7 @@ def provision(folder: Path, fleet: Fleet, nodes: Sequence[tuple[str, NodeConfig]
     Each config's `keys` and `directory` are filled in. A relative path in it is relative to its own folder.
     """
     authority = Authority.create()
-    auditor_key = Ed25519PrivateKey.generate()
+    auditor_key = authority.auditor_key(0)
     addresses: dict[str, list[str]] = {"host": [], "coordinator": [], "auditor": []}
     record_keys = []
     exchange_keys = []
