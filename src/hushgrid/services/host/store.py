@@ -149,6 +149,8 @@ class Store:
 
     def note(self, announce: Announce, agents: Index) -> None:
         interval = announce.interval
+        if self._saved_bids(interval) is None:
+            return  # so the host refuses this pass
         bidders = self._save_bids(interval).whole.agent
         earlier = self._passes(interval)
         retired = np.unique(bidders[~np.isin(bidders, agents)]).tolist()
