@@ -19,6 +19,7 @@ from hushgrid.protocol.world import World
 from hushgrid.system.errors import Rejected
 from hushgrid_testbed.scenario.recipe import PRICE_CAP, PRICE_FLOOR, Recipe, sample_bids
 from hushgrid_testbed.simulator.cluster import Build, Cluster, Setup, make_fleet
+from hushgrid_testbed.simulator.machines import EPOCH
 from hushgrid_testbed.transcripts.recorder import Entry, Recorder, Sink
 
 Kind = TypeVar("Kind", bound=m.Message)
@@ -27,6 +28,7 @@ Tamper = Callable[[Peer, m.Message], m.Message | None]
 
 HOST, LEADER = Peer("host", 0), Peer("coordinator", 0)
 HOMES, MIN_HOMES = 78, 60
+FIRST_GATE_S = 5.0
 
 
 class Withhold:
@@ -62,17 +64,25 @@ class Stopped:
     """A small cluster, played until its first host has sent or received a message of some kind."""
 
     def __init__(
-        self, at: type[m.Message], tamper: Tamper = lambda _, message: message, intervals: int = 1
+        self,
+        at: type[m.Message],
+        tamper: Tamper = lambda _, message: message,
+        intervals: int = 1,
+        period_s: float | None = None,
+        generators: int = 2,
     ) -> None:
-        agents = np.arange(HOMES + 2)
+        timetable = Timetable(None, intervals=intervals)
+        if period_s:
+            timetable = Timetable(period_s, EPOCH + FIRST_GATE_S, 0.8 * period_s, intervals)
+        agents = np.arange(HOMES + generators)
         self.entries: list[Entry] = []
         self.fleet = make_fleet(agents >= HOMES, agents % 8, PRICE_FLOOR, PRICE_CAP, min_homes=MIN_HOMES)
         self.wiring = Wiring(self.fleet, draw_edges(self.fleet), HOST.number)
-        bids = list(sample_bids(Recipe(HOMES, 2, intervals=intervals)))
+        bids = list(sample_bids(Recipe(HOMES, generators, intervals=intervals)))
         setup = Setup(
             self.fleet,
             bids.__getitem__,
-            Timetable(None, intervals=intervals),
+            timetable,
             wrap=partial(_Tampered, tamper, self.entries.append),
         )
         self.cluster = Cluster(setup, seed=1)
@@ -84,6 +94,22 @@ class Stopped:
 
     def play_for(self, seconds: float) -> None:
         self.cluster.network.run_until(lambda: False, self.cluster.network.now + seconds)
+
+    def play_to(self, time_s: float) -> None:
+        self.cluster.network.after(time_s - self.cluster.network.now, lambda: None)
+        self.cluster.network.run_until(lambda: False, time_s)
+
+    def answer_to(self, message: m.Message, *kinds: type[m.Message]) -> m.Message:
+        """The next message of those kinds that the host sends, whether or not anyone is there to hear it."""
+        logged = len(self.entries)
+        self.offer(message)
+
+        def answers() -> list[m.Message]:
+            sent = (e.message for e in self.entries[logged:] if e.node == HOST and e.sent)
+            return [each for each in sent if isinstance(each, kinds)]
+
+        self.play_until(answers)
+        return answers()[0]
 
     def masked_inputs_sent(self) -> set[int]:
         """The local indexes of the agents whose masked input has left the host in its first pass."""

@@ -4,15 +4,16 @@ import dataclasses
 from collections.abc import Callable
 
 import msgspec
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
-from hushgrid.protocol.record import Record, parse_record
+from hushgrid.protocol.record import Record, pack_agents, parse_record
 from hushgrid.protocol.signing import sign_record
 from hushgrid.services.host.journal_entry import wrap
-from hushgrid_testbed.simulator.stores import FixedMembership
+from hushgrid_testbed.simulator.stores import FixedAuditorKeys, FixedMembership
 from tests.protocol.device.support import HOST, LEADER, Stopped, Withhold
 
 
@@ -70,6 +71,40 @@ def test_no_device_acts_on_a_signed_record_that_is_off_its_chain(change: dict[st
     genuine = parse_record(commit.records[-1].body)
     assert not acted_on(host, commit, signed(replace(genuine, **change)))
     assert acted_on(host, commit, signed(genuine))
+
+
+def countersigned(record: Record, key: Callable[[bytes], bytes] = FixedAuditorKeys().countersign) -> Record:
+    return replace(record, countersignature=key(record.countersigned_part).hex())
+
+
+@pytest.mark.parametrize(
+    ("change", "fault"),
+    [
+        pytest.param(countersigned, None, id="genuine"),
+        pytest.param(lambda r: replace(r, committed_at=r.committed_at + 1), None, id="committed later"),
+        *(
+            pytest.param(change, "not_countersigned", id=name)
+            for name, change in {
+                "none": lambda r: replace(r, countersignature=None),
+                "not hex": lambda r: replace(r, countersignature="no"),
+                "another key": lambda r: countersigned(r, lambda data: bytes(32)),
+                "of another record": lambda r: replace(r, packed_left_out=pack_agents(np.int32([1]))),
+                "older version": lambda r: countersigned(replace(r, version=2)),
+            }.items()
+        ),
+    ],
+)
+def test_devices_hold_unless_the_auditor_countersigned_the_record(
+    change: Callable[[Record], Record], fault: m.Contradiction | None
+) -> None:
+    host, commit = awaiting_its_second_record()
+    record = change(parse_record(commit.records[-1].body))
+    signed = sign_record(record, LEADER.number, FixedMembership(host.fleet, LEADER.number))
+    acted = host.answer_to(replace(commit, records=[signed]), m.Acted)
+    first, second = (act.setpoints for act in host.cluster.acts if act.host == HOST.number)
+    assert acted.contradiction == fault
+    assert set(second.stale_for) == {1 if fault else 0}
+    assert (second.price == first.price) == bool(fault)
 
 
 def test_a_restarted_host_does_not_build_on_a_forged_record_in_its_journal() -> None:

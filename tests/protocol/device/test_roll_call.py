@@ -129,6 +129,21 @@ def test_an_agent_needs_two_counted_edges_whatever_the_roll_says(
     assert everyone(host) - agents_that_go_on(host, call) == (set() if goes_on else {0})
 
 
+@pytest.mark.parametrize(("home_edges", "goes_on"), [(0, False), (1, False), (2, True)])
+def test_generators_are_no_cover_whatever_the_roll_says(home_edges: int, goes_on: bool) -> None:
+    host, call = awaiting_its_roll_call()
+    into, out = host.wiring.into, host.wiring.out
+    beside_generators = host.wiring.count_edges(~into.to_home, ~out.to_home) * ~host.wiring.generator
+    agent = int(beside_generators.argmax())
+    assert beside_generators[agent] >= 2
+    call = edited(call, "route", agent, -1)
+    call = edited(call, "counted_in", (into.local_index == agent) & into.to_home, -1)
+    call = edited(
+        call, "counted_out", np.flatnonzero((out.local_index == agent) & out.to_home)[home_edges:], -1
+    )
+    assert everyone(host) - agents_that_go_on(host, call) == (set() if goes_on else {agent})
+
+
 def test_a_leader_does_not_pass_on_a_hosts_claim_to_have_heard_a_round_that_does_not_exist() -> None:
     def boast(_sender: Peer, message: m.Message) -> m.Message:
         if isinstance(message, m.Present):

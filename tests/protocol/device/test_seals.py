@@ -1,0 +1,88 @@
+"""What real hosts put into a pass, worked out from every message that they sent."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from hushgrid.consensus.certificate import TREE_CANARIES, canaries
+from hushgrid.consensus.seals import Seals
+from hushgrid.fleet.names import Peer
+from hushgrid.market.units import MAX_AGENT_KW, UNITS_PER_KW, Ints
+from hushgrid.protocol import messages as m
+from hushgrid_testbed.simulator.stores import FixedAuditorKeys, FixedMembership
+from hushgrid_testbed.transcripts.decoding import decode_pass, graph_of
+from tests.protocol.device.support import HOST, LEADER, Stopped
+
+
+def added_to_the_bids(host: Stopped, announce: m.Announce) -> Ints:
+    """By agent: its input, less its bid and its canaries."""
+    entries = [entry for entry in host.entries if entry.pass_id == announce.pass_id]
+    inputs = decode_pass(host.fleet, entries).inputs
+    assert len(inputs.agent) == host.fleet.agents
+    bids = host.cluster.bids_of(0).responses(inputs.agent, np.array(announce.probes), host.fleet.limits)
+    return inputs.values - np.hstack([bids, canaries(announce.pass_id, inputs.agent, TREE_CANARIES)])
+
+
+def test_every_probe_and_the_first_canary_carry_a_seal_that_only_the_auditors_key_gives() -> None:
+    host = Stopped(m.Commit)
+    (announce,) = host.all(m.Announce)
+    added = added_to_the_bids(host, announce)
+    sealed = len(announce.probes) + 1
+    for number in range(host.fleet.hosts):
+        agents = host.fleet.agents_of(number)
+        seals = Seals(FixedAuditorKeys().seal_key(number), announce.digest).of(agents, range(sealed))
+        assert np.array_equal(added[agents, :sealed], seals)
+    assert not added[:, sealed:].any()
+    assert len(np.unique(added[:, :sealed])) == added[:, :sealed].size
+    assert np.median(np.abs(added[:, :sealed]), axis=0).min() > MAX_AGENT_KW * UNITS_PER_KW
+
+
+def test_a_host_with_no_seal_key_sends_its_neighbours_nothing(monkeypatch: pytest.MonkeyPatch) -> None:
+    seal_key = FixedMembership.seal_key.fget
+    monkeypatch.setattr(FixedMembership, "seal_key", property(lambda of: seal_key(of) if of.number else None))
+    host = Stopped(m.Commit)
+    assert {refusal.reason for refusal in host.all(m.Refusal)} == {"no_seal_key"}
+    assert not any(e.node == HOST and e.sent and isinstance(e.message, m.Shares) for e in host.entries)
+    assert set(host.cluster.ledger.records[0].left_out) == set(host.wiring.agents)
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        {"interval": 1},
+        {"number": 2},
+        {"pass_id": 1},
+        {"version": 2},
+        {"probes": [1.0, 3.0]},
+        {"fanout": 4},
+        {"token": b"another"},
+        {"off_roster": [2]},
+    ],
+    ids=lambda change: next(iter(change)),
+)
+def test_the_digest_covers_whatever_decides_an_input_or_the_graph(change: dict[str, object]) -> None:
+    announce = m.Announce(0, 1, 0, 1, 0.0, [1], backups=True, probes=[1.0, 2.0], fanout=0, timeout_s=1.0)
+    assert replace(announce, **change).digest != announce.digest
+
+
+@pytest.mark.parametrize("shown_another_ladder", [False, True])
+def test_an_edge_counts_only_if_both_ends_were_shown_the_same_ladder(shown_another_ladder: bool) -> None:
+    def shift_the_ladder(sender: Peer, message: m.Message) -> m.Message:
+        if shown_another_ladder and sender == LEADER and isinstance(message, m.Announce):
+            return replace(message, probes=[price + 1 for price in message.probes])
+        return message
+
+    host = Stopped(m.Present, shift_the_ladder)
+    presents = {}
+
+    def all_are_present() -> bool:
+        presents.update((e.node, e.message) for e in host.entries if e.sent and type(e.message) is m.Present)
+        return len(presents) == host.fleet.hosts
+
+    host.play_until(all_are_present)
+    graph = graph_of(host.fleet, ())
+    heard = np.empty(len(graph), np.int8)
+    for node, present in presents.items():
+        heard[graph.into_host.of(node.number)] = m.view(present.heard, np.int8)
+    crossing = (host.fleet.host[graph.src] == HOST.number) != (host.fleet.host[graph.dst] == HOST.number)
+    assert np.array_equal(heard < 0, crossing & shown_another_ladder)
