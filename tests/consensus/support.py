@@ -45,12 +45,20 @@ class Pass:
         agents: int = AGENTS,
         loss: float = 0.0,
         fanout: int = 0,
+        generators: int = 0,
         pairs: Iterable[tuple[int, int]] | None = None,
     ) -> None:
         self.loss = loss
         self._draw = np.random.default_rng(seed)
         self._fanout = fanout
-        fleet = make_fleet(np.zeros(agents, bool), np.zeros(agents, int), 0.0, 1.0, seed)
+        fleet = make_fleet(
+            np.arange(agents) < generators,
+            np.zeros(agents, int),
+            0.0,
+            1.0,
+            seed,
+            min_homes=2 if generators else 1,
+        )
         edges = draw_edges(fleet) if pairs is None else _edges_between(pairs)
         self.graph = Graph(fleet, edges)
         self.wiring = Wiring(fleet, edges, 0)
@@ -143,7 +151,7 @@ class Pass:
             Fact.SECRET_HEARD: self.secret.heard.total,
             Fact.MASKED_INPUT: self.masked_inputs[self.graph.src] * self._held[:, None],
         }
-        return RecoveryReplies(self.wiring, facts, (self.counted, self.counted))
+        return RecoveryReplies(self.wiring, facts, (self.counted, self.counted), self.roll.home_edges_needed)
 
     def unsealed_sums(self) -> tuple[Ints, Ints]:
         """As if the auditor had opened every column."""

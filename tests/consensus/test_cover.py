@@ -64,8 +64,8 @@ def go_on_if_told_to(graph, standing_in_for, counted):
             secret.push(slice(0, len(wiring.out)))
         sides = (m.pack(counted[side.of(host)]) for side in (graph.into_host, graph.out_of_host))
         call = m.RollCall(0, 0, m.pack(np.ones(len(wiring.agents), bool)), *sides, 0, 0, b"", b"")
-        phase = OpenPhase(wiring, columns, 1, secret, call)
-        going_on[wiring.agents] = phase.taking_part(fleet, Wiring(fleet, usual, host))
+        due = home_edges_needed(fleet, wiring.generator, Wiring(fleet, usual, host).home_degree)
+        going_on[wiring.agents] = OpenPhase(wiring, columns, 1, secret, call, due).taking_part(fleet)
     return going_on
 
 

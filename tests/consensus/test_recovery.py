@@ -148,6 +148,19 @@ def test_the_coordinator_knows_before_it_asks_how_many_would_lose_all_cover(cras
     assert recovery.stripped() == stripped
 
 
+@examples
+@given(
+    seeds, st.sampled_from([0, 6, 16]), losses, st.sets(st.integers(0, AGENTS - 1), min_size=6, max_size=18)
+)
+def test_the_coordinator_counts_exactly_those_that_then_refuse(seed, generators, loss, crashed):
+    run = ready_to_recover(seed=seed, generators=generators, loss=loss, crash_before=crashed)
+    recovery = run.coordinator()
+    wanted = recovery.questions()
+    given, _ = run.devices().answer(0, np.flatnonzero(recovery.evicted), wanted, run.alive)
+    refusing = np.union1d(*(recovery.holders(fact, wanted[fact][~given[fact]]) for fact in SECRET))
+    assert recovery.stripped() == len(refusing)
+
+
 def test_the_coordinator_knows_that_whoever_handed_in_an_evicted_agents_masked_input_will_refuse():
     run = in_a_ring(crash_after=[3])
     recovery = run.coordinator()

@@ -1,7 +1,7 @@
 """How many counted edges hide a device. Both it and the leader work that out from the directory alone.
 
 It needs two. For a home, generators are no cover, since they may well be the operator's: it also needs two
-edges to homes, or fewer where the usual graph gives it too few to count on.
+edges to homes, or fewer where the usual graph gives it too few to count on. In the recovery it must keep one.
 """
 
 import numpy as np
@@ -18,6 +18,12 @@ def home_edges_needed(fleet: Fleet, generator: Flags, usual_home_edges: Ints) ->
     """For some agents. None in a small fleet whose rules let a total hold one home alone."""
     needed: Ints = np.minimum(_EDGES, usual_home_edges // _HOME_EDGES_TO_COUNT_ON_ONE) * ~generator
     return needed * (fleet.fewest_homes > 1 or fleet.homes.sum() >= _FEW_HOMES)
+
+
+def gives_cover(to_home: Flags, needed: Ints) -> Flags:
+    """By edge, given what its own end needs: whether it may be the last that is not shown."""
+    gives: Flags = to_home | (needed == 0)
+    return gives
 
 
 def covered(fleet: Fleet, edges: Ints, home_edges: Ints, needed: Ints) -> Flags:

@@ -20,6 +20,7 @@ from enum import IntEnum
 import numpy as np
 
 from hushgrid.consensus.certificate import Columns
+from hushgrid.consensus.cover import gives_cover
 from hushgrid.consensus.roll_call import Roll
 from hushgrid.fleet.graph import LAYERS
 from hushgrid.fleet.wiring import Graph
@@ -123,17 +124,20 @@ class Recovery:
     def stripped(self) -> int:
         """How many live devices would refuse what is needed of them, and be evicted too.
 
-        They have only evicted neighbours left, or have handed in the masked input of one.
+        Only evicted neighbours still give them cover, or they have handed in the masked input of one.
         """
         graph, secret = self._graph, (Fact.SECRET_SENT, Fact.SECRET_HEARD)
         asked = np.concatenate([self.holders(fact, self._needed[fact]) for fact in secret])
         agents, lost = np.unique(asked[self._live[asked]], return_counts=True)
-        agents, lost = agents[lost >= 2], lost[lost >= 2]  # the roll call left each with at least two
+        needed = self._roll.home_edges_needed
+        agents = agents[(lost >= 2) | (needed[agents] == 1)]  # the roll call left the others with more
         leaving, entering = (self._counted(side.of_all(agents)) for side in (graph.out_of, graph.into))
-        ends = np.searchsorted(agents, np.concatenate([graph.src[leaving], graph.dst[entering]]))
+        near = np.concatenate([graph.src[leaving], graph.dst[entering]])
+        far = np.concatenate([graph.dst[leaving], graph.src[entering]])
+        kept = gives_cover(~graph.fleet.generator[far], needed[near]) & ~self.evicted[far]
         heard = self._needed[Fact.SECRET_HEARD]
         witnesses = graph.dst[heard[self._known[Fact.MASKED_INPUT][heard]]]
-        return len(np.union1d(agents[np.bincount(ends, minlength=len(agents)) == lost], witnesses))
+        return len(np.union1d(np.setdiff1d(agents, near[kept]), witnesses))
 
     def holders(self, fact: Fact, about: Index) -> Index:
         if fact is Fact.MASS:

@@ -1,13 +1,15 @@
 """A device's side of the recovery: what it hands in, and what it refuses.
 
 Open running sums, masked inputs and masses are safe to show. A secret running sum is shown only for an
-evicted neighbour, and only while the device keeps a counted edge to a neighbour that is not evicted. It is
-never shown for an edge whose masked input has been. Otherwise it stays silent, and is evicted with them.
+evicted neighbour, and only while the device keeps an edge that gives `cover`, to a neighbour that is not
+evicted. It is never shown for an edge whose masked input has been. Otherwise it stays silent, and is
+evicted with them.
 """
 
 import numpy as np
 
 from hushgrid.consensus.certificate import Columns
+from hushgrid.consensus.cover import gives_cover
 from hushgrid.consensus.inspection import SHOWN
 from hushgrid.consensus.recovery import Fact
 from hushgrid.fleet.wiring import Wiring
@@ -19,9 +21,18 @@ class Improper(Exception):
 
 
 class RecoveryReplies:
-    def __init__(self, wiring: Wiring, running_sums: dict[Fact, Ints], counted: tuple[Flags, Flags]) -> None:
+    def __init__(
+        self,
+        wiring: Wiring,
+        running_sums: dict[Fact, Ints],
+        counted: tuple[Flags, Flags],
+        home_edges_needed: Ints,
+    ) -> None:
         self._wiring, self._running_sums = wiring, running_sums
-        self._counted_in, self._counted_out = counted
+        self._cover_in, self._cover_out = (
+            edges & gives_cover(side.to_home, home_edges_needed[side.local_index])
+            for side, edges in zip((wiring.into, wiring.out), counted, strict=True)
+        )
         self._evicted = np.empty(0, np.int32)
         self._inputs_given = np.zeros(len(wiring.into), np.bool_)
         self._step = -1
@@ -36,9 +47,8 @@ class RecoveryReplies:
         into, out = self._wiring.into, self._wiring.out
         lost_in, lost_out = np.isin(into.neighbour, self._evicted), np.isin(out.neighbour, self._evicted)
         hidden = np.zeros_like(alive)
-        hidden[into.local_index[self._counted_in & ~lost_in]] = hidden[
-            out.local_index[self._counted_out & ~lost_out]
-        ] = True
+        hidden[into.local_index[self._cover_in & ~lost_in]] = True
+        hidden[out.local_index[self._cover_out & ~lost_out]] = True
         given = []
         for fact, about in wanted.items():
             if len(about) and not 0 <= about.min() <= about.max() < len(self._running_sums[fact]):

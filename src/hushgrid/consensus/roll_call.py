@@ -28,6 +28,8 @@ class Roll:
     """Edges between devices that answered, on which nothing got through."""
     counted: np.ndarray
     """int8 by edge: the secret round that counts, or -1."""
+    home_edges_needed: Ints
+    """By agent: see `cover`."""
     route: Index
     """By agent: the edge towards the reader, or -1 if it keeps its mass."""
     depth: Index
@@ -59,7 +61,7 @@ def call_roll(graph: Graph, answered: Flags, heard: np.ndarray, home_edges_neede
     islands = _islands(graph, present, usable, depth)
     present[islands] = False
     _void(graph, counted, islands)
-    return Roll(answered, present, unheard, counted, route, depth)
+    return Roll(answered, present, unheard, counted, home_edges_needed, route, depth)
 
 
 def _void(graph: Graph, counted: np.ndarray, agents: Ints) -> None:

@@ -73,8 +73,8 @@ def test_no_device_acts_on_a_signed_record_that_is_off_its_chain(change: dict[st
     assert acted_on(host, commit, signed(genuine))
 
 
-def countersigned(record: Record, key: Callable[[bytes], bytes] = FixedAuditorKeys().countersign) -> Record:
-    return replace(record, countersignature=key(record.countersigned_part).hex())
+def countersigned(record: Record) -> Record:
+    return replace(record, countersignature=FixedAuditorKeys().countersign(record.countersigned_part).hex())
 
 
 @pytest.mark.parametrize(
@@ -87,7 +87,7 @@ def countersigned(record: Record, key: Callable[[bytes], bytes] = FixedAuditorKe
             for name, change in {
                 "none": lambda r: replace(r, countersignature=None),
                 "not hex": lambda r: replace(r, countersignature="no"),
-                "another key": lambda r: countersigned(r, lambda data: bytes(32)),
+                "another key": lambda r: replace(r, countersignature=bytes(32).hex()),
                 "of another record": lambda r: replace(r, packed_left_out=pack_agents(np.int32([1]))),
                 "older version": lambda r: countersigned(replace(r, version=2)),
             }.items()

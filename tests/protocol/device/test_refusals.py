@@ -54,6 +54,20 @@ def test_a_devices_last_secret_running_sum() -> None:
     assert not any(len(rows) for rows in host.all(m.RecoveryReply)[-1].rows)
 
 
+@pytest.mark.parametrize("keeps_a_home", [False, True])
+def test_a_homes_last_secret_running_sum_with_another_home(keeps_a_home: bool) -> None:
+    host = Stopped(at=m.Report)
+    into, out = host.wiring.into, host.wiring.out
+    home = np.argmax(host.wiring.count_edges(~into.to_home, ~out.to_home) * ~host.wiring.generator)
+    edge = int(np.flatnonzero((out.local_index == home) & out.to_home)[0])
+    homes = np.concatenate(
+        [side.neighbour[(side.local_index == home) & side.to_home] for side in (out, into)]
+    )
+    evicted = homes[homes != homes[-1]] if keeps_a_home else homes
+    host.tell(host.ask(0, evicted.tolist(), {Fact.SECRET_SENT: [edge]}))
+    assert bool(host.all(m.RecoveryReply)[-1].rows[Fact.SECRET_SENT]) == keeps_a_home
+
+
 def test_the_secret_running_sum_of_an_edge_whose_masked_input_was_handed_in() -> None:
     host = Stopped(at=m.Report)
     neighbours = host.wiring.into.neighbour

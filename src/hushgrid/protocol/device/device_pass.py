@@ -15,6 +15,7 @@ from typing import ClassVar
 import numpy as np
 
 from hushgrid.consensus.certificate import Columns
+from hushgrid.consensus.cover import home_edges_needed
 from hushgrid.consensus.inputs import inputs
 from hushgrid.consensus.masks import KEY_BYTES, SECRET_ROUNDS, Masks
 from hushgrid.consensus.recovery import Fact
@@ -68,7 +69,7 @@ class DevicePass:
         self.alive = np.ones(len(wiring.agents), np.bool_)
         self._context = context
         self._fleet = fleet
-        self._usual_wiring = usual_wiring
+        self._home_edges_needed = home_edges_needed(fleet, wiring.generator, usual_wiring.home_degree)
         self._columns = Columns.of(len(announce.probes), announce.fanout, fleet.agents)
         self._frozen = context.save(FreezeBids(announce.interval, wiring.agents, missed_the_gate))
         self._noted = context.save(NotePass(announce, wiring.agents))
@@ -169,8 +170,10 @@ class DevicePass:
     def _take_roll_call(self, roll: m.RollCall) -> None:
         check_roll_call(roll, self._fleet, self.wiring, self._secret)
         self._link.owe(roll)
-        self.open = OpenPhase(self.wiring, self._columns, self.announce.fanout, self._secret, roll)
-        self.alive &= self.open.taking_part(self._fleet, self._usual_wiring)
+        self.open = OpenPhase(
+            self.wiring, self._columns, self.announce.fanout, self._secret, roll, self._home_edges_needed
+        )
+        self.alive &= self.open.taking_part(self._fleet)
         self._neighbours.keep_counted(self.open.counted_in, self.open.counted_out)
         # One piece a step, so that a stall between any two is noticed.
         self._unsent.extend([piece] for batch in self._batches for piece in batch)

@@ -3,7 +3,7 @@
 import numpy as np
 
 from hushgrid.consensus.certificate import Columns
-from hushgrid.consensus.cover import covered, home_edges_needed
+from hushgrid.consensus.cover import covered
 from hushgrid.consensus.masks import SECRET_ROUNDS
 from hushgrid.consensus.open_rounds import Gossip, OpenRounds, Tree
 from hushgrid.consensus.recovery import Fact
@@ -44,9 +44,16 @@ def check_roll_call(roll: m.RollCall, fleet: Fleet, wiring: Wiring, secret: Secr
 
 class OpenPhase:
     def __init__(
-        self, wiring: Wiring, columns: Columns, fanout: int, secret: SecretRounds, roll: m.RollCall
+        self,
+        wiring: Wiring,
+        columns: Columns,
+        fanout: int,
+        secret: SecretRounds,
+        roll: m.RollCall,
+        home_edges_needed: Ints,
     ) -> None:
         self._wiring = wiring
+        self._home_edges_needed = home_edges_needed
         self.roll = roll
         rounds_in = view(roll.counted_in, np.int8)
         rounds_out = view(roll.counted_out, np.int8)
@@ -68,17 +75,16 @@ class OpenPhase:
             Fact.SECRET_HEARD: secret.heard.total,
             Fact.MASKED_INPUT: self._neighbours_inputs,
         }
-        self.replies = RecoveryReplies(wiring, sums, (self.counted_in, self.counted_out))
+        self.replies = RecoveryReplies(wiring, sums, (self.counted_in, self.counted_out), home_edges_needed)
 
-    def taking_part(self, fleet: Fleet, usual: Wiring) -> Flags:
-        """A device checks its own cover, whatever the roll call says. `usual` has no backup neighbours."""
+    def taking_part(self, fleet: Fleet) -> Flags:
+        """A device checks its own cover, whatever the roll call says."""
         wiring = self._wiring
         edges = wiring.count_edges(self.counted_in, self.counted_out)
         home_edges = wiring.count_edges(
             self.counted_in & wiring.into.to_home, self.counted_out & wiring.out.to_home
         )
-        needed = home_edges_needed(fleet, wiring.generator, usual.home_degree)
-        return view(self.roll.present, np.bool_) & covered(fleet, edges, home_edges, needed)
+        return view(self.roll.present, np.bool_) & covered(fleet, edges, home_edges, self._home_edges_needed)
 
     def hear(self, shares: m.Shares, edges: Index, rows: Ints) -> None:
         if not self.counted_in[edges].all():
