@@ -42,7 +42,7 @@ class AuditorLink:
         self._asked_at = context.now()
         self._again = Resend()
         self._refusal: m.AuditRefusalReason | None = None
-        """The latest, until a request is granted."""
+        """Of the latest request, unless it has since been granted."""
         self._unanswered = False
         """A request has long been, and none has been answered since."""
 
@@ -73,7 +73,7 @@ class AuditorLink:
 
     def ask(self, request: m.AuditRequest) -> None:
         self._request = request
-        self._reply = None
+        self._reply = self._refusal = None
         self._asked_at = self._context.now()
         self._again = Resend()
         self._send({self._preferred} & self._connected or self._connected)
