@@ -35,7 +35,6 @@ import numpy as np
 import psutil
 import uvloop
 
-import hushgrid.services.host.host
 from hushgrid.fleet.identity import Identity
 from hushgrid.fleet.names import Peer
 from hushgrid.ledger.location import LedgerConfig, open_reader
@@ -43,6 +42,7 @@ from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.coordinator.tuning import Tuning
+from hushgrid.protocol.device import device
 from hushgrid.services.auditor.config import AuditorConfig
 from hushgrid.services.auditor.service import serve as serve_auditor
 from hushgrid.services.coordinator.config import CoordinatorConfig
@@ -53,7 +53,7 @@ from hushgrid.system.errors import Rejected
 from hushgrid.system.process import tune_process
 from hushgrid.transport.config import load_config
 from hushgrid.transport.links import Links
-from hushgrid.transport.membership import FileMembership
+from hushgrid.transport.membership import _CONTEXT, FileMembership
 from hushgrid_testbed.check.evidence import Acts, Fault, Terms
 from hushgrid_testbed.check.judge import judge
 from hushgrid_testbed.cluster.provision import provision
@@ -80,6 +80,7 @@ class Home:
         self.identity, self.directory = Identity(config.keys, config.peer), worker.membership.directory
         self.fleet, self.verify = self.directory.fleet, worker.membership.verify
         self.verify_auditor = worker.membership.verify_auditor
+        self.verify_host, self.certificate = worker.membership.verify_host, self.identity.certificate
         self.seal_key = self.identity.exchange_key.seal_key(
             self.directory.auditor.exchange_key, config.number
         )
@@ -98,6 +99,9 @@ class Home:
             else:
                 self.worker.post(self.peer.number, peer.number, frame)
         self.sends_left -= isinstance(message, m.Shares)
+
+    def sign(self, data):
+        return self.identity.key.sign(_CONTEXT + data)
 
     def submit(self, work):
         future = Future()
@@ -192,9 +196,7 @@ class Worker:
 
 def run_worker(ready, results, *setting):
     tune_process()
-    hushgrid.services.host.host.draw_edges = functools.lru_cache(maxsize=3)(
-        hushgrid.services.host.host.draw_edges
-    )
+    device.draw_edges = functools.lru_cache(maxsize=3)(device.draw_edges)
     worker = Worker(*setting)
     ready.wait()
     worker.loop.call_soon(worker.turn)
