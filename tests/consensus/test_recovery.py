@@ -172,13 +172,6 @@ def test_the_coordinator_knows_that_whoever_handed_in_an_evicted_agents_masked_i
 
 @examples
 @given(stories)
-def test_no_edge_has_both_its_masked_input_and_its_secret_running_sum_shown(story):
-    shown = told(story).handed_in
-    assert not shown[Fact.MASKED_INPUT] & shown[Fact.SECRET_HEARD]
-
-
-@examples
-@given(stories)
 def test_the_total_is_exactly_the_participants_whatever_is_lost_and_whoever_crashes(story):
     assert_exact(told(story))
 

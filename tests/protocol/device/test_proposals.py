@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from hushgrid.protocol import messages as m
+from hushgrid.services.host.journal import Kind
 from tests.protocol.device.support import HOST, Stopped, Withhold
 
 
@@ -46,11 +47,13 @@ def test_a_restarted_host_answers_from_its_journal_although_its_bids_have_change
     assert host.answer_to(propose, m.Dispatch) == dispatch
 
 
-@pytest.mark.parametrize("lost", ["bids", "passes"])
-def test_a_host_that_can_not_show_what_it_bid_quotes_nothing(lost: str) -> None:
+@pytest.mark.parametrize(("lost", "restarted"), [("bids", True), ("passes", True), ("passes", False)])
+def test_a_host_that_can_not_show_what_it_bid_quotes_nothing(lost: Kind, restarted: bool) -> None:
     host, propose = awaiting_its_proposal()
-    del host.cluster.disks[HOST].synced[lost, 0]
-    host.restart()
+    disk = host.cluster.disks[HOST]
+    disk.become({key: entry for key, entry in disk.entries.items() if key != (lost, 0)})
+    if restarted:
+        host.restart()
     assert host.answer_to(propose, m.Dispatch) == m.Dispatch(propose.pass_id, {})
 
 
