@@ -1,0 +1,51 @@
+# Seals, and an auditor with no leader
+
+## The problem
+
+Outside testers read 738 of 3,000 homes exactly, with our unaltered operator and a few delayed messages. Every home has a last message. Hold it
+back, let the pass recover without that home, and the late message gives the total with it. Timeouts only narrow that. So each input now carries a seal
+that only the board's auditor can take off, and only from a sum. [The attacks on that](seals-under-attack.md), [the search](price-search.md) and
+[the keys](identity.md) have their own pages. This one is about keeping intervals fresh when a set of homes can be opened only once.
+
+## Certify first, open last
+
+A wrong seal would pass the old certificate, so one canary is sealed. If opening it fixed the interval's set, then one home with a wrong key would
+make every interval of a small fleet stale: the set without that home needs a bench, and under 5,000 homes there is none. That column holds no bid, so the auditor
+opens it for any set, and agent by agent if asked. Every check that can drop a pass now comes before the first real opening: the certificate, a silent
+generator, gossip that has not mixed, and a leader that reaches too few hosts. The last used to come after the verdict, where a better leader would have been
+bound to the poor one's set.
+
+We sealed one of the two canaries, and added none. A column costs 29 ms at 400,000 homes, and the inspection tells a wrong key from a spoiled sum without a third.
+
+## What can still fail afterwards
+
+| failure | options | chosen |
+|---|---|---|
+| the leader | pass again (stale under any churn); the auditor keeps the totals (it could then read them all); the ledger's store keeps them | the store, with a checksum. A test kills, pauses or cuts the power of the leader at each step, with 10% churn, and every interval is fresh |
+| a generator | commit without its setpoint; open its own seals and subtract it (a second set in one pass); wait | `Propose` is answered from the journal, so a restarted host can answer. Wait 15 s, and only if no set is left |
+| gossip can't tell a total's sign | a tree pass (needs a set); read every device | on the last set, read every device. We first kept 48 bits of mixing, and in four hard markets most devices then could not tell their own price, since the tree had been answering for them. At 58 bits they can |
+
+In 600 simulator seeds with every kind of fault (3,000 intervals), 12 were stale for want of a set.
+
+## A lost log
+
+An auditor that forgets what it opened would open a second set. Its clock covers a wiped disk, since it serves only gates that closed after its log began. It does not cover a
+backup put back, or a run with no period. We weighed an identifier for each log (misses the backup) and one for each life of the process (any restart costs the interval).
+The auditor now draws a token for each interval. Seals depend on it, and a host accepts one an interval, across restarts. The token also does not exist before the gate, by the
+auditor's clock, so passes can't be run ahead. It costs a round trip and a synced write before the first pass.
+
+The simulator then found a case that we had not thought of: one host had missed the first token, so after the rollback it was summed alone, and the interval was recorded as
+a shortage. The two sets share no home, so nothing leaked. The leader now refuses the interval when most agents hold another token.
+
+What is left: a backup from the middle of the same interval, put back within its deadline, keeps the token and forgets later sets.
+
+## Replicas
+
+The log is small and a request is one read and at most one write, so replicas need no leader: each appends by compare-and-swap, and takes the request again if it lost.
+There is no election to wait for. The coordinator asks one replica, and after 0.15 s all of them.
+
+## Whose clock closes the gate
+
+Hosts already corrected their clocks by the leader's, so that a wrong one would not expire every setpoint. But an operator that sets a home's clock can have two intervals' bids frozen a
+second apart, and compare the totals. So gates go by the wall clock as it stood when it last agreed with the market's, carried on by the monotonic clock. A host whose clock has
+never agreed freezes when a pass is announced, as before. The operator can then delay that by up to the deadline.
