@@ -8,7 +8,7 @@ their side only: neighbours talk through queues, journals are in memory, and a w
 
 A first coordinator is dialled by all hosts at once, waits for a gate that is far off, and takes the lead
 anew. A second one replaces it, and clears intervals back to back while 2% of the homes fall silent in each.
-The usual judge checks the answers.
+A real auditor serves both. The usual judge checks the answers.
 
 A host that owes an answer sends ten heartbeats in `silence_s`. Workers take longer the more hosts they carry,
 so `silence_s` grows with the fleet. Heartbeats are in every figure, and have a line of their own.
@@ -34,9 +34,7 @@ import msgspec
 import numpy as np
 import psutil
 import uvloop
-from hushgrid.services.auditor.service import serve as serve_auditor
 
-import hushgrid.services.host.host
 from hushgrid.fleet.identity import Identity
 from hushgrid.fleet.names import Peer
 from hushgrid.ledger.location import LedgerConfig, open_reader
@@ -44,7 +42,9 @@ from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.coordinator.tuning import Tuning
+from hushgrid.protocol.device import device
 from hushgrid.services.auditor.config import AuditorConfig
+from hushgrid.services.auditor.service import serve as serve_auditor
 from hushgrid.services.coordinator.config import CoordinatorConfig
 from hushgrid.services.coordinator.service import serve
 from hushgrid.services.host.config import HostConfig
@@ -53,7 +53,7 @@ from hushgrid.system.errors import Rejected
 from hushgrid.system.process import tune_process
 from hushgrid.transport.config import load_config
 from hushgrid.transport.links import Links
-from hushgrid.transport.membership import FileMembership
+from hushgrid.transport.membership import SIGNATURE_CONTEXT, FileMembership
 from hushgrid_testbed.check.evidence import Acts, Fault, Terms
 from hushgrid_testbed.check.judge import judge
 from hushgrid_testbed.cluster.provision import provision
@@ -80,6 +80,8 @@ class Home:
         self.identity, self.directory = Identity(config.keys, config.peer), worker.membership.directory
         self.fleet, self.verify = self.directory.fleet, worker.membership.verify
         self.verify_auditor = worker.membership.verify_auditor
+        self.verify_host = worker.membership.verify_host
+        self.certificate = self.identity.certificate
         self.seal_key = self.identity.exchange_key.seal_key(
             self.directory.auditor.exchange_key, config.number
         )
@@ -98,6 +100,9 @@ class Home:
             else:
                 self.worker.post(self.peer.number, peer.number, frame)
         self.sends_left -= isinstance(message, m.Shares)
+
+    def sign(self, data):
+        return self.identity.key.sign(SIGNATURE_CONTEXT + data)
 
     def submit(self, work):
         future = Future()
@@ -192,9 +197,7 @@ class Worker:
 
 def run_worker(ready, results, *setting):
     tune_process()
-    hushgrid.services.host.host.draw_edges = functools.lru_cache(maxsize=3)(
-        hushgrid.services.host.host.draw_edges
-    )
+    device.draw_edges = functools.lru_cache(maxsize=3)(device.draw_edges)
     worker = Worker(*setting)
     ready.wait()
     worker.loop.call_soon(worker.turn)

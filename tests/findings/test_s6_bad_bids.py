@@ -70,7 +70,7 @@ def test_homes_that_bid_beyond_their_rating_are_left_out_and_told(tmp_path):
             (machine / "directory.signed").write_bytes((enrolled.grid / "directory.signed").read_bytes())
         meter = "[devices.base]\nmax_kw = 500\nfallback_kw = 420"
         (home / "home.toml").write_text(f'host = "node.toml"\n[mqtt]\nport = {free_port()}\n{meter}\n')
-        enrolled.start("coordinator-0", *(f"host-{number}" for number in range(5)))
+        enrolled.start("auditor-0", "coordinator-0", *(f"host-{number}" for number in range(5)))
         enrolled.run("host-5", "home", "home.toml")
 
         eventually((gateway / "setpoints.csv").exists)

@@ -26,7 +26,7 @@ from hushgrid.transport.config import DIRECTORY_FILE, NodeConfig
 KEPT_FILE = "adopted-directory.signed"
 COUNTERSIGNATURE_CONTEXT = b"hushgrid countersignature 1\0"
 _KEPT_KEY_FILE = "adopted.key"
-_CONTEXT = b"hushgrid record 1\0"  # the same key signs TLS handshakes, which never start like this
+SIGNATURE_CONTEXT = b"hushgrid record 1\0"  # the same key signs TLS handshakes, which never start like this
 
 log = logging.getLogger(__name__)
 
@@ -82,13 +82,13 @@ class FileMembership:
     def sign(self, data: bytes) -> bytes:
         """A coordinator's signature is held against the directory, and a host's against its certificate."""
         signer = self._listed if self._config.role == "coordinator" else None
-        return (signer or self.identity).key.sign(_CONTEXT + data)
+        return (signer or self.identity).key.sign(SIGNATURE_CONTEXT + data)
 
     def verify(self, coordinator: int, interval: int, data: bytes, signature: bytes) -> bool:
         keys = self.directory.record_keys
         if not 0 <= coordinator < len(keys):
             return False
-        return _signed_by_any(keys[coordinator], interval, _CONTEXT + data, signature)
+        return _signed_by_any(keys[coordinator], interval, SIGNATURE_CONTEXT + data, signature)
 
     def verify_auditor(self, interval: int, data: bytes, signature: bytes) -> bool:
         keys = self.directory.auditor.record_keys
@@ -107,7 +107,7 @@ class FileMembership:
     def verify_host(self, host: int, certificate: bytes, data: bytes, signature: bytes) -> bool:
         match self.identity.vouched_for(certificate, Peer("host", host)):
             case (serial, key) if serial not in self.directory.revoked:
-                return _signed_by(key.public_bytes_raw(), _CONTEXT + data, signature)
+                return _signed_by(key.public_bytes_raw(), SIGNATURE_CONTEXT + data, signature)
         return False
 
     def refresh(self) -> None:
