@@ -35,7 +35,10 @@ class Roster:
         return self.available() - self.dropped.keys()
 
     def has_enough_homes(self, hosts: set[int]) -> bool:
-        return bool(hosts and self._fleet.host_homes[sorted(hosts)].sum() >= self._fleet.fewest_homes)
+        """An agent that is alone has no cover, unless it is the whole fleet."""
+        fleet, listed = self._fleet, sorted(hosts)
+        alone = fleet.host_sizes[listed].sum() < min(2, fleet.host_sizes.sum())
+        return bool(hosts and not alone and fleet.host_homes[listed].sum() >= fleet.fewest_homes)
 
     def forgive(self) -> None:
         """There are too few without them."""
@@ -60,6 +63,12 @@ class Roster:
             and refusal.pass_number >= exchange.announce.number
             and host not in self._renumbered_for
         }
+
+    def hold_another_token(self, exchange: Exchange) -> bool:
+        """Whether most agents joined this interval before the auditor lost its log."""
+        bound = [host for host, refusal in exchange.refusals.items() if refusal.reason == "second_token"]
+        sizes = self._fleet.host_sizes
+        return bool(sizes[bound].sum() > sizes[sorted(exchange.staying)].sum())
 
     def welcome_back_generators(self, exchange: Exchange) -> bool:
         """Whether a host with a generator only missed the pass, and is here now. Each counts once."""
