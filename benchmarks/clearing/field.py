@@ -160,6 +160,7 @@ class Worker:
         self.loop, listener = uvloop.new_event_loop(), socket.create_server(("127.0.0.1", 0))
         numbers = range(index, made.directory.fleet.hosts, len(inboxes))
         configs = [load_config(made.config_path(Peer("host", number)), HostConfig) for number in numbers]
+        configs[0].data_dir.mkdir()
         self.membership = FileMembership(configs[0])
         self.homes = {config.number: Home(self, config, listener) for config in configs}
 

@@ -97,6 +97,7 @@ def run_hosts(made, numbers, ready):
     tune_process()
     loop, listener = uvloop.new_event_loop(), socket.create_server(("127.0.0.1", 0))
     configs = [load_config(made.config_path(Peer("host", number)), HostConfig) for number in numbers]
+    configs[0].data_dir.mkdir(exist_ok=True)
     directory = FileMembership(configs[0]).directory
     for config in configs:
         Echo(loop, config, directory, listener)
