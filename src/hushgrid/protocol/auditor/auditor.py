@@ -29,6 +29,7 @@ from hushgrid.system.errors import Rejected
 log = logging.getLogger(__name__)
 
 _MOST_WAITING = 64
+"""From each coordinator, so that one can't shut out another."""
 
 
 class AuditorKeys(Protocol):
@@ -86,13 +87,14 @@ class AuditorMachine:
             case Done(ReadLog(), newest):
                 self._decide(newest)
             case Done(AppendToLog(after, entries)):
-                self._answer(_extended(after.log, entries))
+                # Again, since the directory may have changed meanwhile. It is now a repeated request.
+                self._decide(Newest(after.created_at, _extended(after.log, entries)))
             case Tick():
                 self._context.step.wake_in_s = math.inf
         return self._context.end_step()
 
     def _receive(self, request: _Request) -> None:
-        if len(self._waiting) >= _MOST_WAITING:
+        if sum(each.peer == request.peer for each in self._waiting) >= _MOST_WAITING:
             self._context.step.rejected = Rejected("too_many_requests")
         elif request not in self._waiting:
             self._waiting.append(request)
@@ -169,8 +171,7 @@ class AuditorMachine:
     def _announcement(self, request: m.AskCanarySeals | m.AskOpening) -> m.Announce:
         if request.announce.interval != request.interval:
             raise rules.Refused("malformed")
-        if request.announce.version > self._membership.fleet.version:
-            raise rules.Refused("other_directory")
+        rules.check_directory(self._membership.fleet, request.announce)
         return request.announce
 
     def _participants(self, request: m.AskCanarySeals | m.AskOpening) -> Flags:

@@ -26,7 +26,7 @@ from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import Flags
 from hushgrid.protocol.auditor.log import Begun, Entry, IntervalLog, Newest, Opened, SetFixed
 from hushgrid.protocol.messages import Announce, AuditRefusalReason
-from hushgrid.protocol.record import Record, pack_flags, unpack_flags
+from hushgrid.protocol.record import Record, pack_flags, unpack_agents, unpack_flags
 
 MAX_OPENINGS = 24
 BENCH_SHARE = 0.002
@@ -54,7 +54,7 @@ def benches_used(log: IntervalLog) -> int:
     return max(0, len({fixed.homes for fixed in log.sets}) - 1)
 
 
-# Time.
+# Every request.
 
 
 def check_time(interval: int, newest: Newest, timetable: Timetable, now: float) -> None:
@@ -83,6 +83,12 @@ def check_token(log: IntervalLog | None, announce: Announce) -> IntervalLog:
     return log
 
 
+def check_directory(fleet: Fleet, announce: Announce) -> None:
+    """Under two directories one set has two sums of seals, which may differ by a single home's."""
+    if announce.version != fleet.version:
+        raise Refused("other_directory")
+
+
 # Opening a column: rules 1 to 3.
 
 
@@ -106,8 +112,6 @@ def open_column(
 def fix_set(
     log: IntervalLog, fleet: Fleet, announce: Announce, participants: Flags, draw: Random
 ) -> SetFixed:
-    if announce.version != fleet.version:
-        raise Refused("other_directory")
     homes = participants & fleet.homes
     check_enough_homes(fleet, participants)
     if log.sets:
@@ -160,6 +164,8 @@ def check_newest_pass(log: IntervalLog, announce: Announce) -> None:
 
 def check_shrinks(before: SetFixed, fleet: Fleet, participants: Flags) -> None:
     """Rule 3. Whoever drops out is then hidden in a sum with the whole bench. Generators may come and go."""
+    if (unpack_agents(before.participants) >= fleet.agents).any():
+        raise Refused("other_directory")  # another replica has a newer one
     homes = participants & ~fleet.generator
     homes_before = unpack_flags(before.participants, fleet.agents) & ~fleet.generator
     bench = unpack_flags(before.bench, fleet.agents)

@@ -1,0 +1,158 @@
+"""An auditor's machine on a log in memory, with its jobs carried out by hand."""
+
+from collections import deque
+from dataclasses import dataclass, field
+from random import Random
+
+import numpy as np
+
+from hushgrid.fleet.fleet import Fleet
+from hushgrid.fleet.names import Peer
+from hushgrid.market.price_grid import price_grid
+from hushgrid.market.timetable import Timetable
+from hushgrid.protocol import messages as m
+from hushgrid.protocol.auditor.auditor import AuditorMachine
+from hushgrid.protocol.auditor.jobs import AppendToLog
+from hushgrid.protocol.ledger import Conflict, Unavailable
+from hushgrid.protocol.record import Record, pack_flags, unpack_flags
+from hushgrid.protocol.step import Done, Received
+from hushgrid_testbed.simulator.stores import FixedAuditorKeys, SharedAuditLog
+
+LIMITS = -500.0, 3000.0
+GRID = price_grid(LIMITS).tolist()
+LADDER = GRID[1000:1030]
+GENERATORS = 2
+LEADER = Peer("coordinator", 0)
+TIMETABLE = Timetable(period_s=300.0, first_gate_at=1000.0, deadline_s=240.0)
+
+
+def fleet_of(homes: int, version: int = 1, gone=(), min_share: float = 0.5) -> Fleet:
+    """The generators come first."""
+    agents = np.arange(GENERATORS + homes, dtype=np.int32)
+    return Fleet(
+        version=version,
+        seed=b"seed",
+        price_floor=LIMITS[0],
+        price_cap=LIMITS[1],
+        min_homes=10,
+        hosts=4,
+        host=agents % 4,
+        generator=agents < GENERATORS,
+        active=~np.isin(agents, gone),
+        cohort=np.zeros_like(agents),
+        min_share=min_share,
+    )
+
+
+@dataclass
+class Clock:
+    time: float = TIMETABLE.first_gate_at
+    random: Random = field(default_factory=lambda: Random(0))
+
+    def now(self) -> float:
+        return self.time
+
+    wall = now
+
+    def entropy(self, size: int) -> bytes:
+        return self.random.randbytes(size)
+
+
+class Replica:
+    """It is its machine's `Membership` too, so a test changes the directory by setting `fleet`."""
+
+    signed = b"the directory"
+
+    def __init__(self, fleet: Fleet, timetable=TIMETABLE, twin: "Replica | None" = None) -> None:
+        self.fleet = fleet
+        self.clock = twin.clock if twin else Clock()
+        self.log = twin.log if twin else SharedAuditLog(self.clock.wall, created_at=0.0)
+        self.machine = AuditorMachine(self.clock, self, FixedAuditorKeys(), timetable)
+        self.jobs = deque()
+        self.sent = []
+
+    def step(self, event):
+        step = self.machine.step(event)
+        self.jobs += step.save + step.do
+        self.sent += [m.decode(m.encode(message)) for _, message in step.send]
+        return step
+
+    def receive(self, message, peer=LEADER):
+        return self.step(Received(peer, m.decode(m.encode(message))))
+
+    def do_a_job(self) -> None:
+        job = self.jobs.popleft()
+        try:
+            appends = isinstance(job, AppendToLog)
+            result = self.log.append(job.after, job.entries) if appends else self.log.newest()
+        except (Conflict, Unavailable) as error:
+            self.step(Done(job, None, error))
+        else:
+            self.step(Done(job, result, None))
+
+    def finish(self):
+        """The last thing that it sends."""
+        while self.jobs:
+            self.do_a_job()
+        return self.sent[-1]
+
+    def ask(self, request):
+        self.receive(request)
+        return self.finish()
+
+    def standing(self, interval: int = 0):
+        return self.ask(m.AskStanding(1, interval))
+
+    def announce(self, number: int = 1, probes=LADDER, interval: int = 0) -> m.Announce:
+        return m.Announce(
+            interval=interval,
+            number=number,
+            pass_id=100 + number,
+            version=self.fleet.version,
+            gate_closed_at=0.0,
+            off_roster=[],
+            backups=False,
+            probes=probes,
+            exact=True,
+            fanout=0,
+            timeout_s=1.0,
+            token=self.standing(interval).token,
+        )
+
+    def open(self, announce: m.Announce, participants, column: int = 0):
+        return self.ask(opening(announce, participants, column))
+
+    def countersign(self, record: Record):
+        return self.ask(m.AskCountersignature(1, record.interval, record.body))
+
+    def bench(self, interval: int = 0):
+        return unpack_flags(self.standing(interval).bench, self.fleet.agents)
+
+
+def opening(announce: m.Announce, participants, column: int = 0) -> m.AskOpening:
+    return m.AskOpening(1, announce.interval, announce, pack_flags(participants), column)
+
+
+def without(participants, *agents: int):
+    return participants & ~np.isin(np.arange(len(participants)), agents)
+
+
+def record_of(fleet: Fleet, announce: m.Announce, participants, columns=(0, 1)) -> Record:
+    low, high = (announce.probes[column] for column in columns)
+    return Record(
+        interval=announce.interval,
+        status="fresh",
+        price=low,
+        price_lo=low,
+        price_hi=high,
+        pass_id=announce.pass_id,
+        homes=int((participants & fleet.homes).sum()),
+        packed_left_out=pack_flags(fleet.active & ~participants),
+        gate_closed_at=0.0,
+        committed_at=0.0,
+        prev_hash=None,
+    )
+
+
+def refused(reply) -> str | None:
+    return reply.reason if isinstance(reply, m.AuditRefusal) else None
