@@ -39,7 +39,7 @@ def test_relative_links_resolve(page):
 @each_page
 def test_quoted_commands_and_their_flags_exist(page):
     for name, rest in re.findall(
-        r"(?:^    |`|bin/)hushgrid ([a-z]+)([^`#\n]*)", page.read_text(), re.MULTILINE
+        r"(?:^    |`|bin/)hushgrid ([a-z][a-z-]*)([^`#\n]*)", page.read_text(), re.MULTILINE
     ):
         assert name in COMMANDS
         parser = argparse.ArgumentParser()

@@ -36,7 +36,8 @@ COMMANDS = {
     "home": Command("run one home's agent", None),
     "ledger": Command("run a ledger member, or export, back up, restore or verify a ledger", "operator"),
     "status": Command("show a running cluster's health", "operator"),
-    "token": Command("make or revoke a token for a coordinator's console", "operator"),
+    "auditor-log": Command("show what the auditor has opened, and its warnings", "operator"),
+    "token": Command("make or revoke a token for a console", "operator"),
 }
 _SIGN_OF_EXTRA = {"operator": "httpx", "testbed": "scipy"}
 """Of its extra, a ledger member needs only httpx, and benchmarks/machines ships it no more."""
@@ -47,7 +48,7 @@ def module_of(name: str) -> ModuleType:
     if extra and importlib.util.find_spec(_SIGN_OF_EXTRA[extra]) is None:
         raise BadInput(f"this needs the {extra} extra: in hushgrid's folder, run pip install '.[{extra}]'")
     package = "hushgrid_testbed" if extra == "testbed" else "hushgrid"
-    return importlib.import_module(f"{package}.cli.{name}")
+    return importlib.import_module(f"{package}.cli.{name.replace('-', '_')}")
 
 
 def main() -> int:

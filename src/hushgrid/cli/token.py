@@ -1,4 +1,4 @@
-"""`hushgrid token`: make or revoke a token in a coordinator's config, and leave the rest of it as it is."""
+"""`hushgrid token`: make or revoke a token in a node's config, and leave the rest of it as it is."""
 
 import argparse
 import sys
@@ -8,15 +8,14 @@ from typing import Any, get_args
 import msgspec
 import tomlkit
 
+from hushgrid.console.served import load_served_config
 from hushgrid.console.settings import Role, mint_token, parse_http
-from hushgrid.services.coordinator.config import CoordinatorConfig
 from hushgrid.system.errors import BadInput
 from hushgrid.system.files import replace_file
-from hushgrid.transport.config import load_config
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("config", type=Path, metavar="CONFIG", help="a coordinator's TOML file")
+    parser.add_argument("config", type=Path, metavar="CONFIG", help="a coordinator's or auditor's TOML file")
     parser.add_argument("name", metavar="NAME", help="who will hold it; an OpenADR client's id")
     action = parser.add_mutually_exclusive_group()
     action.add_argument("--role", choices=get_args(Role), default="viewer", help="default %(default)s")
@@ -25,7 +24,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def main(arguments: argparse.Namespace) -> int:
     path, name = arguments.config, arguments.name
-    table = load_config(path, CoordinatorConfig).http
+    table = load_served_config(path).http
     tokens = parse_http(table or {}, path).tokens
     kept = [token for token in tokens if token.name != name]
     if arguments.revoke:
@@ -45,7 +44,7 @@ def main(arguments: argparse.Namespace) -> int:
     if token.role in ("operator", "viewer"):
         print(f"To sign a browser in, open {http.link(secret)}", file=sys.stderr)
     if table is None:
-        print("The config now has an [http] table. Restart the coordinator to serve it.", file=sys.stderr)
+        print("The config now has an [http] table. Restart the node to serve it.", file=sys.stderr)
     return 0
 
 

@@ -1,4 +1,4 @@
-"""`python -m hushgrid.console CONFIG [PARENT]`: serves the console of the coordinator with that config.
+"""`python -m hushgrid.console CONFIG [PARENT]`: serves that coordinator's or auditor's console.
 
 It runs at low priority, so that clearing comes first, and ends when the process that started it ends.
 That process may give its own id as PARENT, in case it dies before this one has had time to look.

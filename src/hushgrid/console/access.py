@@ -27,6 +27,7 @@ _ROLES_BY_PREFIX: dict[str, tuple[Role, ...]] = {
     "/api/history": _PEOPLE,
     "/api/stream": _PEOPLE,
     "/api/health": _PEOPLE,
+    "/api/log": _PEOPLE,
     "/assets/": _PEOPLE,
     "/openapi.json": _PEOPLE,
     "/metrics": ("operator", "metrics"),
@@ -39,7 +40,7 @@ _SIGN_IN_PAGE = """<!doctype html><html lang="en"><meta charset="utf-8"><title>h
 <form action="/">
 <input name="token" type="password" autocomplete="current-password" aria-label="Token" size="40" autofocus>
 <button>Sign in</button></form>
-<p>To make one, run <code>hushgrid token CONFIG NAME --role viewer</code> on the coordinator's machine.</p>
+<p>To make one, run <code>hushgrid token CONFIG NAME --role viewer</code> on the machine that serves this.</p>
 """
 
 

@@ -3,6 +3,7 @@
 A ledger that can't be read is a 424: this server is well, and the same request may work on another.
 """
 
+from functools import partial
 from importlib.metadata import version
 from typing import Any
 
@@ -34,15 +35,10 @@ _HEADERS = {
 
 
 def build_app(board: Board, keyring: Keyring, http: HttpConfig) -> ASGIApp:
-    app = FastAPI(
-        title="hushgrid",
-        version=version("hushgrid"),
-        description="Committed records and cluster health. Power is in kW with consumption positive, "
+    app = bare_app(
+        "The ledger",
+        "Committed records and cluster health. Power is in kW with consumption positive, "
         "prices are per MWh, and times are Unix seconds.",
-        docs_url=None,  # these two pages load their scripts from the internet
-        redoc_url=None,
-        max_body_size=_MAX_BODY_BYTES,
-        generate_unique_id_function=lambda route: route.name,
     )
     archive, metrics = api.Archive(board), ClusterMetrics(board, keyring)
     app.include_router(api.routes(board, archive))
@@ -52,23 +48,42 @@ def build_app(board: Board, keyring: Keyring, http: HttpConfig) -> ASGIApp:
     app.include_router(openadr.auth_routes(keyring))
     app.include_router(page.routes())
 
+    @app.get("/metrics", response_class=Response, responses=bodies("text/plain"))
+    async def prometheus_metrics() -> Response:
+        return Response(generate_latest(metrics), media_type=CONTENT_TYPE_PLAIN_0_0_4)
+
+    _describe_access(app.openapi())
+    return behind_the_gate(app, keyring, http)
+
+
+def bare_app(store: str, description: str) -> FastAPI:
+    """`store` names what is `Unavailable`, if anything is."""
+    app = FastAPI(
+        title="hushgrid",
+        version=version("hushgrid"),
+        description=description,
+        docs_url=None,  # these two pages load their scripts from the internet
+        redoc_url=None,
+        max_body_size=_MAX_BODY_BYTES,
+        generate_unique_id_function=lambda route: route.name,
+    )
+
     @app.get("/healthz")
     async def healthz() -> dict[str, bool]:
         """The console answers. It says nothing about the cluster, because it needs no token."""
         return {"alive": True}
 
-    @app.get("/metrics", response_class=Response, responses=bodies("text/plain"))
-    async def prometheus_metrics() -> Response:
-        return Response(generate_latest(metrics), media_type=CONTENT_TYPE_PLAIN_0_0_4)
-
     for kind in (HTTPException, RequestValidationError, ClientDisconnect, Unavailable):
-        app.add_exception_handler(kind, _refuse)
-    _describe_access(app.openapi())
+        app.add_exception_handler(kind, partial(_refuse, store))
+    return app
+
+
+def behind_the_gate(app: FastAPI, keyring: Keyring, http: HttpConfig) -> ASGIApp:
     # Browsers share cookies between ports, and several coordinators may share a machine.
     return _with_headers(Gate(app, keyring, f"hushgrid_{split_listen(http.listen)[1]}"))
 
 
-async def _refuse(request: Request, error: Exception) -> Response:
+async def _refuse(store: str, request: Request, error: Exception) -> Response:
     if isinstance(error, HTTPException):
         return refusal(error.status_code, error.detail, error.headers)
     if isinstance(error, RequestValidationError):
@@ -76,7 +91,7 @@ async def _refuse(request: Request, error: Exception) -> Response:
         return refusal(400, detail)
     if isinstance(error, ClientDisconnect):  # nobody reads this, but a traceback for each could fill the log
         return refusal(400, "The request was cut short.")
-    return refusal(424, f"The ledger can't be read: {error}")
+    return refusal(424, f"{store} can't be read: {error}")
 
 
 def _describe_access(description: dict[str, Any]) -> None:

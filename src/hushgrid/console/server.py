@@ -1,4 +1,4 @@
-"""Starts the HTTP server from a coordinator's config, and follows changes to that config's tokens."""
+"""Starts the HTTP server from a node's config, and follows changes to that config's tokens."""
 
 import logging
 import os
@@ -10,18 +10,22 @@ from ipaddress import ip_address
 from pathlib import Path
 
 import uvicorn
+from starlette.types import ASGIApp
 
 from hushgrid.console.access import Keyring
 from hushgrid.console.app import build_app
 from hushgrid.console.board import POLL_S, Board
 from hushgrid.console.connections import Server
+from hushgrid.console.members.app import Copy, build_members_app
+from hushgrid.console.served import load_served_config
 from hushgrid.console.settings import HttpConfig, parse_http, split_listen
+from hushgrid.ledger.audit.location import open_audit_reader
+from hushgrid.services.auditor.config import AuditorConfig
 from hushgrid.services.coordinator.config import CoordinatorConfig
 from hushgrid.system.errors import BadInput
 from hushgrid.system.files import Watch
 from hushgrid.system.logs import log_to_stderr
 from hushgrid.system.process import allow_open_files
-from hushgrid.transport.config import load_config
 
 _BACKLOG = 4096
 
@@ -30,19 +34,19 @@ _log = logging.getLogger(__name__)
 
 def serve(path: Path) -> None:
     watch = Watch(path)
-    config = load_config(path, CoordinatorConfig)
+    config = load_served_config(path)
     http = parse_http(config.http, path)
     log_to_stderr(f"console-{config.number}", config.log_level)
     cert_file, key_file = _tls_files(http, path)
     allow_open_files()
     listener = _listen(http, path)
     threading.excepthook = _crash
-    board, keyring = Board(config), Keyring(http.tokens)
-    board.start()
+    keyring = Keyring(http.tokens)
+    app = _start(config, keyring, http)
     threading.Thread(target=_follow_tokens, args=(path, watch, keyring), daemon=True).start()
     _log.info("the console is at %s", http.url)
     settings = uvicorn.Config(
-        build_app(board, keyring, http),
+        app,
         ssl_certfile=cert_file,
         ssl_keyfile=key_file,
         timeout_graceful_shutdown=1,
@@ -54,6 +58,16 @@ def serve(path: Path) -> None:
         log_level="error",
     )
     Server(settings, listener).run()
+
+
+def _start(config: CoordinatorConfig | AuditorConfig, keyring: Keyring, http: HttpConfig) -> ASGIApp:
+    if isinstance(config, AuditorConfig):
+        copy = Copy(open_audit_reader(config.log))
+        threading.Thread(target=copy.follow, daemon=True).start()
+        return build_members_app(copy, keyring, http)
+    board = Board(config)
+    board.start()
+    return build_app(board, keyring, http)
 
 
 def _listen(http: HttpConfig, path: Path) -> socket.socket:
@@ -86,12 +100,12 @@ def _follow_tokens(path: Path, watch: Watch, keyring: Keyring) -> None:
         time.sleep(POLL_S)
         if watch.changed():
             try:
-                keyring.tokens = parse_http(load_config(path, CoordinatorConfig).http or {}, path).tokens
+                keyring.tokens = parse_http(load_served_config(path).http or {}, path).tokens
             except BadInput as error:
                 _log.error("the tokens stay as they were: %s", error)
 
 
 def _crash(failure: threading.ExceptHookArgs) -> None:
-    """A console whose poller has died would show old news as current. Its coordinator starts another."""
+    """A console whose poller has died would show old news as current. Its node starts another."""
     _log.critical("a thread of the console failed", exc_info=failure.exc_value)
     os._exit(1)

@@ -1,4 +1,4 @@
-"""The `[http]` table of a coordinator's config, and the tokens in it.
+"""The `[http]` table of a coordinator's or an auditor's config, and the tokens in it.
 
 A token is 256 random bits, shown once. The config keeps only its SHA-256, so reading the config grants
 nothing. A slow password hash would add nothing, because there is no dictionary to try.

@@ -1,7 +1,8 @@
 """An auditor's TOML file. Read it with `transport.config.load_config`."""
 
+from typing import Any
+
 from hushgrid.ledger.location import LedgerConfig
-from hushgrid.system.addresses import parse_address
 from hushgrid.transport.config import NodeConfig
 
 
@@ -10,13 +11,5 @@ class AuditorConfig(NodeConfig, frozen=True, kw_only=True):
 
     log: LedgerConfig
     """Replicas share one. It must not be a store that the operator holds."""
-    http: str | None = None
-    """The address at which members may read the log."""
-
-    def __post_init__(self) -> None:
-        super().__post_init__()
-        try:
-            if self.http is not None:
-                parse_address(self.http)
-        except ValueError as error:
-            raise ValueError(f"`http`: {error}") from error
+    http: dict[str, Any] | None = None
+    """The settings of the console at which members read the log. It is another process."""

@@ -8,8 +8,8 @@ import msgspec
 
 from hushgrid.ledger.location import open_ledger
 from hushgrid.protocol.world import Node, World
+from hushgrid.services.console_process import ConsoleProcess
 from hushgrid.services.coordinator.config import HEALTH_FILE, CoordinatorConfig
-from hushgrid.services.coordinator.console_process import ConsoleProcess
 from hushgrid.services.coordinator.coordinator import Coordinator
 from hushgrid.system.files import replace_file
 from hushgrid.transport.runtime import Runtime

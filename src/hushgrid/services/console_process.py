@@ -1,4 +1,4 @@
-"""Keeps a coordinator's console running. It is a process of its own, so that it can't slow a clearing."""
+"""Keeps a node's console running. It is a process of its own, so that it can't slow a clearing."""
 
 import logging
 import os
@@ -14,7 +14,7 @@ log = logging.getLogger(__name__)
 
 
 class ConsoleProcess:
-    """The console watches its parent, and ends by itself if the coordinator is killed."""
+    """The console watches its parent, and ends by itself if the node is killed."""
 
     def __init__(self, config_path: Path) -> None:
         self._argv = [sys.executable, "-m", "hushgrid.console", str(config_path), str(os.getpid())]

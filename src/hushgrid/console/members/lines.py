@@ -1,0 +1,113 @@
+"""The auditor's log as text or JSON lines: whole, only its warnings, or only what concerns one agent."""
+
+import time
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+
+import msgspec
+
+from hushgrid.protocol.auditor.log import IntervalLog
+from hushgrid.protocol.auditor.warnings import AuditWarning
+from hushgrid.protocol.record import parse_record, unpack_agents
+from hushgrid.services.auditor.review import Reviewed
+
+
+@dataclass(frozen=True)
+class Selection:
+    first: int | None = None
+    last: int | None = None
+    agent: int | None = None
+    """Only intervals in which it was left out or benched, or that warn of it."""
+    warnings: bool = False
+    """Only intervals with warnings."""
+
+
+class OpenedSet(msgspec.Struct, frozen=True, rename={"pass_number": "pass"}):
+    pass_number: int
+    homes: int
+    prices: list[float]
+    """In the order opened."""
+    left_out: list[int]
+    """Enrolled agents that are not in the set, other than the benched."""
+    benched: list[int]
+    """Homes that are not in it because the auditor drew them."""
+
+
+class AuditedInterval(msgspec.Struct, frozen=True):
+    interval: int
+    begun_at: float
+    sets: list[OpenedSet]
+    countersigned: bool
+    price: float | None
+    """Of the countersigned record."""
+    warnings: list[AuditWarning]
+
+
+def selected(reviewed: Iterable[Reviewed], selection: Selection) -> Iterator[AuditedInterval]:
+    """Given an agent, the lists of agents name no other."""
+    agent = selection.agent
+    for log, warnings in reviewed:
+        if selection.last is not None and log.interval > selection.last:
+            return
+        if agent is not None:
+            warnings = [
+                msgspec.structs.replace(each, agents=[agent]) for each in warnings if agent in each.agents
+            ]
+        if log.interval < (selection.first or 0) or (selection.warnings and not warnings):
+            continue
+        sets = list(_sets(log, agent))
+        if agent is None or warnings or any(each.left_out or each.benched for each in sets):
+            price = parse_record(log.record).price if log.record else None
+            yield AuditedInterval(log.interval, log.begun.at, sets, bool(log.record), price, warnings)
+
+
+def _sets(log: IntervalLog, agent: int | None) -> Iterator[OpenedSet]:
+    drawn: set[int] = set()
+    for fixed in log.sets:
+        absent = unpack_agents(fixed.left_out)
+        named = (absent if agent is None else absent[absent == agent]).tolist()
+        yield OpenedSet(
+            pass_number=fixed.pass_number,
+            homes=fixed.homes,
+            prices=log.prices_opened(fixed.pass_number),
+            left_out=[each for each in named if each not in drawn],
+            benched=[each for each in named if each in drawn],
+        )
+        drawn.update(unpack_agents(fixed.bench).tolist())
+
+
+def as_json(audited: AuditedInterval) -> str:
+    return msgspec.json.encode(audited).decode() + "\n"
+
+
+def text_of(intervals: Iterable[AuditedInterval], selection: Selection) -> Iterator[str]:
+    audited = None
+    for audited in intervals:
+        yield _as_text(audited, selection.agent)
+    if audited is None:
+        yield _nothing_found(selection)
+
+
+def _as_text(audited: AuditedInterval, agent: int | None) -> str:
+    when = time.strftime("%F %T UTC", time.gmtime(audited.begun_at))
+    outcome = "no record countersigned" if audited.price is None else f"countersigned at {audited.price:,.2f}"
+    lines = [f"interval {audited.interval}, {when}: {outcome}"]
+    lines += [f"  pass {each.pass_number}: {_describe(each, agent)}" for each in audited.sets]
+    lines += [f"  WARNING {warning.code}: {warning.message}" for warning in audited.warnings]
+    return "\n".join(lines) + "\n"
+
+
+def _nothing_found(selection: Selection) -> str:
+    if selection.warnings:
+        return "There are no warnings in these intervals.\n"
+    if selection.agent is not None:
+        return f"Agent {selection.agent} was not left out or benched in these intervals.\n"
+    return "The log holds none of these intervals.\n"
+
+
+def _describe(opened: OpenedSet, agent: int | None) -> str:
+    if agent is not None:
+        part = "was benched" if opened.benched else "was left out" if opened.left_out else "took part"
+        return f"agent {agent} {part}"
+    absent = f"{len(opened.left_out):,} agents left out, {len(opened.benched):,} benched"
+    return f"{opened.homes:,} homes, {absent}; opened {', '.join(f'{price:g}' for price in opened.prices)}"
