@@ -1,6 +1,7 @@
 """The two nodes that can have a console: a coordinator shows the market, and an auditor its log."""
 
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
@@ -11,7 +12,7 @@ from hushgrid.transport.config import load_config
 
 
 class _Either(msgspec.Struct):
-    log: object = None
+    log: Any = None
     """Only an auditor's config has it."""
 
 

@@ -13,8 +13,9 @@ from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.auditor.auditor import AuditorMachine
 from hushgrid.protocol.auditor.jobs import AppendToLog
+from hushgrid.protocol.auditor.log import Begun, Countersigned, IntervalLog, Opened, SetFixed
 from hushgrid.protocol.ledger import Conflict, Unavailable
-from hushgrid.protocol.record import Record, pack_flags, unpack_flags
+from hushgrid.protocol.record import Record, pack_agents, pack_flags, unpack_flags
 from hushgrid.protocol.step import Done, Received
 from hushgrid_testbed.simulator.stores import FixedAuditorKeys, SharedAuditLog
 
@@ -156,3 +157,23 @@ def record_of(fleet: Fleet, announce: m.Announce, participants, columns=(0, 1)) 
 
 def refused(reply) -> str | None:
     return reply.reason if isinstance(reply, m.AuditRefusal) else None
+
+
+def log_of(interval: int, *sets, prices=(LADDER[0],), bracket=None, bench=()) -> IntervalLog:
+    """A pass for each set, of which the last opens `prices`. It has a record if it has a `bracket`."""
+    entries = [Begun(interval, b"token", 1e9 + 300 * interval)]
+    for number, agents in enumerate(sets, 1):
+        drawn = pack_agents(np.array(bench if number == 1 else (), np.int32))
+        packed = pack_flags(agents), pack_flags(~agents)
+        entries.append(SetFixed(interval, number, number, b"", *packed, int(agents.sum()), drawn))
+        entries += [
+            Opened(interval, number, price) for price in (prices if number == len(sets) else prices[:1])
+        ]
+    if bracket:
+        low, high = bracket
+        times = {"gate_closed_at": 0.0, "committed_at": 0.0}
+        record = Record(
+            interval=interval, status="fresh", price=low, price_lo=low, price_hi=high, prev_hash=None, **times
+        )
+        entries.append(Countersigned(interval, record.body))
+    return IntervalLog(tuple(entries))
