@@ -32,7 +32,7 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
 
     number: Annotated[int, msgspec.Meta(ge=0, lt=2**31)]
     keys: Path = Path()
-    """The folder with `node.key`, `node.crt` and `authority.crt`."""
+    """The folder with `node.key`, `node.crt` and `authority.crt`, and at an auditor `auditor.key`."""
     directory: Path = Path(DIRECTORY_FILE)
     data_dir: Path = Path("data")
     listen: str | None = None

@@ -114,7 +114,6 @@ class Replica:
             off_roster=[],
             backups=False,
             probes=probes,
-            exact=True,
             fanout=0,
             timeout_s=1.0,
             token=self.standing(interval).token,
