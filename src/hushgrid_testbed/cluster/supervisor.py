@@ -15,13 +15,17 @@ from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Literal, NamedTuple
+from typing import Literal, NamedTuple, get_args
 
 import msgspec
 
+from hushgrid.fleet.names import Role
 from hushgrid.system.files import replace_file
 from hushgrid_testbed.cluster.meter import Meter
 from hushgrid_testbed.cluster.run_folder import RunFolder
+
+StoreRole = Literal["ledger", "auditor_store"]
+"""A member of the operator's etcd, or of the auditor's."""
 
 _TETHER = Path(__file__).with_name("tether.py")
 _RESTART_S = 0.2
@@ -33,7 +37,7 @@ _LOG_TAIL_BYTES = 2000
 
 @dataclass
 class Program:
-    role: Literal["host", "coordinator", "auditor", "ledger"]
+    role: Role | StoreRole
     index: int
     argv: list[str]
     agents: list[int] = field(default_factory=list)
@@ -217,11 +221,11 @@ class Supervisor:
         replace_file(self._run.root / "processes.json", msgspec.json.encode(listed), durable=False)
 
     def _stop_all(self) -> None:
-        """Ledger members get no grace: they would spend it handing the lead to each other."""
+        """Members of an etcd get no grace: they would spend it handing the lead to each other."""
         self._closing.set()
         with self._changed:
             for slot in self._slots.values():
-                _signal(slot, signal.SIGKILL if slot.program.role == "ledger" else signal.SIGTERM)
+                _signal(slot, signal.SIGKILL if slot.program.role in get_args(StoreRole) else signal.SIGTERM)
                 _signal(slot, signal.SIGCONT)
             kill_at_s = time.monotonic() + _GRACE_S
             while alive := [slot for slot in self._slots.values() if slot.alive]:
