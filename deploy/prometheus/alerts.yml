@@ -67,6 +67,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A host misbehaves, or its disk is damaged. The console names it.
+      - alert: HushgridNoAuditor
+        expr: hushgrid_problem{code=~"no_auditor|auditor_blocked"} == 1 and on (job, instance) hushgrid_leading == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The leader can't reach the auditor, or is refused, so intervals are stale. The console says why.
+      - alert: HushgridAuditorReplicaDown
+        expr: max by (job) (hushgrid_auditor_replicas{state="gone"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: A coordinator can't reach a replica of the auditor. The console says which.
       - alert: HushgridNoLeader
         expr: count by (job) (up{job=~"hushgrid.*"}) unless on (job) (hushgrid_leading == 1)
         for: 1m

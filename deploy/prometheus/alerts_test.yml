@@ -192,3 +192,37 @@ tests:
           - exp_labels: {severity: warning, job: hushgrid, instance: a, reason: malformed}
             exp_annotations:
               summary: This coordinator keeps dropping messages. A node may be misconfigured or hostile.
+
+  - name: only the leader's want of an auditor stops the market
+    interval: 1m
+    input_series:
+      - series: 'hushgrid_problem{job="hushgrid", instance="a", code="no_auditor"}'
+        values: 0 0 0 1 1
+      - series: 'hushgrid_leading{job="hushgrid", instance="a"}'
+        values: 1x4
+      - series: 'hushgrid_problem{job="hushgrid", instance="b", code="no_auditor"}'
+        values: 1x4
+      - series: 'hushgrid_leading{job="hushgrid", instance="b"}'
+        values: 0x4
+    alert_rule_test:
+      - {eval_time: 3m, alertname: HushgridNoAuditor}
+      - eval_time: 4m
+        alertname: HushgridNoAuditor
+        exp_alerts:
+          - exp_labels: {severity: critical, job: hushgrid, instance: a, code: no_auditor}
+            exp_annotations:
+              summary: The leader can't reach the auditor, or is refused, so intervals are stale. The console says why.
+
+  - name: a replica of the auditor may restart, but not stay away
+    interval: 1m
+    input_series:
+      - series: 'hushgrid_auditor_replicas{job="hushgrid", instance="a", state="gone"}'
+        values: 1x10
+    alert_rule_test:
+      - {eval_time: 9m, alertname: HushgridAuditorReplicaDown}
+      - eval_time: 10m
+        alertname: HushgridAuditorReplicaDown
+        exp_alerts:
+          - exp_labels: {severity: warning, job: hushgrid}
+            exp_annotations:
+              summary: A coordinator can't reach a replica of the auditor. The console says which.

@@ -4,6 +4,7 @@ import sqlite3
 import time
 from contextlib import closing
 from pathlib import Path
+from typing import get_args
 
 import numpy as np
 import pytest
@@ -11,7 +12,8 @@ import pytest
 from hushgrid.console.board import Board
 from hushgrid.ledger import scrub
 from hushgrid.market.timetable import Timetable
-from hushgrid.protocol.coordinator.health import HostHealth, PriceChecks
+from hushgrid.protocol.coordinator.health import AuditorHealth, Complaint, HostHealth, PriceChecks
+from hushgrid.protocol.messages import Contradiction
 from hushgrid.protocol.record import pack_agents
 from tests.console.support import Site
 
@@ -166,3 +168,42 @@ def test_what_the_devices_made_of_the_record_is_shown(site: Site) -> None:
     assert problems(site, board) == ["record_refused"]
     assert "its fill" in board.health.problems[0].message
     assert site.client(board).get("/api/schedule").json()["warnings"] == ["record_refused"]
+
+
+@pytest.mark.parametrize(
+    ("replicas", "problem", "leading", "expected"),
+    [
+        ([True, True, True], None, True, []),
+        ([True, False, True], None, True, ["auditor_replica"]),
+        ([False, False, False], "no auditor is connected", True, ["no_auditor"]),
+        ([False], "no auditor is connected", False, ["no_auditor"]),
+        ([True, False], "the auditor refuses: why", True, ["auditor_blocked", "auditor_replica"]),
+        ([True], "the auditor does not answer", False, []),  # it is from when this coordinator led
+    ],
+)
+def test_an_auditor_that_is_away_or_refuses(site: Site, replicas, problem, leading, expected) -> None:
+    board = site.board()
+    site.report(auditor=AuditorHealth(replicas, problem), leading=leading)
+    assert problems(site, board) == expected
+    assert len(board.health.coordinator.auditor.gone) == replicas.count(False)
+    if "auditor_blocked" in expected:
+        assert problem in board.health.problems[0].message
+
+
+@pytest.mark.parametrize("reason", ["no_auditor", "auditor_refused", "out_of_sets"])
+def test_an_interval_that_the_auditor_made_stale_is_explained(site: Site, reason: str) -> None:
+    site.commit(reason=reason)
+    board = site.board()
+    assert problems(site, board) == ["stale"]
+    assert reason not in board.health.newest.explanation
+
+
+def test_every_complaint_and_contradiction_is_put_in_words(site: Site) -> None:
+    board = site.board()
+    for complaint in set(get_args(Complaint)) - {"disconnected"}:
+        site.report(listed=[HostHealth(0, 625, "slow", complaint)])
+        site.refresh(board)
+        assert any("Host 0 " in problem.message for problem in board.health.problems), complaint
+    site.report(price_checks=PriceChecks(holding=dict(enumerate(get_args(Contradiction)))))
+    assert problems(site, board) == ["record_refused"]
+    assert "countersigned" in board.health.problems[0].message

@@ -97,6 +97,7 @@ def _coordinator_rows(state: CoordinatorState) -> Iterator[tuple[str, str]]:
     hosts = state.hosts
     slow = "only the leader knows which are slow" if hosts.slow is None else _named(hosts.slow, "slow")
     yield "hosts", f"{len(hosts.up):,} up, {_named(hosts.gone, 'gone')}, {slow}"
+    yield "auditor", f"{len(state.auditor.up)} up, {_named(state.auditor.gone, 'gone')}"
     if checks := state.device_checks:
         counts = f"{checks.agreeing:,} agree, {checks.differing:,} differ, {checks.unknown:,} can't tell"
         yield "own price", f"in interval {checks.interval}: {counts}"

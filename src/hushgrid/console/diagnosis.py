@@ -12,6 +12,7 @@ import msgspec
 from hushgrid.console.damage import Damage
 from hushgrid.console.records import Recent
 from hushgrid.console.views import (
+    AuditorReplicas,
     ClusterHealth,
     CoordinatorState,
     DeviceChecks,
@@ -39,11 +40,16 @@ _COMPLAINTS = {
     "bids_or_disk_hang": "hangs while reading its bids or writing its journal",
     "isolated": "can't reach its neighbours",
     "refused": "refused to take part; its log says why",
+    "missed_the_gate": "started after the gate had closed, and joins the next interval",
+    "gate_not_closed": "says that the gate has not closed yet; check its clock and its timetable",
+    "second_token": "sits the interval out, because the auditor lost its log and began it again",
+    "no_seal_key": "holds no key that the directory lists for its seals; renew it, and copy the directory",
     "nonsense": "sent a reply that makes no sense",
     "spoiled_the_total": "spoiled a total",
     "disputed_a_sum": "disagrees with a neighbour about what passed between them",
 }
 _CONTRADICTIONS = {
+    "not_countersigned": "the auditor has not countersigned it, with any key that their directory lists",
     "off_the_ladder": "its two prices are not on the ladder that they bid on",
     "no_bracket": "its totals do not show supply meeting demand between its two prices",
     "wrong_fill": "its fill is not the one that its totals give",
@@ -75,6 +81,7 @@ def diagnose(
     finished = timetable.intervals is not None and recent.end >= timetable.intervals
     late_s = 0.0 if finished else now - _due_at(recent, timetable, watching_since)
     problems = [*_damage_problems(damage), *_ledger_problems(recent, late_s)]
+    problems += _auditor_problems(live.health) if live else []
     problems += _schedule_problems(recent, live.health if live else None)
     problems += _device_objections(live.health.price_checks) if live else []
     problems += _coordinator_problems(live) if live else [_silence(report, now)]
@@ -129,6 +136,35 @@ def _ledger_problems(recent: Recent, late_s: float) -> Iterator[Problem]:
         effect = "There is no schedule yet." if head.price is None else "The previous schedule is held."
         message = f"Interval {head.interval} is stale ({head.reason}). {explain(head)} {effect}"
         yield Problem(code="stale", severity="critical", message=message)
+
+
+def _auditor_problems(health: Health) -> Iterator[Problem]:
+    """Only the leader asks the auditor anything. A follower knows only its own links."""
+    replicas = _replicas(health)
+    if replicas.gone and not replicas.up:
+        message = (
+            "This coordinator can't reach any auditor, and without one every interval is stale. "
+            "Ask whoever runs the auditor to start it, or mend the path to it."
+        )
+        yield Problem(code="no_auditor", severity="critical", message=message)
+        return
+    if health.leading and health.auditor.problem:
+        message = f"No total can be read, as {health.auditor.problem}. Tell whoever runs the auditor."
+        yield Problem(code="auditor_blocked", severity="critical", message=message)
+    if replicas.gone:
+        message = (
+            f"Replicas of the auditor are not connected: {_some(replicas.gone)}. "
+            "Any other can serve in their place. Tell whoever runs the auditor."
+        )
+        yield Problem(code="auditor_replica", severity="warning", message=message)
+
+
+def _replicas(health: Health) -> AuditorReplicas:
+    links = list(enumerate(health.auditor.replicas))
+    return AuditorReplicas(
+        up=[replica for replica, connected in links if connected],
+        gone=[replica for replica, connected in links if not connected],
+    )
 
 
 def _schedule_problems(recent: Recent, health: Health | None) -> Iterator[Problem]:
@@ -253,6 +289,7 @@ def _state(report: Report) -> CoordinatorState:
         leading=health.leading,
         phase=health.phase,
         hosts=hosts,
+        auditor=_replicas(health),
         dropped=report.dropped,
         cut_off=report.cut_off,
         device_checks=_device_checks(health.price_checks),

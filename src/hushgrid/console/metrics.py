@@ -78,6 +78,10 @@ def _coordinator(state: CoordinatorState) -> Iterator[Metric]:
     hosts = {"up": state.hosts.up, "slow": state.hosts.slow, "gone": state.hosts.gone}
     counts = {name: len(numbers) for name, numbers in hosts.items() if numbers is not None}
     yield _gauges("hosts", "Hosts by state. Only the leader knows which are slow.", "state", counts)
+    replicas = {"up": len(state.auditor.up), "gone": len(state.auditor.gone)}
+    yield _gauges(
+        "auditor_replicas", "The auditor's replicas, as this coordinator finds them.", "state", replicas
+    )
     if state.device_checks:
         outcomes = state.device_checks.model_dump(exclude={"interval"})
         yield _gauges(

@@ -19,6 +19,9 @@ ProblemCode = Literal[
     "stale",
     "coordinator_silent",
     "coordinator_blocked",
+    "no_auditor",
+    "auditor_blocked",
+    "auditor_replica",
     "hosts_cut_off",
     "hosts_gone",
     "hosts_slow",
@@ -37,6 +40,9 @@ _WHY_STALE = {
     "no_certificate": "No pass produced an answer that could be shown right.",
     "too_few_homes": "Too few homes took part to keep each one's usage hidden, or to speak for the fleet.",
     "too_little_cover": "Some homes had too few live neighbours to stay hidden, and may not be left out.",
+    "no_auditor": "No auditor answered, and without it no total can be read.",
+    "auditor_refused": "The auditor refused to open the totals, or to countersign the record.",
+    "out_of_sets": "The totals that the auditor allows an interval ran out before the price was found.",
     "shortage": "Demand exceeds supply even at the price cap",
     "surplus": "Supply exceeds demand even at the price floor",
 }
@@ -158,6 +164,13 @@ class Hosts(View):
     """On the hosts that are slow or gone."""
 
 
+class AuditorReplicas(View):
+    """Replica numbers, by whether this coordinator is connected to them."""
+
+    up: list[int]
+    gone: list[int]
+
+
 class DeviceChecks(View):
     """How many participants found a record's totals from their own ratio, found others, or could not tell."""
 
@@ -172,6 +185,7 @@ class CoordinatorState(View):
     leading: bool
     phase: str
     hosts: Hosts
+    auditor: AuditorReplicas
     dropped: dict[str, int]
     """Messages dropped since the coordinator started, by reason."""
     cut_off: dict[int, str]

@@ -36,7 +36,7 @@ _LOSS_GROWTH = 1.5
 _KW_A_HOME_A_CELL = 0.007
 """How steep a fleet's curve is taken to be until it has been seen."""
 _DROP = 1
-_WINGS=2
+_WINGS = 2
 _ANCHOR = 6
 _COVER = 0.75
 
@@ -116,7 +116,9 @@ class Search:
         wings = np.empty(0, int)
         room = self._longest
         if self._sets_left == 2 and self._longest <= self._end:
-            wings = _across(Span(0, self._end), min(max(_WINGS,2 * self._end // self._longest), self._longest // 4))
+            wings = _across(
+                Span(0, self._end), min(max(_WINGS, 2 * self._end // self._longest), self._longest // 4)
+            )
             room -= len(wings)
         if self._sets_left > 2 and now.width > _WORTH_EVERY_CELL:
             core = _across(span, _STEPS)

@@ -8,7 +8,7 @@ import { byId, clock, element, number, power, seconds } from "./text.js";
 const POLL_MS = 1000;
 const PATIENCE_MS = 8000;
 const DOUBTS = ["ledger_unreachable", "ledger_diverged", "overdue", "record_refused", "price_disputed"];
-const LOUD_WARNINGS = ["hosts_cut_off", "price_unchecked"]; // the hosts' panel shows the rest
+const LOUD_WARNINGS = ["auditor_replica", "hosts_cut_off", "price_unchecked"]; // the hosts' panel shows the rest
 let drawn, heardAt, alarmed;
 
 async function get(path, patienceMs = PATIENCE_MS) {
@@ -69,7 +69,10 @@ function showTiles({ newest: row, deadline_s }) {
 
 function showCoordinator(state) {
   const doing = state && (state.leading ? `leading, ${state.phase}` : state.phase);
-  byId("coordinator").textContent = state ? `coordinator ${state.number} · ${doing}` : "coordinator silent";
+  const replicas = state && state.auditor.up.length + state.auditor.gone.length;
+  const auditor = state && `auditor ${state.auditor.up.length} of ${replicas} up`;
+  const summary = state && `coordinator ${state.number} · ${doing} · ${auditor}`;
+  byId("coordinator").textContent = summary ?? "coordinator silent";
   byId("clearing-note").textContent = state?.leading ? "from gate closure" : "only the leader knows when all acted";
   showHosts(state?.hosts);
   showChecks(state?.device_checks, state?.leading);

@@ -171,7 +171,11 @@ class Exchange:
         if refusal.reason in _SOON_PUT_RIGHT and self._context.now() - self._began_at < self._silence_s:
             return  # its silence will have it polled, and the announcement sent again
         self.refusals[host] = refusal
-        self.lose(host, "refused")
+        match refusal.reason:
+            case "missed_the_gate" | "gate_not_closed" | "second_token" | "no_seal_key":
+                self.lose(host, refusal.reason)
+            case _:
+                self.lose(host, "refused")
 
     def _progress(self, host: int, progress: m.Progress) -> None:
         self._alive(host)
