@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+from contextlib import closing
 from pathlib import Path
 
 import httpx
@@ -13,7 +14,7 @@ from hushgrid.ledger.audit.location import open_audit_log, open_audit_reader
 from hushgrid.ledger.location import LedgerConfig
 from hushgrid.services.auditor.config import AuditorConfig
 from hushgrid.services.auditor.review import Review
-from hushgrid.transport.config import write_config
+from hushgrid.transport.config import load_config, write_config
 from tests.console.support import answers, bearer, command
 from tests.protocol.auditor.support import log_of, without
 from tests.support import eventually, free_port
@@ -123,3 +124,22 @@ def test_the_same_is_served_to_whoever_has_a_token(auditor, shown, capsys):
             eventually(lambda: intervals(client.get("/api/log?first=41").text) == [41])
         finally:
             console.kill()
+
+
+def test_a_running_auditor_logs_its_warnings_and_serves_its_log(tmp_path):
+    assert command("init", tmp_path / "grid", "--auditor", f"127.0.0.1:{free_port()}") == 0
+    path, listen = tmp_path / "grid/nodes/auditor-0/node.toml", f"127.0.0.1:{free_port()}"
+    path.write_text(f'{path.read_text()}\n[http]\nlisten = "{listen}"\n')
+    with closing(open_audit_log(load_config(path, AuditorConfig).log)) as log:
+        needless = log_of(0, EVERYONE, prices=(*PRICES, 900.0), bracket=PRICES)
+        log.append(log.newest(), list(needless.entries))
+    output = tmp_path / "stderr"
+    argv = [sys.executable, "-m", "hushgrid.cli", "auditor", path]
+    with output.open("w") as stderr, subprocess.Popen(argv, stderr=stderr) as auditor:
+        try:
+            eventually(lambda: '"warning": "needless_openings"' in output.read_text())
+            eventually(lambda: answers(f"http://{listen}"))
+        finally:
+            auditor.terminate()
+    assert auditor.returncode == 0
+    assert not answers(f"http://{listen}")

@@ -88,3 +88,23 @@ def test_no_response_holds_a_homes_bid_or_setpoint(tmp_path: Path) -> None:
     assert shown(bids + of_homes["setpoint_kw"].to_pylist() + net["setpoint_kw_sum"].to_pylist()) == []
     control = setpoints.filter(np.array(setpoints["agent"]) == GENERATOR)["setpoint_kw"].to_pylist()
     assert shown(control), "the same search must find the generator's setpoints, which are public"
+
+
+def test_the_console_says_that_the_auditor_is_away_until_it_is_back(tmp_path: Path) -> None:
+    scenario = load_scenario(write_market(tmp_path / "scenario", telltale_market()))
+    options = Options(hosts=2, http=f"127.0.0.1:{free_port()}")
+    with Launcher(scenario, tmp_path / "run", options) as launcher:
+        launcher.start()
+        url = f"http://{options.http}"
+        eventually(lambda: answers(url))
+        with httpx.Client(base_url=url, timeout=120) as client:
+            client.get(launcher.prepared.console_links[0])
+
+            def health() -> dict:
+                return client.get("/api/health").json()
+
+            eventually(lambda: (health()["coordinator"] or {}).get("auditor") == {"up": [0], "gone": []})
+            launcher.nodes.kill("auditor-0", hold=True)
+            eventually(lambda: "no_auditor" in [problem["code"] for problem in health()["problems"]])
+            launcher.nodes.revive("auditor-0")
+            eventually(lambda: "no_auditor" not in [problem["code"] for problem in health()["problems"]])

@@ -5,15 +5,25 @@ import os
 import subprocess
 import sys
 import time
+from contextlib import AbstractContextManager, closing
 from pathlib import Path
 
+from hushgrid.transport.runtime import Runtime
+
+_CHECK_EVERY_S = 1.0
 _RESTART_EVERY_S = 5.0
 _EXIT_WAIT_S = 2.0
 
 log = logging.getLogger(__name__)
 
 
-class ConsoleProcess:
+def console_beside(runtime: Runtime, config_path: Path) -> AbstractContextManager[object]:
+    console = _ConsoleProcess(config_path)
+    runtime.every(_CHECK_EVERY_S, console.keep_running)
+    return closing(console)
+
+
+class _ConsoleProcess:
     """The console watches its parent, and ends by itself if the node is killed."""
 
     def __init__(self, config_path: Path) -> None:

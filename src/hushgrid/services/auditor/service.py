@@ -1,15 +1,18 @@
-"""An auditor as a real process: its logic, its keys and its log."""
+"""An auditor as a real process: its logic, its keys, its log, its warnings and its console."""
 
 import contextlib
 import logging
+import threading
 from concurrent.futures import Future
 
-from hushgrid.ledger.audit.location import open_audit_log
+from hushgrid.ledger.audit.location import open_audit_log, open_audit_reader
 from hushgrid.protocol.auditor.log import AuditLog
 from hushgrid.protocol.ledger import Unavailable
 from hushgrid.protocol.world import World
 from hushgrid.services.auditor.auditor import Auditor
 from hushgrid.services.auditor.config import AuditorConfig
+from hushgrid.services.auditor.review import log_warnings
+from hushgrid.services.console_process import console_beside
 from hushgrid.transport.auditor_keys import FileAuditorKeys
 from hushgrid.transport.runtime import Runtime
 
@@ -26,6 +29,9 @@ def serve(config: AuditorConfig) -> None:
         audit_log = open_audit_log(config.log, config.number)
         stack.callback(runtime.submit, audit_log.close)  # on the thread that uses it, after its last call
         runtime.every(_LOOK_EVERY_S, _Upkeep(runtime, audit_log).look)
+        threading.Thread(target=log_warnings, args=(open_audit_reader(config.log),), daemon=True).start()
+        if config.http is not None and config.source is not None:
+            stack.enter_context(console_beside(runtime, config.source))
         runtime.run(Auditor(runtime, runtime.membership, keys, config.timetable, audit_log))
 
 

@@ -8,7 +8,7 @@ import msgspec
 
 from hushgrid.ledger.location import open_ledger
 from hushgrid.protocol.world import Node, World
-from hushgrid.services.console_process import ConsoleProcess
+from hushgrid.services.console_process import console_beside
 from hushgrid.services.coordinator.config import HEALTH_FILE, CoordinatorConfig
 from hushgrid.services.coordinator.coordinator import Coordinator
 from hushgrid.system.files import replace_file
@@ -19,7 +19,6 @@ Wrap = Callable[[World, Callable[[World], Node]], Node]
 _HEALTH_EVERY_S = 0.25
 _HEALTH_EVERY_S_A_HOST = 2e-4  # the file lists every host
 _HEALTH_AT_LEAST_EVERY_S = 5.0  # or the console would take this process for dead
-_CONSOLE_CHECK_S = 1.0
 
 
 def serve(config: CoordinatorConfig, wrap: Wrap | None = None) -> None:
@@ -40,8 +39,7 @@ def serve(config: CoordinatorConfig, wrap: Wrap | None = None) -> None:
 
         node = build(runtime) if wrap is None else wrap(runtime, build)
         if config.http is not None and config.source is not None:
-            console = stack.enter_context(contextlib.closing(ConsoleProcess(config.source)))
-            runtime.every(_CONSOLE_CHECK_S, console.keep_running)
+            stack.enter_context(console_beside(runtime, config.source))
         runtime.run(node)
 
 
