@@ -1,4 +1,4 @@
-"""Plays the day on real `hushgrid host` and `hushgrid coordinator` processes, with gates back to back.
+"""Plays the day on real hosts, a coordinator and an auditor, with gates back to back.
 
 Each host simulates only its own street, and moves it only by the setpoints that it derives from committed
 records. Prices are read back from the ledger.
@@ -26,6 +26,7 @@ from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid.protocol.record import Record
+from hushgrid.services.auditor.config import AuditorConfig
 from hushgrid.services.coordinator.config import CoordinatorConfig
 from hushgrid.services.host.config import HostConfig
 from hushgrid.system.files import replace_file
@@ -68,15 +69,16 @@ def play_on_cluster(day: Day, hosts: int, earlier_days: list[list[float]], folde
     """Raises `RuntimeError` if a node dies or the day does not end. Each node's log is in `folder`."""
     timetable, ledger = Timetable(period_s=None, intervals=day.intervals), _ledger_in(folder)
     coordinator = CoordinatorConfig(number=0, timetable=timetable, ledger=ledger, tuning=_PATIENT)
+    auditor = AuditorConfig(number=0, timetable=timetable, log=LedgerConfig(path=Path("data", "log.db")))
     equipment = f"{__name__}:{HostedStreet.__name__}"
     host_configs = [HostConfig(number=at, timetable=timetable, equipment=equipment) for at in range(hosts)]
     host_folders = [folder / peer_name(config.peer) for config in host_configs]
     with contextlib.ExitStack() as stack:
         ports = stack.enter_context(contextlib.closing(Ports()))
-        nodes = [(f"127.0.0.1:{ports.reserve()}", config) for config in [*host_configs, coordinator]]
+        nodes = [(f"127.0.0.1:{ports.reserve()}", config) for config in [*host_configs, auditor, coordinator]]
         provision(folder, _fleet(day, hosts), nodes)
         (folder / _SETUP_FILE).write_bytes(msgspec.json.encode(_Setup(day, hosts, earlier_days)))
-        running = [stack.enter_context(_running(folder, config)) for config in host_configs]
+        running = [stack.enter_context(_running(folder, config)) for config in [auditor, *host_configs]]
         _wait(lambda: all((at / _READY_FILE).exists() for at in host_folders), running, _START_S)
         running.append(stack.enter_context(_running(folder, coordinator)))
         timeout_s = _START_S + _INTERVAL_S * day.intervals

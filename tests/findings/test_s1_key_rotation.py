@@ -6,7 +6,8 @@ import pytest
 
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.signing import open_record, sign_record
-from tests.findings.enrolled import COORDINATOR, Enrolled
+from hushgrid.transport.auditor_keys import FileAuditorKeys
+from tests.findings.enrolled import AUDITOR, COORDINATOR, Enrolled
 from tests.support import eventually
 
 _FILES = ("directory.signed", "node.key", "node.crt")
@@ -28,6 +29,58 @@ def test_hosts_accept_the_signature_at_every_step_of_any_order(tmp_path, order, 
             host.adopt(coordinator.signed)
             assert open_record(sign_record(_RECORD, 0, coordinator), host) == _RECORD
             assert coordinator.identity.credential.serial not in host.directory.revoked
+
+
+@pytest.mark.parametrize("restarts", [False, True], ids=["running", "restarted"])
+@pytest.mark.parametrize("order", list(permutations(_FILES)), ids=",".join)
+def test_a_host_shares_a_key_with_the_auditor_at_every_step_of_any_order(tmp_path, order, restarts):
+    enrolled = Enrolled(tmp_path, 1)
+    host, auditor = enrolled.membership("host-0"), enrolled.membership(AUDITOR)
+    keys, first = FileAuditorKeys(enrolled.config(AUDITOR), auditor), host.seal_key
+    for command, files in (("renew host-0 --new-key", order), ("revoke host-0 --superseded", _FILES[:1])):
+        enrolled.enroll(command)
+        for file in files:
+            enrolled.copy(file, "host-0")
+            host.refresh()
+            if restarts:
+                host = enrolled.membership("host-0")
+            auditor.adopt(host.signed)
+            assert host.seal_key == keys.seal_key(0)
+            assert auditor.verify_host(0, host.certificate, b"ratio", host.sign(b"ratio"))
+    assert host.seal_key != first
+
+
+@pytest.mark.parametrize("restarts", [False, True], ids=["running", "restarted"])
+def test_the_auditor_uses_its_old_key_until_the_directory_lists_the_new(tmp_path, restarts):
+    enrolled = Enrolled(tmp_path, 1)
+    host, auditor = enrolled.membership("host-0"), enrolled.membership(AUDITOR)
+    keys, first = FileAuditorKeys(enrolled.config(AUDITOR), auditor), host.seal_key
+    enrolled.enroll("replace-auditor-key")
+    for file in ("auditor.key", "directory.signed"):
+        enrolled.copy(file, AUDITOR)
+        auditor.refresh()
+        if restarts:
+            keys = FileAuditorKeys(enrolled.config(AUDITOR), auditor)
+        host.adopt(auditor.signed)
+        assert host.seal_key == keys.seal_key(0)
+        assert host.verify_auditor(10**6, b"record", keys.countersign(b"record"))
+    assert host.seal_key != first
+
+
+def test_a_running_market_is_fresh_after_each_step_of_a_hosts_and_the_auditors_rotation(tmp_path):
+    with Enrolled(tmp_path, 5, "--period-s", 2) as enrolled:
+        enrolled.start()
+        enrolled.await_fresh(50)
+        for command, copies in (
+            ("renew host-1 --new-key", [("node.key", "host-1"), ("node.crt", "host-1")]),
+            ("revoke host-1 --superseded", [("directory.signed", COORDINATOR)]),
+            ("replace-auditor-key", [("auditor.key", AUDITOR), ("directory.signed", COORDINATOR)]),
+            ("revoke-auditor-keys", [("directory.signed", COORDINATOR)]),
+        ):
+            enrolled.enroll(command)
+            for file, name in copies:
+                enrolled.copy(file, name)
+                enrolled.await_fresh(50)
 
 
 def test_a_running_market_is_fresh_after_each_step_of_a_rotation(tmp_path):

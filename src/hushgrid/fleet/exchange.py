@@ -16,7 +16,7 @@ NO_KEY = bytes(KEY_BYTES)
 
 class ExchangeKey:
     def __init__(self, source: Ed25519PrivateKey) -> None:
-        seed = _derive(source.private_bytes_raw(), b"hushgrid exchange key 1")
+        seed = derive_key(source.private_bytes_raw(), b"hushgrid exchange key 1")
         self._private = X25519PrivateKey.from_private_bytes(seed)
         self.public = self._private.public_key().public_bytes_raw()
 
@@ -26,8 +26,9 @@ class ExchangeKey:
             secret = self._private.exchange(X25519PublicKey.from_public_bytes(other))
         except ValueError:
             return None
-        return _derive(secret, b"hushgrid seal key 1 host-%d" % host)
+        return derive_key(secret, b"hushgrid seal key 1 host-%d" % host)
 
 
-def _derive(secret: bytes, purpose: bytes) -> bytes:
+def derive_key(secret: bytes, purpose: bytes) -> bytes:
+    """It says nothing about `secret`, or about the key for any other purpose."""
     return HKDF(SHA256(), KEY_BYTES, salt=None, info=purpose).derive(secret)

@@ -2,7 +2,7 @@
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from hushgrid.fleet.authority import CERTIFICATE_DAYS
+from hushgrid.fleet.authority import CERTIFICATE_DAYS, PublicKeys
 from hushgrid.fleet.identity import Identity
 from hushgrid.fleet.key_files import write_keys
 from hushgrid.fleet.names import Peer, parse_peer, peer_name
@@ -19,7 +19,7 @@ class Rotation:
 
     def renew(self, name: str) -> None:
         key = Ed25519PrivateKey.generate()
-        certificate = self._register.issue(parse_peer(name), key.public_key(), CERTIFICATE_DAYS)
+        certificate = self._register.issue(parse_peer(name), PublicKeys.of(key), CERTIFICATE_DAYS)
         write_keys(self._provisioned.folder / name, self._register.authority, certificate, key)
         self._publish()
 
