@@ -3,6 +3,8 @@
 import numpy as np
 import pytest
 
+from benchmarks.privacy.needless_openings import as_logged, honest_day
+from hushgrid_testbed.scenario.recipe import Recipe
 from hushgrid.protocol.auditor.warnings import WINDOW, Lookout
 from tests.protocol.auditor.support import GRID, log_of, without
 
@@ -97,9 +99,27 @@ def test_an_opening_must_lie_in_the_range_that_the_earlier_ones_left(cells, brac
     assert [message.partition(": ")[2] for message in messages] == ([f"{listed}."] if needless else [])
 
 
-def test_a_nested_search_may_be_long_only_if_the_price_moved_far():
-    before, closing_in = search_of([0, 1], (0, 1), interval=0), [*range(300, 0, -20), 1, 0]
-    (warning,) = warnings_of([before, search_of(closing_in, (0, 1))])
-    assert (warning.code, warning.interval) == ("needless_openings", 1)
-    far_before = search_of([-700, -699], (-700, -699), interval=0)
-    assert not warnings_of([far_before, search_of(closing_in, (0, 1))])
+CLOSING_IN = [*range(160, 0, -20), 1, 0]
+"""Nested, and long."""
+
+
+def test_long_searches_day_in_day_out_are_warned_of_if_the_price_stands_still():
+    found = warnings_of(search_of(CLOSING_IN, (0, 1), n) for n in range(30))
+    assert [(warning.code, warning.interval) for warning in found] == [("many_openings", n) for n in range(26, 30)]
+
+
+def test_long_searches_are_excused_if_they_are_rare_or_the_price_moves_far():
+    assert not warnings_of(search_of([1, 0] if n % 12 else CLOSING_IN, (0, 1), n) for n in range(3 * WINDOW))
+    far = [-300, -299]
+    jumps = [search_of(CLOSING_IN, (0, 1), n) if n % 2 else search_of(far, far, n) for n in range(WINDOW)]
+    assert not warnings_of(jumps)
+
+
+def test_more_passes_do_not_excuse_any_number_of_openings():
+    logs = [log_of(n, *[EVERYONE] * 23, prices=GRID[:2], bracket=GRID[:2]) for n in range(12)]
+    assert {warning.code for warning in warnings_of(logs)} == {"many_openings"}
+
+
+def test_the_real_search_is_not_warned_of():
+    recipe = Recipe(10_000, intervals=24, seed=5, price_jumps=True)
+    assert not warnings_of(as_logged(n, cleared) for n, cleared in enumerate(honest_day(recipe)))

@@ -24,16 +24,18 @@ _SURPRISE = 25.0
 """Chance alone takes a home over the limit less often than once in e to this power."""
 _FEWEST_USUAL_DROPS = 1.0
 """Or in a quiet fleet, a home that restarts three times would stand out."""
-_OPENINGS_IF_CALM = 6
-_OPENINGS_A_DOUBLING = 2.0
-_OPENINGS_A_LATER_PASS = 6
+_OPENINGS_IF_CALM = 4
+_OPENINGS_FOR_LATER_PASSES = 0, 2, 4
+"""For none, one, and any more: the operator chooses how many passes there are."""
+_MOST_EXCESS = 150
+"""Openings in a day. `benchmarks.privacy.needless_openings` shows how near an honest search comes."""
 _ALL_PRICES = -2e9, 2e9
 """Other limits only cut the same grid short."""
 _MOST_NAMED = 8
 
 
 class AuditWarning(msgspec.Struct, frozen=True):
-    code: Literal["dropped_often", "needless_openings"]
+    code: Literal["dropped_often", "needless_openings", "many_openings"]
     interval: int
     message: str
     agents: list[int] = []
@@ -44,14 +46,11 @@ class Lookout:
 
     def __init__(self) -> None:
         self._drops = _Drops()
-        self._last_record: Record | None = None
+        self.excess = Excess()
 
     def see(self, log: IntervalLog) -> list[AuditWarning]:
         record = None if log.record is None else parse_record(log.record)
-        last = self._last_record
-        recent = last if last and last.interval > log.interval - WINDOW else None
-        found = [self._drops.see(log), _out_of_range(log, record) or _too_many(log, recent)]
-        self._last_record = record or last
+        found = [self._drops.see(log), _out_of_range(log, record), self.excess.see(log, record)]
         return [warning for warning in found if warning]
 
 
@@ -87,7 +86,7 @@ class _Drops:
             return None
         usual = sum(drop.share for drop in self._recent)
         agents = np.concatenate(dropped)
-        often = np.unique(agents[self._counts[agents] >= too_many_drops(usual)]).tolist()
+        often = np.unique(agents[self._counts[agents] >= _too_many_drops(usual)]).tolist()
         if not often:
             return None
         named = [f"agent {agent} {self._counts[agent]} times" for agent in often[:_MOST_NAMED]]
@@ -112,7 +111,7 @@ class _Drops:
         return agents
 
 
-def too_many_drops(usual: float) -> int:
+def _too_many_drops(usual: float) -> int:
     """The fewest that chance can't explain, by the Chernoff bound, if the average agent had `usual`."""
     usual = max(usual, _FEWEST_USUAL_DROPS)
     count = math.ceil(usual)
@@ -154,18 +153,42 @@ def _ruled_out(prices: list[float], price_lo: float, price_hi: float) -> list[fl
     return needless
 
 
-def _too_many(log: IntervalLog, last: Record | None) -> AuditWarning | None:
-    """A search needs more openings the further the price has moved, and a few for each later pass."""
-    if last is None or last.price is None or not log.openings:
-        return None
-    start, end = np.searchsorted(price_grid(_ALL_PRICES), [last.price, log.openings[-1].price]).tolist()
-    moved = abs(end - start)
-    enough = _OPENINGS_IF_CALM + _OPENINGS_A_DOUBLING * math.log2(1 + moved)
-    enough += _OPENINGS_A_LATER_PASS * (len(log.sets) - 1)
-    if len(log.openings) <= enough:
-        return None
-    message = (
-        f"{len(log.openings)} prices were opened. A search needs at most {math.floor(enough)}, "
-        f"when the price has moved {moved} steps of the grid."
-    )
-    return AuditWarning("needless_openings", log.interval, message)
+class _Overspent(NamedTuple):
+    since: int
+    """The interval whose price the search set out from."""
+    openings: int
+
+
+class Excess:
+    """Openings beyond what is usually ample. Any one search may be unlucky, so they are added up over a day."""
+
+    def __init__(self) -> None:
+        self._last: Record | None = None
+        self._recent: deque[_Overspent] = deque()
+
+    @property
+    def total(self) -> int:
+        return sum(each.openings for each in self._recent)
+
+    def see(self, log: IntervalLog, record: Record | None) -> AuditWarning | None:
+        last, self._last = self._last, record or self._last
+        if last is None or last.price is None or not log.openings:
+            return None
+        ample = _ample_openings(log, last.price)
+        self._recent.append(_Overspent(last.interval, max(0, len(log.openings) - ample)))
+        while self._recent and self._recent[0].since <= log.interval - WINDOW:
+            self._recent.popleft()
+        if len(log.openings) <= ample or self.total <= _MOST_EXCESS:
+            return None
+        message = (
+            f"{len(log.openings)} prices were opened, where {ample} are usually ample. That makes "
+            f"{self.total:,} too many in the last {WINDOW} intervals, and chance explains {_MOST_EXCESS}."
+        )
+        return AuditWarning("many_openings", log.interval, message)
+
+
+def _ample_openings(log: IntervalLog, last_price: float) -> int:
+    """A search needs one more for each doubling of the distance that the price has moved."""
+    start, end = np.searchsorted(price_grid(_ALL_PRICES), [last_price, log.openings[-1].price]).tolist()
+    for_later_passes = _OPENINGS_FOR_LATER_PASSES[: len(log.sets)][-1]
+    return _OPENINGS_IF_CALM + math.floor(math.log2(1 + abs(end - start))) + for_later_passes

@@ -1,0 +1,67 @@
+"""How often the auditor warns of the honest search, and how soon of one that opens more.
+
+The honest search is the real one, on plain sums, for a day of each kind of market. A careless cheat opens
+one more price after the answer is found. A careful one closes in from above first, so that all is nested.
+"""
+
+import argparse
+from collections.abc import Iterator
+
+import numpy as np
+
+from hushgrid.market.bracket import Bracket
+from hushgrid.market.price_grid import price_grid
+from hushgrid.protocol.auditor.log import Begun, Countersigned, IntervalLog, Opened, SetFixed
+from hushgrid.protocol.auditor.rules import MAX_OPENINGS
+from hushgrid.protocol.auditor.warnings import WINDOW, Lookout
+from hushgrid.protocol.record import Record
+from hushgrid_testbed.scenario.plain_sums import Cleared, plain_fleet, play
+from hushgrid_testbed.scenario.recipe import PRICE_CAP, PRICE_FLOOR, Recipe, sample_bids
+
+GRID = price_grid((PRICE_FLOOR, PRICE_CAP))
+MARKETS = {"calm": {}, "jumps": {"price_jumps": True}, "inelastic": {"inelastic": True}}
+OPERATORS = {"honest": {}, "careless": {"after": 1}} | {f"careful +{n}": {"before": n} for n in (1, 2, 4, 20)}
+
+
+def honest_day(recipe: Recipe) -> Iterator[Cleared]:
+    return play(plain_fleet(recipe.homes, recipe.generators), sample_bids(recipe), recipe.seed)
+
+
+def as_logged(interval: int, cleared: Cleared, before: int = 0, after: int = 0) -> IntervalLog:
+    """With so many more openings in the last pass, if the rules allow. It does not say who was absent."""
+    passes = [list(each.totals_kw) for each in cleared.sets]
+    spare = MAX_OPENINGS - sum(map(len, passes))
+    higher = GRID[np.searchsorted(GRID, max(passes[-1]), "right") :][::-1].tolist()
+    passes[-1] = higher[: min(before, spare)] + passes[-1] + higher[: min(after, spare)]
+    entries = [Begun(interval, b"", 0.0)]
+    for number, prices in enumerate(passes, 1):
+        entries.append(SetFixed(interval, number, 0, b"", b"", b"", 0, b""))
+        entries += [Opened(interval, number, price) for price in prices]
+    if isinstance(found := cleared.finding, Bracket):
+        bracket = {"price": found.price, "price_lo": found.price_lo, "price_hi": found.price_hi}
+        times = {"gate_closed_at": 0.0, "committed_at": 0.0}
+        record = Record(interval=interval, status="fresh", prev_hash=None, **bracket, **times)
+        entries.append(Countersigned(interval, record.body))
+    return IntervalLog(tuple(entries))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("homes", type=int)
+    parser.add_argument("--seed", type=int, default=11, help="the limits were chosen on 3")
+    arguments = parser.parse_args()
+    for market, options in MARKETS.items():
+        lookouts = {name: Lookout() for name in OPERATORS}
+        warned_at: dict[str, int] = {}
+        recipe = Recipe(arguments.homes, intervals=WINDOW, seed=arguments.seed, **options)
+        for interval, cleared in enumerate(honest_day(recipe)):
+            for name, extra in OPERATORS.items():
+                if lookouts[name].see(as_logged(interval, cleared, **extra)):
+                    warned_at.setdefault(name, interval + 1)
+        first = ", ".join(f"{name} {warned_at.get(name, 'never')}" for name in OPERATORS)
+        excess = lookouts["honest"].excess.total
+        print(f"{arguments.homes:,} {market}: honest excess {excess}; first warned after: {first}")
+
+
+if __name__ == "__main__":
+    main()
