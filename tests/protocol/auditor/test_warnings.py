@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from benchmarks.privacy.needless_openings import as_logged, honest_day
-from hushgrid_testbed.scenario.recipe import Recipe
 from hushgrid.protocol.auditor.warnings import WINDOW, Lookout
+from hushgrid_testbed.scenario.recipe import Recipe
 from tests.protocol.auditor.support import GRID, log_of, without
 
 HOMES = 3000
@@ -105,7 +105,9 @@ CLOSING_IN = [*range(160, 0, -20), 1, 0]
 
 def test_long_searches_day_in_day_out_are_warned_of_if_the_price_stands_still():
     found = warnings_of(search_of(CLOSING_IN, (0, 1), n) for n in range(30))
-    assert [(warning.code, warning.interval) for warning in found] == [("many_openings", n) for n in range(26, 30)]
+    assert [(warning.code, warning.interval) for warning in found] == [
+        ("many_openings", n) for n in range(26, 30)
+    ]
 
 
 def test_long_searches_are_excused_if_they_are_rare_or_the_price_moves_far():

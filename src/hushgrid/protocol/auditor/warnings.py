@@ -160,7 +160,7 @@ class _Overspent(NamedTuple):
 
 
 class Excess:
-    """Openings beyond what is usually ample. Any one search may be unlucky, so they are added up over a day."""
+    """Openings beyond what is usually ample. One search may be unlucky, so a day is added up."""
 
     def __init__(self) -> None:
         self._last: Record | None = None
