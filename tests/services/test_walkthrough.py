@@ -15,6 +15,7 @@ import pytest
 
 from hushgrid.market.bids import Bids
 from hushgrid.services.host.journal import FileJournal
+from hushgrid.services.host.store import Frozen
 
 ROOT = Path(__file__).parents[2]
 HOME_AGENT = 201
@@ -75,7 +76,7 @@ def test_a_home_joins_a_running_cluster_and_its_devices_follow_a_committed_setpo
     for record in fresh:
         assert record["price"] == pytest.approx(60 + 0.15 * record["homes_kw"], rel=0.005)
         if record["homes_enrolled"] == 201 and HOME_AGENT not in record["left_out"]:
-            bids = Bids.from_bytes(journal.load("bids", record["interval"]))
+            bids = Frozen.from_bytes(record["interval"], journal.load("bids", record["interval"])).whole
             batteries_kw.append(committed_kw(bids, record, "battery"))
             cars_kw.append(committed_kw(bids, record, "car"))
             others_kw = 0.95 * (record["homes"] - 1)

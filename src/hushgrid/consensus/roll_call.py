@@ -35,6 +35,10 @@ class Roll:
     depth: Index
 
     @property
+    def sitting_out(self) -> int:
+        return int(np.count_nonzero(self.answered & ~self.present))
+
+    @property
     def reader(self) -> int:
         return int(np.argmax(self.depth == 0))
 

@@ -7,6 +7,7 @@ import pytest
 
 from hushgrid.market.timetable import Timetable
 from hushgrid_testbed.scenario.markets import HARD_MARKETS, one_after_another
+from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.machines import EPOCH
 from hushgrid_testbed.simulator.stores import FixedMembership
 from tests.findings.simulated import once_at, steady
@@ -70,24 +71,41 @@ def publishing(monkeypatch, cluster_of):
     return cluster, publish
 
 
+def leader_of(cluster):
+    return next(
+        peer for peer in cluster.coordinators if cluster.network.processes[peer].node.node.health().leading
+    )
+
+
 def test_agents_that_are_retired_after_their_bids_were_frozen_get_no_setpoint(monkeypatch):
     cluster, publish = publishing(monkeypatch, lambda: cluster_for(steady(120, 1), coordinators=2))
     retired = np.arange(40, 60)
 
     def kill_the_leader_and_retire():
-        leader = next(
-            peer
-            for peer in cluster.coordinators
-            if cluster.network.processes[peer].node.node.health().leading
-        )
         publish(active=~np.isin(np.arange(cluster.setup.fleet.agents), retired))
-        cluster.kill(leader, down_s=60)
+        cluster.kill(leader_of(cluster), down_s=60)
 
     once_at(cluster, "sending RollCall", 0, kill_the_leader_and_retire)
     cluster.run()
     assert cluster.ledger.records[0].status == "fresh"
     assert not any(np.isin(act.setpoints.agent, retired).any() for act in cluster.acts)
     assert sum(act.setpoints.setpoint_kw.sum() for act in cluster.acts) == pytest.approx(0, abs=1e-3)
+
+
+def test_agents_that_are_enrolled_after_the_bids_were_frozen_take_part_with_their_own(monkeypatch):
+    market = steady(120, 1)
+    newcomers = np.arange(len(market.roles)) >= 100
+    cluster, publish = publishing(
+        monkeypatch, lambda: cluster_for(market, coordinators=2, fleet={"active": ~newcomers})
+    )
+
+    def kill_the_leader_and_enrol():
+        publish(active=np.ones_like(newcomers))
+        cluster.kill(leader_of(cluster), down_s=60)
+
+    once_at(cluster, "sending RollCall", 0, kill_the_leader_and_enrol)
+    cluster.run()
+    assert (cluster.ledger.records[0].homes, audit(cluster)) == (120, [])
 
 
 @pytest.mark.parametrize("moment", ["sending Announce", "sending RollCall", "sending Progress"])

@@ -51,6 +51,12 @@ class Allowance:
             return True
         return bool(self._bench.any() and not (self._bench & participants).any())
 
+    def spare_homes(self, admitted: Flags) -> int:
+        """How many healthy homes may yet be left out, beside the benches that this set lacks."""
+        shrinks = self._homes_before is not None and bool((self._homes_before & ~admitted).any())
+        benched = self._bench_size * (self.standing.benches_used + shrinks)
+        return math.floor(_MAY_BENCH * self._homes_in(admitted)) - benched
+
     def _can_bench(self, homes: int) -> bool:
         return bool(self._bench.any()) and self._benches_left(homes, _MAY_BENCH) > 0
 

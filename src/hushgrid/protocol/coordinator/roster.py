@@ -93,6 +93,6 @@ class Roster:
         self.offenders.excluded |= bare & (2 * unheard > graph.degree) & ~isolated[fleet.host]
 
 
-def is_too_thin(roll: Roll) -> bool:
+def is_too_thin(roll: Roll, spare_homes: int) -> bool:
     """Whether so many lack cover that the pass should be run again, with backups and a longer timeout."""
-    return bool((roll.answered & ~roll.present).sum() > MAY_SIT_OUT * roll.answered.sum())
+    return bool(roll.sitting_out > min(MAY_SIT_OUT * roll.answered.sum(), max(0, spare_homes)))

@@ -6,7 +6,7 @@ time.
 """
 
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from enum import StrEnum, auto
 from typing import ClassVar
 
@@ -64,7 +64,8 @@ class Summing:
     """Lasts for one interval, and is begun again for each set of homes."""
 
     _allowance: Allowance
-    """From the first `begin` on."""
+    _same_set_until: float
+    """Until when it waits for hosts without which no set is allowed. Both are from the first `begin` on."""
     _pass: CoordinatorPass
     """From the first `SECRET_ROUNDS` on."""
 
@@ -100,6 +101,8 @@ class Summing:
         self._passes_left = tuning.max_passes
         self._expected = fleet.active
         """The agents that have not been seen to drop out."""
+        self._sat_out = self._sitting_out = 0
+        """For want of cover: in earlier sets, which they can't rejoin, and in the newest pass."""
         self._must_bench = False
         self._ladders_spared = 0
         self._thin_rolls = 0
@@ -115,6 +118,9 @@ class Summing:
     def begin(self, allowance: Allowance) -> None:
         self._allowance = allowance
         self._must_bench = False
+        self._sat_out += self._sitting_out
+        self._sitting_out = 0
+        self._same_set_until = self._context.now() + self._tuning.rejoin_s
         self.sealed = None
         self.passes = max(self.passes, allowance.standing.pass_number)
         self.phase.enter(SummingPhase.MUSTERING)
@@ -171,6 +177,12 @@ class Summing:
             return self._fail("out_of_sets")
         hosts = self._roster.invited()
         absent = self._fleet.carrying - hosts
+        if not self._allowance.permits(
+            self._allowance.admit(self._without(self._fleet.active, absent), False)
+        ):
+            self.reason = "out_of_sets"
+            self._roster.forgive()
+            return self._pause() if self._context.now() < self._same_set_until else self._fail(self.reason)
         if (
             self._hosts_seen is not None and hosts - self._hosts_seen
         ):  # only once each, so none can put it off
@@ -199,10 +211,12 @@ class Summing:
         if self._roster.hold_another_token(self._pass.exchange):
             return self._fail("auditor_refused")
         if not self._allowance.permits(roll.answered):
+            if self._pass.exchange.reset:
+                return self._try_again(Outcome.SET_NOT_ALLOWED)
             return self._fail("out_of_sets")
         if self._too_few_homes(roll.answered):
             return self._look_for_more_homes()
-        if is_too_thin(roll):
+        if is_too_thin(roll, self._allowance.spare_homes(roll.answered) - self._sat_out):
             if self._thin_rolls:
                 self._roster.drop_the_isolated(self._pass.graph, roll)
                 self._pause()  # the missing neighbours may be restarting
@@ -213,6 +227,7 @@ class Summing:
             return self._try_again(Outcome.TOO_FEW_HOMES)
         self.reason = "deadline"
         self._expected = roll.present
+        self._sitting_out = roll.sitting_out
         self._pass.send_roll_call(thorough=self.last_set)
         self.phase.enter(SummingPhase.OPEN_ROUNDS)
 
@@ -272,7 +287,10 @@ class Summing:
             return self._try_again(Outcome.GENERATOR_BACK)
         turnout = turnout_of(self._fleet, self._pass.recovery.participants)
         probes = np.array(self._pass.announce.probes)
-        if self._ladders_spared < _LADDERS_SPARED and self._search.would_miss(probes, turnout):
+        last_after_all = not self.last_set and self._allowance.sets_left(turnout.homes) <= 1
+        if self._ladders_spared < _LADDERS_SPARED and (
+            self._search.would_miss(probes, turnout) or last_after_all
+        ):
             self._ladders_spared += 1
             return self._try_again(Outcome.WOULD_MISS)
         self.sealed = self._pass.sealed(totals, canary_seals)
@@ -305,9 +323,7 @@ class Summing:
         off_roster = sorted(fleet.carrying - hosts)
         missing_share = fleet.host_sizes[off_roster].sum() / fleet.host_sizes.sum()
         backups = bool(off_roster) and bool(missing_share > _BACKUPS_BEYOND or self._thin_rolls)
-        on_roster = self._expected.copy()
-        for host in off_roster:
-            on_roster[fleet.agents_of(host)] = False
+        on_roster = self._without(self._expected, off_roster)
         turnout = turnout_of(fleet, self._allowance.admit(on_roster, self._must_bench))
         sets_left = self._allowance.sets_left(turnout.homes)
         self.last_set = sets_left <= 1
@@ -361,6 +377,12 @@ class Summing:
     def _fail(self, reason: str) -> None:
         self.reason = reason
         self.phase.enter(SummingPhase.IDLE)
+
+    def _without(self, agents: Flags, hosts: Iterable[int]) -> Flags:
+        kept = agents.copy()
+        for host in hosts:
+            kept[self._fleet.agents_of(host)] = False
+        return kept
 
     def _has_used(self, share_of_deadline: float) -> bool:
         return self._context.now() > self._gate.began_at + share_of_deadline * self._gate.deadline_s

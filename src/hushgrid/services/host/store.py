@@ -5,6 +5,7 @@ After construction every method runs on the worker thread, in the order submitte
 - A device follows a record only if the journal shows that its saved bid went into the record's pass.
   A participant that can't show it gets no setpoint: any would contradict the record.
 - An agent that was retired before that pass gets none either, although its bid may have been frozen.
+- One that is enrolled after the gate has its bid frozen with the first pass that it is in.
 - The record is saved before the equipment moves, so a restart never falls back to an older setpoint.
 - A record's age is judged at the last moment. One that is too old is never fresh: its devices hold.
 - Devices also hold if the record is not countersigned, or contradicts itself or the ladder that they bid on.
@@ -14,8 +15,10 @@ After construction every method runs on the worker thread, in the order submitte
 
 import logging
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass, replace
-from typing import NamedTuple
+from functools import partial
+from typing import NamedTuple, TypeVar
 
 import msgspec
 import numpy as np
@@ -39,6 +42,8 @@ from hushgrid.system.errors import Rejected
 
 log = logging.getLogger(__name__)
 
+T = TypeVar("T")
+
 _MAX_UNSAVED = 64
 _RECORDS_AT_ONCE = 64
 _REPORT_DAMAGE_FOR_S = 86_400.0
@@ -54,20 +59,37 @@ class Frozen:
     sound: Bids
     unsound: Index
     """Agents that bid nonsense, and take no part."""
+    enrolled_below: int
+    """Agents from this number on were enrolled after the bids were read."""
 
     @classmethod
-    def of(cls, interval: int, bids: Bids) -> "Frozen":
+    def of(cls, interval: int, bids: Bids, enrolled_below: int) -> "Frozen":
         unsound = bids.unsound_agents()
         if not len(unsound):
-            return cls(interval, bids, bids, unsound)
+            return cls(interval, bids, bids, unsound, enrolled_below)
         log.warning("%d agents bid nonsense and are left out, such as %d", len(unsound), unsound[0])
-        return cls(interval, bids, bids.select(~np.isin(bids.agent, unsound)), unsound)
+        return cls(interval, bids, bids.select(~np.isin(bids.agent, unsound)), unsound, enrolled_below)
+
+    @classmethod
+    def from_bytes(cls, interval: int, data: bytes) -> "Frozen":
+        enrolled_below, bids = msgspec.msgpack.decode(data, type=tuple[int, bytes])
+        return cls.of(interval, Bids.from_bytes(bids), enrolled_below)
+
+    def to_bytes(self) -> bytes:
+        return msgspec.msgpack.encode([self.enrolled_below, self.whole.to_bytes()])
 
 
 class NotedPass(NamedTuple):
     announce: Announce
     retired: list[int]
     """Agents whose bids are frozen, but which are no longer in this pass's directory."""
+    enrolled_below: int
+    """Later ones were not yet in it."""
+
+
+def _past(agents: Index) -> int:
+    """Numbers are never reused, so any agent that is enrolled later has at least this one."""
+    return int(agents.max(initial=-1)) + 1
 
 
 class Store:
@@ -143,6 +165,9 @@ class Store:
             if self._passes(interval):
                 raise OSError("the bids that went into an earlier pass are lost")
             frozen = self._read_bids(interval, agents)
+        elif len(newcomers := agents[agents >= frozen.enrolled_below]):
+            bids = frozen.whole.joined(self._read_bids(interval, newcomers).whole)
+            frozen = Frozen.of(interval, bids, _past(agents))
         self._frozen = frozen
         enrolled = np.isin(frozen.sound.agent, agents)
         return FrozenBids(frozen.sound if enrolled.all() else frozen.sound.select(enrolled), frozen.unsound)
@@ -155,7 +180,9 @@ class Store:
         earlier = self._passes(interval)
         retired = np.unique(bidders[~np.isin(bidders, agents)]).tolist()
         self._journal.save(
-            "passes", interval, msgspec.msgpack.encode([*earlier, NotedPass(announce, retired)])
+            "passes",
+            interval,
+            msgspec.msgpack.encode([*earlier, NotedPass(announce, retired, _past(agents))]),
         )
 
     def quote(self, interval: int, propose: Propose, generators: Index) -> dict[int, float]:
@@ -213,7 +240,7 @@ class Store:
         if self._frozen is None or self._frozen.interval != interval:
             raise OSError("the bids could not be read")
         if self._on_disk is not self._frozen:
-            self._journal.save("bids", interval, self._frozen.whole.to_bytes())
+            self._journal.save("bids", interval, self._frozen.to_bytes())
             self._on_disk = self._frozen
         return self._frozen
 
@@ -263,8 +290,10 @@ class Store:
             joined = self._joined(record.interval, record.pass_id)
             if joined is None:
                 bids = bids.select(np.isin(bids.agent, record.left_out))
-            elif joined.retired:
-                bids = bids.select(~np.isin(bids.agent, joined.retired))
+            elif joined.retired or _past(bids.agent) > joined.enrolled_below:
+                bids = bids.select(
+                    ~np.isin(bids.agent, joined.retired) & (bids.agent < joined.enrolled_below)
+                )
             if joined and self._contradiction_in(record, joined):
                 schedule = replace(schedule, price=self._last.price if self._last else None)
             elif joined and in_time:
@@ -301,7 +330,7 @@ class Store:
             return self._read_bids(interval, agents)
         except OSError as error:
             log.error("the bids can't be read, so setpoints are held without limits: %s", error)
-            return Frozen(interval, Bids.from_rows([]), Bids.from_rows([]), agents)
+            return Frozen(interval, Bids.from_rows([]), Bids.from_rows([]), agents, _past(agents))
 
     def _read_bids(self, interval: int, agents: Index) -> Frozen:
         """A bid beyond its rating is made nonsense, so that it stays refused if the rating changes."""
@@ -309,21 +338,23 @@ class Store:
         if (rating_kw := self._membership.fleet.rating_kw) is not None:
             refused = np.isin(bids.agent, bids.unsound_agents(rating_kw))
             bids = replace(bids, p_max_kw=np.where(refused, np.nan, bids.p_max_kw))
-        return Frozen.of(interval, bids)
+        return Frozen.of(interval, bids, _past(agents))
 
     def _saved_bids(self, interval: int) -> Frozen | None:
         if self._frozen and self._frozen.interval == interval:
             return self._frozen
-        data = self._load("bids", interval)
-        return None if data is None else Frozen.of(interval, Bids.from_bytes(data))
+        return self._parsed("bids", interval, partial(Frozen.from_bytes, interval))
 
     def _passes(self, interval: int) -> list[NotedPass]:
-        data = self._load("passes", interval)
+        return self._parsed("passes", interval, partial(msgspec.msgpack.decode, type=list[NotedPass])) or []
+
+    def _parsed(self, kind: Kind, interval: int, parse: Callable[[bytes], T]) -> T | None:
+        data = self._load(kind, interval)
         try:
-            return [] if data is None else msgspec.msgpack.decode(data, type=list[NotedPass])
+            return None if data is None else parse(data)
         except msgspec.DecodeError:
-            self._set_aside("passes", interval, f"passes/{interval} is from another release")
-            return []
+            self._set_aside(kind, interval, f"{kind}/{interval} is from another release")
+            return None
 
     def _newest_record(self, before: float = np.inf) -> tuple[Record, SignedRecord] | None:
         older = (interval for interval in reversed(self._journal.intervals("record")) if interval < before)
