@@ -47,14 +47,19 @@ price's move, and 2 for each of up to two later passes. These gave the worst hon
 | **4** | **1** | **2** | **65** |
 
 The limit is 150. `python -m benchmarks.privacy.needless_openings`, on other seeds and a later tuning of the search,
-for @DAYS@ days of calm, jumping and inelastic markets, at 200 to 400,000 homes:
+for 39 days of calm, jumping and inelastic markets, at 200 to 400,000 homes:
 
 | the operator | days with a warning | first, after so many intervals |
 |---|---|---|
-@ROWS@
+| is honest | 0 | |
+| opens one more price after the answer | 39 | 1 to 2 |
+| opens 1 more, nested | 0 | |
+| 2 more | 15 | 170 to 285 |
+| 4 more | 39 | 58 to 231 |
+| uses all that it may | 39 | 10 to 17 |
 
-Run it again after any change to the search. Unseen: about two nested openings an interval, and a few more in
-passes that were not needed.
+The worst honest day had an excess of 28. Run it again after any change to the search.
+Unseen: about two nested openings an interval, and a few more in passes that were not needed.
 
 ## What testing the rules found
 
