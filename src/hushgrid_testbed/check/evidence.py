@@ -49,6 +49,7 @@ class Fault(msgspec.Struct, frozen=True):
 
     `slow_host` lasts the whole run unless it has an `until`. `disk_wipe`, `disk_rollback` and `disk_damage`
     also excuse rows that are missing up to then. `clock_jump` turns the comparison of times off.
+    `auditor_kill` and `auditor_wipe` excuse openings that are missing up to then.
     """
 
     interval: Number
@@ -60,6 +61,17 @@ class Fault(msgspec.Struct, frozen=True):
     @property
     def last(self) -> int:
         return max(self.interval, self.until or 0)
+
+
+class Opening(msgspec.Struct, frozen=True, rename={"pass_number": "pass"}):
+    """A line of `openings.jsonl`."""
+
+    interval: Number
+    pass_number: Number
+    price: float | None
+    homes: Number
+    countersigned: bool = True
+    """Whether the interval's log goes on to a record."""
 
 
 @dataclass(frozen=True, eq=False)

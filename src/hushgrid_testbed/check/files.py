@@ -7,7 +7,7 @@ from typing import TypeVar
 import msgspec
 
 from hushgrid.system.errors import BadInput
-from hushgrid_testbed.check.evidence import Fault, Terms
+from hushgrid_testbed.check.evidence import Fault, Opening, Terms
 from hushgrid_testbed.check.judge import judge
 from hushgrid_testbed.check.setpoint_files import SetpointFiles
 from hushgrid_testbed.check.verdict import Findings, Verdict
@@ -40,7 +40,10 @@ def check_run(scenario_folder: Path, run: Path) -> Verdict:
     faults = list(_lines(faults_file, Fault, 5, found)) if faults_file.exists() else []
     records = _lines(run / "ledger.jsonl", dict[str, object], 3, found)
     acts = SetpointFiles(run / "setpoints", settings.intervals, found).each_interval()
-    return judge(terms, records, _in_order(scenario.each_interval()), _in_order(acts), faults, found)
+    openings = _lines(run / "openings.jsonl", Opening, 6, found)
+    return judge(
+        terms, records, _in_order(scenario.each_interval()), _in_order(acts), faults, found, openings
+    )
 
 
 def _summary(summary: Path, found: Findings) -> _Summary:

@@ -23,8 +23,9 @@ from hushgrid.market.bids import Bids
 from hushgrid.market.units import Flags
 from hushgrid_testbed.check import clearing
 from hushgrid_testbed.check.devices import Blame, Conduct, Offers, Seating, seat_acts
-from hushgrid_testbed.check.evidence import Acts, Fault, Terms
+from hushgrid_testbed.check.evidence import Acts, Fault, Opening, Terms
 from hushgrid_testbed.check.memory import Memory
+from hushgrid_testbed.check.openings import judge_openings
 from hushgrid_testbed.check.participation import Attendance, Excuses
 from hushgrid_testbed.check.records import IMBALANCES, Entry, judge_ledger
 from hushgrid_testbed.check.verdict import ClearingTimes, Findings, Verdict
@@ -37,12 +38,18 @@ def judge(
     acts_of: Callable[[int], Acts],
     faults: Sequence[Fault] = (),
     found: Findings | None = None,
+    openings: Iterable[Opening] | None = None,
 ) -> Verdict:
-    """`found` may hold what the caller has found already, such as files that can't be read."""
+    """`found` may hold what the caller has found already, such as files that can't be read.
+
+    Without `openings`, the auditor's rules are not judged.
+    """
     found = found or Findings()
     if any(fault.kind == "clock_jump" for fault in faults):
         terms = dataclasses.replace(terms, clocks_jumped=True)
     entries = judge_ledger(terms, records, found)
+    if openings is not None:
+        judge_openings(terms, entries, openings, faults, found)
     trial = _Trial(terms, faults, found)
     for interval in range(terms.intervals):
         acts = acts_of(interval)

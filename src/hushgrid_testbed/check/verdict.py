@@ -11,6 +11,7 @@ PROMISES = {
     3: "durability and order",
     4: "refusal over error",
     5: "participation",
+    6: "privacy, as far as the auditor's log shows it",
 }
 MAX_FINDINGS_A_PROMISE = 100
 

@@ -1,4 +1,4 @@
-"""`hushgrid check SCENARIO RUN`: exits 1 if the run breaks any of promises 1 to 5."""
+"""`hushgrid check SCENARIO RUN`: exits 1 if the run breaks any of promises 1 to 5, or an auditor's rule."""
 
 import argparse
 from collections import Counter
@@ -26,7 +26,11 @@ def main(arguments: argparse.Namespace) -> int:
         print(msgspec.json.encode(verdict).decode())
     else:
         print(*_promises(verdict), "", *_figures(verdict), sep="\n")
-        print("\nPromises 1 to 5 are kept." if verdict.ok else "\nThis run breaks a promise.")
+        print(
+            "\nPromises 1 to 5 are kept, and so are the auditor's rules."
+            if verdict.ok
+            else "\nThis run breaks a promise."
+        )
     return 0 if verdict.ok else 1
 
 

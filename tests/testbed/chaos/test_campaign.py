@@ -35,6 +35,19 @@ def test_aimed_blows_join_a_seeds_own_and_spare_two_ledger_disks_and_all_generat
         assert {blow.victims for blow in blows if blow.misdeed} in ({("host-3",)}, {("host-4",)})
 
 
+def test_the_auditor_and_its_store_get_every_kind_and_two_disks_of_the_store_are_spared() -> None:
+    roles = "auditor", "auditor_store"
+    names = _NAMES + [f"{role}-{n}" for role in roles for n in range(3)]
+    for seed in range(50):
+        plain = itertools.islice(draw_storms(seed, names), 12)
+        storms = list(with_aimed_blows(plain, seed, names, AIMED_KINDS, []))
+        dealt = {(blow.kind, role_of(blow.victims[0])) for storm in storms for blow in storm}
+        assert dealt >= set(itertools.product((*KINDS, "damage"), roles))
+        for storm in storms:
+            spoiled = [name for blow in storm if blow.kind in DISK_LOSSES for name in blow.victims]
+            assert len(set(of_role(spoiled, "auditor_store"))) <= 1
+
+
 def test_a_seed_always_draws_the_same_storms_and_another_draws_others() -> None:
     first, again, other = (list(itertools.islice(draw_storms(seed, _NAMES), 5)) for seed in (1, 1, 2))
     assert first == again != other

@@ -16,7 +16,7 @@ from hushgrid.market.bids import Bids
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.record import Record
-from hushgrid_testbed.chaos.excuses import excused_hosts
+from hushgrid_testbed.chaos.excuses import excused_hosts, excuses
 from hushgrid_testbed.chaos.history import Calm, History, Sighting, Struck
 from hushgrid_testbed.chaos.judge import RULES, HostHistory, judge
 from hushgrid_testbed.chaos.storms import LEADER, Blow
@@ -105,6 +105,11 @@ def _only_fault_is(blow: Blow, case: Case) -> None:
     case.history.struck[0].blow = blow
 
 
+def _only_a_replica_is_lost(case: Case) -> None:
+    case.history.auditors = 3
+    _only_fault_is(Blow("kill", ("auditor-1", "auditor_store-2")), case)
+
+
 _SPOILERS: dict[str, tuple[str, Callable[[Case], object]]] = {
     "check fails": ("check", lambda c: c.checked(findings=[Finding(1, 0, "out of balance")])),
     "a fork": ("only_committed", lambda c: c.see(1500, c.other(0))),
@@ -131,6 +136,7 @@ _SPOILERS: dict[str, tuple[str, Callable[[Case], object]]] = {
     "stale in a calm": ("fresh_once_calm", lambda c: c.checked(feasible_but_stale=[_LAST])),
     "a home makes it stale": ("fresh_if_harmless", partial(_only_fault_is, Blow("misbehave", ("host-1",)))),
     "a key makes it stale": ("fresh_if_harmless", partial(_only_fault_is, Blow("rotate", (LEADER,)))),
+    "a lost replica makes it stale": ("fresh_if_harmless", _only_a_replica_is_lost),
     "damage goes unreported": ("damage_reported", lambda c: c.history.errors.clear()),
     "another file is reported": (
         "damage_reported",
@@ -156,6 +162,24 @@ def test_a_spoiled_history_breaks_its_rule(name: str) -> None:
     (rule, spoil), case = _SPOILERS[name], right()
     spoil(case)
     assert case.broken() == {rule}
+
+
+@pytest.mark.parametrize(
+    ("auditors", "victims"), [(1, ("auditor-0",)), (3, ("auditor_store-0", "auditor_store-1"))]
+)
+def test_losing_the_whole_auditor_may_make_intervals_stale(auditors: int, victims: tuple[str, ...]) -> None:
+    case = right()
+    case.history.auditors = auditors
+    _only_fault_is(Blow("kill", victims), case)
+    assert case.broken() == set()
+
+
+@pytest.mark.parametrize(
+    ("auditors", "kind", "excused"), [(1, "wipe", ["auditor_wipe"]), (1, "kill", []), (3, "wipe", [])]
+)
+def test_only_a_lone_auditors_lost_disk_excuses_missing_openings(auditors, kind, excused) -> None:
+    history = History(Timetable(), [Struck(Blow(kind, ("auditor-0",)), 1.0, 1.0, 2.0)], auditors=auditors)
+    assert [line["kind"] for line in excuses(history, 2, {})] == excused
 
 
 def test_only_hosts_that_were_hit_are_excused() -> None:

@@ -2,7 +2,7 @@
 
 import json
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 
@@ -78,9 +78,16 @@ class Run:
             {"interval": f.interval, "kind": f.kind, "agents": f.agents, "at": 0.0} for f in self.faults
         ]
         (folder / "faults.jsonl").write_text("".join(json.dumps(line) + "\n" for line in faults))
+        (folder / "openings.jsonl").write_text("".join(json.dumps(line) + "\n" for line in self._openings()))
         for part in range(2):
             pq.write_table(pa.Table.from_pylist(self.rows[part::2]), folder / f"setpoints/{part}.parquet")
         return folder
+
+    def _openings(self) -> Iterator[dict]:
+        for record in self.records:
+            homes = np.count_nonzero(~np.delete(generators_of(self.market), record["left_out"]))
+            for price in (record["price_lo"], record["price_hi"]) if record["status"] == "fresh" else ():
+                yield {"interval": record["interval"], "pass": 1, "price": price, "homes": int(homes)}
 
     def _acts(self, interval: int) -> Acts:
         """As if each device had a host to itself."""
@@ -142,7 +149,7 @@ def _commit(run: Run, interval: int, absent: list[int], late: bool) -> dict:
         fill = min(max(float(from_kw.sum()) / room_kw, 0.0), 1.0) if room_kw else 0.0
         fields = {"status": "fresh", "price": answer.middle, "generators": generators, "consensus": "tree"}
         fields |= {"homes_kw": sum(agent_kw) - sum(generators.values()), "fill": fill}
-        fields |= {"price_lo": low, "price_hi": high}
+        fields |= {"price_lo": low, "price_hi": high, "countersignature": "c5"}
         fields |= {"total_lo_kw": float(from_kw.sum()), "total_hi_kw": float(to_kw.sum()), "bound_kw": 0.0}
     times = {"gate_closed_at": 1000.0 + 300 * interval, "committed_at": 1002.0 + 301 * interval}
     packed = pack_agents(np.array(absent, np.int32))

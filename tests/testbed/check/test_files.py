@@ -95,6 +95,8 @@ def replace_column(name, value):
         ("ledger.jsonl", lambda path: path.write_text('{"interval": 0}'), "missing required field"),
         ("faults.jsonl", cut_short, "faults.jsonl line 1 is damaged"),
         ("faults.jsonl", lambda path: path.unlink(), "were left out"),
+        ("openings.jsonl", lambda path: path.unlink(), "openings.jsonl can't be read"),
+        ("openings.jsonl", cut_short, "openings.jsonl line 12 is damaged"),
         ("summary.json", lambda path: path.write_text("{"), "summary.json is damaged"),
         ("setpoints", shutil.rmtree, "setpoints is missing"),
         ("setpoints/0.parquet", lambda path: path.unlink(), "has no row"),

@@ -158,6 +158,7 @@ def test_every_field_of_a_record_is_under_its_hash(run):
         "ratio_terms": [1],
         "version": 1,
         "prev_hash": "x",
+        "countersignature": "x",
         "hash": "x",
     }
     for name, value in list(run.records[TIE].items()):
