@@ -43,6 +43,8 @@ from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.coordinator.tuning import Tuning
+from hushgrid.services.auditor.config import AuditorConfig
+from hushgrid.services.auditor.service import serve as serve_auditor
 from hushgrid.services.coordinator.config import CoordinatorConfig
 from hushgrid.services.coordinator.service import serve
 from hushgrid.services.host.config import HostConfig
@@ -65,6 +67,7 @@ IDLE_S = 10.0
 DEADLINE_S = 900.0
 POLLS_A_TURN = 50
 COORDINATOR = Peer("coordinator", 0)
+AUDITOR = Peer("auditor", 0)
 
 
 class Home:
@@ -76,6 +79,10 @@ class Home:
         self.worker, self.peer, self.disk = worker, config.peer, Disk()
         self.identity, self.directory = Identity(config.keys, config.peer), worker.membership.directory
         self.fleet, self.verify = self.directory.fleet, worker.membership.verify
+        self.verify_auditor = worker.membership.verify_auditor
+        self.seal_key = self.identity.exchange_key.seal_key(
+            self.directory.auditor.exchange_key, config.number
+        )
         self.poll_at, self.interval, self.sends_left = np.inf, -1, np.inf
         journal = VirtualJournal(self.disk, self.now, lambda moment: None)
         self.host = Host(self, config.number, self, config.timetable, journal, self)
@@ -278,8 +285,10 @@ def provision_fleet(folder, hosts, timetable):
     config = CoordinatorConfig(
         number=0, log_level="error", timetable=timetable, ledger=LedgerConfig(), tuning=tuning
     )
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        nodes = [(f"127.0.0.1:{free.getsockname()[1]}", config)]
+    auditor = AuditorConfig(number=0, log_level="error", timetable=timetable, log=LedgerConfig())
+    with socket.create_server(("127.0.0.1", 0)) as first, socket.create_server(("127.0.0.1", 0)) as second:
+        addresses = [f"127.0.0.1:{free.getsockname()[1]}" for free in (first, second)]
+    nodes = list(zip(addresses, (config, auditor), strict=True))
     nodes += [("127.0.0.1:1", HostConfig(number=number, timetable=timetable)) for number in range(hosts)]
     print(f"{hosts} hosts, silence_s = {tuning.silence_s:g}. The coordinator's CPU and memory, for a host:")
     return provision(folder, fleet, nodes)
@@ -317,6 +326,8 @@ def measure(folder, hosts, intervals, workers):
     for index in range(workers):
         setting = ready, results, made, index, inboxes, bids, silences
         multiprocessing.Process(target=run_worker, args=setting, daemon=True).start()
+    auditor = load_config(made.config_path(AUDITOR), AuditorConfig)
+    multiprocessing.Process(target=serve_auditor, args=(auditor,), daemon=True).start()
     ready.wait()
     config = load_config(made.config_path(COORDINATOR), CoordinatorConfig)
     far_off = Timetable(first_gate_at=time.time() + 86_400)

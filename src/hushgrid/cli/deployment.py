@@ -3,6 +3,7 @@
     DIR/authority/          the authority's private key, its register and the shared settings; never on a node
     DIR/directory.signed    the newest directory
     DIR/nodes/host-0/       all that one node needs, ready to be copied to it
+    DIR/nodes/auditor-0/    likewise, with the auditor's key; never on a machine of the operator's
 
 A node's config is written once, so that edits to it survive.
 """
@@ -16,15 +17,17 @@ from pathlib import Path
 
 import msgspec
 from cryptography import x509
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from hushgrid.fleet.directory import NO_INTERVAL
-from hushgrid.fleet.identity import CERTIFICATE_FILE, read_issued
-from hushgrid.fleet.key_files import write_keys
-from hushgrid.fleet.names import Peer, peer_name
+from hushgrid.fleet.authority import PublicKeys
+from hushgrid.fleet.directory import FORMAT, NO_INTERVAL
+from hushgrid.fleet.identity import CERTIFICATE_FILE, KEY_FILE, read_issued, read_key
+from hushgrid.fleet.key_files import write_auditor_key, write_keys
+from hushgrid.fleet.names import Peer, Role, peer_name
 from hushgrid.fleet.register import REGISTER_FILE, Register
 from hushgrid.ledger.location import LedgerConfig
 from hushgrid.market.timetable import Timetable
+from hushgrid.services.auditor.config import AuditorConfig
 from hushgrid.services.coordinator.config import CoordinatorConfig
 from hushgrid.services.host.config import HostConfig
 from hushgrid.system.config import load_table, write_table
@@ -39,7 +42,8 @@ _AUTHORITY_FOLDER = "authority"
 _NODES_FOLDER = "nodes"
 _SETTINGS_FILE = "settings.toml"
 _AGENTS_FILE = "agents.csv"
-_SQLITE = LedgerConfig(path=Path("data", "ledger.db"))
+_SQLITE_LEDGER = LedgerConfig(path=Path("data", "ledger.db"))
+_SQLITE_LOG = LedgerConfig(path=Path("data", "log.db"))
 
 
 class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -48,6 +52,7 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     timetable: Timetable = Timetable()
     etcd: LedgerConfig | None = None
     home_rating_kw: float = HOME_RATING_KW
+    auditor_etcd: LedgerConfig | None = None
 
 
 def parse_rating(text: str) -> float:
@@ -66,8 +71,12 @@ class Deployment:
         self.folder = folder
         self.register = register
         self.settings = settings
+        self._saved_settings = settings
         self._new_keys: dict[Peer, tuple[x509.Certificate, Ed25519PrivateKey | None]] = {}
         self._touched: set[Peer] = set()
+
+    def nodes(self, role: Role) -> list[Peer]:
+        return [Peer(role, number) for number in range(len(self.register.directory.addresses(role)))]
 
     def node_folder(self, peer: Peer) -> Path:
         return self.folder / _NODES_FOLDER / peer_name(peer)
@@ -79,13 +88,25 @@ class Deployment:
             )
         return self.register.add_node("coordinator", address)
 
-    def certify(self, peer: Peer, key: Ed25519PublicKey | None, days: float) -> None:
-        """Without a `key`, a new one is made for the node."""
+    def place_auditor_log(self, etcd: LedgerConfig) -> None:
+        if self.nodes("auditor"):
+            raise BadInput("the first replica fixed where the auditor's log is; leave out --auditor-etcd")
+        if self.settings.etcd and set(etcd.endpoints) & set(self.settings.etcd.endpoints):
+            raise BadInput("the auditor needs an etcd of its own, since the operator holds the ledger's")
+        self.settings = msgspec.structs.replace(self.settings, auditor_etcd=etcd)
+
+    def add_auditor(self, address: str) -> Peer:
+        if self.settings.auditor_etcd is None and self.nodes("auditor"):
+            raise BadInput("a SQLite log serves one replica; for more, enrol the first with --auditor-etcd")
+        return self.register.add_node("auditor", address)
+
+    def certify(self, peer: Peer, keys: PublicKeys | None, days: float) -> None:
+        """Without `keys`, a new key is made for the node."""
         private = None
-        if key is None:
+        if keys is None:
             private = Ed25519PrivateKey.generate()
-            key = private.public_key()
-        self._new_keys[peer] = self.register.issue(peer, key, days), private
+            keys = PublicKeys.of(private)
+        self._new_keys[peer] = self.register.issue(peer, keys, days), private
         self.touch(peer)
 
     def last_closed_interval(self) -> int:
@@ -94,15 +115,19 @@ class Deployment:
         return NO_INTERVAL if interval is None else max(interval, NO_INTERVAL)
 
     def touch(self, peer: Peer) -> None:
-        """Have `save` bring this node's folder up to date. Coordinators' folders always are."""
+        """Have `save` update this node's folder. Coordinators and auditors always get a directory."""
         self._touched.add(peer)
 
     def save(self) -> None:
-        """The directory goes out before new keys, so that no coordinator signs with a key that it lacks."""
-        signed = self.register.save(self.folder / _AUTHORITY_FOLDER)
+        """In the order that nodes need things: the auditor's key, the directory, and then their own keys."""
+        authority = self.folder / _AUTHORITY_FOLDER
+        if self.settings != self._saved_settings:
+            write_table(authority / _SETTINGS_FILE, self.settings)
+        signed = self.register.save(authority)
+        for peer in self._touched.intersection(self.nodes("auditor")):
+            write_auditor_key(self.node_folder(peer), self.register.auditor_key)
         replace_file(self.folder / DIRECTORY_FILE, signed)
-        coordinators = range(len(self.register.directory.coordinators))
-        for peer in self._touched | {Peer("coordinator", number) for number in coordinators}:
+        for peer in self._touched.union(self.nodes("coordinator"), self.nodes("auditor")):
             self.node_folder(peer).mkdir(parents=True, exist_ok=True)
             replace_file(self.node_folder(peer) / DIRECTORY_FILE, signed)
             if peer.role == "host":
@@ -113,10 +138,16 @@ class Deployment:
                 write_config(path, self._config(peer))
 
     def _config(self, peer: Peer) -> NodeConfig:
-        timetable, etcd = self.settings.timetable, self.settings.etcd
-        if peer.role == "host":
-            return HostConfig(number=peer.number, timetable=timetable, bids=Path("bids"))
-        return CoordinatorConfig(number=peer.number, timetable=timetable, ledger=etcd or _SQLITE)
+        timetable = self.settings.timetable
+        match peer.role:
+            case "host":
+                return HostConfig(number=peer.number, timetable=timetable, bids=Path("bids"))
+            case "coordinator":
+                ledger = self.settings.etcd or _SQLITE_LEDGER
+                return CoordinatorConfig(number=peer.number, timetable=timetable, ledger=ledger)
+            case "auditor":
+                log = self.settings.auditor_etcd or _SQLITE_LOG
+                return AuditorConfig(number=peer.number, timetable=timetable, log=log)
 
     def _write_agents(self, host: Peer) -> None:
         agents = self.register.agents_of(host)
@@ -144,10 +175,16 @@ def opened(folder: Path) -> Iterator[Deployment]:
         raise BadInput(f"{folder}: it holds no enrolment authority; create one with `hushgrid init`")
     with _writing(folder), locked(authority):
         register = Register.load(authority)
-        if register.directory.format == 1:
-            paths = (folder / _NODES_FOLDER).glob(f"*/{CERTIFICATE_FILE}")
-            register.upgrade(read_issued(path, register.authority.certificate) for path in paths)
+        if register.directory.format < FORMAT:
+            _upgrade(register, folder / _NODES_FOLDER)
         yield Deployment(folder, register, load_table(authority / _SETTINGS_FILE, Settings))
+
+
+def _upgrade(register: Register, nodes: Path) -> None:
+    issuer = register.authority.certificate
+    certificates = (read_issued(path, issuer) for path in nodes.glob(f"*/{CERTIFICATE_FILE}"))
+    keys = (PublicKeys.of(read_key(path)) for path in nodes.glob(f"host-*/{KEY_FILE}"))
+    register.upgrade(certificates, keys)
 
 
 @contextlib.contextmanager

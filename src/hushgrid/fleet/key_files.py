@@ -27,4 +27,5 @@ def write_keys(
 
 
 def write_auditor_key(folder: Path, key: Ed25519PrivateKey, *, durable: bool = True) -> None:
+    folder.mkdir(parents=True, exist_ok=True)
     replace_file(folder / AUDITOR_KEY_FILE, key_pem(key), durable=durable, private=True)

@@ -1,0 +1,45 @@
+"""Options that say where an etcd is. The ledger has one set, and the auditor's log another."""
+
+import argparse
+from pathlib import Path
+from typing import NamedTuple
+
+from hushgrid.ledger.location import LedgerConfig
+from hushgrid.system.errors import BadInput
+
+_FILES = {"ca": "etcd's authority", "cert": "a client certificate", "key": "its key"}
+
+
+class EtcdOptions(NamedTuple):
+    option: str
+    clients: str
+
+    def add_to(self, parser: argparse.ArgumentParser) -> None:
+        parser.add_argument(self.option, action="append", metavar="URL", help="once for each member")
+        for name, what in _FILES.items():
+            summary = f"{what}, as a path on the {self.clients}"
+            parser.add_argument(f"{self.option}-{name}", type=Path, metavar="FILE", help=summary)
+
+    def read(self, arguments: argparse.Namespace) -> LedgerConfig | None:
+        """None if none of them is given."""
+        stem = self.option.removeprefix("--").replace("-", "_")
+        endpoints = getattr(arguments, stem) or []
+        files = [getattr(arguments, f"{stem}_{name}") for name in _FILES]
+        if not endpoints and not any(files):
+            return None
+        ca_file, cert_file, key_file = (None if path is None else path.absolute() for path in files)
+        try:
+            return LedgerConfig(
+                kind="etcd",
+                endpoints=tuple(endpoints),
+                ca_file=ca_file,
+                cert_file=cert_file,
+                key_file=key_file,
+            )
+        except ValueError as error:
+            options = ", ".join([self.option, *(f"{self.option}-{name}" for name in _FILES)])
+            raise BadInput(f"{error} (the options {options})") from error
+
+
+LEDGER_ETCD = EtcdOptions("--etcd", "coordinators")
+AUDITOR_ETCD = EtcdOptions("--auditor-etcd", "auditor's replicas")
