@@ -15,7 +15,7 @@ FILE = "layout.json"
 
 
 class Kills(msgspec.Struct, frozen=True):
-    """Some hosts' machines die as they join an interval, and then the leader's in its exact pass."""
+    """Some hosts' machines die as they join an interval, and then the leader's in its first pass."""
 
     interval: int
     hosts: list[int]

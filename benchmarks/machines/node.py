@@ -34,18 +34,17 @@ class _WitnessedFeed(Feed):
 
 
 class _Doomed(Relay):
-    """The leader that opens this interval dies as it calls the roll of an exact pass. Its successor lives."""
+    """The leader that opens this interval dies as it calls the roll of its first pass. Its successor lives."""
 
     def __init__(self, world: World, interval: int, mark: Path) -> None:
         super().__init__(world)
         self._interval, self._mark = interval, mark
-        self._opened = self._due = False
+        self._due = False
 
     def send(self, peers: Iterable[Peer], message: m.Message) -> None:
         self.world.send(peers, message)
         if isinstance(message, m.Announce) and message.interval == self._interval:
-            self._opened |= message.number == 1
-            self._due = self._opened and message.exact
+            self._due |= message.number == 1
         elif isinstance(message, m.RollCall) and self._due:
             self._mark.touch()
             os.kill(os.getpid(), signal.SIGKILL)

@@ -62,6 +62,7 @@ def unpack(kit: Path, index: int, work: Path, disks: Path) -> Layout:
     (work / "nodes").unlink(missing_ok=True)
     (work / "nodes").symlink_to(disks.absolute())
     if machine.host is not None:
+        run.disk(f"host-{machine.host}").mkdir(exist_ok=True)
         host = FileMembership(load_config(run.config(f"host-{machine.host}"), HostConfig)).fleet.host
         own_bids = (bids.select(host[bids.agent] == machine.host) for bids in sample_bids(layout.recipe))
         write_feeds([run.feed(machine.host)], np.zeros_like(host), layout.recipe.intervals, own_bids)
