@@ -9,6 +9,7 @@ from hushgrid_testbed.chaos.campaign import Campaign
 from hushgrid_testbed.chaos.storms import LEADER, Blow
 from hushgrid_testbed.chaos.witness import acts_folder, read_acts
 from hushgrid_testbed.cluster.prepare import Options
+from hushgrid_testbed.cluster.stage import read_lines
 from hushgrid_testbed.scenario.generate import Recipe, generate
 from hushgrid_testbed.scenario.placement import place_agents, with_a_host_of_homes
 from hushgrid_testbed.scenario.scenario import load_scenario
@@ -52,6 +53,7 @@ def test_damage_a_misdeed_and_a_new_key_cost_no_interval(tmp_path: Path) -> None
         report = campaign.finish()
     assert report.ok, report.findings
     assert report.check.feasible_but_stale == []
-    assert any(set(launcher.programs[liar].agents) <= set(record.left_out) for record in launcher.records)
+    dropped = [line for line in read_lines(launcher.run.log("coordinator-0")) if line["event"] == "dropped"]
+    assert ("malformed", liar) in {(line["reason"], line["peer"]) for line in dropped}
     assert len(launcher.prepared.provisioned.directory.revoked) == 1
     assert any(damaged.values())

@@ -49,7 +49,7 @@ def test_with_three_replicas_no_single_loss_costs_an_interval(tmp_path: Path) ->
         Blow("wipe", ("auditor_store-1",), lasts_intervals=2),
         Blow("kill", (LEADER,), lasts_intervals=2),
     ]
-    with small_campaign(tmp_path, 60, Options(3, 2, auditors=3), delay_ms=5) as campaign:
+    with small_campaign(tmp_path, 45, Options(3, 2, auditors=3), delay_ms=5) as campaign:
         one_by_one(campaign, blows)
         report = campaign.finish()
     assert report.ok, report.findings

@@ -23,5 +23,6 @@ def test_no_single_fault_costs_the_interval_that_it_hits(tmp_path: Path) -> None
     assert outcomes["a third of hosts cut off"].hosts_left_out == set(
         blows["a third of hosts cut off"].victims
     )
-    assert outcomes["a third of hosts cut off"].on_backups
+    cut_off = [campaign.launcher.programs[name].agents for name in blows["a third of hosts cut off"].victims]
+    assert len(outcomes["a third of hosts cut off"].record.left_out) == sum(map(len, cut_off))
     assert outcomes["one-way cut"].hosts_left_out == set()

@@ -1,6 +1,9 @@
 """Drives `hushgrid run` from outside, through its command line and `processes.json` alone."""
 
 import json
+import os
+import shutil
+import signal
 import subprocess
 import sys
 from collections.abc import Iterator
@@ -8,7 +11,18 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
+from hushgrid_testbed.faults.injection import Faults
+from hushgrid_testbed.scenario.generate import Recipe, generate
+from tests.support import eventually
+
 HUSHGRID = [sys.executable, "-m", "hushgrid.cli"]
+
+
+def made(tmp_path: Path, intervals: int, faults: Faults | None = None, hosts: int = 6) -> tuple[Path, Path]:
+    """A small scenario, and where its run is to go."""
+    recipe = Recipe(300, 12, intervals, hosts=hosts, price_jumps=True, faults=faults or Faults())
+    generate(tmp_path / "scenario", recipe)
+    return tmp_path / "scenario", tmp_path / "run"
 
 
 def hushgrid(*arguments: object) -> subprocess.CompletedProcess[str]:
@@ -41,6 +55,15 @@ def state(pid: int) -> str:
         return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0].replace("Z", "X")
     except OSError:
         return "X"
+
+
+def wipe_and_kill(out: Path, name: str) -> dict[str, Any]:
+    victim = processes(out)[name]
+    os.kill(victim["pid"], signal.SIGSTOP)
+    eventually(lambda: state(victim["pid"]) == "T")
+    shutil.rmtree(out / victim["dir"])
+    os.kill(victim["pid"], signal.SIGKILL)
+    return victim
 
 
 def assert_checks_clean(scenario: Path, out: Path) -> None:

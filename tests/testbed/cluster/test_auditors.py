@@ -1,14 +1,17 @@
 """The auditor as real processes, which an outsider kills, pauses and wipes."""
 
 import json
-import os
-import shutil
-import signal
 from pathlib import Path
 
-from tests.support import PATIENCE_S, eventually
-from tests.testbed.cluster.runs import assert_checks_clean, hushgrid, lines, processes, running, state
-from tests.testbed.cluster.test_launcher import made
+from tests.support import PATIENCE_S
+from tests.testbed.cluster.runs import (
+    assert_checks_clean,
+    hushgrid,
+    lines,
+    made,
+    running,
+    wipe_and_kill,
+)
 
 
 def test_every_opening_is_in_the_runs_files(tmp_path: Path) -> None:
@@ -30,11 +33,7 @@ def test_a_run_needs_an_auditor(tmp_path: Path) -> None:
 def test_an_auditor_that_an_outsider_wipes_and_kills_comes_back_and_serves(tmp_path: Path) -> None:
     scenario, out = made(tmp_path, 12, hosts=3)
     with running(scenario, out, "--deadline-s", 60) as launcher:
-        victim = processes(out)["auditor-0"]
-        os.kill(victim["pid"], signal.SIGSTOP)
-        eventually(lambda: state(victim["pid"]) == "T")
-        shutil.rmtree(out / victim["dir"])
-        os.kill(victim["pid"], signal.SIGKILL)
+        wipe_and_kill(out, "auditor-0")
         assert launcher.wait(2 * PATIENCE_S) == 0
     assert_checks_clean(scenario, out)
     assert {fault["kind"] for fault in lines(out / "faults.jsonl")} == {"auditor_kill", "auditor_wipe"}

@@ -3,7 +3,6 @@
 import json
 import os
 import random
-import shutil
 import signal
 import time
 from pathlib import Path
@@ -15,16 +14,18 @@ import pytest
 from hushgrid_testbed.cluster.launcher import Launcher, RunFailed
 from hushgrid_testbed.cluster.prepare import Options
 from hushgrid_testbed.faults.injection import Faults
-from hushgrid_testbed.scenario.generate import Recipe, generate
 from hushgrid_testbed.scenario.scenario import load_scenario
 from tests.support import PATIENCE_S, eventually
-from tests.testbed.cluster.runs import assert_checks_clean, hushgrid, lines, processes, running, state
-
-
-def made(tmp_path: Path, intervals: int, faults: Faults | None = None, hosts: int = 6) -> tuple[Path, Path]:
-    recipe = Recipe(300, 12, intervals, hosts=hosts, price_jumps=True, faults=faults or Faults())
-    generate(tmp_path / "scenario", recipe)
-    return tmp_path / "scenario", tmp_path / "run"
+from tests.testbed.cluster.runs import (
+    assert_checks_clean,
+    hushgrid,
+    lines,
+    made,
+    processes,
+    running,
+    state,
+    wipe_and_kill,
+)
 
 
 def test_a_run_with_faults_writes_every_file(tmp_path: Path) -> None:
@@ -63,11 +64,7 @@ def test_sigkill_at_random_moments_loses_and_repeats_nothing(tmp_path: Path) -> 
 def test_a_host_that_an_outsider_wipes_and_kills_is_restarted(tmp_path: Path) -> None:
     scenario, out = made(tmp_path, 8)
     with running(scenario, out, "--period-s", 1.5) as launcher:
-        victim = processes(out)["host-2"]
-        os.kill(victim["pid"], signal.SIGSTOP)
-        eventually(lambda: state(victim["pid"]) == "T")
-        shutil.rmtree(out / victim["dir"])
-        os.kill(victim["pid"], signal.SIGKILL)
+        victim = wipe_and_kill(out, "host-2")
         assert launcher.wait(PATIENCE_S) == 0
     assert processes(out)["host-2"]["pid"] != victim["pid"]
     assert_checks_clean(scenario, out)
