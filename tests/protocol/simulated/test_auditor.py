@@ -95,6 +95,19 @@ def test_an_auditor_that_has_lost_its_log_opens_no_second_set_and_serves_the_nex
         assert reasons(cluster) in ([None, None], ["auditor_refused", None])
 
 
+def test_a_record_that_was_countersigned_long_ago_is_not_committed_by_a_leader_that_lost_track_of_the_gate():
+    cluster = cluster_for(steady(40, 1), hosts=2, timetable=Timetable(None, 0.0, 25.0, 1))
+
+    def strike():
+        cluster.kill(cluster.coordinators[0], down_s=70)
+        cluster.kill(cluster.hosts[1], down_s=1)
+        cluster.disks[cluster.hosts[1]].become({})
+
+    once_at(cluster, "before appending", 0, strike)
+    cluster.run()
+    assert reasons(cluster) == ["deadline"]
+
+
 def test_with_no_auditor_intervals_are_stale_and_health_says_why():
     cluster = small_fleet()
     cluster.kill(cluster.auditors[0], down_s=28)

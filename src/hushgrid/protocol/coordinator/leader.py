@@ -373,11 +373,15 @@ class Leader:
     def _record_to_try(self) -> Record:
         """If the ledger is away until after the deadline, the answer that waited for it is no longer one."""
         verdict = self._clearing.verdict
-        if self._past_the_deadline() and verdict.countersigned:
+        if (record := verdict.countersigned) and (self._past_the_deadline() or self._is_too_old(record)):
             verdict = Verdict("deadline")
         if self._tried and (self._tried[-1].reason == verdict.reason):
             return self._tried[-1]
         return self._record_of(verdict)
+
+    def _is_too_old(self, record: Record) -> bool:
+        """With no period, an earlier leader's record may know of an earlier gate than this leader does."""
+        return self.delivery.clock()[0] - record.gate_closed_at >= self._timetable.deadline_s
 
     def _record_of(self, verdict: Verdict) -> Record:
         clearing = self._clearing
