@@ -3,8 +3,11 @@
 import pytest
 
 from hushgrid.fleet.names import Peer
+from hushgrid.market.timetable import Timetable
+from hushgrid.protocol import messages as m
 from hushgrid_testbed.faults.injection import Faults
 from hushgrid_testbed.simulator.audit import audit
+from hushgrid_testbed.simulator.machines import EPOCH
 from tests.findings.simulated import LEADER, outcomes, sending_through, steady
 from tests.protocol.simulated.support import cluster_for
 
@@ -31,3 +34,15 @@ def test_a_message_that_is_lost_costs_nobody_its_place(kind, times):
     assert outcomes(cluster) == [("fresh", set())] * 3
     assert audit(cluster) == []
     assert len(lost) == times
+
+
+def test_a_host_that_loses_the_very_first_record_does_not_start_from_the_second():
+    def send(world, peer, message):
+        first_record = isinstance(message, m.Commit) and peer == Peer("host", 1) and cluster.interval == 1
+        if not first_record:
+            world.send([peer], message)
+
+    timetable = Timetable(20.0, EPOCH + 1, 10.0, 3)
+    cluster = cluster_for(steady(12, 3), timetable=timetable, wrap=sending_through(LEADER, send))
+    cluster.run()
+    assert cluster.disks[Peer("host", 1)].read("setpoints", 0)

@@ -46,6 +46,10 @@ class Standing:
     uptime_reading: tuple[float, float] | None = None
     """Its monotonic clock and ours. A message may be slow but never early, so the quickest is kept."""
 
+    def is_due(self, interval: int) -> bool:
+        """A host with no chain starts from any record, so it must get none ahead of one that it may have lost."""
+        return self.told == interval and (self.said.next_interval > 0 or self.acted == interval)
+
     def uptime_at(self, now: float) -> float:
         """What the host's monotonic clock has at least reached."""
         assert self.uptime_reading
@@ -167,7 +171,7 @@ class Delivery:
 
         It goes out twice. Every host's copy is on the main job's path, and no later message shows its loss.
         """
-        due = [h for h, at in audience.items() if self.hosts.get(h) is at and at.told == record.interval]
+        due = [h for h, at in audience.items() if self.hosts.get(h) is at and at.is_due(record.interval)]
         signed = [sign_record(record, self._number, self._membership)]
         for host in due:
             self.hosts[host].records_again = Resend()
