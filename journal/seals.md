@@ -47,5 +47,6 @@ There is no election to wait for. The coordinator asks one replica, and after 0.
 ## Whose clock closes the gate
 
 Hosts already corrected their clocks by the leader's, so that a wrong one would not expire every setpoint. But an operator that sets a home's clock can have two intervals' bids frozen a
-second apart, and compare the totals. So gates go by the wall clock as it stood when it last agreed with the market's, carried on by the monotonic clock. A host whose clock has
-never agreed freezes when a pass is announced, as before. The operator can then delay that by up to the deadline.
+second apart, and compare the totals. So gates go by the wall clock as it stood when it last agreed with the market's, carried on by the monotonic clock. We first let a host whose clock had
+never agreed freeze when a pass was announced. A reviewer then lied about the time from the host's start, and so chose the moment after all. Such a host now goes by its wall clock for the gate that is due next.
+An operator that lies from the start *and* holds the last record back can still delay a freeze, by up to the deadline.

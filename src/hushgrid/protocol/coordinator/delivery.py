@@ -47,7 +47,7 @@ class Standing:
     """Its monotonic clock and ours. A message may be slow but never early, so the quickest is kept."""
 
     def is_due(self, interval: int) -> bool:
-        """A host with no chain starts from any record, so it must get none ahead of one that it may have lost."""
+        """A host with no chain starts from any record, so it gets none ahead of one that it may lack."""
         return self.told == interval and (self.said.next_interval > 0 or self.acted == interval)
 
     def uptime_at(self, now: float) -> float:

@@ -25,14 +25,20 @@ class Gates:
         """The newest gate that had closed when it last looked."""
 
     def tick(self, agents: Index, next_interval: int) -> float:
-        """Returns the seconds until the next gate."""
-        now = self._clock.own()
-        closed = None if now is None else self._timetable.interval_at(now)
-        before, self._closed = self._closed, closed
-        if now is None or closed is None:
+        """Returns the seconds until the next gate.
+
+        A wall clock that has never agreed with the market's may be hours ahead, so it closes only the gate
+        that is due next.
+        """
+        own = self._clock.own()
+        now = self._context.wall() if own is None else own
+        before, closed = self._closed, self._timetable.interval_at(now)
+        self._closed = closed
+        if closed is None:
             return math.inf
         last = math.inf if self._timetable.intervals is None else self._timetable.intervals - 1
-        if before is not None and before < closed and next_interval <= closed <= last:
+        due = closed == next_interval or (closed > next_interval and own is not None)
+        if before is not None and before < closed <= last and due:
             self._context.save(CloseGate(closed, agents))
         return (self._timetable.gate_at(closed + 1) or math.inf) - now
 
