@@ -15,7 +15,7 @@ The grid has 1,924 prices, or *cells*, and the answer is two neighbours. Three t
 |---|---|---|
 | one | the whole grid | |
 | two | 64 cells around the last price, and both ends | the whole grid |
-| three or four | 8 cells, and 40 or 48 steps across the grid | every cell of one step. A last ladder, as long as memory allows, is kept in hand |
+| three or four | 8 cells, and 40 or 48 steps across the grid | every cell of one step. A last ladder is kept in hand: 640 probes if memory allows, and more after one has been dropped |
 | more | 2 cells, and 12 steps | 14 steps across one of those, then every cell of one of these |
 
 `forecast.py` aims each later ladder: it pieces the curve together from the totals opened so far, and shifts it by the homes that have gone.
@@ -30,7 +30,7 @@ With 2% churn, as mean / 99th percentile:
 |---|---|---|---|---|---|---|
 | 3,000 | 1,924 | 3.8 / 9 | 1,924 | 8.5 / 13 | | |
 | 5,000 | 106 / 1,990 | 3.9 / 9 | 1,389 / 1,990 | 10.1 / 16 | | |
-| 10,000 | 66 / 105 | 4.0 / 11 | 94 / 108 | 8.1 / 14 | 4.1 / 4.7 | 10.2 / 62 |
+| 10,000 | 66 / 110 | 4.0 / 9 | 96 / 113 | 8.1 / 14 | 4.2 / 4.8 | 9.5 / 25 |
 | 50,000 | 66 / 111 | 4.0 / 10 | 95 / 113 | 8.4 / 15 | 4.2 / 4.8 | 9.4 / 21 |
 | 100,000 | 68 / 119 | 3.9 / 10 | 102 / 121 | 8.4 / 15 | 4.4 / 5.1 | 9.5 / 16 |
 | 400,000 | 38 / 47 | 6.0 / 10 | 44 / 49 | 9.6 / 15 | 3.2 / 3.4 | 3.7 / 4.0 |
@@ -43,7 +43,7 @@ Each market was also cleared with no churn, with 10%, with a host lost or back b
 | market | stale | when |
 |---|---|---|
 | calm, and with jumps | 0 | |
-| inelastic | 39 | only with 10% churn (20), or a tenth of supply lost in mid-search (19). Either moves the price by hundreds of cells |
+| inelastic | 36 | only with 10% churn (20), or a tenth of supply lost in mid-search (16). Either moves the price by hundreds of cells |
 | stairs: homes ignore the price, and supply has gaps of up to 800 cells | 9 | a change of set carries the price across a gap, late in the search |
 
 ## How the widths were chosen
@@ -63,6 +63,7 @@ On two other fleets, with a faster model of churn, one choice at a time. So the 
 | between two totals: bisect, or interpolate in price, or **in cells** | | 10.1, 10.0, 9.5 openings with jumps at 3,000 homes; 11.0, 8.0, 6.3 if inelastic |
 | openings over bisection | 1, **2**, 3 | calm mean 4.9, 3.9, 3.6. With 3, the inelastic market ran out 40 times as often on losing supply |
 | a ladder aimed ahead of drift | 24, **30**, 40, 50 probes | inelastic mean 3.9, 3.95, 4.1, 4.3 s, if passes vary in length by 12% |
+| the last ladder at 10,000 homes | whole grid, **640** | inelastic 99th percentile 62, 25 s, and stale about as seldom |
 | cells beyond a miss | 4, 12, 24, **36** | stale 309, 250, 151, 24 times in 2,304: inelastic, supply lost, 200,000 homes |
 
 ## Wrong guesses

@@ -21,6 +21,8 @@ _HOME_PROBES_A_PASS = 25_000_000
 """Homes times probes: about 9 GB."""
 _ALWAYS_AFFORDABLE = 30
 """Probes, however large the fleet."""
+_LONGEST_IF_LOCATED = 640
+"""Probes, if there are sets enough to locate the price first, and no ladder has had to be dropped."""
 _LAST_OPENINGS = 7
 """With no more than these, a pass is the last, whatever sets are left."""
 _FIRST_LADDER = {2: (64, 1), 3: (8, 40), 4: (8, 48), 5: (2, 12)}
@@ -56,6 +58,7 @@ class Search:
         self._last_cell = min(int(np.searchsorted(self._grid, last_price or 0.0)), self._end)
         self._passes: list[tuple[Crossing, Turnout]] = []
         self._is_last = False
+        self._most_probes = len(self._grid)
         self._expected: Turnout | None = None
         """Not in the first pass, which also lacks the homes that were away all along."""
         self._lost = _FIRST_LOSS * homes
@@ -65,8 +68,10 @@ class Search:
         """Both counts include what this pass will use."""
         passes_left = sets_left if openings_left > _LAST_OPENINGS else 1
         self._is_last = passes_left <= 1
-        bisectable = 2**openings_left - 1
-        longest = max(_ALWAYS_AFFORDABLE, min(_HOME_PROBES_A_PASS // max(1, expected.homes), bisectable))
+        if sets_left > 2:
+            self._most_probes = _LONGEST_IF_LOCATED
+        useful = min(2**openings_left - 1, self._most_probes)
+        longest = max(_ALWAYS_AFFORDABLE, min(_HOME_PROBES_A_PASS // max(1, expected.homes), useful))
         if forecast := self._forecast():
             self._expected = expected
             cells = self._later_ladder(forecast, expected, passes_left, longest)
@@ -88,7 +93,10 @@ class Search:
             return False
         span = forecast.span(turnout)
         covered = np.isin(probes, self._grid[span.low : span.high + 1]).sum()
-        return bool(covered < min(span.width, _WORTH_A_SET * len(probes)))
+        if covered >= min(span.width, _WORTH_A_SET * len(probes)):
+            return False
+        self._most_probes = len(self._grid)
+        return True
 
     def crossing(self, probes: Floats, turnout: Turnout, bound_kw: float) -> Crossing:
         """For a ladder that is about to be opened. Later ladders are aimed by what it finds."""
