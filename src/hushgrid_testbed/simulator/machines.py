@@ -189,7 +189,7 @@ class Process:
             0.0002, 0.004
         )
         self._network.after(
-            self._worker_free_at - self.now(), partial(self.deliver, partial(_work, work, future))
+            self._worker_free_at - self.now(), partial(self.deliver, partial(run_into, work, future))
         )
         return future
 
@@ -238,7 +238,7 @@ class Process:
                     return
 
 
-def _work(work: Callable[[], Any], future: Future[Any]) -> None:
+def run_into(work: Callable[[], Any], future: Future[Any]) -> None:
     try:
         future.set_result(work())
     except Exception as error:
