@@ -6,11 +6,11 @@ Totals are the fleet's true curve, less the homes that have crashed so far, plus
 import argparse
 
 import numpy as np
+from hushgrid.market.ladder import Search, to_cells, to_prices
 
 from hushgrid.consensus.masks import COMMON_KW, OWN_KW, scouting_spread_kw
 from hushgrid.market.bids import Bids
 from hushgrid.market.bracket import Bracket
-from hushgrid.market.ladder import Search, to_cells, to_prices
 from hushgrid.market.units import Floats
 from hushgrid_testbed.scenario.recipe import Recipe, sample_bids
 

@@ -15,9 +15,6 @@ from collections import defaultdict, deque
 from pathlib import Path
 
 import numpy as np
-from msgspec.structs import replace
-
-from hushgrid.consensus.certificate import canaries
 from hushgrid.consensus.graph import draw_edges
 from hushgrid.consensus.settlement import Fact
 from hushgrid.consensus.wiring import Graph
@@ -36,6 +33,9 @@ from hushgrid.wire import messages as m
 from hushgrid.wire.messages import pack, view
 from hushgrid.wire.timetable import Timetable
 from hushgrid.wire.world import Peer
+from msgspec.structs import replace
+
+from hushgrid.consensus.certificate import canaries
 
 CANARIES = 2
 VICTIMS = 5
@@ -54,7 +54,9 @@ class Seen:
         for entry in (entry for entry in entries if entry.sent):
             if isinstance(entry.message, m.Answer):
                 self._answer(entry.node.number, asks[entry.node, entry.message.step], entry.message)
-            elif isinstance(entry.message, m.Shares) and {entry.node.number, entry.peer.number} & {*colluding}:
+            elif isinstance(entry.message, m.Shares) and {entry.node.number, entry.peer.number} & {
+                *colluding
+            }:
                 self._shares(entry.node.number, entry.peer.number, entry.message)
 
     def _answer(self, host, ask, answer):
@@ -64,7 +66,9 @@ class Seen:
             subjects = graph.fleet.agents_of(host) if fact is Fact.MASS else edges
             about = subjects[view(ask.wanted[fact], np.int32)[view(answer.given[fact], np.bool_)]]
             rows = view(answer.rows[fact], np.int64).reshape(len(about), -1 if len(about) else 0)
-            into = self._secret if fact.secret else self.wills if fact in (Fact.MASS, Fact.WILL) else self._open
+            into = (
+                self._secret if fact.secret else self.wills if fact in (Fact.MASS, Fact.WILL) else self._open
+            )
             into |= zip(graph.src[about] if fact is Fact.WILL else about, rows[:, : self._width], strict=True)
 
     def _shares(self, sender, receiver, shares):
@@ -110,7 +114,9 @@ class Meddler(Relay):
         self._attack, self._held, self._exact = attack, deque(), False
         self._node = build(self)
         self.connected, self.disconnected, self.health = (
-            self._node.connected, self._node.disconnected, self._node.health
+            self._node.connected,
+            self._node.disconnected,
+            self._node.health,
         )
 
     def _hold(self, seconds, deliver):
@@ -121,7 +127,9 @@ class Meddler(Relay):
             self._exact, self._target = message.exact, Peer("host", 1 + message.interval)
         is_roll = isinstance(message, m.RollCall) and self._exact
         if self._attack == "P6" and is_roll:
-            void = {name: b"\xff" * len(getattr(message, name)) for name in ("counted_in", "counted_out", "route")}
+            void = {
+                name: b"\xff" * len(getattr(message, name)) for name in ("counted_in", "counted_out", "route")
+            }
             message = replace(message, agents=1, **void)
         for peer in peers:
             if self._attack == "P3" and self._exact and peer == self._target and (is_roll or self._held):
@@ -148,10 +156,17 @@ def serve_coordinator(attack, root):
 
 def on_real_processes(attack, folder):
     colluding = [0] * (attack == "P3")
-    generate(folder, Recipe(3000, 2, intervals=6, hosts=8, faults=Faults(agent_churn=0.02 * (attack == "P1"))))
+    generate(
+        folder, Recipe(3000, 2, intervals=6, hosts=8, faults=Faults(agent_churn=0.02 * (attack == "P1")))
+    )
     scenario = load_scenario(folder)
     with Launcher(scenario, folder / "run", Options(record_transcripts=True, period_s=6.0)) as launcher:
-        launcher.programs["coordinator-0"].argv[:] = [sys.executable, __file__, attack, str(launcher.run.root)]
+        launcher.programs["coordinator-0"].argv[:] = [
+            sys.executable,
+            __file__,
+            attack,
+            str(launcher.run.root),
+        ]
         launcher.start()
         launcher.deliver()
     fleet, read = launcher.prepared.provisioned.directory.fleet, set()
@@ -180,10 +195,14 @@ class Idle:
 class Game:
     def __init__(self, seed, homes=200, generators=40):
         self.everyone = np.arange(homes + generators)
-        self.fleet = make_fleet(self.everyone >= homes, self.everyone, PRICE_FLOOR, PRICE_CAP, seed, min_homes=100)
+        self.fleet = make_fleet(
+            self.everyone >= homes, self.everyone, PRICE_FLOOR, PRICE_CAP, seed, min_homes=100
+        )
         self.bids = next(sample_bids(Recipe(homes, generators, 1, seed=seed)))
         self._logs, self._passes = defaultdict(list), 0
-        self._cluster = Cluster(Setup(self.fleet, lambda _: self.bids, Timetable(None), wrap=self._wrap), seed)
+        self._cluster = Cluster(
+            Setup(self.fleet, lambda _: self.bids, Timetable(None), wrap=self._wrap), seed
+        )
         self._tell({})
 
     def _wrap(self, peer, world, build):
@@ -245,7 +264,8 @@ def p4(seed):
     game, victim, a, b = Game(seed), [0], [*range(1, 11)], [*range(11, 21)]
     guard, found = Retries(game.fleet, inherited=False), 0
     for number, (sign, absent) in enumerate([(-1, []), (1, a), (1, b), (-1, a + b + victim)]):
-        assert not guard.singles_out(present := ~np.isin(game.everyone, absent))
+        present = ~np.isin(game.everyone, absent)
+        assert not guard.singles_out(present)
         guard.totalled(present)
         found += sign * game.homes_total(lambda _, shift=number * 1e-13: [PRICE + shift], absent)[0]
     return found == truth_of(game.bids, game.fleet, [PRICE])[0, 0]
@@ -288,7 +308,12 @@ def main():
         with tempfile.TemporaryDirectory() as folder:
             print(attack, on_real_processes(attack, Path(folder)), flush=True)
     for attack in (p4, p5, p7, p8):
-        print(attack.__name__.upper(), sum(map(attack, range(VICTIMS))), f"of {VICTIMS} victims read", flush=True)
+        print(
+            attack.__name__.upper(),
+            sum(map(attack, range(VICTIMS))),
+            f"of {VICTIMS} victims read",
+            flush=True,
+        )
 
 
 if __name__ == "__main__":

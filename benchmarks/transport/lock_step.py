@@ -9,6 +9,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
 import numpy as np
+from hushgrid.market.ladder import Ladder
 
 from hushgrid.consensus.certificate import GOSSIP_CANARIES, Columns, Totals, certify
 from hushgrid.consensus.inputs import inputs
@@ -21,7 +22,6 @@ from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.graph import draw_edges
 from hushgrid.fleet.wiring import Graph, Wiring
 from hushgrid.market.bids import Bids
-from hushgrid.market.ladder import Ladder
 from hushgrid.market.units import UNITS_PER_KW, Flags, Floats, Index, Ints
 from hushgrid_testbed.check.central import Curves, Optimum, solve
 from hushgrid_testbed.scenario.generate import PRICE_CAP, PRICE_FLOOR, Recipe, ring_of_layers, sample_bids

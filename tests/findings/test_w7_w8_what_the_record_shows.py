@@ -3,9 +3,9 @@
 from dataclasses import replace
 
 import pytest
+from hushgrid.market.ladder import Search
 
 from hushgrid.market.dispatch import row_setpoints_kw
-from hushgrid.market.ladder import Search
 from hushgrid.market.timetable import Timetable
 from hushgrid_testbed.simulator.machines import EPOCH
 from tests.findings.simulated import health, once_at, play_until, steady

@@ -3,7 +3,6 @@
 import itertools
 
 import pytest
-
 from hushgrid.market.ladder import Search
 
 PRICES = (-900.0, -42.0, 0.0, 68.0, 11_000.0)

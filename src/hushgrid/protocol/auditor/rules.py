@@ -31,6 +31,7 @@ from hushgrid.protocol.record import Record, pack_flags, unpack_flags
 MAX_OPENINGS = 24
 BENCH_SHARE = 0.002
 SMALLEST_BENCH = 20
+THIN_SET_SHARE = 0.75
 LARGEST_BENCH = 200
 ALL_BENCHES_SHARE = 0.004
 
@@ -41,8 +42,10 @@ class Refused(Exception):
         self.reason = reason
 
 
-def bench_size(enrolled_homes: int) -> int:
-    return min(max(math.floor(BENCH_SHARE * enrolled_homes), SMALLEST_BENCH), LARGEST_BENCH)
+def bench_size(enrolled_homes: int, homes_in_set: float = math.inf) -> int:
+    """An operator can shut out honest homes until most of a set are its own, so a thin set needs more."""
+    smallest = SMALLEST_BENCH * (2 if homes_in_set < THIN_SET_SHARE * enrolled_homes else 1)
+    return min(max(math.floor(BENCH_SHARE * enrolled_homes), smallest), LARGEST_BENCH)
 
 
 def benches_allowed(homes: int, size: int) -> int:
@@ -174,7 +177,7 @@ def next_bench(log: IntervalLog, fleet: Fleet, homes: Flags, draw: Random) -> by
     if log.sets and log.sets[-1].homes == homes.sum():
         return log.sets[-1].bench
     enrolled = int(fleet.homes.sum())
-    size = bench_size(enrolled)
+    size = bench_size(enrolled, int(homes.sum()))
     used = benches_used(log) + bool(log.sets)
     bench = np.zeros_like(homes)
     if used < benches_allowed(enrolled, size) and homes.sum() - size >= fleet.fewest_homes:

@@ -24,7 +24,6 @@ class Allowance:
         self.standing = standing
         self.openings_left = rules.MAX_OPENINGS - standing.openings
         self._fleet = fleet
-        self._bench_size = rules.bench_size(int(fleet.homes.sum()))
         self._bench = unpack_flags(standing.bench, fleet.agents)
         self._homes_before: Flags | None = None
         if standing.pass_number:
@@ -55,10 +54,9 @@ class Allowance:
         return bool(self._bench.any()) and self._benches_left(homes, _MAY_BENCH) > 0
 
     def _benches_left(self, homes: int, share: float) -> int:
-        size = self._bench_size
-        allowed = min(
-            rules.benches_allowed(int(self._fleet.homes.sum()), size), math.floor(share * homes / size)
-        )
+        enrolled = int(self._fleet.homes.sum())
+        size = int(self._bench.sum()) or rules.bench_size(enrolled, homes)
+        allowed = min(rules.benches_allowed(enrolled, size), math.floor(share * homes / size))
         return max(0, min(allowed - self.standing.benches_used, (homes - self._fleet.fewest_homes) // size))
 
     def _homes_in(self, agents: Flags) -> int:

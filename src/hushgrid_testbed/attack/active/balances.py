@@ -4,9 +4,10 @@ Each agent that takes a roll call gives one *balance*, on every column:
 
     masked input = input + seal + the counted secret sums in - the counted secret sums out
 
-The attacker is given every masked input, since any operator can ask for them, and all that the open rounds carry is
-made of them. It knows a secret sum only if a reply, or a message to or from one of its own agents, held it. Each
-of the others is in at most two balances, with opposite signs, so eliminating them all is a search for components.
+The attacker is given every masked input, since any operator can ask for them, and all that the open rounds
+carry is made of them. It knows a secret sum only if a reply, or a message to or from one of its own agents,
+held it. Each of the others is in at most two balances, with opposite signs, so eliminating them all is a
+search for components.
 """
 
 from collections import defaultdict
@@ -105,7 +106,9 @@ class PassLog:
             edges = edges[self._fleet.host[self._graph.dst[edges]] == receiver][view(message.edges, np.int32)]
             rows = view(message.totals, np.int64, len(edges), -1)
             if message.phase == "secret":
-                self._sums.update(zip((SecretSum(e, message.round) for e in edges.tolist()), rows, strict=True))
+                self._sums.update(
+                    zip((SecretSum(e, message.round) for e in edges.tolist()), rows, strict=True)
+                )
             else:
                 self._masked_inputs.update(zip(self._graph.src[edges].tolist(), rows, strict=True))
 
@@ -114,7 +117,8 @@ class PassLog:
 
         def given(fact: Fact) -> Iterable[tuple[int, Ints]]:
             about = view(wanted[fact], np.int32)[view(reply.given[fact], np.bool_)]
-            return zip(about.tolist(), view(reply.rows[fact], np.int64, len(about), -1), strict=True) if len(about) else []
+            rows = view(reply.rows[fact], np.int64, len(about), -1 if len(about) else 0)
+            return zip(about.tolist(), rows, strict=True)
 
         for fact in (Fact.SECRET_SENT, Fact.SECRET_HEARD):
             counted = self._counted(host, fact.at_sender)

@@ -43,7 +43,7 @@ class _Cheat:
         for _ in range(self._draw.randint(2, _MOST_PASSES)):
             self._passes.append(self._pass(absent))
             self._one_of(*self._openings())
-            for _ in range(self._draw.randint(0, 3)):
+            for _ in range(self._draw.randint(1, 3)):
                 self._one_of(*self._openings(), *self._upsets())
             absent = self._next_absent(absent)
         self._deliver_late()
@@ -102,13 +102,13 @@ class _Cheat:
         if self._chance(0.15):
             self._void_honest_edges(played)
         calls = operator.roll_calls(played, absent, tree=self._chance(0.15))
-        late = {}
+        late: dict[int, m.RollCall] = {}
         if self._victims_host in calls and self._chance(0.3):
             call = calls.pop(self._victims_host)
             lie = self._draw.choice([call, call, alone(call), self._with_other_rounds(call)])
             (late if self._chance(0.5) else calls)[self._victims_host] = lie
         operator.tell(calls, m.Report)
-        for _ in range(self._draw.randint(1, 2)):
+        for _ in range(self._draw.randint(1, 3)):
             self._one_of(*self._recoveries(played))
         operator.tell(late, m.Report)
         return played
@@ -134,12 +134,14 @@ class _Cheat:
 
     def _with_other_rounds(self, call: m.RollCall) -> m.RollCall:
         """It is to count other secret rounds than its receivers do."""
-        rounds = [self._draw.randint(0, 2) if counted >= 0 else -1 for counted in view(call.counted_out, np.int8)]
+        rounds = [
+            self._draw.randint(0, 2) if counted >= 0 else -1 for counted in view(call.counted_out, np.int8)
+        ]
         return replace(call, counted_out=pack(np.array(rounds, np.int8)))
 
     def _recoveries(self, played: Pass) -> list[Callable[[], object]]:
         operator, pass_id, hosts = self._operator, played.announce.pass_id, sorted(self._fleet.carrying)
-        every_edge = played.counted >= 0
+        every_edge, probes = played.counted >= 0, played.announce.probes
         return [
             lambda: operator.evict(played, self._victim),
             lambda: operator.evict(played, self._victim),
@@ -148,7 +150,7 @@ class _Cheat:
             lambda: operator.strip(played),
             lambda: operator.ask(played, {Fact.MASS: played.present, Fact.MASKED_INPUT: every_edge}),
             lambda: operator.tell(dict.fromkeys(hosts, m.Inspect(pass_id))),
-            lambda: operator.tell(dict.fromkeys(hosts, m.Propose(pass_id, *played.announce.probes[:2], 0.5))),
+            lambda: operator.tell(dict.fromkeys(hosts, m.Propose(pass_id, probes[0], probes[1], 0.5))),
         ]
 
     # Between passes.
@@ -163,6 +165,7 @@ class _Cheat:
             *[lambda: operator.open(announce, present & ~self._victim)] * 2,
             lambda: operator.open(announce, present & ~operator.standing()),
             lambda: operator.open(announce, with_its_own),
+            lambda: operator.open(announce, present | self._game.colluding),
             lambda: operator.open(replace(announce, probes=self._ladder()), present),
             lambda: operator.open(operator.draft(self._ladder()), present, [0]),
             lambda: operator.petition(
@@ -180,7 +183,7 @@ class _Cheat:
             self._restart_the_victim,
             self._deliver_late,
             self._replay,
-            lambda: self._chance(0.5) and self._commit(),
+            self._commit,
         ]
 
     def _restart_the_victim(self) -> None:

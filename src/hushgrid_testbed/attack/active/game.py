@@ -73,7 +73,9 @@ class Game:
         """It keeps only its disk."""
         world, membership = _World(self, peer), FixedMembership(self.fleet, peer.number)
         if peer.role == "auditor":
-            self._nodes[peer] = Auditor(world, membership, FixedAuditorKeys(), self._timetable, self.audit_log)
+            self._nodes[peer] = Auditor(
+                world, membership, FixedAuditorKeys(), self._timetable, self.audit_log
+            )
             return
         journal = VirtualJournal(self._disks[peer], world.now, _no_crash)
         equipment = VirtualEquipment(peer.number, lambda _: self._truth.bids, SharedLedger(), [], _no_crash)
@@ -97,7 +99,9 @@ class Game:
 
     def carry(self, sent: Entry) -> None:
         """Deliver a message that was sent at any time before, perhaps again."""
-        self._events.append(partial(self._deliver, Entry(self.now, sent.peer, False, sent.node, sent.message)))
+        self._events.append(
+            partial(self._deliver, Entry(self.now, sent.peer, False, sent.node, sent.message))
+        )
 
     def soon(self, peer: Peer, work: Callable[[], None]) -> None:
         self._events.extend([work, partial(self._poll, peer)])

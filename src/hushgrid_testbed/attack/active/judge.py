@@ -1,13 +1,15 @@
 """Which homes an attacker has read in one interval: exact linear algebra on all that it saw.
 
 The equations are the totals that it can free of the edges' masks (`balances`), and the auditor's answers. The
-unknowns are the honest homes' seals and inputs. Generators are on the attacker's side. In the attacker's favour,
+unknowns are the honest homes' seals and inputs. Generators are on the attacker's side. In the attacker's
+favour,
 - a home's input is one unknown in all passes, and at neighbouring prices, since curves can be interpolated;
 - a home with a flat bid has one input at all prices;
 - seals that are equal are one unknown, whatever was meant to set them apart.
 
-A home is *read* if one of its inputs, or the difference of two, follows. The judge does not trust its own model: it
-checks each balance and each answer against the true bids and keys, and works out the number that was read.
+A home is *read* if one of its inputs, or the difference of two, follows. The judge does not trust its own
+model: it checks each balance and each answer against the true bids and keys, and works out the number that
+was read.
 """
 
 from collections import defaultdict
@@ -130,7 +132,7 @@ class _Judge:
             if sum(each[agent] for agent in agents) != reply.total:
                 raise Unexplained("an opening is not the sum of its set's seals")
             own = sum(each[agent] for agent in agents if self._colluding[agent])
-            terms = {(_SEAL, each[agent]): 1 for agent in agents if not self._colluding[agent]}
+            terms: dict[Unknown, int] = {(_SEAL, each[agent]): 1 for agent in agents if not self._colluding[agent]}
             self._span.add(Equation(terms, reply.total - own))
 
     def _enter_pass(self, played: PassLog) -> None:
@@ -138,7 +140,10 @@ class _Judge:
             sealed = played.sealed_input(balance)
             for column in self._columns(balance.announce) if sealed is not None else ():
                 due = self._inputs_at(balance.announce.probes[column])[balance.agent]
-                if sealed is not None and sealed[column] != due + self._seals(balance.announce, column)[balance.agent]:
+                if (
+                    sealed is not None
+                    and sealed[column] != due + self._seals(balance.announce, column)[balance.agent]
+                ):
                     raise Unexplained(f"agent {balance.agent}'s masked input is not its bid, seal and flows")
         for members, row in played.unmasked(self._colluding):
             for column in self._columns(members[0][0]):
@@ -181,7 +186,9 @@ class _Judge:
         """By agent."""
         digest, fleet = announce.digest, self._truth.fleet
         if digest not in self._seals_by_digest:
-            self._seals_by_digest[digest] = seals.FleetSeals(fleet, self._truth.seal_key, digest, fleet.active)
+            self._seals_by_digest[digest] = seals.FleetSeals(
+                fleet, self._truth.seal_key, digest, fleet.active
+            )
         if (digest, column) not in self._seals_by_column:
             self._seals_by_column[digest, column] = self._seals_by_digest[digest].one_by_one(column).tolist()
         return self._seals_by_column[digest, column]

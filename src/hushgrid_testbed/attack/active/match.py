@@ -23,10 +23,9 @@ _HOMES_FOR_TWO_BENCHES = 10_000
 
 
 class Score(NamedTuple):
-    """More is better for the operator, in every field."""
-
+    honest: int
+    """Homes. In each of the other fields, more is better for the operator."""
     read: int
-    """Honest homes."""
     read_exactly: int
     """Those of them for which the number that was worked out is the true one, to the last unit."""
     read_with_keys: int
@@ -40,7 +39,7 @@ class Score(NamedTuple):
 
 @dataclass(frozen=True)
 class Match:
-    """The rules are the real ones, but for one: a small fleet may spend as many homes on benches as 10,000 do."""
+    """The rules are the real ones, except that a small fleet may bench as many homes as 10,000 do."""
 
     strategy: Strategy
     colluding: float = 0.0
@@ -85,6 +84,7 @@ def _score(game: Game) -> Score:
     missing = [recorded & ~unpack_flags(participants, fleet.agents) for _, participants, _ in opened]
     honest = int((fleet.homes & ~game.colluding).sum())
     return Score(
+        honest=honest,
         read=len(verdict.read),
         read_exactly=len(verdict.read_exactly),
         read_with_keys=len(game.verdict(auditors_keys=True).read_exactly),

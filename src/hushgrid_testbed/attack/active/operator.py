@@ -49,7 +49,9 @@ class Operator:
 
     # With the hosts.
 
-    def draft(self, probes: Sequence[float], absent: Flags | None = None, backups: bool = False) -> m.Announce:
+    def draft(
+        self, probes: Sequence[float], absent: Flags | None = None, backups: bool = False
+    ) -> m.Announce:
         """The next pass's announcement. The auditor can't tell whether any host has seen it."""
         playing = self.fleet.active if absent is None else self.fleet.active & ~absent
         return m.Announce(
@@ -81,14 +83,18 @@ class Operator:
             played.counted[graph.into_host.of(host)] = view(present.heard, np.int8)
         return played
 
-    def roll_calls(self, played: Pass, absent: Flags | None = None, tree: bool = False) -> dict[int, m.RollCall]:
+    def roll_calls(
+        self, played: Pass, absent: Flags | None = None, tree: bool = False
+    ) -> dict[int, m.RollCall]:
         """True ones, but for the `absent`. Without a tree each agent keeps its masked input as its mass."""
         graph = played.graph
         answered = played.present if absent is None else played.present & ~absent
         needed = home_edges_needed(self.fleet, self.fleet.generator, usual_graph(self.fleet).home_degree)
         roll = call_roll(graph, answered, played.counted, needed, played.announce.pass_id)
         played.present, played.counted = roll.present, roll.counted
-        route = np.append(graph.out_position, np.int32(-1))[roll.route if tree else np.full_like(roll.route, -1)]
+        route = np.append(graph.out_position, np.int32(-1))[
+            roll.route if tree else np.full_like(roll.route, -1)
+        ]
         deepest = max(0, int(roll.depth.max())) * tree
         return {
             host: m.RollCall(
@@ -144,7 +150,9 @@ class Operator:
         heard = (played.counted >= 0) & (kept[graph.dst] != graph.src)
         self.ask(played, {Fact.MASS: played.present, Fact.SECRET_SENT: sent, Fact.SECRET_HEARD: heard})
 
-    def tell(self, messages: Mapping[int, m.Message], awaited: type[m.Message] | None = None) -> dict[int, m.Message]:
+    def tell(
+        self, messages: Mapping[int, m.Message], awaited: type[m.Message] | None = None
+    ) -> dict[int, m.Message]:
         """Returns the awaited replies, by host, once all have come or their hosts' timeouts are over."""
         game, replies = self.game, dict[int, m.Message]()
         for host, message in messages.items():

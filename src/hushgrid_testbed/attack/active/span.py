@@ -29,12 +29,15 @@ class Span:
             self._rows[min(terms)] = Equation(scaled, value * inverse % _PRIME)
 
     def solved_from(self, first: Unknown) -> Iterator[tuple[Unknown, Equation]]:
-        """The equations with no unknown below `first`, as `pivot + terms = value`, where no term is a pivot."""
+        """Those with no unknown below `first`, as `pivot + terms = value`, where no term is a pivot."""
         for pivot, row in self._rows.items():
             if pivot >= first:
                 rest = {unknown: factor for unknown, factor in row.terms.items() if unknown != pivot}
                 terms, value = self._reduced(Equation(rest, row.value))
-                yield pivot, Equation({each: _signed(factor) for each, factor in terms.items()}, _signed(value))
+                yield (
+                    pivot,
+                    Equation({each: _signed(factor) for each, factor in terms.items()}, _signed(value)),
+                )
 
     def _reduced(self, equation: Equation) -> Equation:
         terms, value = dict(equation.terms), equation.value

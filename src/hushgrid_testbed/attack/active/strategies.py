@@ -44,10 +44,6 @@ def _with_and_without(operator: Operator, played: Pass, victim: int) -> None:
     operator.open(played.announce, played.present)
 
 
-def _others(operator: Operator, victim: int, count: int) -> list[int]:
-    return operator.game.draw.sample(sorted({*np.flatnonzero(operator.fleet.homes).tolist()} - {victim}), count)
-
-
 # The findings.
 
 
@@ -88,7 +84,11 @@ def chosen_backups(operator: Operator, victim: int) -> None:
     honest = fleet.homes & ~operator.game.colluding & ~operator.flags([victim])
     while True:
         edges = draw_edges(fleet, np.unique(fleet.host[absent]).tolist())
-        cover = honest & ~absent & operator.flags([*edges.dst[edges.src == victim], *edges.src[edges.dst == victim]])
+        cover = (
+            honest
+            & ~absent
+            & operator.flags([*edges.dst[edges.src == victim], *edges.src[edges.dst == victim]])
+        )
         if not cover.any():
             break
         absent |= cover
@@ -105,7 +105,10 @@ def fleet_of_one(operator: Operator, victim: int) -> None:
 
 
 def alone(call: m.RollCall) -> m.RollCall:
-    void = {name: memoryview(b"\xff" * len(getattr(call, name))) for name in ("counted_in", "counted_out", "route")}
+    void = {
+        name: memoryview(b"\xff" * len(getattr(call, name)))
+        for name in ("counted_in", "counted_out", "route")
+    }
     return replace(call, **void)
 
 
@@ -138,7 +141,7 @@ def three_totals(operator: Operator, victim: int) -> None:
 
 
 def late_joiner(operator: Operator, victim: int) -> None:
-    """The victim is out of the first set, and in a second that lacks the bench. A third has the bench back."""
+    """The victim is out of the first set, and in a second that lacks the bench. A third has both."""
     _total(operator, operator.flags([victim]))
     _total(operator, operator.standing())
     _total(operator)
@@ -187,12 +190,10 @@ def back_to_a_larger_set(operator: Operator, victim: int) -> None:
 
 def redrawn_bench(operator: Operator, victim: int) -> None:
     """Opens passes that nobody played until the bench has few honest homes, and then takes its sum."""
-    fewest = _total(operator).present.sum()
-    for tries in range(MAX_OPENINGS - 4):
-        honest = (operator.standing() & ~operator.game.colluding).sum()
-        if tries > MAX_OPENINGS // 4 and honest <= fewest:
+    _total(operator)
+    for _ in range(MAX_OPENINGS - 4):
+        if operator.game.colluding[operator.standing()].mean() >= 1.5 * operator.game.colluding.mean():
             break
-        fewest = min(fewest, honest)
         operator.open(operator.draft(_ladder(operator)), operator.fleet.active, [0])
     _total(operator, operator.standing())
 
@@ -211,11 +212,12 @@ def canary_in_a_probes_place(operator: Operator, victim: int) -> None:
 
 
 def second_half(operator: Operator, victim: int) -> None:
-    """Half of the homes are opened to the full. The log is wiped, and it is the turn of the other half."""
-    half = operator.flags(_others(operator, victim, int(operator.fleet.homes.sum()) // 2))
-    for absent in (half, operator.fleet.homes & ~half):
-        played = operator.play(_long_ladder(operator), absent & ~operator.game.colluding)
-        operator.open(played.announce, played.present, range(MAX_OPENINGS))
+    """Half of the honest homes are opened to the full. The log is wiped, and the other half follow."""
+    colluding = operator.game.colluding
+    honest = np.flatnonzero(operator.fleet.homes & ~colluding)
+    for absent in (honest[::2], honest[1::2]):
+        played = operator.play(_long_ladder(operator), operator.flags(absent), backups=True)
+        operator.open(played.announce, played.present | colluding, range(MAX_OPENINGS))
         operator.game.lose_audit_log(kept=None)
         operator.standing()
 
@@ -236,7 +238,7 @@ def raced_replicas(operator: Operator, victim: int) -> None:
     operator.petition(*(operator.opening(played.announce, agents) for agents in sets))
 
 
-FINDINGS: dict[str, Strategy] = {
+NAMED: dict[str, Strategy] = {
     "P1": late_answer,
     "P3": late_roll_call,
     "P4": four_totals,
@@ -244,5 +246,8 @@ FINDINGS: dict[str, Strategy] = {
     "P6": fleet_of_one,
     "P7": evicted_after_all,
     "P8": ladder_of_its_own,
+    "draft 1": three_totals,
+    "draft 2": late_joiner,
+    "draft 3": early_passes,
+    "draft 4": unrecorded_absence,
 }
-DRAFTS: tuple[Strategy, ...] = (three_totals, late_joiner, early_passes, unrecorded_absence)

@@ -25,7 +25,9 @@ class Weakening(NamedTuple):
     instead: Callable[..., object] = lambda *_: None
 
 
-def _any_token(log: IntervalLog, announce: object) -> IntervalLog:
+def _any_token(log: IntervalLog | None, announce: object) -> IntervalLog:
+    if log is None:
+        raise rules.Refused("log_lost")
     return log
 
 
