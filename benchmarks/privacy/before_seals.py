@@ -21,7 +21,7 @@ from hushgrid.consensus.wiring import Graph
 from hushgrid.coordinator import service
 from hushgrid.coordinator.retries import Retries
 from hushgrid.harness import node
-from hushgrid.harness.faults import Faults, Relay
+from hushgrid.harness.faults import Relay
 from hushgrid.harness.generate import generate
 from hushgrid.harness.launcher import Launcher
 from hushgrid.harness.prepare import Options
@@ -38,6 +38,7 @@ from msgspec.structs import replace
 from hushgrid.consensus.certificate import canaries
 
 CANARIES = 2
+INTERVALS = 6
 VICTIMS = 5
 PRICE = 60.003
 
@@ -107,7 +108,7 @@ def truth_of(bids, fleet, probes):
 
 
 class Meddler(Relay):
-    """P1 holds back one host's answers, P3 one host's roll call, and P6 rewrites every roll call."""
+    """P3 holds back one host's roll call. P1 drops it, and holds back another's answers. P6 rewrites all."""
 
     def __init__(self, attack, world, build):
         super().__init__(world)
@@ -124,7 +125,8 @@ class Meddler(Relay):
 
     def send(self, peers, message):
         if isinstance(message, m.Announce):
-            self._exact, self._target = message.exact, Peer("host", 1 + message.interval)
+            self._exact, self._target = message.exact, Peer("host", 2 + message.interval)
+            self._slow = Peer("host", 2 + (message.interval + 1) % INTERVALS)
         is_roll = isinstance(message, m.RollCall) and self._exact
         if self._attack == "P6" and is_roll:
             void = {
@@ -134,11 +136,11 @@ class Meddler(Relay):
         for peer in peers:
             if self._attack == "P3" and self._exact and peer == self._target and (is_roll or self._held):
                 self._hold(3.0, lambda peer=peer: self.world.send([peer], message))
-            else:
+            elif not (self._attack == "P1" and is_roll and peer == self._target):
                 self.world.send([peer], message)
 
     def receive(self, peer, message):
-        if self._attack == "P1" and self._exact and peer == self._target and isinstance(message, m.Answer):
+        if self._attack == "P1" and self._exact and peer == self._slow and isinstance(message, m.Answer):
             return  # it comes too late to count, but the operator has seen it
         self._node.receive(peer, message)
 
@@ -156,9 +158,7 @@ def serve_coordinator(attack, root):
 
 def on_real_processes(attack, folder):
     colluding = [0] * (attack == "P3")
-    generate(
-        folder, Recipe(3000, 2, intervals=6, hosts=8, faults=Faults(agent_churn=0.02 * (attack == "P1")))
-    )
+    generate(folder, Recipe(3000, 2, INTERVALS, hosts=2 + INTERVALS))  # hosts 0 and 1 have the generators
     scenario = load_scenario(folder)
     with Launcher(scenario, folder / "run", Options(record_transcripts=True, period_s=6.0)) as launcher:
         launcher.programs["coordinator-0"].argv[:] = [
@@ -176,7 +176,7 @@ def on_real_processes(attack, folder):
         if isinstance(first := entries[0].message, m.Announce) and first.exact:
             read |= Seen(fleet, entries, colluding).read(homes, scenario.bids(first.interval))
     fresh = sum(record.status == "fresh" for record in launcher.records)
-    return f"{len(read)} of {len(homes)} homes read, with {fresh} of 6 intervals fresh"
+    return f"{len(read)} of {len(homes)} homes read, with {fresh} of {INTERVALS} intervals fresh"
 
 
 # In the simulator, with one home a host. The operator's own script takes the coordinator's place.

@@ -7,6 +7,7 @@ Exits 1 if a home is read while all the rules are on.
 """
 
 import argparse
+import itertools
 import logging
 import os
 import sys
@@ -96,13 +97,13 @@ class Studies:
     def benches(self) -> Iterator[list[object]]:
         """How often a bench of 10,000 homes hides nobody, if its set holds all the colluders."""
         yield ["set", "flat bids", "benches", "with 1 honest home or none, if always 20", "now"]
-        draws = round(self._scale * 1_000_000)
-        for share in (1.0, 0.75, 0.505):
-            for flat in (0.0, 0.25):
-                counts = self._pool.map(
-                    thin_benches, [share] * 2, [flat] * 2, [draws] * 2, [0.0, rules.THIN_SET_SHARE]
-                )
-                yield [f"{share:.0%}", f"{flat:.0%}", draws, *counts]
+        draws = round(self._scale * 200_000)
+        counts = {
+            case: [self._pool.submit(thin_benches, *case, draws, thin) for thin in (0.0, rules.THIN_SET_SHARE)]
+            for case in itertools.product((1.0, 0.75, 0.505), (0.0, 0.25))
+        }
+        for (share, flat), both in counts.items():
+            yield [f"{share:.0%}", f"{flat:.0%}", draws, *(count.result() for count in both)]
 
 
 def thin_benches(share: float, flat: float, draws: int, thin_set_share: float, homes: int = 10_000) -> int:
