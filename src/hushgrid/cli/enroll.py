@@ -4,7 +4,7 @@ import argparse
 import math
 import re
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -12,8 +12,10 @@ import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
 from hushgrid.cli.deployment import Deployment, opened, parse_rating
-from hushgrid.fleet.authority import CERTIFICATE_DAYS, key_pem, request_pem, requested_key
-from hushgrid.fleet.identity import CERTIFICATE_FILE, KEY_FILE, read_key
+from hushgrid.cli.etcd_options import AUDITOR_ETCD
+from hushgrid.fleet.authority import CERTIFICATE_DAYS, PublicKeys, key_pem, request_pem, requested_keys
+from hushgrid.fleet.directory import RecordKey
+from hushgrid.fleet.identity import AUDITOR_KEY_FILE, CERTIFICATE_FILE, KEY_FILE, read_key
 from hushgrid.fleet.names import Peer, parse_peer, peer_name
 from hushgrid.fleet.register import Register
 from hushgrid.market.units import Index
@@ -37,6 +39,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
     host = action("host", _add_host, "add a host with its agents")
     coordinator = action("coordinator", _add_coordinator, "add a coordinator")
+    auditor = action("auditor", _add_auditor, "add a replica of the auditor")
     agents = action("agents", _add_agents, "add homes or generators to a host")
     retire = action("retire", _retire, "take agents out of the market")
     rate = action("rate", _rate, "change the most that agents may bid, either way")
@@ -44,11 +47,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     renew = action("renew", _renew, "issue a node a new certificate")
     revoke = action("revoke", _revoke, "cut off everyone who holds a node's certificates")
     move = action("move", _move, "change a node's address")
+    action("replace-auditor-key", _replace_auditor_key, "make a new key for the auditor's replicas to share")
+    revoke_keys = action("revoke-auditor-keys", _revoke_auditor_keys, "end all of those keys but the newest")
     action("list", None, "show every node")
     action("request", None, "on a node: make a key in DIR, and a request to send to the authority")
     for command in (agents, renew, revoke, move):
         command.add_argument("node", metavar="NODE", help="such as host-3")
-    for command in (host, coordinator, move):
+    for command in (host, coordinator, auditor, move):
         command.add_argument("--address", required=True, metavar="HOST:PORT", help="where others reach it")
     for command in (host, agents):
         command.add_argument("--homes", type=int, default=0)
@@ -57,7 +62,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         command.add_argument(
             "--generator-rating-kw", type=parse_rating, default=math.inf, help="default: none"
         )
-    for command in (host, coordinator, renew):
+    for command in (host, coordinator, auditor, renew):
         command.add_argument("--days", type=float, default=CERTIFICATE_DAYS, help="default %(default)s")
         keys = command.add_mutually_exclusive_group()
         keys.add_argument("--csr", type=Path, metavar="FILE", help="the node's request; it keeps its own key")
@@ -68,12 +73,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     rate.add_argument("--rating-kw", type=parse_rating, required=True, help='or "none"')
     rules.add_argument("--min-share", type=float, required=True, help="from 0 to 1")
     revoke.add_argument("--superseded", action="store_true", help="spare the newest certificate")
-    revoke.add_argument(
-        "--compromised-since",
-        type=int,
-        metavar="INTERVAL",
-        help="the first that a coordinator's key may not sign; default: the next to close",
-    )
+    for command in (revoke, revoke_keys):
+        command.add_argument(
+            "--compromised-since",
+            type=int,
+            metavar="INTERVAL",
+            help="the first whose record the key may not sign; default: the next to close",
+        )
+    AUDITOR_ETCD.add_to(auditor)
 
 
 def main(arguments: argparse.Namespace) -> int:
@@ -86,12 +93,13 @@ def main(arguments: argparse.Namespace) -> int:
         changed = register.changed  # even by `list`, if it was in an older format
         if changed or not listing:
             deployment.save()
-    if changed:  # said first, because other nodes must know of a node or a key before they meet it
+    if changed and arguments.change is not _replace_auditor_key:  # which needs the other order
+        # Said first, because other nodes must know of a node or a key before they meet it.
         print(
             f"The directory is now at version {register.directory.fleet.version}. First copy "
             f"{arguments.folder / DIRECTORY_FILE} over the coordinators' copies, and they will pass it on."
         )
-    print(report)
+    print(report, *_left_to_upgrade(deployment), sep="\n")
     return 0
 
 
@@ -103,6 +111,12 @@ def _add_host(deployment: Deployment, arguments: argparse.Namespace) -> str:
 
 def _add_coordinator(deployment: Deployment, arguments: argparse.Namespace) -> str:
     return _certify_new(deployment, deployment.add_coordinator(arguments.address), arguments)
+
+
+def _add_auditor(deployment: Deployment, arguments: argparse.Namespace) -> str:
+    if etcd := AUDITOR_ETCD.read(arguments):
+        deployment.place_auditor_log(etcd)
+    return _certify_new(deployment, deployment.add_auditor(arguments.address), arguments)
 
 
 def _add_agents(deployment: Deployment, arguments: argparse.Namespace) -> str:
@@ -130,10 +144,11 @@ def _change_rules(deployment: Deployment, arguments: argparse.Namespace) -> str:
 
 
 def _renew(deployment: Deployment, arguments: argparse.Namespace) -> str:
-    peer, key = _peer(arguments.node), _requested_key(arguments.csr)
-    if key is None and not arguments.new_key:
-        key = Ed25519PublicKey.from_public_bytes(deployment.register.certificates(peer)[-1].key)
-    deployment.certify(peer, key, arguments.days)
+    peer, keys = _peer(arguments.node), _requested_keys(arguments.csr)
+    if keys is None and not arguments.new_key:
+        newest = deployment.register.certificates(peer)[-1]
+        keys = PublicKeys(Ed25519PublicKey.from_public_bytes(newest.key), newest.exchange_key)
+    deployment.certify(peer, keys, arguments.days)
     files = f"{KEY_FILE} and {CERTIFICATE_FILE}" if arguments.new_key else CERTIFICATE_FILE
     return (
         f"Renewed. Copy {files} from {deployment.node_folder(peer)} to the node; it needs no restart.\n"
@@ -146,20 +161,53 @@ def _revoke(deployment: Deployment, arguments: argparse.Namespace) -> str:
     peer, register = _peer(arguments.node), deployment.register
     certificates = register.certificates(peer)
     chosen = certificates[:-1] if arguments.superseded else certificates
-    last_interval = deployment.last_closed_interval()
-    if arguments.compromised_since is not None:
-        if peer.role != "coordinator" or arguments.compromised_since < 0:
-            raise BadInput("--compromised-since is for a coordinator, and takes an interval from 0 up")
-        last_interval = min(last_interval, arguments.compromised_since - 1)
-    register.revoke(chosen, last_interval)
+    if arguments.compromised_since is not None and peer.role != "coordinator":
+        raise BadInput("--compromised-since is for a coordinator, or for revoke-auditor-keys")
+    register.revoke(chosen, _last_interval(deployment, arguments.compromised_since))
     lines = [f"Revoked {len(chosen)} of the {len(certificates)} certificates of {arguments.node}."]
     if peer.role == "coordinator":
-        lines += [
-            f"Its key {number} may sign no record from interval {key.last_interval + 1} on."
-            for number, key in enumerate(register.directory.record_keys[peer.number], 1)
-            if key.last_interval is not None
-        ]
+        lines += _ended(register.directory.record_keys[peer.number])
+    if peer.role == "auditor" and not arguments.superseded:
+        lines.append(
+            f"If its {AUDITOR_KEY_FILE} may be in other hands, "
+            f"replace that too: hushgrid enroll {deployment.folder} replace-auditor-key"
+        )
     return "\n".join(lines)
+
+
+def _replace_auditor_key(deployment: Deployment, _arguments: argparse.Namespace) -> str:
+    deployment.register.replace_auditor_key()
+    for peer in deployment.nodes("auditor"):
+        deployment.touch(peer)
+    return (
+        f"1. Copy {deployment.node_folder(Peer('auditor', 0)) / AUDITOR_KEY_FILE} to every replica. "
+        "One that meets the new directory without it stops.\n"
+        f"2. Between two clearings, copy {deployment.folder / DIRECTORY_FILE} to the coordinators.\n"
+        f"3. End the old key: hushgrid enroll {deployment.folder} revoke-auditor-keys"
+    )
+
+
+def _revoke_auditor_keys(deployment: Deployment, arguments: argparse.Namespace) -> str:
+    deployment.register.revoke_auditor_keys(_last_interval(deployment, arguments.compromised_since))
+    keys = deployment.register.directory.auditor.record_keys
+    return "\n".join([f"The auditor now has only its key {len(keys)}.", *_ended(keys)])
+
+
+def _last_interval(deployment: Deployment, compromised_since: int | None) -> int:
+    """The last that a key may sign, if it is revoked now."""
+    if compromised_since is None:
+        return deployment.last_closed_interval()
+    if compromised_since < 0:
+        raise BadInput("--compromised-since takes an interval from 0 up")
+    return min(deployment.last_closed_interval(), compromised_since - 1)
+
+
+def _ended(keys: Iterable[RecordKey]) -> list[str]:
+    return [
+        f"Its key {number} may sign no record from interval {key.last_interval + 1} on."
+        for number, key in enumerate(keys, 1)
+        if key.last_interval is not None
+    ]
 
 
 def _move(deployment: Deployment, arguments: argparse.Namespace) -> str:
@@ -178,6 +226,19 @@ def _listing(register: Register) -> str:
         state = "revoked" if issued.serial in directory.revoked else state
         lines.append(f"{name:16} {directory.address(peer):28} {agents:>8}  {state}")
     return "\n".join(lines)
+
+
+def _left_to_upgrade(deployment: Deployment) -> Iterator[str]:
+    """What a deployment from before the auditor still lacks. Said after every command, until it is done."""
+    enroll = f"hushgrid enroll {deployment.folder}"
+    if not deployment.nodes("auditor"):
+        yield f"To do: with no auditor every interval is stale. Add one: {enroll} auditor --address HOST:PORT"
+    if hosts := deployment.register.hosts_without_exchange_key():
+        yield (
+            f"To do: with no exchange key, these hosts are left out: {', '.join(map(peer_name, hosts))}.\n"
+            f"  On each, in the folder of its {KEY_FILE}: hushgrid enroll . request\n"
+            f"  Then here: {enroll} renew NAME --csr {_REQUEST_FILE}"
+        )
 
 
 def _request(folder: Path) -> str:
@@ -202,14 +263,14 @@ def _enrol_agents(deployment: Deployment, peer: Peer, arguments: argparse.Namesp
 
 
 def _certify_new(deployment: Deployment, peer: Peer, arguments: argparse.Namespace) -> str:
-    deployment.certify(peer, _requested_key(arguments.csr), arguments.days)
+    deployment.certify(peer, _requested_keys(arguments.csr), arguments.days)
     folder, beside = deployment.node_folder(peer), f", beside its {KEY_FILE}" if arguments.csr else ""
     return f"Copy {folder} to the node{beside}. Start it with: hushgrid {peer.role} {folder / CONFIG_FILE}"
 
 
-def _requested_key(path: Path | None) -> Ed25519PublicKey | None:
+def _requested_keys(path: Path | None) -> PublicKeys | None:
     try:
-        return None if path is None else requested_key(path.read_bytes())
+        return None if path is None else requested_keys(path.read_bytes())
     except (OSError, ValueError) as error:
         raise BadInput(f"{path}: not a request made by `hushgrid enroll DIR request`: {error}") from error
 

@@ -9,7 +9,7 @@ A new format only ever adds fields at the end of the body, so every release can 
 
 import math
 import zlib
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Annotated, NamedTuple, Self
 
 import msgspec
@@ -58,6 +58,10 @@ class RecordKey(NamedTuple):
 
     def covers(self, interval: int) -> bool:
         return self.last_interval is None or interval <= self.last_interval
+
+    def ending_by(self, last_interval: int) -> Self:
+        """A key's range can shrink, but never grows again."""
+        return self._replace(last_interval=last_interval) if self.covers(last_interval) else self
 
 
 class AuditorListing(NamedTuple):
@@ -108,6 +112,17 @@ class Directory:
 
     def addresses(self, role: Role) -> tuple[str, ...]:
         return {"host": self.hosts, "coordinator": self.coordinators, "auditor": self.auditor.replicas}[role]
+
+    def with_addresses(self, role: Role, addresses: tuple[str, ...]) -> Self:
+        """There may be more than before. New nodes have no keys yet."""
+        match role:
+            case "host":
+                return replace(self, hosts=addresses, fleet=replace(self.fleet, hosts=len(addresses)))
+            case "coordinator":
+                no_keys = ((),) * (len(addresses) - len(self.coordinators))
+                return replace(self, coordinators=addresses, record_keys=self.record_keys + no_keys)
+            case "auditor":
+                return replace(self, auditor=self.auditor._replace(replicas=addresses))
 
     def address(self, peer: Peer) -> str | None:
         """None for a node that is not enrolled."""
