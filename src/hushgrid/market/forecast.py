@@ -22,7 +22,7 @@ _GENERATOR_SHARES = 2.0
 """A generator may be as large as so many average ones."""
 _LEARN = 1
 _MISS = 4
-_OWN=1
+_OWN = 1
 
 
 class Turnout(NamedTuple):

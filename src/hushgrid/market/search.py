@@ -36,9 +36,9 @@ _LOSS_GROWTH = 1.5
 _KW_A_HOME_A_CELL = 0.007
 """How steep a fleet's curve is taken to be until it has been seen."""
 _DROP = 1
-_CAP=1
-_LASTO=0
-_WINGS=2
+_CAP = 1
+_LASTO = 0
+_WINGS = 2
 _ANCHOR = 6
 _COVER = 0.75
 
@@ -63,8 +63,11 @@ class Search:
     def ladder(self, expected: Turnout, sets_left: int, *, openings_left: int = 24) -> Floats:
         """`sets_left` counts this pass's own."""
         self._sets_left = sets_left
-        self._longest = min(max(_HOME_PROBES_A_PASS // self._homes, _SHORTEST_LONGEST), 2**openings_left-1 if _CAP else 9999)
-        if openings_left<=_LASTO: self._sets_left=1
+        self._longest = min(
+            max(_HOME_PROBES_A_PASS // self._homes, _SHORTEST_LONGEST), 2**openings_left - 1 if _CAP else 9999
+        )
+        if openings_left <= _LASTO:
+            self._sets_left = 1
         forecast = self._forecast()
         if forecast:
             self._expected = expected
@@ -120,7 +123,9 @@ class Search:
         wings = np.empty(0, int)
         room = self._longest
         if self._sets_left == 2 and self._longest <= self._end:
-            wings = _across(Span(0, self._end), min(max(_WINGS,2 * self._end // self._longest), self._longest // 4))
+            wings = _across(
+                Span(0, self._end), min(max(_WINGS, 2 * self._end // self._longest), self._longest // 4)
+            )
             room -= len(wings)
         if self._sets_left > 2 and now.width > _WORTH_EVERY_CELL:
             core = _across(span, _STEPS)
