@@ -4,7 +4,6 @@ Whenever the coordinator asks for an opening, the relay then asks for the same o
 """
 
 import sys
-from collections import deque
 from collections.abc import Callable, Iterable
 from unittest.mock import patch
 
@@ -22,7 +21,6 @@ from hushgrid_testbed.faults.injection import Relay
 HOMES, GENERATORS, HOSTS = 240, 2, 8
 VICTIM, NEIGHBOUR = Peer("host", 7), Peer("host", 6)
 """Neither has a generator."""
-HELD_S = 6.0
 
 
 class Meddler(Relay):
@@ -62,22 +60,24 @@ class LateAnswer(Meddler):
 
 
 class LateRollCall(Meddler):
-    """The victim gets its roll call once it has been evicted, and all that follows it as much later."""
+    """The victim gets its roll call once the price is found without it, and nothing else until it reports."""
 
-    def __init__(self, *arguments) -> None:
-        self._held: deque[tuple[float, m.Message]] = deque()
-        super().__init__(*arguments)
+    _held: m.RollCall | None = None
 
     def forward(self, peer: Peer, message: m.Message) -> None:
-        if peer == VICTIM and (self._held or isinstance(message, m.RollCall)):
-            self._held.append((self.now() + HELD_S, message))
-        else:
+        if peer == VICTIM and isinstance(message, m.RollCall):
+            self._held = message
+        if self._held and isinstance(message, m.AskCountersignature):
+            super().forward(VICTIM, self._held)
+        if not (self._held and peer == VICTIM):
             super().forward(peer, message)
 
-    def poll(self) -> float:
-        while self._held and self._held[0][0] <= self.now():
-            super().forward(VICTIM, self._held.popleft()[1])
-        return min(0.05, super().poll())
+    def receive(self, peer: Peer, message: m.Message) -> None:
+        if peer == VICTIM and isinstance(message, m.Recheck):
+            super().forward(peer, message)
+        if peer == VICTIM and isinstance(message, m.Report):
+            self._held = None
+        super().receive(peer, message)
 
 
 class FleetOfOne(Meddler):

@@ -11,6 +11,6 @@ NEVER_A_READING = {"draft 4"}
 
 @pytest.mark.parametrize("name", NAMED)
 def test_it_reads_no_home_and_hides_no_absence(name: str) -> None:
-    score = Match(NAMED[name], colluding=0.3).play(seed=1)
+    score = Match(NAMED[name], colluding=0.3, homes=64).play(seed=1)
     assert (score.read, score.unrecorded) == (0, 0)
     assert bool(score.read_with_keys) == (name not in STOPPED_BY_THE_DEVICE | NEVER_A_READING)
