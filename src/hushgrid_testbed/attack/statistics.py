@@ -40,7 +40,7 @@ class Reading:
         )
 
 
-def hits(guess_kw: Floats, truth_kw: Floats) -> Flags:
+def hits(guess_kw: Floats | float, truth_kw: Floats) -> Flags:
     return np.abs(guess_kw - truth_kw) <= 0.5 * np.abs(truth_kw)
 
 
@@ -55,19 +55,35 @@ class Prior:
         self._guesses = 1.49 * self._particles  # the best window has a particle at its inner edge
         self._hits = hits(self._guesses, self._particles[:, None]).astype(np.float64)
         self._constant = self._hits.sum(axis=0).argmax()
+        self.constant_kw = float(self._guesses[self._constant])
+        self.scale_kw = float(np.median(np.abs(self._particles)))
+
+    def rank(self, value_kw: Floats) -> Floats:
+        """The share of homes below each."""
+        return np.searchsorted(self._particles, value_kw) / len(self._particles)
+
+    def guess_from_ranks(self, likelihood: Floats) -> Floats:
+        """One for each row, which says how likely the evidence is in each of some equal bands of rank."""
+        bands = np.arange(len(self._particles)) * likelihood.shape[1] // len(self._particles)
+        return self._best(likelihood[:, bands])
 
     def guess(self, value_kw: Floats, error_kw: Floats) -> Floats:
-        guess_kw = np.full(len(value_kw), self._guesses[self._constant])
+        guess_kw = np.full(len(value_kw), self.constant_kw)
         sharp = error_kw <= _SHARP * np.abs(value_kw)
         sharp &= error_kw < self._particles[-1] - self._particles[0] + 1
         vague = ~sharp & (error_kw < _USELESS * np.abs(self._particles).max())
         distinct, which = np.unique(value_kw[vague] + 1j * error_kw[vague], return_inverse=True)
         misfit = ((distinct.real[:, None] - self._particles) / np.maximum(distinct.imag[:, None], 0.02)) ** 2
         likelihood = np.exp(-0.5 * (misfit - misfit.min(axis=1, keepdims=True)))
+        guess_kw[vague] = self._best(likelihood)[which]
+        guess_kw[sharp] = value_kw[sharp]
+        return guess_kw
+
+    def _best(self, likelihood: Floats) -> Floats:
+        """From a row of likelihoods by particle."""
         chances = likelihood @ self._hits / likelihood.sum(axis=1, keepdims=True)
         chances[:, self._constant] += _TIE
-        guess_kw[vague] = self._guesses[chances.argmax(axis=1)][which]
-        guess_kw[sharp] = value_kw[sharp]
+        guess_kw: Floats = self._guesses[chances.argmax(axis=1)]
         return guess_kw
 
 

@@ -1,0 +1,160 @@
+"""The slow attacks on a day and a week of openings, under the standard faults.
+
+    .venv/bin/python -m benchmarks.privacy.week
+    .venv/bin/python -m benchmarks.privacy.week --homes 3000 --towns sample --operators "whole ladders"
+
+Totals are plain sums of bids, opened by the real search under the auditor's real rules.
+"""
+
+import argparse
+import itertools
+import math
+import os
+import sys
+from collections.abc import Callable, Iterator
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass, replace
+
+os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+
+import numpy as np
+
+from benchmarks.privacy.towns import GENERATORS, TOWNS
+from hushgrid.fleet.fleet import Fleet
+from hushgrid.market.bids import Bids
+from hushgrid.market.bracket import Bracket
+from hushgrid.market.price_grid import price_grid
+from hushgrid.market.units import Floats, Ints
+from hushgrid.protocol.auditor.rules import MAX_OPENINGS
+from hushgrid_testbed.attack import report
+from hushgrid_testbed.attack.slow import judge
+from hushgrid_testbed.attack.slow.regression import INTERVALS_A_DAY
+from hushgrid_testbed.attack.slow.watch import SAMPLE, Committed, Watch
+from hushgrid_testbed.scenario.generate import STANDARD_FAULTS
+from hushgrid_testbed.scenario.plain_sums import Cleared, Outage, PlainMarket, plain_fleet
+
+SPANS = {"day": INTERVALS_A_DAY, "week": 7 * INTERVALS_A_DAY}
+HOSTS = 12
+_FEWEST_VICTIMS = 3000
+_LOOKALIKES_A_HOME = 3
+_QUESTIONS = 48  # in each span
+_LADDER = 128  # cells: about what an exact pass of fec1eb0 showed, at 3,000 homes
+_LIKED_PRICES = np.geomspace(20, 300, MAX_OPENINGS)
+
+Operator = Callable[[Floats, Cleared], Ints]
+"""From the grid and what the search opened, to more cells to open for its last set."""
+
+
+def honest(grid: Floats, cleared: Cleared) -> Ints:
+    return np.empty(0, np.int64)
+
+
+def greedy(grid: Floats, cleared: Cleared) -> Ints:
+    """It spends the openings that the search leaves on the same prices each time, across the usual range."""
+    spare = MAX_OPENINGS - sum(len(opened.totals_kw) for opened in cleared.sets)
+    return np.searchsorted(grid, _LIKED_PRICES[np.linspace(0, MAX_OPENINGS - 1, spare).astype(int)])
+
+
+def whole_ladders(grid: Floats, cleared: Cleared) -> Ints:
+    """The control: no seals."""
+    cells = np.searchsorted(grid, cleared.price or 0.0) + np.arange(_LADDER) - _LADDER // 2
+    return cells.clip(0, len(grid) - 1)
+
+
+OPERATORS: dict[str, Operator] = {"honest": honest, "24 columns": greedy, "whole ladders": whole_ladders}
+
+
+@dataclass(frozen=True)
+class Study:
+    operator: str
+    town: str
+    homes: int
+
+    def attack(self, seed: int, spans: dict[str, int] = SPANS) -> dict[str, dict[str, list[judge.Cases]]]:
+        """One fleet's cases, by span and target."""
+        town_homes = self.homes + max(SAMPLE, _LOOKALIKES_A_HOME * self.homes)
+        fleet = plain_fleet(town_homes, GENERATORS, HOSTS)
+        fleet = replace(fleet, active=fleet.generator | (np.arange(fleet.agents) < self.homes))
+        watch = Watch(fleet.homes, ~fleet.active, fleet.limits)
+        found = {}
+        for interval, bids, cleared in self._play(fleet, town_homes, max(spans.values()), seed):
+            span, intervals = next((span, length) for span, length in spans.items() if interval < length)
+            watch.add(interval, cleared.sets, _committed(cleared), bids, _judged(interval, spans))
+            if interval + 1 == intervals:
+                found[span] = judge.cases_of(watch, seed)
+                watch.questions.clear()
+        return found
+
+    def _play(
+        self, fleet: Fleet, town_homes: int, intervals: int, seed: int
+    ) -> Iterator[tuple[int, Bids, Cleared]]:
+        town, draw = TOWNS[self.town](town_homes, intervals, seed), np.random.default_rng([seed, 11])
+        stalled = Outage(np.isin(fleet.host, STANDARD_FAULTS.slow(fleet)))
+        scale = np.where(fleet.generator, self.homes / town_homes, 1.0)
+        cleared = None
+        for interval in range(intervals):
+            bids = town.bids(interval)
+            market = PlainMarket(fleet, _scaled(bids.select(fleet.active[bids.agent]), scale))
+            cleared = market.clear(cleared, draw, STANDARD_FAULTS.agent_churn, stalled)
+            grid, last = price_grid(fleet.limits), cleared.sets[-1]
+            cells = OPERATORS[self.operator](grid, cleared)
+            last.totals_kw.update(zip(grid[cells], market.totals_kw(last.participants)[cells], strict=True))
+            if committed := _committed(cleared):
+                town.act(interval, bids, committed)
+            yield interval, _scaled(bids, scale), cleared
+
+
+def _judged(interval: int, spans: dict[str, int]) -> bool:
+    """About `_QUESTIONS` in the span that ends next, at all times of day."""
+    length = min(length for length in spans.values() if interval < length)
+    return interval % max(1, length // _QUESTIONS - 1) == 0
+
+
+def _scaled(bids: Bids, by_agent: Floats) -> Bids:
+    share = by_agent[bids.agent]
+    return replace(bids, p_max_kw=bids.p_max_kw * share, p_min_kw=bids.p_min_kw * share)
+
+
+def _committed(cleared: Cleared) -> Committed | None:
+    found = cleared.finding
+    return Committed(found.price_lo, found.price_hi, found.fill) if isinstance(found, Bracket) else None
+
+
+def rows(study: Study, fleets: list[dict[str, dict[str, list[judge.Cases]]]]) -> Iterator[list[str]]:
+    for span, target in itertools.product(fleets[0], judge.TARGETS):
+        tallies = judge.tally([cases for fleet in fleets for cases in fleet[span][target]])
+        ledger = tallies.pop(judge.LEDGER)
+        yield [
+            *(study.operator, study.town, f"{study.homes:,}", span, target),
+            f"{ledger.homes:,}",
+            f"{ledger.baseline_hits / ledger.victims:.1%}",
+            f"{100 * ledger.gain:+.1f}",
+            *(f"{100 * tally.gain:+.2f}" for tally in tallies.values()),
+            f"{100 * max(tally.upper_bound for tally in tallies.values()):.2f}",
+        ]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--homes", type=int, nargs="+", default=[200, 3000, 10_000, 20_000, 50_000])
+    parser.add_argument("--towns", nargs="+", choices=TOWNS, default=list(TOWNS))
+    parser.add_argument("--operators", nargs="+", choices=OPERATORS, default=["honest"])
+    parser.add_argument("--jobs", type=int, default=4, help="each takes up to 4 GB")
+    arguments = parser.parse_args()
+    studies = itertools.starmap(
+        Study, itertools.product(arguments.operators, arguments.towns, arguments.homes)
+    )
+    table = [["operator", "town", "homes", "span", "target", "victims", "constant", "ledger alone"]]
+    table[0] += [judge.REGRESSION, judge.KINKS, "both", "bound"]
+    with ProcessPoolExecutor(arguments.jobs) as pool:
+        started = {
+            each: pool.map(each.attack, range(math.ceil(_FEWEST_VICTIMS / each.homes))) for each in studies
+        }
+        for study, fleets in started.items():
+            table += rows(study, list(fleets))
+            print(*table[-len(SPANS) * len(judge.TARGETS) :], sep="\n", file=sys.stderr)  # as progress
+    print(*report.table(table), sep="\n")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,128 @@
+"""From the slow attacks' estimates to guesses, and from those to gains.
+
+How far to trust an estimate is learnt on four fifths of the victims, whose truth the attacker is shown, and
+applied to the other fifth, each in turn. The baseline learns likewise, from the ledger's estimate alone.
+"""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+from scipy.ndimage import gaussian_filter
+from scipy.special import ndtr
+
+from hushgrid.market.units import Flags, Floats, Ints
+from hushgrid_testbed.attack.gain import Tally
+from hushgrid_testbed.attack.slow import kinks
+from hushgrid_testbed.attack.slow.regression import regress
+from hushgrid_testbed.attack.slow.watch import Question, Watch
+from hushgrid_testbed.attack.statistics import SMALLEST_TARGET_KW, Prior, hits
+
+TARGETS = ("consumption", "sensitivity", "sensitivity, whole run")
+"""Net power at the price; its drop over the interval's opened prices, and over the run's committed ones."""
+LEDGER, REGRESSION, KINKS, BOTH = "ledger alone", "regression", "kinks", "regression and kinks"
+
+_USES = {LEDGER: [0, 1], REGRESSION: [0, 1, 2, 3], KINKS: [0, 1, 4], BOTH: [0, 1, 2, 3, 4]}
+"""Columns of `Cases.estimates`."""
+_SCORE_QUANTILES = ndtr(np.linspace(-2.4, 2.4, 13))
+_BANDS = 25
+_SMOOTHING = 0.5, 1.0  # scores, bands
+_IMAGINED_CASES = 10  # in each band of each score, so that a few real ones teach nothing
+_FOLDS = 5
+
+
+@dataclass(frozen=True, eq=False)
+class Cases:
+    """One target in one interval, for each victim whose target is large enough to count."""
+
+    homes: Ints
+    truth_kw: Floats
+    estimates: Floats
+    """By case: two from the ledger, two from the openings and one from kinks. All intervals share a scale."""
+    prior: Prior
+
+
+def cases_of(watch: Watch, fleet_number: int = 0) -> dict[str, list[Cases]]:
+    """By target. Victims that were never in a total have nothing to lose, and are passed over."""
+    found: dict[str, list[Cases]] = {target: [] for target in TARGETS}
+    if not watch.questions:
+        return found
+    run = min(watch.prices.values()), max(watch.prices.values())
+    questions = watch.questions.values()
+    sample_kw = np.concatenate([_targets_kw(watch, each, run, watch.sample) for each in questions])
+    truth_kw = np.concatenate([_targets_kw(watch, each, run, watch.victims) for each in questions])
+    estimates_kw = (
+        *regress(watch.ledger, int(watch.lookalikes.sum()), sample_kw),
+        *regress(watch.openings, int(watch.lookalikes.sum()), sample_kw),
+        np.array(list(_from_kinks(watch, run))),
+    )
+    ever_present = np.any([curve.present for curve in watch.curves], axis=0)
+    for row, (truth, sample) in enumerate(zip(truth_kw, sample_kw, strict=True)):
+        homes = np.flatnonzero(ever_present & (np.abs(truth) > SMALLEST_TARGET_KW))
+        prior = Prior(sample)
+        estimates = np.arcsinh(np.column_stack([each[row, homes] for each in estimates_kw]) / prior.scale_kw)
+        cases = Cases(homes + fleet_number * len(truth), truth[homes], estimates, prior)
+        found[TARGETS[row % len(TARGETS)]] += [cases] if len(homes) else []
+    return found
+
+
+def tally(cases: Sequence[Cases]) -> dict[str, Tally]:
+    """By attack, against the ledger alone; and that against the best constant guess."""
+    homes = np.concatenate([each.homes for each in cases])
+    constant = np.concatenate([hits(each.prior.constant_kw, each.truth_kw) for each in cases])
+    found = {name: _hits(cases, homes, columns) for name, columns in _USES.items()}
+    return {
+        name: Tally.of(homes, hit, constant if name == LEDGER else found[LEDGER])
+        for name, hit in found.items()
+    }
+
+
+def _targets_kw(watch: Watch, question: Question, run: tuple[float, float], homes: Flags) -> Floats:
+    """By target and home."""
+    prices = np.array([*question.committed[:2], question.lowest_opened, question.highest_opened, *run])
+    low, high, *ends = watch.power_kw(question.bids, homes, prices)
+    return np.array([question.committed.between(low, high), ends[0] - ends[1], ends[2] - ends[3]])
+
+
+def _from_kinks(watch: Watch, run: tuple[float, float]) -> Iterator[Floats]:
+    """Kinks don't show consumption, but a home that has more to give up draws more."""
+    prices, falls = kinks.slopes(watch.curves, watch.grid)
+    for question in watch.questions.values():
+        yield kinks.drops_kw(prices, falls, question.committed.price_hi, np.inf)
+        yield kinks.drops_kw(prices, falls, question.lowest_opened, question.highest_opened)
+        yield kinks.drops_kw(prices, falls, *run)
+
+
+def _hits(cases: Sequence[Cases], homes: Ints, columns: list[int]) -> Flags:
+    terms = np.concatenate([each.estimates[:, columns] for each in cases])
+    terms = np.column_stack([terms, np.ones(len(terms))])
+    ranks = np.concatenate([each.prior.rank(each.truth_kw) for each in cases])
+    question = np.repeat(np.arange(len(cases)), [len(each.homes) for each in cases])
+    guess_kw = np.zeros(len(homes))
+    for fold in range(_FOLDS):
+        shown = homes % _FOLDS != fold
+        predicted = terms @ np.linalg.lstsq(terms[shown], ranks[shown])[0]
+        score = np.searchsorted(np.quantile(predicted, _SCORE_QUANTILES), predicted)
+        likelihood = _likelihood(score[shown], ranks[shown], homes[shown] // _FOLDS % 2 == 0)
+        guesses_kw = np.array([each.prior.guess_from_ranks(likelihood) for each in cases])
+        guess_kw[~shown] = guesses_kw[question, score][~shown]
+    return hits(guess_kw, np.concatenate([each.truth_kw for each in cases]))
+
+
+def _likelihood(score: Ints, ranks: Floats, in_one_half: Flags) -> Floats:
+    """Of each score, at each band of rank. It is believed as far as two halves of the homes agree on it."""
+    one, other = (_excess(score[half], ranks[half]) for half in (in_one_half, ~in_one_half))
+    mean = (one + other) / 2
+    agreement = max(0.0, np.sum(one * other)) / (np.sum(mean**2) + 1e-12)
+    likelihood: Floats = 1 + agreement * mean
+    return likelihood
+
+
+def _excess(score: Ints, ranks: Floats) -> Floats:
+    """How much more often each score and band go together than by chance, as a share."""
+    counts = np.zeros((len(_SCORE_QUANTILES) + 1, _BANDS))
+    np.add.at(counts, (score, np.minimum(ranks * _BANDS, _BANDS - 1).astype(int)), 1)
+    counts = gaussian_filter(counts, _SMOOTHING)
+    by_chance = np.outer(counts.sum(axis=1), counts.sum(axis=0)) / max(1, len(score))
+    excess: Floats = (counts - by_chance) / (by_chance + _IMAGINED_CASES)
+    return excess
