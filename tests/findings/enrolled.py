@@ -11,13 +11,16 @@ from pathlib import Path
 from unittest import mock
 
 from hushgrid.cli.main import main
+from hushgrid.services.auditor.config import AuditorConfig
 from hushgrid.services.coordinator.config import CoordinatorConfig
 from hushgrid.services.host.config import HostConfig
 from hushgrid.transport.config import load_config
 from hushgrid.transport.membership import FileMembership
 from tests.support import eventually, free_port
 
+AUDITOR = "auditor-0"
 COORDINATOR = "coordinator-0"
+CONFIGS = {"host": HostConfig, "coordinator": CoordinatorConfig, "auditor": AuditorConfig}
 BID_HEADER = "agent,device,p_max_kw,p_min_kw,price_lo,price_hi"
 
 _BIDS = {"home": "base,2,2,0,0", "generator": "unit,0,-100,0,100"}
@@ -45,11 +48,13 @@ class Enrolled(contextlib.AbstractContextManager):
         self.grid = folder / "grid"
         self._machines = folder / "machines"
         self._running: dict[str, subprocess.Popen] = {}
-        hushgrid("init", self.grid, "--coordinator", f"127.0.0.1:{free_port()}", "--min-homes", 5, *options)
+        servers = "--coordinator", f"127.0.0.1:{free_port()}", "--auditor", f"127.0.0.1:{free_port()}"
+        hushgrid("init", self.grid, *servers, "--min-homes", 5, *options)
         for number in range(hosts):
             self.enroll(f"host --address 127.0.0.1:{free_port()} --homes 5 --generators {int(number == 0)}")
         shutil.copytree(self.grid / "nodes", self._machines)
-        (self.machine(COORDINATOR) / "data").mkdir()
+        for machine in self._machines.iterdir():
+            (machine / "data").mkdir()
         for host in self._machines.glob("host-*"):
             bids = [f"{agent['agent']},{_BIDS[agent['role']]}" for agent in _rows(host / "agents.csv")]
             (host / "bids").mkdir()
@@ -67,13 +72,13 @@ class Enrolled(contextlib.AbstractContextManager):
     def machine(self, name: str) -> Path:
         return self._machines / name
 
-    def copy(self, file: str) -> None:
-        """From the authority to the coordinator's machine."""
-        shutil.copy(self.grid / "nodes" / COORDINATOR / file, self.machine(COORDINATOR))
+    def copy(self, file: str, name: str = COORDINATOR) -> None:
+        """From the authority to that node's machine."""
+        folder = self.grid if file == "directory.signed" else self.grid / "nodes" / name
+        shutil.copy(folder / file, self.machine(name))
 
     def config(self, name: str):
-        kind = CoordinatorConfig if name == COORDINATOR else HostConfig
-        return load_config(self.machine(name) / "node.toml", kind)
+        return load_config(self.machine(name) / "node.toml", CONFIGS[name.split("-")[0]])
 
     def membership(self, name: str) -> FileMembership:
         return FileMembership(self.config(name))

@@ -29,7 +29,7 @@ _LONGEST_CHURN = 4.0  # passes
 
 
 class Outage(NamedTuple):
-    """These agents are away in these passes, which count from 1. Nobody knows beforehand that they will go."""
+    """These agents are away in these passes, which count from 1. They go without warning."""
 
     agents: Flags
     passes: range = range(1, _MOST_PASSES + 1)
@@ -145,9 +145,7 @@ class PlainMarket:
             crossing = search.crossing(probes, turnout, 0.0)
             totals_kw = self.totals_kw(present)[np.searchsorted(self._grid, probes)]
             cleared.sets.append(OpenedSet(present, {}))
-            announce = Announce(
-                0, number, number, fleet.version, 0.0, [], False, probes.tolist(), True, 0, 1.0
-            )
+            announce = _announce(fleet, number, probes)
             while (rung := crossing.next_rung(audit.openings_left())) is not None:
                 audit.open(announce, present, rung)
                 crossing.opened(rung, float(totals_kw[rung]))
@@ -162,7 +160,7 @@ class PlainMarket:
 
     def _turnout(self, present: Flags) -> Turnout:
         generators = np.flatnonzero(present & self._fleet.generator)
-        return Turnout(np.count_nonzero(present) - len(generators), frozenset(generators.tolist()))
+        return Turnout(int(np.count_nonzero(present)) - len(generators), frozenset(generators.tolist()))
 
     def _kw_a_home(self, bracket: Bracket, present: Flags) -> float:
         """Homes take what the generators give."""
@@ -170,6 +168,21 @@ class PlainMarket:
         ends = bracket.price_lo, bracket.price_hi
         low_kw, high_kw = (generators.power_kw(price, self._fleet.limits).sum() for price in ends)
         return float(-(low_kw + bracket.fill * (high_kw - low_kw)) / self._turnout(present).homes)
+
+
+def _announce(fleet: Fleet, number: int, probes: Floats) -> Announce:
+    return Announce(
+        interval=0,
+        number=number,
+        pass_id=number,
+        version=fleet.version,
+        gate_closed_at=0.0,
+        off_roster=[],
+        backups=False,
+        probes=probes.tolist(),
+        fanout=0,
+        timeout_s=1.0,
+    )
 
 
 class _Audit:
