@@ -11,9 +11,11 @@ import itertools
 import math
 import os
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, replace
+from functools import cached_property
+from typing import NamedTuple
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
@@ -31,10 +33,12 @@ from hushgrid_testbed.attack.slow import judge
 from hushgrid_testbed.attack.slow.regression import INTERVALS_A_DAY
 from hushgrid_testbed.attack.slow.watch import SAMPLE, Committed, Watch
 from hushgrid_testbed.scenario.generate import STANDARD_FAULTS
-from hushgrid_testbed.scenario.plain_sums import Cleared, Outage, PlainMarket, plain_fleet
+from hushgrid_testbed.scenario.plain_sums import Cleared, OpenedSet, Outage, PlainMarket, plain_fleet
 
 SPANS = {"day": INTERVALS_A_DAY, "week": 7 * INTERVALS_A_DAY}
 HOSTS = 12
+HEADING = ["operator", "town", "homes", "span", "target", "victims", "constant", "ledger alone"]
+HEADING += [judge.REGRESSION, judge.KINKS, "both", "bound"]
 _FEWEST_VICTIMS = 3000
 _LOOKALIKES_A_HOME = 3
 _QUESTIONS = 48  # in each span
@@ -64,44 +68,65 @@ def whole_ladders(grid: Floats, cleared: Cleared) -> Ints:
 OPERATORS: dict[str, Operator] = {"honest": honest, "24 columns": greedy, "whole ladders": whole_ladders}
 
 
+Found = dict[str, dict[str, list[judge.Cases]]]
+"""One fleet's cases, by span and target."""
+
+
+class Shown(NamedTuple):
+    """One interval."""
+
+    sets: list[OpenedSet]
+    committed: Committed | None
+    bids: Bids
+
+
 @dataclass(frozen=True)
 class Study:
     operator: str
     town: str
     homes: int
 
-    def attack(self, seed: int, spans: dict[str, int] = SPANS) -> dict[str, dict[str, list[judge.Cases]]]:
-        """One fleet's cases, by span and target."""
-        town_homes = self.homes + max(SAMPLE, _LOOKALIKES_A_HOME * self.homes)
-        fleet = plain_fleet(town_homes, GENERATORS, HOSTS)
-        fleet = replace(fleet, active=fleet.generator | (np.arange(fleet.agents) < self.homes))
-        watch = Watch(fleet.homes, ~fleet.active, fleet.limits)
+    @cached_property
+    def fleet(self) -> Fleet:
+        """The look-alikes are the agents that are not enrolled."""
+        fleet = plain_fleet(self._town_homes, GENERATORS, HOSTS)
+        return replace(fleet, active=fleet.generator | (np.arange(fleet.agents) < self.homes))
+
+    def attack(self, seed: int, spans: dict[str, int] = SPANS) -> Found:
+        return self.watch(self.play(seed, max(spans.values())), seed, spans)
+
+    def watch(self, run: Iterable[Shown], seed: int, spans: dict[str, int]) -> Found:
+        watch = Watch(self.fleet.homes, ~self.fleet.active, self.fleet.limits)
+        ends = {intervals - 1: span for span, intervals in spans.items()}
         found = {}
-        for interval, bids, cleared in self._play(fleet, town_homes, max(spans.values()), seed):
-            span, intervals = next((span, length) for span, length in spans.items() if interval < length)
-            watch.add(interval, cleared.sets, _committed(cleared), bids, _judged(interval, spans))
-            if interval + 1 == intervals:
-                found[span] = judge.cases_of(watch, seed)
+        for interval, shown in enumerate(run):
+            watch.add(interval, *shown, judged=_judged(interval, spans))
+            if interval in ends:
+                found[ends[interval]] = judge.cases_of(watch, seed)
                 watch.questions.clear()
         return found
 
-    def _play(
-        self, fleet: Fleet, town_homes: int, intervals: int, seed: int
-    ) -> Iterator[tuple[int, Bids, Cleared]]:
-        town, draw = TOWNS[self.town](town_homes, intervals, seed), np.random.default_rng([seed, 11])
+    def play(self, seed: int, intervals: int) -> Iterator[Shown]:
+        fleet, grid = self.fleet, price_grid(self.fleet.limits)
+        town = TOWNS[self.town](self._town_homes, intervals, seed)
+        draw = np.random.default_rng([seed, 11])
         stalled = Outage(np.isin(fleet.host, STANDARD_FAULTS.slow(fleet)))
-        scale = np.where(fleet.generator, self.homes / town_homes, 1.0)
+        scale = np.where(fleet.generator, self.homes / self._town_homes, 1.0)
         cleared = None
         for interval in range(intervals):
-            bids = town.bids(interval)
-            market = PlainMarket(fleet, _scaled(bids.select(fleet.active[bids.agent]), scale))
+            towns_bids = town.bids(interval)
+            bids = _scaled(towns_bids, scale)
+            market = PlainMarket(fleet, bids.select(fleet.active[bids.agent]))
             cleared = market.clear(cleared, draw, STANDARD_FAULTS.agent_churn, stalled)
-            grid, last = price_grid(fleet.limits), cleared.sets[-1]
-            cells = OPERATORS[self.operator](grid, cleared)
+            last, cells = cleared.sets[-1], OPERATORS[self.operator](grid, cleared)
             last.totals_kw.update(zip(grid[cells], market.totals_kw(last.participants)[cells], strict=True))
             if committed := _committed(cleared):
-                town.act(interval, bids, committed)
-            yield interval, _scaled(bids, scale), cleared
+                town.act(interval, towns_bids, committed)
+            yield Shown(cleared.sets, committed, bids)
+
+    @property
+    def _town_homes(self) -> int:
+        return self.homes + max(SAMPLE, _LOOKALIKES_A_HOME * self.homes)
 
 
 def _judged(interval: int, spans: dict[str, int]) -> bool:
@@ -120,7 +145,7 @@ def _committed(cleared: Cleared) -> Committed | None:
     return Committed(found.price_lo, found.price_hi, found.fill) if isinstance(found, Bracket) else None
 
 
-def rows(study: Study, fleets: list[dict[str, dict[str, list[judge.Cases]]]]) -> Iterator[list[str]]:
+def rows(study: Study, fleets: list[Found]) -> Iterator[list[str]]:
     for span, target in itertools.product(fleets[0], judge.TARGETS):
         tallies = judge.tally([cases for fleet in fleets for cases in fleet[span][target]])
         ledger = tallies.pop(judge.LEDGER)
@@ -144,8 +169,7 @@ def main() -> None:
     studies = itertools.starmap(
         Study, itertools.product(arguments.operators, arguments.towns, arguments.homes)
     )
-    table = [["operator", "town", "homes", "span", "target", "victims", "constant", "ledger alone"]]
-    table[0] += [judge.REGRESSION, judge.KINKS, "both", "bound"]
+    table = [HEADING]
     with ProcessPoolExecutor(arguments.jobs) as pool:
         started = {
             each: pool.map(each.attack, range(math.ceil(_FEWEST_VICTIMS / each.homes))) for each in studies
