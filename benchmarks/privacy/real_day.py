@@ -19,7 +19,7 @@ import numpy as np
 from benchmarks.privacy.week import HEADING, Shown, Study, rows
 from hushgrid.market.bids import Bids
 from hushgrid.market.price_grid import price_grid
-from hushgrid_testbed.attack.report import table
+from hushgrid_testbed.attack.markdown import table
 from hushgrid_testbed.attack.slow.regression import INTERVALS_A_DAY
 from hushgrid_testbed.attack.slow.watch import Committed
 from hushgrid_testbed.cluster.stage import read_lines

@@ -28,7 +28,7 @@ from hushgrid.market.bracket import Bracket
 from hushgrid.market.price_grid import price_grid
 from hushgrid.market.units import Floats, Ints
 from hushgrid.protocol.auditor.rules import MAX_OPENINGS
-from hushgrid_testbed.attack import report
+from hushgrid_testbed.attack import markdown
 from hushgrid_testbed.attack.slow import judge
 from hushgrid_testbed.attack.slow.regression import INTERVALS_A_DAY
 from hushgrid_testbed.attack.slow.watch import SAMPLE, Committed, Watch
@@ -177,7 +177,7 @@ def main() -> None:
         for study, fleets in started.items():
             table += rows(study, list(fleets))
             print(*table[-len(SPANS) * len(judge.TARGETS) :], sep="\n", file=sys.stderr)  # as progress
-    print(*report.table(table), sep="\n")
+    print(*markdown.table(table), sep="\n")
 
 
 if __name__ == "__main__":

@@ -8,6 +8,7 @@ import msgspec
 from hushgrid_testbed.attack.controls import CONTROL_HIT_RATE
 from hushgrid_testbed.attack.exposures import Exposure
 from hushgrid_testbed.attack.gain import Tally
+from hushgrid_testbed.attack.markdown import table
 from hushgrid_testbed.attack.trial import Row, Scores
 
 _EXPOSURES = {
@@ -93,12 +94,6 @@ def exposure_table(scores: Scores) -> Iterator[str]:
             cells = (f"{shares[name]:.3%}" if name in shares else "0" for name in _EXPOSURES.values())
             rows.append([victims, attacker, f"{cases:,}", *cells])
     return table(rows)
-
-
-def table(rows: list[list[str]]) -> Iterator[str]:
-    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
-    for row in (rows[0], ["-" * width for width in widths], *rows[1:]):
-        yield "| " + " | ".join(cell.ljust(width) for cell, width in zip(row, widths, strict=True)) + " |"
 
 
 def _outcome(
