@@ -34,7 +34,6 @@ import msgspec
 import numpy as np
 import psutil
 import uvloop
-from hushgrid.services.auditor.service import serve as serve_auditor
 
 import hushgrid.services.host.host
 from hushgrid.fleet.identity import Identity
@@ -45,6 +44,7 @@ from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid.services.auditor.config import AuditorConfig
+from hushgrid.services.auditor.service import serve as serve_auditor
 from hushgrid.services.coordinator.config import CoordinatorConfig
 from hushgrid.services.coordinator.service import serve
 from hushgrid.services.host.config import HostConfig

@@ -28,7 +28,7 @@ from hushgrid_testbed.attack.active import strategies
 from hushgrid_testbed.attack.active.cheats import cheat_at_random
 from hushgrid_testbed.attack.active.match import Match, Score
 from hushgrid_testbed.attack.active.weakenings import WEAKENINGS
-from hushgrid_testbed.attack.report import table
+from hushgrid_testbed.attack.markdown import table
 from hushgrid_testbed.simulator.cluster import make_fleet
 
 MOST_COLLUDING = 0.3
@@ -99,7 +99,9 @@ class Studies:
         yield ["set", "flat bids", "benches", "with 1 honest home or none, if always 20", "now"]
         draws = round(self._scale * 200_000)
         counts = {
-            case: [self._pool.submit(thin_benches, *case, draws, thin) for thin in (0.0, rules.THIN_SET_SHARE)]
+            case: [
+                self._pool.submit(thin_benches, *case, draws, thin) for thin in (0.0, rules.THIN_SET_SHARE)
+            ]
             for case in itertools.product((1.0, 0.75, 0.505), (0.0, 0.25))
         }
         for (share, flat), both in counts.items():

@@ -24,9 +24,16 @@ from tests.findings import meddler
 def play(folder: Path, attack: type[meddler.Meddler], deadline_s: float) -> tuple[Record, Truth, list[Entry]]:
     generate(folder, Recipe(meddler.HOMES, meddler.GENERATORS, intervals=1, hosts=meddler.HOSTS))
     scenario = load_scenario(folder)
-    with Launcher(scenario, folder / "run", Options(record_transcripts=True, deadline_s=deadline_s)) as launcher:
+    with Launcher(
+        scenario, folder / "run", Options(record_transcripts=True, deadline_s=deadline_s)
+    ) as launcher:
         run = launcher.run
-        launcher.programs["coordinator-0"].argv[:] = [sys.executable, meddler.__file__, attack.__name__, str(run.root)]
+        launcher.programs["coordinator-0"].argv[:] = [
+            sys.executable,
+            meddler.__file__,
+            attack.__name__,
+            str(run.root),
+        ]
         launcher.start()
         launcher.deliver()
     config = load_config(run.config("auditor-0"), AuditorConfig)
@@ -44,7 +51,9 @@ def test_a_home_that_is_evicted_for_a_late_message_is_hidden_by_its_seal(tmp_pat
     assert record.status == "fresh"
     assert not judge(truth, entries, colluding).read
     assert judge(truth, entries, colluding, auditors_keys=True).read_exactly & victims
-    assert "second_set" in {each.message.reason for each in entries if isinstance(each.message, m.AuditRefusal)}
+    assert "second_set" in {
+        each.message.reason for each in entries if isinstance(each.message, m.AuditRefusal)
+    }
 
 
 def test_a_home_whose_edges_are_all_void_gives_nothing_even_to_the_auditor(tmp_path: Path) -> None:

@@ -3,7 +3,6 @@
 from dataclasses import replace
 
 import pytest
-from hushgrid.market.ladder import Search
 
 from hushgrid.market.crossing import Crossing
 from hushgrid.market.dispatch import row_setpoints_kw

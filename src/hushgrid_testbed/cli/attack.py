@@ -2,7 +2,7 @@
 
 The controls need a weakened protocol, which no run can have, so they are played in the simulator. So are more
 victims under the scenario's faults and the run's weighting, where the run has too few to bound an attack's
-gain.
+gain. Last, an operator that cheats plays some games against the real devices and auditor.
 """
 
 import argparse
@@ -14,6 +14,7 @@ import msgspec
 from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid.protocol.messages import Consensus
 from hushgrid_testbed.attack import report
+from hushgrid_testbed.attack.active.outcomes import active_outcomes, active_table
 from hushgrid_testbed.attack.controls import CONTROLS, run_control
 from hushgrid_testbed.attack.recorded_run import attack_run, consensus_of
 from hushgrid_testbed.attack.rehearsal import Rehearsal
@@ -31,6 +32,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--json", action="store_true", help="print every attack's outcome as JSON")
     add("--seed", type=int, default=0, help="draws the coalitions and the victims (default 0)")
     add("--top-up", type=int, default=3, metavar="N", help="simulate up to N more fleets (default 3)")
+    add("--games", type=int, default=4, metavar="N", help="of a random cheat (default 4); 0 skips all games")
 
 
 def main(arguments: argparse.Namespace) -> int:
@@ -42,11 +44,12 @@ def main(arguments: argparse.Namespace) -> int:
             simulated.add(_top_up(scenario.settings.faults, consensus_of(arguments.run)).attack(seed + fleet))
     attacks = list(report.attack_outcomes(scores, simulated))
     controls = [each for name in CONTROLS for each in report.control_outcomes(name, run_control(name, seed))]
+    games = list(active_outcomes(seed, arguments.games))
     if arguments.json:
-        print(msgspec.json.encode(attacks + controls).decode())
+        print(msgspec.json.encode(attacks + controls + games).decode())
     else:
-        _print(attacks, controls, scores)
-    return int(not all(outcome.passed for outcome in attacks + controls))
+        _print(attacks, controls, games, scores)
+    return int(not all(outcome.passed for outcome in attacks + controls + games))
 
 
 def _top_up(faults: Faults, consensus: Consensus) -> Rehearsal:
@@ -60,14 +63,18 @@ def _top_up(faults: Faults, consensus: Consensus) -> Rehearsal:
     )
 
 
-def _print(attacks: list[report.Outcome], controls: list[report.Outcome], scores: Scores) -> None:
+def _print(
+    attacks: list[report.Outcome], controls: list[report.Outcome], games: list[report.Outcome], scores: Scores
+) -> None:
     print("Attacks. The bound is on the gain over the baseline, in points, and may be at most 1.\n")
     print(*report.worst_attacks(attacks), sep="\n")
     print("\nExposures that are counted apart, in this run.\n", *report.exposure_table(scores), sep="\n")
     print("\nControls, in the simulator.\n", *report.control_table(controls), "", sep="\n")
+    if games:
+        print("An operator that cheats, in games of one interval.\n", *active_table(games), "", sep="\n")
     if undecided := sum(outcome.verdict == "undecided" for outcome in attacks):
         print(
             f"{undecided} of {len(attacks)} attacks show no gain, but have too few victims to rule one out."
         )
-    failed = [outcome.attack for outcome in attacks + controls if not outcome.passed]
+    failed = [outcome.attack for outcome in attacks + controls + games if not outcome.passed]
     print(*(f"Failed: {name}" for name in failed) if failed else ["No attack gained."], sep="\n")

@@ -6,6 +6,7 @@ from unittest.mock import patch
 import pytest
 
 from hushgrid.consensus.seals import Seals
+from hushgrid.protocol.auditor import rules
 from hushgrid.protocol.device import device_pass
 from hushgrid_testbed.attack.active import strategies
 from hushgrid_testbed.attack.active.cheats import cheat_at_random
@@ -14,7 +15,6 @@ from hushgrid_testbed.attack.active.match import Match
 from hushgrid_testbed.attack.active.operator import Operator
 from hushgrid_testbed.attack.active.span import Equation, Span
 from hushgrid_testbed.attack.active.weakenings import WEAKENINGS
-from hushgrid.protocol.auditor import rules
 
 SMALL = 48
 

@@ -132,7 +132,9 @@ class _Judge:
             if sum(each[agent] for agent in agents) != reply.total:
                 raise Unexplained("an opening is not the sum of its set's seals")
             own = sum(each[agent] for agent in agents if self._colluding[agent])
-            terms: dict[Unknown, int] = {(_SEAL, each[agent]): 1 for agent in agents if not self._colluding[agent]}
+            terms: dict[Unknown, int] = {
+                (_SEAL, each[agent]): 1 for agent in agents if not self._colluding[agent]
+            }
             self._span.add(Equation(terms, reply.total - own))
 
     def _enter_pass(self, played: PassLog) -> None:

@@ -6,7 +6,8 @@ from hushgrid_testbed.attack.active.cheats import cheat_at_random
 from hushgrid_testbed.attack.active.match import Match
 from hushgrid_testbed.attack.active.strategies import NAMED
 from hushgrid_testbed.attack.active.weakenings import WEAKENINGS
-from hushgrid_testbed.attack.report import Outcome, table
+from hushgrid_testbed.attack.markdown import table
+from hushgrid_testbed.attack.report import Outcome
 
 _HOMES = 64
 _COLLUDING = 0.3
@@ -14,12 +15,16 @@ _COLLUDING = 0.3
 
 def active_outcomes(seed: int, games: int) -> Iterator[Outcome]:
     """Each named attack once, and so many random games. The algebra is exact, so one home read is a gain."""
-    if not games:
+    if games <= 0:
         return
     played = {name: [Match(each, _COLLUDING, homes=_HOMES).play(seed)] for name, each in NAMED.items()}
-    played["at random"] = [Match(cheat_at_random, _COLLUDING, homes=_HOMES).play(seed + n) for n in range(games)]
+    played["at random"] = [
+        Match(cheat_at_random, _COLLUDING, homes=_HOMES).play(seed + n) for n in range(games)
+    ]
     for name, scores in played.items():
-        yield _outcome(name, False, sum(score.read for score in scores), sum(score.honest for score in scores))
+        yield _outcome(
+            name, False, sum(score.read for score in scores), sum(score.honest for score in scores)
+        )
     every = [score for scores in played.values() for score in scores]
     with_keys = sum(score.read_with_keys for score in every)
     yield _outcome("with the auditor's keys", True, with_keys, sum(score.honest for score in every))
