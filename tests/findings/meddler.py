@@ -1,4 +1,4 @@
-"""`python meddler.py ATTACK RUN`: the real coordinator of a run, behind a relay that meddles with its messages.
+"""`python meddler.py ATTACK RUN`: a run's real coordinator, behind a relay that meddles with its messages.
 
 Whenever the coordinator asks for an opening, the relay then asks for the same over the whole fleet.
 """
@@ -48,7 +48,7 @@ class Meddler(Relay):
 
 
 class LateAnswer(Meddler):
-    """The neighbour gets no roll call, and is evicted. What the victim then hands in comes too late to count."""
+    """The neighbour gets no roll call, and is evicted. What the victim then hands in is too late."""
 
     def forward(self, peer: Peer, message: m.Message) -> None:
         if not (peer == NEIGHBOUR and isinstance(message, m.RollCall)):

@@ -1,4 +1,4 @@
-"""P1 and P3 to P8, and the attacks that broke four drafts of the auditor's rules, by an operator that cheats."""
+"""An operator that cheats plays P1, P3 to P8, and what broke four drafts of the auditor's rules."""
 
 import pytest
 

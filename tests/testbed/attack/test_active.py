@@ -63,7 +63,7 @@ def test_a_bench_of_colluders_would_give_the_victim_away() -> None:
 
 
 def test_a_backup_of_the_log_that_is_made_and_restored_within_one_interval_gives_a_home_away() -> None:
-    """A known limit: it holds the interval's token, but not its set. The runbook says to wait."""
+    """A known limit: it holds the interval's token, but not its set. docs/ledger.md forbids it."""
     assert Match(partial(strategies.restored_backup, kept=1), homes=SMALL).play(seed=0).read_exactly == 1
 
 

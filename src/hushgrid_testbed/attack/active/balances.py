@@ -136,7 +136,7 @@ class PassLog:
         rounds = view(roll.counted_out if out else roll.counted_in, np.int8)
         return [*map(SecretSum, edges.tolist(), rounds.tolist())]
 
-    def balances(self) -> Iterator[Balance]:
+    def _balances(self) -> Iterator[Balance]:
         """Of the agents whose masked input ever left them."""
         for host, part in self._parts.items():
             signs: dict[int, dict[SecretSum, int]] = defaultdict(dict)
@@ -148,14 +148,14 @@ class PassLog:
                 if agent in self._masked_inputs:
                     yield Balance(part.announce, agent, self._masked_inputs[agent], signs[agent])
 
-    def sealed_input(self, balance: Balance) -> Ints | None:
-        """Only the referee, who sees every message, can work this out. None if a sum was never sent."""
-        if not balance.signs.keys() <= self._sums.keys():
-            return None
-        return self._without(balance, balance.signs)
+    def sealed_inputs(self) -> Iterator[tuple[m.Announce, int, Ints]]:
+        """Only the referee can work these out, and only where all the secret sums were sent."""
+        for balance in self._balances():
+            if balance.signs.keys() <= self._sums.keys():
+                yield balance.announce, balance.agent, self._without(balance, balance.signs)
 
     def unmasked(self, colluding: Flags) -> Iterator[Unmasked]:
-        balances = [balance for balance in self.balances() if not colluding[balance.agent]]
+        balances = [balance for balance in self._balances() if not colluding[balance.agent]]
         rows = []
         holders: dict[SecretSum, list[int]] = defaultdict(list)
         for index, balance in enumerate(balances):

@@ -20,7 +20,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hushgrid.consensus import seals
+from hushgrid.consensus.seals import FleetSeals
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.bids import Bids
 from hushgrid.market.price_grid import price_grid
@@ -91,7 +91,7 @@ class _Judge:
         self._everyone = np.arange(truth.fleet.agents, dtype=np.int32)
         self._flat = np.bincount(truth.bids.agent, truth.bids.p_max_kw - truth.bids.p_min_kw) == 0
         self._inputs_at = cache(self._true_inputs)
-        self._seals_by_digest: dict[bytes, seals.FleetSeals] = {}
+        self._seals_by_digest: dict[bytes, FleetSeals] = {}
         self._seals_by_column: dict[tuple[bytes, int], list[int]] = {}
         self._opened: dict[int, set[int]] = defaultdict(set)
         self._zones: dict[float, int] = {}
@@ -138,15 +138,11 @@ class _Judge:
             self._span.add(Equation(terms, reply.total - own))
 
     def _enter_pass(self, played: PassLog) -> None:
-        for balance in played.balances():
-            sealed = played.sealed_input(balance)
-            for column in self._columns(balance.announce) if sealed is not None else ():
-                due = self._inputs_at(balance.announce.probes[column])[balance.agent]
-                if (
-                    sealed is not None
-                    and sealed[column] != due + self._seals(balance.announce, column)[balance.agent]
-                ):
-                    raise Unexplained(f"agent {balance.agent}'s masked input is not its bid, seal and flows")
+        for announce, agent, sealed in played.sealed_inputs():
+            for column in self._columns(announce):
+                bid = self._inputs_at(announce.probes[column])[agent]
+                if sealed[column] != bid + self._seals(announce, column)[agent]:
+                    raise Unexplained(f"agent {agent}'s masked input is not its bid, seal and flows")
         for members, row in played.unmasked(self._colluding):
             for column in self._columns(members[0][0]):
                 self._span.add(self._equation(members, column, int(row[column])))
@@ -188,7 +184,7 @@ class _Judge:
         """By agent."""
         digest, fleet = announce.digest, self._truth.fleet
         if digest not in self._seals_by_digest:
-            self._seals_by_digest[digest] = seals.FleetSeals(
+            self._seals_by_digest[digest] = FleetSeals(
                 fleet, self._truth.seal_key, digest, fleet.active
             )
         if (digest, column) not in self._seals_by_column:

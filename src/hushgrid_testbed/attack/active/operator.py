@@ -92,9 +92,9 @@ class Operator:
         needed = home_edges_needed(self.fleet, self.fleet.generator, usual_graph(self.fleet).home_degree)
         roll = call_roll(graph, answered, played.counted, needed, played.announce.pass_id)
         played.present, played.counted = roll.present, roll.counted
-        route = np.append(graph.out_position, np.int32(-1))[
-            roll.route if tree else np.full_like(roll.route, -1)
-        ]
+        route = np.full_like(roll.route, -1)
+        routed = np.flatnonzero(tree & (roll.route >= 0))
+        route[routed] = graph.out_position[roll.route[routed]]
         deepest = max(0, int(roll.depth.max())) * tree
         return {
             host: m.RollCall(
@@ -154,7 +154,8 @@ class Operator:
         self, messages: Mapping[int, m.Message], awaited: type[m.Message] | None = None
     ) -> dict[int, m.Message]:
         """Returns the awaited replies, by host, once all have come or their hosts' timeouts are over."""
-        game, replies = self.game, dict[int, m.Message]()
+        game = self.game
+        replies: dict[int, m.Message] = {}
         for host, message in messages.items():
             game.send(OPERATOR, Peer("host", host), message)
         game.settle()
