@@ -6,6 +6,7 @@ from unittest.mock import patch
 import pytest
 
 from hushgrid.consensus.seals import Seals
+from hushgrid.protocol import messages as m
 from hushgrid.protocol.auditor import rules
 from hushgrid.protocol.device import device_pass
 from hushgrid_testbed.attack.active import strategies
@@ -70,3 +71,13 @@ def test_a_backup_of_the_log_that_is_made_and_restored_within_one_interval_gives
 def test_the_judge_gives_no_verdict_on_devices_that_seal_otherwise_than_it_thinks() -> None:
     with patch.object(device_pass, "Seals", lambda key, _: Seals(key, b"")), pytest.raises(Unexplained):
         Match(strategies.late_answer, homes=SMALL).play(seed=0)
+
+
+def test_the_judge_finds_the_masked_input_of_a_reader_that_sent_none() -> None:
+    def with_a_mute_reader(operator: Operator, victim: int) -> None:
+        played = operator.announce(operator.draft(strategies.on_grid(operator, 10.0, 300.0)))
+        played.counted[operator.fleet.generator[played.graph.src]] = -1
+        operator.tell(operator.roll_calls(played, tree=True), m.Report)
+        operator.strip(played)
+
+    assert Match(with_a_mute_reader, homes=SMALL).play(seed=0).read_with_keys > SMALL / 2

@@ -26,12 +26,13 @@ from hushgrid.fleet.graph import draw_edges
 from hushgrid.fleet.wiring import Graph
 from hushgrid.market.units import Flags, Index, Ints
 from hushgrid.protocol import messages as m
+from hushgrid.protocol.device.open_phase import FIRST_OPEN_ROUND
 from hushgrid.protocol.messages import view
 from hushgrid_testbed.transcripts.recorder import Entry
 
 
-class SecretSum(NamedTuple):
-    """The two ends of an edge may have been told to count different rounds."""
+class RunningSum(NamedTuple):
+    """Rounds count through the pass. An edge's two ends may have been told to count different ones."""
 
     edge: int
     round: int
@@ -41,7 +42,7 @@ class Balance(NamedTuple):
     announce: m.Announce
     agent: int
     masked_input: Ints
-    signs: dict[SecretSum, int]
+    signs: dict[RunningSum, int]
 
 
 class Unmasked(NamedTuple):
@@ -66,10 +67,11 @@ def graph_of(fleet: Fleet, announce: m.Announce) -> Graph:
 
 @dataclass(eq=False)
 class _Part:
-    """What one host accepted from the operator in a pass."""
+    """What passed between one host and the operator."""
 
     announce: m.Announce
     roll: m.RollCall | None = None
+    report: m.Report | None = None
     requests: dict[int, m.RecoveryRequest] = field(default_factory=dict)
 
 
@@ -79,8 +81,8 @@ class PassLog:
     def __init__(self, fleet: Fleet, entries: list[Entry]) -> None:
         self._fleet = fleet
         self._parts: dict[int, _Part] = {}
-        self._sums: dict[SecretSum, Ints] = {}
-        self._handed_in: set[SecretSum] = set()
+        self._sums: dict[RunningSum, Ints] = {}
+        self._handed_in: set[RunningSum] = set()
         self._masked_inputs: dict[int, Ints] = {}
         for entry in entries:
             if entry.sent:
@@ -99,18 +101,22 @@ class PassLog:
                 self._parts[host].requests.setdefault(message.step, message)
 
     def _sent(self, host: int, receiver: int, message: m.Message) -> None:
-        if isinstance(message, m.RecoveryReply):
-            self._replied(host, message)
-        elif isinstance(message, m.Shares) and message.phase != "open":
-            edges = self._graph.out_of_host.of(host)
-            edges = edges[self._fleet.host[self._graph.dst[edges]] == receiver][view(message.edges, np.int32)]
-            rows = view(message.totals, np.int64, len(edges), -1)
-            if message.phase == "secret":
-                self._sums.update(
-                    zip((SecretSum(e, message.round) for e in edges.tolist()), rows, strict=True)
-                )
-            else:
-                self._masked_inputs.update(zip(self._graph.src[edges].tolist(), rows, strict=True))
+        match message:
+            case m.Shares():
+                self._shared(host, receiver, message)
+            case m.Report():
+                self._parts[host].report = message
+            case m.RecoveryReply():
+                self._replied(host, message)
+
+    def _shared(self, host: int, receiver: int, shares: m.Shares) -> None:
+        edges = self._graph.out_of_host.of(host)
+        edges = edges[self._fleet.host[self._graph.dst[edges]] == receiver][view(shares.edges, np.int32)]
+        rows = view(shares.totals, np.int64, len(edges), -1)
+        if shares.phase == "masked_input":
+            self._masked_inputs.update(zip(self._graph.src[edges].tolist(), rows, strict=True))
+        else:
+            self._sums.update(zip((RunningSum(edge, shares.round) for edge in edges.tolist()), rows, strict=True))
 
     def _replied(self, host: int, reply: m.RecoveryReply) -> None:
         wanted = self._parts[host].requests[reply.step].wanted
@@ -125,21 +131,32 @@ class PassLog:
             for position, row in given(fact):
                 self._handed_in.add(counted[position])
                 self._sums.setdefault(counted[position], row)
-        for position, row in given(Fact.MASS):  # of an agent that has sent nothing, it is its masked input
-            self._masked_inputs.setdefault(int(self._fleet.agents_of(host)[position]), row[:-1])
+        for position, row in given(Fact.MASS):
+            agent = int(self._fleet.agents_of(host)[position])
+            if agent not in self._masked_inputs:  # so it has passed nothing on
+                self._masked_inputs[agent] = (row - sum(self._open_sums_heard(host, agent)))[:-1]
 
-    def _counted(self, host: int, out: bool) -> list[SecretSum]:
+    def _open_sums_heard(self, host: int, agent: int) -> Iterator[Ints]:
+        report = self._parts[host].report
+        assert report
+        edges = self._graph.into.of(agent)
+        rounds = view(report.heard, np.int16)[self._graph.in_position[edges]]
+        for edge, heard in zip(edges.tolist(), rounds.tolist(), strict=True):
+            if heard >= 0:
+                yield self._sums[RunningSum(edge, FIRST_OPEN_ROUND + heard)]
+
+    def _counted(self, host: int, out: bool) -> list[RunningSum]:
         """By the position of the edge at that host."""
         roll = self._parts[host].roll
         assert roll
         edges: Index = (self._graph.out_of_host if out else self._graph.into_host).of(host)
         rounds = view(roll.counted_out if out else roll.counted_in, np.int8)
-        return [*map(SecretSum, edges.tolist(), rounds.tolist())]
+        return [*map(RunningSum, edges.tolist(), rounds.tolist())]
 
     def _balances(self) -> Iterator[Balance]:
         """Of the agents whose masked input ever left them."""
         for host, part in self._parts.items():
-            signs: dict[int, dict[SecretSum, int]] = defaultdict(dict)
+            signs: dict[int, dict[RunningSum, int]] = defaultdict(dict)
             for sign, own_end in ((-1, self._graph.src), (1, self._graph.dst)) if part.roll else ():
                 for counted in self._counted(host, out=sign < 0):
                     if counted.round >= 0:
@@ -157,7 +174,7 @@ class PassLog:
     def unmasked(self, colluding: Flags) -> Iterator[Unmasked]:
         balances = [balance for balance in self._balances() if not colluding[balance.agent]]
         rows = []
-        holders: dict[SecretSum, list[int]] = defaultdict(list)
+        holders: dict[RunningSum, list[int]] = defaultdict(list)
         for index, balance in enumerate(balances):
             known = {each for each in balance.signs if self._is_known(each, colluding)}
             rows.append(self._without(balance, known))
@@ -172,11 +189,11 @@ class PassLog:
             total = np.sum([rows[index] for index in members], axis=0)
             yield Unmasked([(balances[index].announce, balances[index].agent) for index in members], total)
 
-    def _is_known(self, secret: SecretSum, colluding: Flags) -> bool:
+    def _is_known(self, secret: RunningSum, colluding: Flags) -> bool:
         own = colluding[self._graph.src[secret.edge]] or colluding[self._graph.dst[secret.edge]]
         return secret in self._handed_in or bool(own and secret in self._sums)
 
-    def _without(self, balance: Balance, secrets: Iterable[SecretSum]) -> Ints:
+    def _without(self, balance: Balance, secrets: Iterable[RunningSum]) -> Ints:
         row = balance.masked_input.copy()
         for secret in secrets:
             row -= balance.signs[secret] * self._sums[secret]
