@@ -9,7 +9,6 @@ from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
 import numpy as np
-from hushgrid.market.ladder import Ladder
 
 from hushgrid.consensus.certificate import GOSSIP_CANARIES, Columns, Totals, certify
 from hushgrid.consensus.cover import home_edges_needed

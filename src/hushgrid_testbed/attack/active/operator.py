@@ -142,10 +142,10 @@ class Operator:
         self.ask(played, questions, of=played.present & ~agents)
 
     def strip(self, played: Pass) -> None:
-        """Each agent is told that all its neighbours are evicted but one, who then hands in the last sum."""
-        graph, counted = played.graph, np.flatnonzero(played.counted >= 0)
-        kept = np.full(self.fleet.agents, -1)
-        kept[graph.src[counted]] = graph.dst[counted]
+        """Each agent is told that all its neighbours are evicted but one home, which hands in the last sum."""
+        graph, kept = played.graph, np.full(self.fleet.agents, -1)
+        to_homes = (played.counted >= 0) & self.fleet.homes[graph.dst]
+        kept[graph.src[to_homes]] = graph.dst[to_homes]
         sent = (played.counted >= 0) & (kept[graph.src] != graph.dst)
         heard = (played.counted >= 0) & (kept[graph.dst] != graph.src)
         self.ask(played, {Fact.MASS: played.present, Fact.SECRET_SENT: sent, Fact.SECRET_HEARD: heard})
