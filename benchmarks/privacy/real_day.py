@@ -63,8 +63,7 @@ def read(run: Path, plain: list[Shown], errors_kw: list[float]) -> Iterator[Show
         real_kw = {record["price_lo"]: record["total_lo_kw"], record["price_hi"]: record["total_hi_kw"]}
         errors_kw += [abs(total_kw - sums_kw[price]) for price, total_kw in real_kw.items()]
         totals_kw = {price: sums_kw[price] for price in opened[record["interval"]]} | real_kw
-        committed = Committed(record["price_lo"], record["price_hi"], record["fill"])
-        yield Shown([OpenedSet(participants, totals_kw)], committed, bids)
+        yield Shown([OpenedSet(participants, totals_kw)], Committed.of(record), bids)
 
 
 def _renumbered(bids: Bids) -> Bids:

@@ -41,7 +41,6 @@ HEADING = ["operator", "town", "homes", "span", "target", "victims", "constant",
 HEADING += [judge.REGRESSION, judge.KINKS, "both", "bound"]
 _FEWEST_VICTIMS = 3000
 _LOOKALIKES_A_HOME = 3
-_QUESTIONS = 48  # in each span
 _LADDER = 128  # cells: about what an exact pass of fec1eb0 showed, at 3,000 homes
 _LIKED_PRICES = np.geomspace(20, 300, MAX_OPENINGS)
 
@@ -100,7 +99,8 @@ class Study:
         ends = {intervals - 1: span for span, intervals in spans.items()}
         found = {}
         for interval, shown in enumerate(run):
-            watch.add(interval, *shown, judged=_judged(interval, spans))
+            span_length = min(intervals for intervals in spans.values() if interval < intervals)
+            watch.add(interval, *shown, judge.is_judged(interval, span_length))
             if interval in ends:
                 found[ends[interval]] = judge.cases_of(watch, seed)
                 watch.questions.clear()
@@ -127,12 +127,6 @@ class Study:
     @property
     def _town_homes(self) -> int:
         return self.homes + max(SAMPLE, _LOOKALIKES_A_HOME * self.homes)
-
-
-def _judged(interval: int, spans: dict[str, int]) -> bool:
-    """About `_QUESTIONS` in the span that ends next, at all times of day."""
-    length = min(length for length in spans.values() if interval < length)
-    return interval % max(1, length // _QUESTIONS - 1) == 0
 
 
 def _scaled(bids: Bids, by_agent: Floats) -> Bids:

@@ -1,4 +1,4 @@
-"""Who attacks. Every coalition includes the operator.
+"""Who attacks. Every coalition includes the operator, and has the auditor's keys.
 
 A *standing* coalition is the same all run. A *targeted* one is built around its victim. Many victims are
 attacked at once by the union of their coalitions, which knows more than each, and never takes in a victim or
@@ -14,7 +14,7 @@ from hushgrid.fleet.wiring import Groups
 from hushgrid.market.units import Flags, Floats, Ints
 from hushgrid_testbed.transcripts.tables import Edges
 
-OPERATOR = "operator"
+OPERATOR = "operator and auditor"
 STANDING = {OPERATOR: 0.0, "random 10%": 0.1, "random 30%": 0.3, "random 50%": 0.5}
 """Shares of the fleet. Each of these coalitions contains the smaller ones."""
 
@@ -84,7 +84,7 @@ class Targeted:
             waiting = passed_over + waiting
 
 
-ONE_NEIGHBOUR, ALL_BUT_ONE, EVERY_NEIGHBOUR = "operator and a neighbour", "all but one", "every neighbour"
+ONE_NEIGHBOUR, ALL_BUT_ONE, EVERY_NEIGHBOUR = "and one neighbour", "all but one", "every neighbour"
 TARGETED = {
     ONE_NEIGHBOUR: Targeted(_one_neighbour, 0.05),
     ALL_BUT_ONE: Targeted(_all_but_one, 0.25),

@@ -61,7 +61,7 @@ CONTROLS: dict[str, tuple[Weakening | None, dict[str, tuple[str, ...]]]] = {
         textbook_masks,
         {ONE_NEIGHBOUR: (trial.SUMMED_FLOWS,), ALL_BUT_ONE: (trial.BEST_LINEAR,)},
     ),
-    "real masks": (None, {EVERY_NEIGHBOUR: (trial.BEST_LINEAR, trial.BOOKS)}),
+    "real masks": (None, {EVERY_NEIGHBOUR: (trial.BEST_LINEAR, trial.RUNNING_SUMS)}),
 }
 
 

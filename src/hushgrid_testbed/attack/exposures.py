@@ -1,4 +1,4 @@
-"""The exposures that the promise owns up to. They are counted apart, and never as the operator's alone."""
+"""The exposures that the promise owns up to, once the seals are off. They are counted apart."""
 
 from enum import IntEnum
 
@@ -21,9 +21,9 @@ class Exposure(IntEnum):
     SURROUNDED = 3
     """Every in-neighbour colludes, which the promise does not cover."""
     EVICTED = 4
-    """The home was evicted, though a colluding neighbour had its masked input or came by it later."""
+    """The home was evicted, though its masked input or its last running sum reached the coalition."""
     UNEXPLAINED = 5
-    """Any other exact reading, and every one by the operator alone. It breaks the promise."""
+    """Any other exact reading. It breaks the promise."""
 
 
 def exposures(view: View, groups: Groups) -> np.ndarray:
@@ -32,7 +32,8 @@ def exposures(view: View, groups: Groups) -> np.ndarray:
     read = (groups.error_kw < _READ_KW) & (groups.homes <= LARGEST_GROUP) & view.home
     if not view.member.any():
         whole_fleet = groups.homes >= (view.agents.present & ~view.agents.evicted & view.home).sum()
-        return np.where(read & ~whole_fleet, Exposure.UNEXPLAINED, Exposure.NONE)
+        late = np.where(view.agents.evicted, Exposure.EVICTED, Exposure.UNEXPLAINED)
+        return np.where(read & ~whole_fleet, late, Exposure.NONE)
     honest = ~view.member[edges.src] & view.home[edges.src]
     covering = honest & (edges.counted >= 0) & ~view.agents.evicted[edges.src]
     speakers, cover = (np.bincount(edges.dst[which], minlength=agents) for which in (honest, covering))

@@ -6,7 +6,7 @@ from hushgrid.consensus.masks import SECRET_ROUNDS
 from hushgrid.market.units import Floats, Index, Ints
 from hushgrid_testbed.attack.running_sums import known_masked_inputs, known_secret_running_sums, sum_by
 from hushgrid_testbed.attack.statistics import Reading, Statistics
-from hushgrid_testbed.attack.view import CANARY, EXACT_KW, TARGET, WEIGHT, View
+from hushgrid_testbed.attack.view import CANARY, EXACT_KW, TARGET, View
 
 _HOPS = 3
 _UNKNOWN = 1e20  # kW squared: above any mask's variance
@@ -33,9 +33,8 @@ def best_linear(view: View, statistics: Statistics) -> Reading:
     has_masked_input, masked_input = known_masked_inputs(view)
     known, running_sum = known_secret_running_sums(view)
     hidden = np.flatnonzero(~known)
-    net_kw = (masked_input + sum_by(edges.src, running_sum, agents) - sum_by(edges.dst, running_sum, agents))[
-        :, TARGET
-    ]
+    outflow = sum_by(edges.src, running_sum, agents) - sum_by(edges.dst, running_sum, agents)
+    net_kw = (masked_input + outflow - view.seals_kw)[:, TARGET]
     prior_kw, prior_variance = _from_siblings(view, hidden)
     # Each hidden edge appears twice: as it leaves its sender, and as it enters its receiver.
     end = np.concatenate([edges.src[hidden], edges.dst[hidden]])
@@ -55,7 +54,7 @@ def best_linear(view: View, statistics: Statistics) -> Reading:
 def blurred(view: View, statistics: Statistics, value_kw: Floats, error_kw: Floats) -> Reading:
     """From a reading of a pass's input to one of the targets."""
     return Reading(
-        value_kw, np.hypot(error_kw[:, None], view.noise_kw + statistics.spread_kw * ~view.reached)
+        value_kw, np.hypot(error_kw[:, None], statistics.spread_kw * ~view.reached)
     )
 
 
@@ -63,14 +62,21 @@ def _scaled_up(view: View, statistics: Statistics, round_number: int) -> Reading
     shares, agents = view.secret_shares, len(view.home)
     rows = np.flatnonzero(shares.round == round_number)
     seen = np.bincount(shares.src[rows], minlength=agents)
-    kept = 1 / (np.bincount(view.edges.src, minlength=agents) + 1)
-    share = sum(kept ** (earlier + 1) for earlier in range(round_number + 1))
+    share = _share_sent(view, round_number)
     input_kw = sum_by(shares.src[rows], shares.values[rows], agents) / (np.maximum(seen, 1) * share)[:, None]
+    input_kw -= view.seals_kw
     miss_kw = np.abs(input_kw[:, CANARY] - view.canaries_kw).max(axis=1)
     usual_kw = np.median((miss_kw * np.sqrt(seen))[seen > 0]) if seen.any() else np.inf
     error_kw = np.maximum(miss_kw / 3, usual_kw / np.sqrt(np.maximum(seen, 1)))
     error_kw = np.where(seen > 0, np.where(miss_kw < EXACT_KW, 0.0, error_kw), np.inf)
     return blurred(view, statistics, input_kw[:, TARGET], error_kw)
+
+
+def _share_sent(view: View, round_number: int) -> Floats:
+    """By agent: how much of its own input is in each out-edge's total by then."""
+    kept = 1 / (np.bincount(view.edges.src, minlength=len(view.home)) + 1)
+    share: Floats = np.sum([kept ** (earlier + 1) for earlier in range(round_number + 1)], axis=0)
+    return share
 
 
 def _from_siblings(view: View, hidden: Ints) -> tuple[Floats, Floats]:
@@ -80,7 +86,8 @@ def _from_siblings(view: View, hidden: Ints) -> tuple[Floats, Floats]:
     for round_number in np.unique(edges.counted[hidden]).tolist():
         rows = np.flatnonzero(shares.round == round_number)
         rows = rows[np.unique(shares.edge[rows], return_index=True)[1]]
-        sender, totals = shares.src[rows], shares.values[rows, :WEIGHT].astype(np.float64)
+        sender, seals_kw = shares.src[rows], view.seals_kw * _share_sent(view, round_number)[:, None]
+        totals = (shares.values[rows] - seals_kw[sender])[:, TARGET]
         if not (pairs := _pairs(sender)).size:
             continue
         whole = np.mean(totals[:, 0] ** 2) + 1e-12
@@ -90,7 +97,8 @@ def _from_siblings(view: View, hidden: Ints) -> tuple[Floats, Floats]:
         # One sender's edges can't all be more than so unlike each other.
         common = np.maximum(whole - own, -whole / (siblings + 0.1))
         slope = common / np.where(siblings > 0, whole + (siblings - 1) * common, np.inf)
-        mean_kw[here] = slope[:, None] * sum_by(sender, totals, agents)[edges.src[hidden[here]], TARGET]
+        mean_kw[here] = slope[:, None] * sum_by(sender, totals, agents)[edges.src[hidden[here]]]
+        mean_kw[here] += seals_kw[edges.src[hidden[here]], TARGET]
         variance[here] = np.maximum(whole - siblings * slope * common, 0)
     return mean_kw, variance
 

@@ -40,8 +40,6 @@ class Mishap:
     kind: Literal["crash", "stall", "cut", "leader"]
     agents: Ints
     moment: str
-    exact: bool
-    """Whether it waits for an exact pass."""
     label: str
 
 
@@ -61,10 +59,7 @@ class Script:
             self._load(announce.interval)
         waiting = self._due.pop((host.number, moment), []) if announce.interval == self._interval else []
         for mishap in waiting:
-            if mishap.exact and not announce.exact:
-                self._due[host.number, moment].append(mishap)
-            else:
-                self._strike(host, node, mishap)
+            self._strike(host, node, mishap)
 
     def _load(self, interval: int) -> None:
         self._interval, host = interval, self.cluster.setup.fleet.host

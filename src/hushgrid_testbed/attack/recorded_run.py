@@ -3,10 +3,16 @@
 from collections import defaultdict
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
+
+import numpy as np
 
 from hushgrid.protocol.messages import Consensus
 from hushgrid.system.errors import BadInput
+from hushgrid_testbed.attack.gain import Tally
+from hushgrid_testbed.attack.slow import judge
+from hushgrid_testbed.attack.slow.watch import SAMPLE, Committed, Watch
+from hushgrid_testbed.attack.totals import opened_sets
 from hushgrid_testbed.attack.trial import Effort, Scores, Trial
 from hushgrid_testbed.attack.victims import Played
 from hushgrid_testbed.cluster.run_folder import RunFolder
@@ -19,15 +25,32 @@ _FEWEST_VICTIMS = 500
 _UNIONS = 60
 
 
-def attack_run(scenario: Scenario, folder: Path, seed: int) -> Scores:
-    intervals = scenario.settings.intervals
+class Attacked(NamedTuple):
+    messages: Scores
+    slow: dict[str, dict[str, Tally]]
+    """By target and attack."""
+    unknown_homes: int
+    """Those whose bids the slow attacks were not given."""
+
+
+def attack_run(scenario: Scenario, folder: Path, seed: int) -> Attacked:
+    """For look-alikes, the slow attacks are given the bids of some of the run's own homes: half at most."""
+    intervals, home = scenario.settings.intervals, ~scenario.generator
     effort = Effort(
         victims=max(_FEWEST_VICTIMS, _CASES // intervals), unions=min(8, 1 + _UNIONS // intervals)
     )
-    trial = Trial(~scenario.generator, seed, effort)
-    for played in read_run(scenario, folder):
+    trial = Trial(home, seed, effort)
+    lookalikes = np.zeros_like(home)
+    lookalikes[np.random.default_rng(seed).permutation(np.flatnonzero(home))[1::2][:SAMPLE]] = True
+    limits = scenario.settings.price_floor, scenario.settings.price_cap
+    watch = Watch(home & ~lookalikes, lookalikes, limits)
+    for interval, played in enumerate(read_run(scenario, folder)):
         trial.add(played)
-    return trial.scores()
+        if lookalikes.any() and (sets := opened_sets(played.transcripts)):
+            judged = judge.is_judged(interval, intervals)
+            watch.add(interval, sets, Committed.of(played.record), played.bids, judged)
+    slow = {target: judge.tally(cases) for target, cases in judge.cases_of(watch).items() if cases}
+    return Attacked(trial.scores(), slow, int(watch.victims.sum()))
 
 
 def consensus_of(folder: Path) -> Consensus:

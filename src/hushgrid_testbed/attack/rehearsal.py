@@ -19,12 +19,15 @@ from hushgrid_testbed.attack.trial import Effort, Scores, Trial
 from hushgrid_testbed.attack.victims import Played
 from hushgrid_testbed.faults.injection import Faults
 from hushgrid_testbed.scenario.placement import spread
-from hushgrid_testbed.scenario.recipe import PRICE_CAP, PRICE_FLOOR, Recipe, sample_bids
+from hushgrid_testbed.scenario.recipe import Recipe, sample_bids
 from hushgrid_testbed.simulator.cluster import Build, Cluster, Setup, make_fleet
+from hushgrid_testbed.simulator.stores import FixedAuditorKeys
 from hushgrid_testbed.transcripts.decoding import decode_pass
 from hushgrid_testbed.transcripts.recorder import NO_PASS, Entry, Recorder
 
 _LIMIT_S = 300.0  # virtual, for each interval
+_LIMITS = 10.0, 160.0
+"""A narrow floor and cap make the grid 310 prices and not 1,924, and a pass so much the cheaper."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -33,8 +36,6 @@ class Scene:
 
     interval: int
     fleet: Fleet
-    bids: Bids
-    last_price: float | None
     seed: int
     draw: np.random.Generator
 
@@ -52,7 +53,7 @@ class Rehearsal:
 
     def fleet(self, seed: int) -> Fleet:
         generator = np.arange(self.homes + self.generators) >= self.homes
-        return make_fleet(generator, spread(generator, self.hosts), PRICE_FLOOR, PRICE_CAP, seed)
+        return make_fleet(generator, spread(generator, self.hosts), *_LIMITS, seed)
 
     def bids(self, seed: int) -> list[Bids]:
         """Each seed is another fleet, at another time of day."""
@@ -72,8 +73,7 @@ class Rehearsal:
         draw, plot = np.random.default_rng([seed, 9]), self.plot or (lambda scene: [])
 
         def mishaps(interval: int) -> Iterable[Mishap]:
-            price = cluster.ledger.records[interval - 1].price if interval else None
-            return plot(Scene(interval, fleet, bids[interval], price, seed, draw))
+            return plot(Scene(interval, fleet, seed, draw))
 
         def log(entry: Entry) -> None:
             if entry.pass_id != NO_PASS and not isinstance(entry.message, m.Heartbeat | m.Poll | m.Progress):
@@ -82,7 +82,7 @@ class Rehearsal:
         def wrap(name: Peer, world: World, build: Build) -> Node:
             if name.role == "host":
                 return Recorder(name, log, world, lambda seen: Scripted(script, name, seen, build))
-            return Recorder(name, log, world, build)
+            return Recorder(name, log, world, build) if name.role == "coordinator" else build(world)
 
         script = Script(mishaps)
         timetable, faults = Timetable(None, intervals=len(bids)), replace(self.faults, seed=seed)
@@ -91,7 +91,8 @@ class Rehearsal:
         for interval in range(len(bids)):
             _play_past(cluster, interval)
             cluster.network.run_until(lambda: False, script.healed_at.get(interval, 0.0))
-            passes = [decode_pass(fleet, logged.pop(pass_id)) for pass_id in _passes_of(logged, interval)]
+            entries = [logged.pop(pass_id) for pass_id in _passes_of(logged, interval)]
+            passes = [decode_pass(fleet, each, FixedAuditorKeys().seal_key) for each in entries]
             notes = [line for line in cluster.notes if line["interval"] == interval]
             yield Played(cluster.ledger.records[interval].to_json(), passes, bids[interval], notes)
 

@@ -9,13 +9,17 @@ from hushgrid_testbed.attack.controls import CONTROL_HIT_RATE
 from hushgrid_testbed.attack.exposures import Exposure
 from hushgrid_testbed.attack.gain import Tally
 from hushgrid_testbed.attack.markdown import table
+from hushgrid_testbed.attack.slow import control as slow_control
+from hushgrid_testbed.attack.slow import judge
 from hushgrid_testbed.attack.trial import Row, Scores
 
+_CONSUMPTION_HOLDS_FROM, _SENSITIVITY_HOLDS_FROM = 200, 50_000  # homes
+_SLOW_ATTACKER, _ANY = "operator", "any"
 _EXPOSURES = {
     Exposure.GROUP: "in a surrounded group",
     Exposure.ABSENT_COVER: "cover absent",
     Exposure.SURROUNDED: "all in-neighbours collude",
-    Exposure.EVICTED: "evicted, masked input known",
+    Exposure.EVICTED: "evicted, but heard",
     Exposure.UNEXPLAINED: "unexplained",
 }
 
@@ -52,6 +56,22 @@ def attack_outcomes(run: Scores, simulated: Scores) -> Iterator[Outcome]:
 def control_outcomes(name: str, tallies: dict[Row, Tally]) -> Iterator[Outcome]:
     for row, tally in tallies.items():
         yield _outcome(row, tally, name, tally.hits > CONTROL_HIT_RATE * tally.victims, tally.victims, {})
+
+
+def slow_outcomes(tallies: dict[str, dict[str, Tally]], homes: int) -> Iterator[Outcome]:
+    """A fleet that is too small for the promise is told what it loses, and does not fail."""
+    for target, by_attack in tallies.items():
+        promised = homes >= (_CONSUMPTION_HOLDS_FROM if target == "consumption" else _SENSITIVITY_HOLDS_FROM)
+        for attack, tally in by_attack.items():
+            if attack != judge.LEDGER:
+                passed = tally.verdict != "gains" or not promised
+                yield _outcome(Row(_SLOW_ATTACKER, _ANY, target, attack), tally, "", passed, 0, {})
+
+
+def slow_control_outcomes(seed: int) -> Iterator[Outcome]:
+    for attack, tally in slow_control.run_control(seed).items():
+        row = Row(_SLOW_ATTACKER, _ANY, slow_control.TARGET, attack)
+        yield _outcome(row, tally, slow_control.NAME, tally.verdict == "gains", tally.victims, {})
 
 
 def exposure_shares(scores: Scores, attacker: str, victims: str) -> dict[str, float]:

@@ -39,6 +39,7 @@ def group_sums(view: View) -> Groups:
     holders, masses = view.told(Fact.MASS)
     second[holders] += masses
     second[:, WEIGHT] -= view.agents.present
+    first -= view.seals_kw
     first[:, CANARY] -= view.canaries_kw
     first[view.inputs.agent, TARGET] -= view.inputs.values[:, TARGET]
     group = _components(view, ~has_masked_input, ~secret_known, ~open_known)
@@ -53,7 +54,7 @@ def group_sums(view: View) -> Groups:
 
 def from_groups(view: View, groups: Groups, statistics: Statistics) -> Reading:
     others = np.maximum(groups.homes - 1, 0)
-    blur_kw = view.noise_kw + statistics.spread_kw * ~view.reached
+    blur_kw = statistics.spread_kw * ~view.reached
     variance = (
         groups.error_kw[:, None] ** 2 + statistics.variance(others) + groups.homes[:, None] * blur_kw**2
     )

@@ -90,12 +90,8 @@ class Prior:
 class Statistics:
     """The moments of one interval's targets."""
 
-    def __init__(self, homes_kw: Floats, before_kw: Floats | None) -> None:
+    def __init__(self, homes_kw: Floats) -> None:
         self.mean_kw: Floats = homes_kw.mean(axis=0)
-        changes_kw = homes_kw if before_kw is None else homes_kw - before_kw
-        self.change_kw: Floats = changes_kw.std(axis=0)
-        self.trend_kw: Floats = np.abs(changes_kw.mean(axis=0))
-        """How much a home has changed in an interval, and how much the fleet as a whole, for each home."""
         self._sizes = 2.0 ** np.arange(18)
         tails = np.minimum(0.01, 0.25 / self._sizes)
         limits = zip(*(np.quantile(homes_kw, end, axis=0) for end in (tails, 1 - tails)), strict=True)

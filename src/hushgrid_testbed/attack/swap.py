@@ -74,15 +74,12 @@ def _trials(played: Played, home: Flags, hungry: Ints, partner: Ints, swapped: F
         return (one | other) - spared - also_spared, spared | also_spared
 
     prices = target_prices(played.record["price"], played.transcripts)
-    statistics = Statistics(true_targets(played.bids, prices, len(home))[home], None)
-    views = [everyones_view(played.transcripts[which], home, prices) for which in (0, -1)]
+    statistics = Statistics(true_targets(played.bids, prices, len(home))[home])
+    view = everyones_view(played.transcripts[-1], home, prices)
     graph, parts = Neighbourhoods(played.transcripts[-1].edges, len(home), 0), []
     for member, homes in replace(single, circle=around_both).unions(graph, hungry, unions):
-        features, exposed = zip(
-            *(_features(view.narrowed_to(member), statistics) for view in views), strict=True
-        )
-        rows, hidden = np.hstack(features), ~np.any(exposed, axis=0)
-        homes = homes[hidden[homes] & hidden[partner[homes]]]
+        rows, exposed = _features(view.narrowed_to(member), statistics)
+        homes = homes[~exposed[homes] & ~exposed[partner[homes]]]
         parts.append(Trials(np.hstack([rows[homes], rows[homes] - rows[partner[homes]]]), swapped[homes]))
     return Trials.join(parts)
 

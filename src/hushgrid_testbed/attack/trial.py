@@ -1,7 +1,7 @@
 """The referee of one run: it hands each coalition its view, and holds the guesses against the bids.
 
-A *case* is one home in one interval under one attacker. Guessing waits for the end of the run, because some
-estimators look at every interval.
+A *case* is one home in one interval under one attacker. Guessing waits for the end of the run, because one
+estimator looks at every interval.
 """
 
 from collections import Counter, defaultdict
@@ -12,10 +12,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hushgrid.market.bids import Bids
 from hushgrid.market.units import Flags, Floats, Ints
-from hushgrid_testbed.attack import flows, running_sums, totals
-from hushgrid_testbed.attack.coalitions import ATTACKERS, OPERATOR, STANDING, TARGETED, Neighbourhoods, ranks
+from hushgrid_testbed.attack import flows, running_sums
+from hushgrid_testbed.attack.coalitions import ATTACKERS, STANDING, TARGETED, Neighbourhoods, ranks
 from hushgrid_testbed.attack.exposures import Exposure, exposures
 from hushgrid_testbed.attack.gain import Tally
 from hushgrid_testbed.attack.statistics import SMALLEST_TARGET_KW, Prior, Reading, Statistics, hits
@@ -23,12 +22,7 @@ from hushgrid_testbed.attack.victims import LARGEST, Played, classes, true_targe
 from hushgrid_testbed.attack.view import TARGETS, View, everyones_view, target_prices
 
 FIRST_MESSAGE, SUMMED_FLOWS, BEST_LINEAR = "first message", "summed flows", "best linear"
-BOOKS, PASSES, INTERVALS, AVERAGE = (
-    "running sums and masked inputs",
-    "between passes",
-    "between intervals",
-    "average",
-)
+RUNNING_SUMS, AVERAGE = "running sums and masked inputs", "average"
 TOGETHER = "all together"
 _ON_FLOWS = {
     FIRST_MESSAGE: flows.first_message,
@@ -90,9 +84,6 @@ class Trial:
         self._order = np.random.default_rng([seed, 8]).permutation(len(home))
         self._intervals: list[_Interval] = []
         self._cases: dict[str, list[_Cases]] = defaultdict(list)
-        self._days: dict[str, list[totals.Day]] = defaultdict(list)
-        self._ledger: list[totals.Day] = []
-        self._last_bids: Bids | None = None
         self._exposures: Counter[tuple[str, str, Exposure]] = Counter()
 
     def add(self, played: Played) -> None:
@@ -103,57 +94,39 @@ class Trial:
             price = np.median(played.transcripts[-1].announce.probes)
         prices = target_prices(float(price), played.transcripts)
         self._intervals.append(interval := self._referee(played, prices))
-        self._ledger.append(totals.Day(self._ledger_total(played), prices, interval.statistics))
         views = [everyones_view(transcript, self._home, prices) for transcript in played.transcripts]
         victims = self._victims(interval)
         graph = Neighbourhoods(played.transcripts[-1].edges, len(self._home), self._seed)
-        differences = {name: self._differences(name, played, prices) for name in self._standing()}
         for name in self._effort.attackers:
             if name in STANDING:
                 member = self._rank < STANDING[name]
-                self._attack(name, views, member, victims[~member[victims]], differences[name])
+                self._attack(name, views, member, victims[~member[victims]])
                 continue
             for member, homes in TARGETED[name].unions(graph, victims, self._effort.unions):
-                self._attack(name, views, member, homes, differences[OPERATOR])
+                self._attack(name, views, member, homes)
 
     def scores(self) -> Scores:
-        scores, ledger = Scores(exposures=self._exposures), totals.from_the_ledger(self._ledger)
+        scores = Scores(exposures=self._exposures)
         for attacker, all_cases in self._cases.items():
             outcomes: dict[Row, list[tuple[Ints, Flags, Flags]]] = defaultdict(list)
             average = _average(all_cases, self._intervals, len(self._home))
-            days = self._days[attacker if attacker in STANDING else OPERATOR]
             for cases in all_cases:
-                readings = cases.readings | {
-                    INTERVALS: totals.between_intervals(days, cases.at, len(self._home)).of(cases.homes),
-                    AVERAGE: average.of(cases.homes),
-                }
+                readings = cases.readings | {AVERAGE: average.of(cases.homes)}
                 readings[TOGETHER] = reduce(Reading.or_better, readings.values())
-                public = totals.between_intervals(ledger, cases.at, len(self._home)).of(cases.homes)
-                public.error_kw[:, 1:] = np.inf  # the ledger has one price
-                for key, outcome in _outcomes(self._intervals[cases.at], cases.homes, readings, public):
+                for key, outcome in _outcomes(self._intervals[cases.at], cases.homes, readings):
                     outcomes[Row(attacker, *key)].append(outcome)
             for row, parts in outcomes.items():
                 scores.tallies[row] = Tally.of(*map(np.concatenate, zip(*parts, strict=True)))
         return scores
 
-    def _standing(self) -> list[str]:
-        return [name for name in STANDING if name == OPERATOR or name in self._effort.attackers]
-
     def _referee(self, played: Played, prices: Floats) -> _Interval:
-        home, last_bids, self._last_bids = self._home, self._last_bids, played.bids
+        home = self._home
         truth_kw = true_targets(played.bids, prices, len(home))
-        before_kw = true_targets(last_bids, prices, len(home))[home] if last_bids else None
         found = classes(played.faults, home, truth_kw[:, 0])
         kinds = {False: home, True: found[LARGEST]}
         priors = {large: [Prior(each) for each in truth_kw[like].T] for large, like in kinds.items()}
         found = {name: flags for name, flags in found.items() if name.startswith(self._effort.classes)}
-        return _Interval(truth_kw, found, Statistics(truth_kw[home], before_kw), priors)
-
-    def _ledger_total(self, played: Played) -> totals.Total | None:
-        record, homes = played.record, self._home.copy()
-        homes[record["left_out"]] = False
-        total = totals.Total(homes, np.array([record["price"]]), np.array([record["homes_kw"]]), 0.0)
-        return total if record["status"] == "fresh" else None
+        return _Interval(truth_kw, found, Statistics(truth_kw[home]), priors)
 
     def _victims(self, interval: _Interval) -> Ints:
         """One of each class in turn. The order is the same all run, so that averages have time to build."""
@@ -163,22 +136,16 @@ class Trial:
             turn[chosen] = np.minimum(turn[chosen], np.arange(len(chosen)))
         return np.argsort(turn, kind="stable")[: np.isfinite(turn).sum()]
 
-    def _differences(self, name: str, played: Played, prices: Floats) -> Reading:
-        known, statistics = (self._rank < STANDING[name]) | ~self._home, self._intervals[-1].statistics
-        settled = [total for each in played.transcripts if (total := totals.recovered_total(each, known))]
-        self._days[name].append(totals.Day(settled[-1] if settled else None, prices, statistics))
-        return totals.between_passes(settled, prices, statistics, len(known))
-
-    def _attack(self, name: str, views: list[View], member: Flags, homes: Ints, differences: Reading) -> None:
+    def _attack(self, name: str, views: list[View], member: Flags, homes: Ints) -> None:
         interval, exposure = self._intervals[-1], np.zeros(len(homes), np.int64)
-        readings = {PASSES: differences.of(homes)}
+        readings: dict[str, Reading] = {}
         if not len(homes):
             return
         for view in (everyones.narrowed_to(member) for everyones in views):
             groups = running_sums.group_sums(view)
             exposure = np.maximum(exposure, exposures(view, groups)[homes])
             found = {key: estimate(view, interval.statistics) for key, estimate in _ON_FLOWS.items()}
-            found[BOOKS] = running_sums.from_groups(view, groups, interval.statistics)
+            found[RUNNING_SUMS] = running_sums.from_groups(view, groups, interval.statistics)
             for key, reading in found.items():
                 readings[key] = reading.of(homes).or_better(readings.get(key, Reading.blank(len(homes))))
         for victims, flags in interval.classes.items():
@@ -196,7 +163,7 @@ def _average(all_cases: Sequence[_Cases], intervals: Sequence[_Interval], agents
     wander_kw = np.mean([interval.statistics.spread_kw for interval in intervals], axis=0) / 2 + 1e-3
     for cases in all_cases:
         # The sum of a large group is off by much the same every time, and would only mislead.
-        for reading in (cases.readings[estimator] for estimator in (*_ON_FLOWS, PASSES)):
+        for reading in (cases.readings[estimator] for estimator in _ON_FLOWS):
             weight = 1 / (reading.error_kw**2 + wander_kw**2)
             weights[cases.homes] += weight
             sums_kw[cases.homes] += weight * reading.value_kw
@@ -205,16 +172,15 @@ def _average(all_cases: Sequence[_Cases], intervals: Sequence[_Interval], agents
 
 
 def _outcomes(
-    interval: _Interval, homes: Ints, readings: dict[str, Reading], public: Reading
+    interval: _Interval, homes: Ints, readings: dict[str, Reading]
 ) -> Iterator[tuple[tuple[str, str, str], tuple[Ints, Flags, Flags]]]:
     """For each class, target and estimator: the victims, the attack's hits and the baseline's."""
-    readings = {key: public.or_better(reading) for key, reading in readings.items()}
     for victims, flags in interval.classes.items():
-        for column, prior in enumerate(interval.priors[victims.startswith(LARGEST)]):
+        for column, prior in enumerate(interval.priors[victims == LARGEST]):
             truth_kw = interval.truth_kw[homes, column]
             if not len(rows := np.flatnonzero(flags[homes] & (np.abs(truth_kw) > SMALLEST_TARGET_KW))):
                 continue
-            every = [public, *readings.values()]
+            every = [Reading.blank(len(homes)), *readings.values()]
             value_kw = np.concatenate([reading.value_kw[rows, column] for reading in every])
             error_kw = np.concatenate([reading.error_kw[rows, column] for reading in every])
             baseline, *attacks = hits(prior.guess(value_kw, error_kw).reshape(len(every), -1), truth_kw[rows])

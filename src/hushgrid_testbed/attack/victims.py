@@ -12,7 +12,6 @@ from hushgrid_testbed.attack.view import TO_TARGETS
 from hushgrid_testbed.transcripts.tables import Transcript
 
 ORDINARY, LARGEST, CRASHED, STALLED = "ordinary", "largest", "crashed", "on a stalled host"
-ALONE = "only one to crash"
 LARGEST_SHARE = 0.01
 
 
@@ -34,7 +33,7 @@ def true_targets(bids: Bids, prices: Floats, agents: int) -> Floats:
 
 
 def classes(faults: Sequence[Mapping[str, Any]], home: Flags, power_kw: Floats) -> dict[str, Flags]:
-    """The attacker is told a victim's class. One whose name starts with "largest" has its own prior."""
+    """The attacker is told a victim's class. The largest have a prior of their own."""
     found = {name: np.zeros_like(home) for name in (LARGEST, CRASHED, STALLED)}
     largest = np.argsort(np.where(home, -power_kw, np.inf))[: int(np.ceil(LARGEST_SHARE * home.sum()))]
     found[LARGEST][largest] = True
@@ -43,6 +42,4 @@ def classes(faults: Sequence[Mapping[str, Any]], home: Flags, power_kw: Floats) 
         for name in (kind, fault.get("label", kind)):
             found.setdefault(name, np.zeros_like(home))[fault["agents"]] = True
     found = {name: flags & home for name, flags in found.items()}
-    if found[CRASHED].sum() == 1:
-        found[ALONE], found[f"{LARGEST}, {ALONE}"] = found[CRASHED], found[CRASHED] & found[LARGEST]
     return found | {ORDINARY: home & ~found[CRASHED] & ~found[STALLED]}

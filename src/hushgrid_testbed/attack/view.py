@@ -1,4 +1,5 @@
-"""What one coalition saw of one pass. Every coalition includes the operator, and knows the generators' bids.
+"""What one coalition saw of one pass. Each includes the operator, and has the auditor's keys
+and the generators' bids.
 
 Everything that a device does to its mass is the same for each column, so a row is cut down at once to six
 numbers in kW: the three targets, two canaries and the weight. An attacker knows the canaries' true values, so
@@ -11,18 +12,18 @@ from typing import Any, TypeVar
 import numpy as np
 
 from hushgrid.consensus.certificate import canaries
-from hushgrid.consensus.masks import scouting_spread_kw
 from hushgrid.market.units import UNITS_PER_KW, Flags, Floats, Ints
-from hushgrid_testbed.transcripts.tables import Agents, Edges, Inputs, RecoveryReplies, Shares, Transcript
+from hushgrid_testbed.transcripts.thinning import kept_columns
+from hushgrid_testbed.transcripts.tables import Agents, AgentSeals, Edges, Inputs, RecoveryReplies, Shares, Transcript
 
-TARGETS = ("consumption", "sensitivity", "sensitivity, all passes")
-"""Net power at the price, and its drop over the last ladder, and over all the interval's ladders."""
+TARGETS = ("consumption", "sensitivity", "sensitivity, whole ladder")
+"""Net power at the price, and its drop from half the price to twice, and over the last ladder."""
 TARGET, CANARY, WEIGHT, WIDTH = slice(0, 3), slice(3, 5), 5, 6
 TO_TARGETS = np.array([[1, 0, 0], [0, 1, 0], [0, -1, 0], [0, 0, 1], [0, 0, -1]], np.float64)
 """From power at the five `target_prices` to the targets."""
 EXACT_KW = 0.01
 
-Table = TypeVar("Table", Shares, RecoveryReplies, Inputs)
+Table = TypeVar("Table", Shares, RecoveryReplies, Inputs, AgentSeals)
 
 
 @dataclass(frozen=True, eq=False)
@@ -40,10 +41,10 @@ class View:
     inputs: Inputs
     """Of members and generators."""
     canaries_kw: Floats
-    noise_kw: Floats
-    """By target: how far one home's input is from it, through scouting noise."""
+    seals_kw: Floats
+    """By agent."""
     reached: Flags
-    """By target: whether this ladder reaches its prices."""
+    """By target: whether this ladder has its prices."""
 
     def narrowed_to(self, member: Flags) -> "View":
         """What is left of this view for a smaller coalition."""
@@ -68,19 +69,21 @@ class View:
 
 
 def target_prices(price: float, transcripts: list[Transcript]) -> Floats:
-    ladders = [transcript.announce.probes for transcript in transcripts]
-    widest = min(probes[0] for probes in ladders), max(probes[-1] for probes in ladders)
-    return np.array([price, ladders[-1][0], ladders[-1][-1], *widest])
+    """The nearest that the last pass's transcript has."""
+    probes = transcripts[-1].kept_probes
+    wanted = np.array([price, price - abs(price) / 2, price + abs(price), probes[0], probes[-1]])
+    return probes[_nearest(probes, wanted)]
 
 
 def everyones_view(transcript: Transcript, home: Flags, prices: Floats) -> View:
-    announce, columns, probes = transcript.announce, transcript.columns, np.array(transcript.announce.probes)
-    projection = np.zeros((columns.open, WIDTH))
-    projection[: len(probes), TARGET] = _interpolation(probes, prices) @ TO_TARGETS / UNITS_PER_KW
-    projection[len(probes) + 1 : len(probes) + 3, CANARY] = np.eye(2) / UNITS_PER_KW
+    announce, columns, probes = transcript.announce, transcript.columns, transcript.kept_probes
+    kept, nearest = kept_columns(columns.secret, weighted=True), _nearest(probes, prices)
+    projection = np.zeros((len(kept), WIDTH))
+    np.add.at(projection[:, TARGET], nearest, TO_TARGETS / UNITS_PER_KW)
+    projection[len(probes) : len(probes) + 2, CANARY] = np.eye(2) / UNITS_PER_KW
     projection[-1, WEIGHT] = 1 / columns.weight_unit
-    covered = (prices > probes[0] - 1e-6) & (prices < probes[-1] + 1e-6)
     truth = canaries(announce.pass_id, transcript.agents.agent, columns.canaries)[:, :2] / UNITS_PER_KW
+    replies = replace(transcript.replies, values=transcript.replies.values.reshape(-1, columns.open)[:, kept])
     return View(
         member=np.ones_like(home),
         home=home,
@@ -90,18 +93,17 @@ def everyones_view(transcript: Transcript, home: Flags, prices: Floats) -> View:
         secret_shares=_projected(transcript.secret_shares, projection),
         masked_inputs=_projected(transcript.masked_inputs, projection),
         open_shares=_projected(_last_on_each_edge(transcript.open_shares), projection),
-        replies=_projected(transcript.replies, projection),
+        replies=_projected(replies, projection),
         inputs=_projected(transcript.inputs, projection),
         canaries_kw=truth,
-        noise_kw=np.zeros(3) if announce.exact else scouting_spread_kw(1) * np.array([1, 0.5, 0.5]),
-        reached=~covered @ np.abs(TO_TARGETS) == 0,
+        seals_kw=_projected(transcript.seals, projection).values.astype(np.float64),
+        reached=(probes[nearest] != prices) @ np.abs(TO_TARGETS) == 0,
     )
 
 
-def _interpolation(probes: Floats, prices: Floats) -> Floats:
-    place = np.interp(prices, probes, np.arange(len(probes)))
-    weights: Floats = np.maximum(0, 1 - np.abs(np.arange(len(probes))[:, None] - place))
-    return weights
+def _nearest(probes: Floats, prices: Floats) -> Ints:
+    places: Ints = np.abs(probes[:, None] - prices).argmin(axis=0)
+    return places
 
 
 def _projected(table: Table, projection: Floats) -> Table:

@@ -1,7 +1,7 @@
 """From the frames that hosts exchanged to the messages of single agents, for whom a host only stands in."""
 
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from functools import lru_cache
 from typing import TypeVar
 
@@ -10,16 +10,21 @@ from scipy.sparse import csr_array
 
 from hushgrid.consensus.certificate import Columns
 from hushgrid.consensus.recovery import Fact
+from hushgrid.consensus.seals import FleetSeals
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.graph import draw_edges
 from hushgrid.fleet.wiring import Graph
-from hushgrid.market.units import Index
+from hushgrid.market.units import Flags, Index, Ints
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.messages import view
+from hushgrid.protocol.record import unpack_flags
+from hushgrid_testbed.transcripts.thinning import kept_columns
 from hushgrid_testbed.transcripts.recorder import Entry
-from hushgrid_testbed.transcripts.tables import Agents, Edges, Inputs, RecoveryReplies, Shares, Transcript
+from hushgrid_testbed.transcripts.tables import Agents, AgentSeals, Edges, Inputs, Openings, RecoveryReplies, Shares, Transcript
 
 Kind = TypeVar("Kind", bound=m.Message)
+SealKey = Callable[[int], bytes]
+"""The auditor's, by host."""
 
 
 @lru_cache(maxsize=2)
@@ -27,18 +32,31 @@ def graph_of(fleet: Fleet, standing_in_for: tuple[int, ...]) -> Graph:
     return Graph(fleet, draw_edges(fleet, standing_in_for))
 
 
-def decode_pass(fleet: Fleet, entries: Sequence[Entry]) -> Transcript:
+def decode_pass(fleet: Fleet, entries: Sequence[Entry], seal_key: SealKey) -> Transcript:
     """`entries` are all that any node logged about one pass."""
     announce = next(entry.message for entry in entries if isinstance(entry.message, m.Announce))
     graph = graph_of(fleet, tuple(announce.off_roster) if announce.backups else ())
     columns = Columns.of(len(announce.probes), announce.fanout, fleet.agents)
-    agents, edges = _roll_and_reports(graph, entries)
-    secret = _shares(graph, entries, "secret", columns.secret)
-    masked_inputs = _shares(graph, entries, "masked_input", columns.secret)
-    opened = _shares(graph, entries, "open", columns.open)
-    replies = _replies(graph, entries, columns)
+    kept = kept_columns(columns.secret)
+    opened, openings = _openings(fleet, entries)
+    agents, edges = _roll_and_reports(graph, entries, opened)
+    secret = _shares(graph, entries, "secret", len(kept))
+    masked_inputs = _shares(graph, entries, "masked_input", len(kept))
+    fleet_seals = FleetSeals(fleet, seal_key, announce.digest, fleet.active)
+    seals = np.zeros((fleet.agents, len(kept)), np.int64)
+    for place, column in enumerate(kept[kept < columns.sealed].tolist()):
+        seals[:, place] = fleet_seals.one_by_one(column)
     return Transcript(
-        announce, agents, edges, secret, masked_inputs, opened, replies, _inputs(edges, secret, masked_inputs)
+        announce=announce,
+        agents=agents,
+        edges=edges,
+        secret_shares=secret,
+        masked_inputs=masked_inputs,
+        open_shares=_shares(graph, entries, "open", len(kept) + 1),
+        replies=_replies(graph, entries, columns),
+        inputs=_inputs(edges, secret, masked_inputs, seals),
+        seals=AgentSeals(agents.agent, seals),
+        openings=openings,
     )
 
 
@@ -48,7 +66,18 @@ def _at_coordinator(entries: Sequence[Entry], kind: type[Kind]) -> Iterator[tupl
             yield entry.peer.number, entry.message
 
 
-def _roll_and_reports(graph: Graph, entries: Sequence[Entry]) -> tuple[Agents, Edges]:
+def _openings(fleet: Fleet, entries: Sequence[Entry]) -> tuple[Flags, Openings]:
+    """And who was in the set."""
+    asks = {ask.nonce: ask for _, ask in _at_coordinator(entries, m.AskOpening)}
+    opened, by_column = np.zeros(fleet.agents, np.bool_), {}
+    for _, opening in _at_coordinator(entries, m.Opening):
+        ask = asks[opening.nonce]
+        opened = unpack_flags(ask.participants, fleet.agents)
+        by_column[ask.column] = ask.column, opening.total, opening.canary_total
+    return opened, Openings(*np.array(list(by_column.values()), np.int64).reshape(-1, 3).T)
+
+
+def _roll_and_reports(graph: Graph, entries: Sequence[Entry], opened: Flags) -> tuple[Agents, Edges]:
     fleet, number = graph.fleet, np.arange(graph.fleet.agents, dtype=np.int32)
     answered, present, reported, evicted = np.zeros((4, fleet.agents), np.bool_)
     route, weight = np.full(fleet.agents, -1, np.int32), np.zeros(fleet.agents, np.float32)
@@ -72,7 +101,7 @@ def _roll_and_reports(graph: Graph, entries: Sequence[Entry]) -> tuple[Agents, E
     for _, ask in _at_coordinator(entries, m.RecoveryRequest):
         evicted[view(ask.evicted, np.int32)] = True
     return (
-        Agents(number, answered, present, route, reported, weight, evicted),
+        Agents(number, answered, present, route, reported, weight, evicted, opened),
         Edges(
             np.arange(len(graph), dtype=np.int32),
             graph.src,
@@ -135,8 +164,8 @@ def _subject(graph: Graph, host: int, fact: Fact, position: Index) -> tuple[Inde
     return edges, (graph.src if fact.at_sender else graph.dst)[edges]
 
 
-def _inputs(edges: Edges, secret: Shares, masked_inputs: Shares) -> Inputs:
-    """A masked input, less the net flow on the counted edges."""
+def _inputs(edges: Edges, secret: Shares, masked_inputs: Shares, seals: Ints) -> Inputs:
+    """A masked input, less the net flow on the counted edges, and less the seal."""
     agents, masked_input_row = np.unique(masked_inputs.src, return_index=True)
     counted = np.flatnonzero(secret.round == edges.counted[secret.edge])
     counted = counted[np.unique(secret.edge[counted], return_index=True)[1]]
@@ -144,4 +173,4 @@ def _inputs(edges: Edges, secret: Shares, masked_inputs: Shares) -> Inputs:
     signs = np.repeat(np.array([1, -1], np.int64), len(counted))
     shape = int(max(ends.max(initial=0), agents.max(initial=0))) + 1, len(secret.edge)
     outflow = csr_array((signs, (ends, np.tile(counted, 2))), shape=shape)[agents] @ secret.values
-    return Inputs(agents, masked_inputs.values[masked_input_row] + outflow)
+    return Inputs(agents, masked_inputs.values[masked_input_row] + outflow - seals[agents])

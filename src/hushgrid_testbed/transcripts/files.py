@@ -14,7 +14,7 @@ import pyarrow.parquet as pq
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.names import peer_name
 from hushgrid.protocol import messages as m
-from hushgrid_testbed.transcripts.decoding import decode_pass
+from hushgrid_testbed.transcripts.decoding import SealKey, decode_pass
 from hushgrid_testbed.transcripts.recorder import NO_PASS, Entry, read_log
 from hushgrid_testbed.transcripts.tables import Transcript
 
@@ -22,13 +22,13 @@ _TABLES: dict[str, Any] = {field.name: field.type for field in fields(Transcript
 _ROWS_IN_A_GROUP = 1 << 16
 
 
-def convert_logs(logs: Path, fleet: Fleet, folder: Path) -> None:
+def convert_logs(logs: Path, fleet: Fleet, seal_key: SealKey, folder: Path) -> None:
     """Turn the nodes' logs into tables, a pass at a time, and delete them."""
     for pass_logs in sorted(logs.iterdir()) if logs.exists() else []:
         entries = [entry for path in sorted(pass_logs.iterdir()) for entry in read_log(path)]
         name = "between-passes"
         if int(pass_logs.name) != NO_PASS:
-            name = write_transcript(folder, decode_pass(fleet, entries))
+            name = write_transcript(folder, decode_pass(fleet, entries, seal_key))
         _write(folder / "messages", name, _messages(entries))
         shutil.rmtree(pass_logs)
     shutil.rmtree(logs, ignore_errors=True)
@@ -45,7 +45,8 @@ def write_transcript(folder: Path, transcript: Transcript) -> str:
         _write(folder / table, name, pa.table({key: _to_arrow(array) for key, array in arrays.items()}))
     row = pa.Table.from_pylist([msgspec.structs.asdict(announce)])
     off_roster = pa.array([announce.off_roster], pa.list_(pa.int64()))
-    _write(folder / "passes", name, row.drop_columns("off_roster").append_column("off_roster", off_roster))
+    row = row.drop_columns("off_roster").append_column("off_roster", off_roster)
+    _write(folder / "passes", name, row.append_column("kept_probes", [[transcript.kept_probes]]))
     return name
 
 
@@ -56,7 +57,8 @@ def read_transcripts(folder: Path, interval: int) -> Iterator[Transcript]:
         for table, kind in _TABLES.items():
             stored = pq.ParquetFile(folder / table / path.name).read([field.name for field in fields(kind)])
             tables.append(kind(*map(_from_arrow, stored.columns)))
-        yield Transcript(m.Announce(**pq.ParquetFile(path).read().to_pylist()[0]), *tables)
+        (row,) = pq.ParquetFile(path).read(m.Announce.__struct_fields__).to_pylist()
+        yield Transcript(m.Announce(**row), *tables)
 
 
 def _messages(entries: Sequence[Entry]) -> Any:

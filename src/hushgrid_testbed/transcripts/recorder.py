@@ -17,6 +17,7 @@ from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.world import Node, World
 from hushgrid_testbed.faults.injection import Relay
+from hushgrid_testbed.transcripts.thinning import thinned
 
 NO_PASS = -1
 
@@ -29,10 +30,12 @@ class Entry(NamedTuple):
     sent: bool
     peer: Peer
     message: m.Message
+    asked_about: int = NO_PASS
+    """The pass that a request to the auditor names. Its reply has it too."""
 
     @property
     def pass_id(self) -> int:
-        return int(getattr(self.message, "pass_id", NO_PASS))
+        return int(getattr(self.message, "pass_id", self.asked_about))
 
 
 Sink = Callable[[Entry], None]
@@ -43,7 +46,8 @@ class Recorder:
 
     def __init__(self, name: Peer, sink: Sink, world: World, build: Callable[[World], Node]) -> None:
         self._name, self._sink, self._wall = name, sink, world.wall
-        self.node = build(_Tapped(world, name, sink))
+        self._tapped = _Tapped(world, name, sink)
+        self.node = build(self._tapped)
         self.connected, self.disconnected = self.node.connected, self.node.disconnected
         self.poll = self.node.poll
 
@@ -51,7 +55,7 @@ class Recorder:
         logged = message
         if isinstance(message, m.Shares):
             logged = msgspec.structs.replace(message, totals=memoryview(b""))
-        self._sink(Entry(self._wall(), self._name, False, peer, logged))
+        self._sink(Entry(self._wall(), self._name, False, peer, logged, self._tapped.asked_about(message)))
         self.node.receive(peer, message)
 
 
@@ -59,11 +63,21 @@ class _Tapped(Relay):
     def __init__(self, world: World, name: Peer, sink: Sink) -> None:
         super().__init__(world)
         self._name, self._sink = name, sink
+        self._asked: m.AskCanarySeals | m.AskOpening | None = None
+
+    def asked_about(self, message: m.Message) -> int:
+        """A coordinator has one request open at a time, and ignores replies to earlier ones."""
+        if self._asked and getattr(message, "nonce", None) == self._asked.nonce:
+            return self._asked.announce.pass_id
+        return NO_PASS
 
     def send(self, peers: Iterable[Peer], message: m.Message) -> None:
         listed = list(peers)
+        if isinstance(message, m.AskCanarySeals | m.AskOpening):
+            self._asked = message
+        logged = thinned(message) if isinstance(message, m.Shares) else message
         for peer in listed:
-            self._sink(Entry(self.wall(), self._name, True, peer, message))
+            self._sink(Entry(self.wall(), self._name, True, peer, logged, self.asked_about(message)))
         self.world.send(listed, message)
 
 
@@ -74,7 +88,7 @@ class LogWriter:
         self._folder, self._file_name = folder, f"{name}.{os.getpid()}"
 
     def __call__(self, entry: Entry) -> None:
-        data = msgspec.msgpack.encode([*entry[:-1], m.encode(entry.message)])
+        data = msgspec.msgpack.encode([*entry[:4], m.encode(entry.message), entry.asked_about])
         folder = self._folder / str(entry.pass_id)
         folder.mkdir(parents=True, exist_ok=True)
         with (folder / self._file_name).open("ab") as file:
@@ -87,5 +101,5 @@ def read_log(path: Path) -> Iterator[Entry]:
         first = at + _LENGTH.size
         at = first + _LENGTH.unpack_from(data, at)[0]
         if at <= len(data):
-            logged = msgspec.msgpack.decode(data[first:at], type=tuple[float, Peer, bool, Peer, bytes])
-            yield Entry(*logged[:-1], m.decode(logged[-1]))
+            logged = msgspec.msgpack.decode(data[first:at], type=tuple[float, Peer, bool, Peer, bytes, int])
+            yield Entry(*logged[:4], m.decode(logged[4]), logged[5])

@@ -7,6 +7,7 @@ import numpy as np
 from hushgrid.consensus.certificate import Columns
 from hushgrid.market.units import Flags, Floats, Index, Ints
 from hushgrid.protocol.messages import Announce
+from hushgrid_testbed.transcripts.thinning import kept_columns
 
 
 @dataclass(frozen=True, eq=False)
@@ -20,6 +21,7 @@ class Agents:
     reported: Flags
     weight: np.ndarray
     evicted: Flags
+    opened: Flags
 
 
 @dataclass(frozen=True, eq=False)
@@ -62,10 +64,27 @@ class RecoveryReplies:
 
 @dataclass(frozen=True, eq=False)
 class Inputs:
-    """What each device that sent a masked input had put in, scouting noise included. Only it knows this."""
+    """What each device that sent a masked input had put in, before its seal. Only it knows this."""
 
     agent: Index
     values: Ints
+
+
+@dataclass(frozen=True, eq=False)
+class AgentSeals:
+    """Every agent's seal, in agent order. Only it and the auditor can work that out."""
+
+    agent: Index
+    values: Ints
+
+
+@dataclass(frozen=True, eq=False)
+class Openings:
+    """The auditor's replies, in order: the sum of the seals of the `opened` agents, on one column."""
+
+    column: Ints
+    seals: Ints
+    canary_seals: Ints
 
 
 @dataclass(frozen=True, eq=False)
@@ -78,7 +97,15 @@ class Transcript:
     open_shares: Shares
     replies: RecoveryReplies
     inputs: Inputs
+    seals: AgentSeals
+    openings: Openings
 
     @property
     def columns(self) -> Columns:
         return Columns.of(len(self.announce.probes), self.announce.fanout, len(self.agents.agent))
+
+    @property
+    def kept_probes(self) -> Floats:
+        """The prices of the columns that neighbours' messages, `inputs` and `seals` have."""
+        kept = kept_columns(self.columns.secret)
+        return np.array(self.announce.probes)[kept[kept < self.columns.probes]]

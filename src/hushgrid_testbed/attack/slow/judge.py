@@ -29,6 +29,7 @@ _BANDS = 25
 _SMOOTHING = 0.5, 1.0  # scores, bands
 _IMAGINED_CASES = 10  # in each band of each score, so that a few real ones teach nothing
 _FOLDS = 5
+_QUESTIONS = 48
 
 
 @dataclass(frozen=True, eq=False)
@@ -40,6 +41,11 @@ class Cases:
     estimates: Floats
     """By case: two from the ledger, two from the openings and one from kinks. All intervals share a scale."""
     prior: Prior
+
+
+def is_judged(interval: int, intervals: int) -> bool:
+    """Some dozens in a run of so many. In a week they fall at all times of day."""
+    return interval % max(1, intervals // _QUESTIONS - 1) == 0
 
 
 def cases_of(watch: Watch, fleet_number: int = 0) -> dict[str, list[Cases]]:

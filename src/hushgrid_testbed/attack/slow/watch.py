@@ -4,9 +4,9 @@ It knows the generators' bids. For the fleet's statistics it is given far more t
 bids of thousands of *look-alikes*, homes of the same kind in the same weather, in every interval.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import Any, NamedTuple, Self
 
 import numpy as np
 
@@ -27,6 +27,11 @@ class Committed(NamedTuple):
     price_lo: float
     price_hi: float
     fill: float
+
+    @classmethod
+    def of(cls, record: Mapping[str, Any]) -> Self | None:
+        """From a line of `ledger.jsonl`."""
+        return cls(*(record[name] for name in cls._fields)) if record["status"] == "fresh" else None
 
     def between(self, low: Floats, high: Floats) -> Floats:
         return low + self.fill * (high - low)
