@@ -1,6 +1,6 @@
-"""Attacks the real protocol in the simulator, on at least 10,000 victims of each class for each attacker.
+"""Attacks the real protocol's messages and running sums in the simulator, with the auditor's keys.
 
-    .venv/bin/python -m benchmarks.privacy > docs/privacy-results.md     about ten hours of CPU
+    .venv/bin/python -m benchmarks.privacy                               some hours of CPU
     .venv/bin/python -m benchmarks.privacy --scale 0.05 controls standard
 
 Exits 1 if an attack gains, or a control fails. The studies that are not `promised` look for where privacy
@@ -20,18 +20,16 @@ from functools import partial
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 from hushgrid.protocol.coordinator.tuning import Tuning
-from hushgrid_testbed.attack import plots, report
-from hushgrid_testbed.attack.coalitions import OPERATOR
+from hushgrid_testbed.attack import markdown, plots, report
 from hushgrid_testbed.attack.controls import CONTROLS, no_masks, run_control, weakened
 from hushgrid_testbed.attack.rehearsal import Rehearsal
 from hushgrid_testbed.attack.swap import ALLOWED_AUC, Trials, held_out_auc, swap_trials
 from hushgrid_testbed.attack.trial import Effort, Scores
-from hushgrid_testbed.attack.victims import ALONE, CRASHED, LARGEST, ORDINARY, STALLED
+from hushgrid_testbed.attack.victims import CRASHED, LARGEST, ORDINARY, STALLED
 from hushgrid_testbed.faults.injection import Faults
 from hushgrid_testbed.scenario.generate import STANDARD_FAULTS
 
 LOSSY = Faults(loss=0.01, duplicate=0.01, reorder=0.01)
-ALONE_BY_OPERATOR = Effort((OPERATOR,), classes=(ALONE,))
 
 
 @dataclass(frozen=True)
@@ -40,10 +38,6 @@ class Study:
     rehearsal: Rehearsal
     fleets: int
     promised: bool = True
-
-
-def alone(homes: int, intervals: int, plot: object, effort: Effort = ALONE_BY_OPERATOR) -> Rehearsal:
-    return Rehearsal(homes, intervals, hosts=8, plot=plot, effort=effort)
 
 
 STUDIES = {
@@ -88,16 +82,6 @@ STUDIES = {
         Rehearsal(2000, 288, 8, faults=LOSSY, effort=Effort(victims=400, unions=2, classes=(ORDINARY,))),
         fleets=6,
     ),
-    "alone": Study(
-        "The only home that crashes, at any moment",
-        alone(3000, 24, plots.one_crashes, Effort(unions=1, classes=(ALONE,))),
-        fleets=480,
-    ),
-    "alone-10000": Study(
-        "The same in a larger fleet, against the largest coalitions",
-        alone(10_000, 24, plots.one_crashes, Effort(("random 30%", "random 50%"), classes=(ALONE,))),
-        fleets=480,
-    ),
     "gossip": Study(
         "Gossip, four neighbours a round, with crashes in each round",
         Rehearsal(
@@ -130,35 +114,6 @@ STUDIES = {
         fleets=10,
         promised=False,
     ),
-    **{
-        f"large-alone-{homes}": Study(
-            f"One of the largest of {homes:,} homes crashes alone, between scouting and the exact pass",
-            alone(
-                homes, 12, plots.a_large_one_crashes, Effort((OPERATOR,), classes=(f"{LARGEST}, {ALONE}",))
-            ),
-            fleets=100,
-            promised=False,
-        )
-        for homes in (3000, 20_000)
-    },
-    **{
-        f"missing-{homes}": Study(
-            f"One home of {homes:,} is missing from one interval, and none from those beside it",
-            alone(homes, 25, plots.one_is_missing),
-            fleets=80,
-            promised=False,
-        )
-        for homes in (200, 1000)
-    },
-    **{
-        f"retry-{homes}": Study(
-            f"One home of {homes:,} crashes between two exact totals",
-            alone(homes, 8, plots.one_crashes_before_a_retry),
-            fleets=fleets,
-            promised=False,
-        )
-        for homes, fleets in ((1000, 10), (5000, 60))
-    },
 }
 SWAPS = Rehearsal(6000, 2, faults=STANDARD_FAULTS, effort=Effort(unions=25))
 SWAP_FLEETS = 9
@@ -213,7 +168,7 @@ def swaps(pool: Executor, scale: float) -> Iterator[str]:
         rows.append(
             [masks, *sizes, f"{auc:.3f}", verdict if (verdict == "tells") == (masks == "off") else "FAILED"]
         )
-    yield from ("## Exchanging two homes' bids\n", *report.table(rows))
+    yield from ("## Exchanging two homes' bids\n", *markdown.table(rows))
 
 
 def main() -> int:
@@ -225,7 +180,6 @@ def main() -> int:
     arguments, failed = parser.parse_args(), False
     if unknown := set(arguments.studies) - set(everything):
         parser.error(f"no such study: {', '.join(sorted(unknown))}")
-    print("# Privacy: every result\n\nWritten by `benchmarks/privacy`. [privacy.md](privacy.md) explains it.")
     with ProcessPoolExecutor(arguments.jobs, initializer=logging.disable) as pool:
         for name in arguments.studies:
             part = {"controls": controls, "swaps": swaps}.get(name)

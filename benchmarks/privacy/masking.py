@@ -20,7 +20,6 @@ from scipy import stats
 
 from benchmarks.transport.lock_step import Case, LockStep, sample_market
 from hushgrid.consensus.certificate import _FACTORS, GOSSIP_CANARIES
-from hushgrid.consensus.masks import scouting_spread_kw
 from hushgrid.consensus.open_rounds import gossip_rounds
 from hushgrid.fleet.graph import LAYERS
 from hushgrid.market.timetable import Timetable
@@ -61,15 +60,14 @@ def descend(case: Case, every: int) -> tuple[float, int, int]:
     return (later[0] - later[-1]) / (every * (len(later) - 1)), within, run.rounds
 
 
-def certified_after(case: Case) -> tuple[int, int]:
-    """The round from which a scouting pass's certificate holds, and that from which an exact pass's does."""
+def certified_after(case: Case) -> int:
+    """The round from which the certificate holds."""
     run, bounds_kw = LockStep(case), [math.inf]
-    allowed_kw = scouting_spread_kw(int((run.roll.present & run.fleet.homes).sum())), tolerance_kw(run) / 2
-    while max(bounds_kw[-3:]) > min(allowed_kw) and run.rounds < 1000:
+    allowed_kw = tolerance_kw(run) / 2
+    while max(bounds_kw[-3:]) > allowed_kw and run.rounds < 1000:
         run.step()
         bounds_kw.append(run.totals()[0].bound_kw)
-    scouting, exact = (int(np.flatnonzero(np.array(bounds_kw) > kw)[-1]) + 1 for kw in allowed_kw)
-    return scouting, exact
+    return int(np.flatnonzero(np.array(bounds_kw) > allowed_kw)[-1]) + 1
 
 
 def rates() -> Table:
@@ -101,19 +99,19 @@ def sizes() -> Table:
             decay,
             f"{masked_input_kw:.1e}",
             descend(case, every=1)[1],
-            certified_after(case)[1],
+            certified_after(case),
             gathered,
         )
 
 
 def budget() -> Table:
     """The most rounds needed at fanout 4, with loss and a stalled host."""
-    yield "agents", "hosts", "runs", "scouting", "exact"
+    yield "agents", "hosts", "runs", "rounds"
     fleets = [(SMALL, 32, 10), (SMALL, 12, 12), (SMALL, 8, 12), (SMALL, 6, 12)]
     for homes, hosts, seeds in [*fleets, (LARGE, 32, 4), (LARGE, 12, 3), (LARGE, 8, 2), (400_000, 32, 1)]:
         cases = (Case(homes, hosts, loss=0.01, stalled_hosts=1, seed=seed) for seed in range(seeds))
-        yield homes + 60, hosts, seeds, *np.max([certified_after(case) for case in cases], axis=0)
-    yield "given now", "", "", gossip_rounds(4, exact=False), gossip_rounds(4, exact=True)
+        yield homes + 60, hosts, seeds, max(map(certified_after, cases))
+    yield "given now", "", "", gossip_rounds(4)
 
 
 def bad_day() -> Table:

@@ -3,16 +3,15 @@
 The graph is drawn for the fleet's real hosts. Then all agents are seated on one host, where an edge has the
 same position at both ends and a round is a few array operations. The running sums can be settled and
 certified after any round without disturbing them, so one pass shows the whole course of its error.
+There are no seals: they are no larger than the canaries, and come off exactly.
 """
 
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
 import numpy as np
-from hushgrid.market.ladder import Ladder
 
-from hushgrid.consensus.certificate import GOSSIP_CANARIES, Columns, Totals, certify
-from hushgrid.consensus.inputs import inputs
+from hushgrid.consensus.certificate import GOSSIP_CANARIES, Columns, Totals, canaries, certify
 from hushgrid.consensus.masks import DECAY_BITS, FIRST_MASK_BITS, KEY_BYTES, SECRET_ROUNDS, Masks
 from hushgrid.consensus.open_rounds import Gossip, OpenRounds, Tree
 from hushgrid.consensus.recovery import Fact, Recovery, Reports
@@ -86,8 +85,13 @@ class LockStep:
         self._pass_id = int(self.draw.integers(2**62))
         self._columns = replace(Columns.of(case.probes, 1, self.fleet.agents), canaries=case.canaries)
         masks = _SizedMasks(self.draw.bytes(KEY_BYTES), case)
-        ladder = Ladder(optimum_of(bids).middle + np.arange(case.probes), exact=True)
-        self.inputs = inputs(bids, self.fleet.limits, wiring, ladder, self._columns, self._pass_id, masks)
+        probes = optimum_of(bids).middle + np.arange(case.probes)
+        self.inputs = np.column_stack(
+            [
+                bids.responses(wiring.agents, probes, self.fleet.limits),
+                canaries(self._pass_id, wiring.agents, case.canaries),
+            ]
+        )
         self.alive = self.fleet.host >= case.stalled_hosts
         secret = SecretRounds(wiring, self.inputs.copy(), masks)
         for round_number in range(SECRET_ROUNDS):
@@ -136,7 +140,7 @@ class LockStep:
         counted = np.flatnonzero(recovery.participants if settled else self.roll.present).astype(np.int32)
         totals = certify(self._columns, self._pass_id, counted, read, correction * settled)
         truth_kw = self.inputs[counted, : self.case.probes].sum(axis=0) / UNITS_PER_KW
-        return totals, totals.at_probes_kw - truth_kw
+        return totals, np.array(totals.at_probes) / UNITS_PER_KW - truth_kw
 
     def own_bounds_kw(self) -> Floats:
         """By live device: the bound that its own canaries put on its own totals, given the correction."""

@@ -39,15 +39,14 @@ def test_summed_flows_read_the_two_scalar_method_but_not_hushgrid() -> None:
 
 @pytest.mark.parametrize("fanout", range(1, 7))
 def test_gossip_is_given_enough_rounds_with_a_stalled_host_and_loss(fanout: int) -> None:
-    scouting, exact = certified_after(Case(940, 12, fanout, loss=0.01, stalled_hosts=1))
-    assert scouting <= gossip_rounds(fanout, exact=False)
-    assert exact <= gossip_rounds(fanout, exact=True) <= 1.25 * exact
+    needed = certified_after(Case(940, 12, fanout, loss=0.01, stalled_hosts=1))
+    assert needed <= gossip_rounds(fanout) <= 1.25 * needed
 
 
 @pytest.mark.parametrize("fanout", [1, 2, 4])
 def test_gossip_leaves_nearly_every_device_able_to_certify_its_own_totals(fanout: int) -> None:
     run = LockStep(Case(940, 12, fanout, loss=0.02, stalled_hosts=1))
-    for round_number in range(gossip_rounds(fanout, exact=True)):
+    for round_number in range(gossip_rounds(fanout)):
         if round_number < 20:
             run.crash([round_number * 41])
         run.step()

@@ -17,7 +17,9 @@ from hushgrid_testbed.simulator.cluster import make_fleet
     ("enrolled", "in_set", "size", "sets_left"),
     [(10_000, 7500, 20, 1), (10_000, 7499, 40, 0), (5000, 3000, 0, 0), (40_000, 25_000, 80, 1)],
 )
-def test_a_thin_set_gets_a_bench_of_forty_or_none(enrolled: int, in_set: int, size: int, sets_left: int) -> None:
+def test_a_thin_set_gets_a_bench_of_forty_or_none(
+    enrolled: int, in_set: int, size: int, sets_left: int
+) -> None:
     """The leader uses it only if that keeps the healthy homes that are left out within the promise."""
     agents = np.arange(enrolled)
     fleet, homes = make_fleet(agents < 0, agents, 0.0, 1.0, min_share=0.5), agents < in_set

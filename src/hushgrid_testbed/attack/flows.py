@@ -53,9 +53,7 @@ def best_linear(view: View, statistics: Statistics) -> Reading:
 
 def blurred(view: View, statistics: Statistics, value_kw: Floats, error_kw: Floats) -> Reading:
     """From a reading of a pass's input to one of the targets."""
-    return Reading(
-        value_kw, np.hypot(error_kw[:, None], statistics.spread_kw * ~view.reached)
-    )
+    return Reading(value_kw, np.hypot(error_kw[:, None], statistics.spread_kw * ~view.reached))
 
 
 def _scaled_up(view: View, statistics: Statistics, round_number: int) -> Reading:

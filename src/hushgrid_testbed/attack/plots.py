@@ -30,11 +30,7 @@ def host_wakes_late(scene: Scene) -> list[Mishap]:
 
 def masked_inputs_delayed(scene: Scene) -> list[Mishap]:
     """The network holds back all that a host sends, from the roll call until it has been evicted."""
-    return [
-        Mishap(
-            "cut", _any_home(scene), "at the roll call", MASKED_INPUT_DELAYED
-        )
-    ]
+    return [Mishap("cut", _any_home(scene), "at the roll call", MASKED_INPUT_DELAYED)]
 
 
 def one_crashes_before_a_retry(scene: Scene) -> list[Mishap]:

@@ -23,7 +23,7 @@ from hushgrid_testbed.scenario.recipe import Recipe, sample_bids
 from hushgrid_testbed.simulator.cluster import Build, Cluster, Setup, make_fleet
 from hushgrid_testbed.simulator.stores import FixedAuditorKeys
 from hushgrid_testbed.transcripts.decoding import decode_pass
-from hushgrid_testbed.transcripts.recorder import NO_PASS, Entry, Recorder
+from hushgrid_testbed.transcripts.recorder import NO_PASS, Entry, Recorder, thinning
 
 _LIMIT_S = 300.0  # virtual, for each interval
 _LIMITS = 10.0, 160.0
@@ -81,8 +81,8 @@ class Rehearsal:
 
         def wrap(name: Peer, world: World, build: Build) -> Node:
             if name.role == "host":
-                return Recorder(name, log, world, lambda seen: Scripted(script, name, seen, build))
-            return Recorder(name, log, world, build) if name.role == "coordinator" else build(world)
+                return Recorder(name, thinning(log), world, lambda seen: Scripted(script, name, seen, build))
+            return Recorder(name, thinning(log), world, build) if name.role == "coordinator" else build(world)
 
         script = Script(mishaps)
         timetable, faults = Timetable(None, intervals=len(bids)), replace(self.faults, seed=seed)

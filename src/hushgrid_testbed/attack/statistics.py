@@ -53,8 +53,7 @@ class Prior:
             values_kw = values_kw[((np.arange(_PARTICLES) + 0.5) * len(values_kw) / _PARTICLES).astype(int)]
         self._particles = values_kw if len(values_kw) else np.ones(1)
         self._guesses = 1.49 * self._particles  # the best window has a particle at its inner edge
-        self._hits = hits(self._guesses, self._particles[:, None]).astype(np.float64)
-        self._constant = self._hits.sum(axis=0).argmax()
+        self._constant = self._hits().sum(axis=0).argmax()
         self.constant_kw = float(self._guesses[self._constant])
         self.scale_kw = float(np.median(np.abs(self._particles)))
 
@@ -79,9 +78,13 @@ class Prior:
         guess_kw[sharp] = value_kw[sharp]
         return guess_kw
 
+    def _hits(self) -> Floats:
+        """By particle and guess. It is not kept, since a long study has thousands of priors."""
+        return hits(self._guesses, self._particles[:, None]).astype(np.float64)
+
     def _best(self, likelihood: Floats) -> Floats:
         """From a row of likelihoods by particle."""
-        chances = likelihood @ self._hits / likelihood.sum(axis=1, keepdims=True)
+        chances = likelihood @ self._hits() / likelihood.sum(axis=1, keepdims=True)
         chances[:, self._constant] += _TIE
         guess_kw: Floats = self._guesses[chances.argmax(axis=1)]
         return guess_kw

@@ -13,8 +13,16 @@ import numpy as np
 
 from hushgrid.consensus.certificate import canaries
 from hushgrid.market.units import UNITS_PER_KW, Flags, Floats, Ints
+from hushgrid_testbed.transcripts.tables import (
+    Agents,
+    AgentSeals,
+    Edges,
+    Inputs,
+    RecoveryReplies,
+    Shares,
+    Transcript,
+)
 from hushgrid_testbed.transcripts.thinning import kept_columns
-from hushgrid_testbed.transcripts.tables import Agents, AgentSeals, Edges, Inputs, RecoveryReplies, Shares, Transcript
 
 TARGETS = ("consumption", "sensitivity", "sensitivity, whole ladder")
 """Net power at the price, and its drop from half the price to twice, and over the last ladder."""

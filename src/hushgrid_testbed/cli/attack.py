@@ -7,6 +7,7 @@ gain. Last, an operator that cheats plays some games against the real devices an
 
 import argparse
 import logging
+from collections.abc import Iterable
 from pathlib import Path
 
 import msgspec
@@ -38,18 +39,32 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def main(arguments: argparse.Namespace) -> int:
     logging.disable()  # the simulated nodes' own
     scenario, seed = load_scenario(arguments.scenario), abs(arguments.seed)
-    scores, simulated = attack_run(scenario, arguments.run, seed), Scores()
+    attacked, simulated = attack_run(scenario, arguments.run, seed), Scores()
     for fleet in range(arguments.top_up):
-        if any(outcome.verdict == "undecided" for outcome in report.attack_outcomes(scores, simulated)):
+        if any(each.verdict == "undecided" for each in report.attack_outcomes(attacked.messages, simulated)):
             simulated.add(_top_up(scenario.settings.faults, consensus_of(arguments.run)).attack(seed + fleet))
-    attacks = list(report.attack_outcomes(scores, simulated))
+    attacks = list(report.attack_outcomes(attacked.messages, simulated))
+    slow = list(report.slow_outcomes(attacked.slow, attacked.unknown_homes))
     controls = [each for name in CONTROLS for each in report.control_outcomes(name, run_control(name, seed))]
+    controls += report.slow_control_outcomes(seed)
     games = list(active_outcomes(seed, arguments.games))
+    outcomes = attacks + slow + controls + games
     if arguments.json:
-        print(msgspec.json.encode(attacks + controls + games).decode())
+        print(msgspec.json.encode(outcomes).decode())
     else:
-        _print(attacks, controls, games, scores)
-    return int(not all(outcome.passed for outcome in attacks + controls + games))
+        print("The bound is on the gain over the baseline, in points, and may be at most 1.\n")
+        _print(
+            "Attacks on messages and running sums, with the auditor's keys.", report.worst_attacks(attacks)
+        )
+        _print(
+            "Exposures that are then counted apart, in this run.", report.exposure_table(attacked.messages)
+        )
+        _print("Slow attacks on the totals that were opened.", report.worst_attacks(slow))
+        _print("Controls, in the simulator.", report.control_table(controls))
+        if games:
+            _print("An operator that cheats, in games of one interval.", active_table(games))
+        _sum_up(attacks + slow, outcomes)
+    return int(not all(outcome.passed for outcome in outcomes))
 
 
 def _top_up(faults: Faults, consensus: Consensus) -> Rehearsal:
@@ -63,18 +78,18 @@ def _top_up(faults: Faults, consensus: Consensus) -> Rehearsal:
     )
 
 
-def _print(
-    attacks: list[report.Outcome], controls: list[report.Outcome], games: list[report.Outcome], scores: Scores
-) -> None:
-    print("Attacks. The bound is on the gain over the baseline, in points, and may be at most 1.\n")
-    print(*report.worst_attacks(attacks), sep="\n")
-    print("\nExposures that are counted apart, in this run.\n", *report.exposure_table(scores), sep="\n")
-    print("\nControls, in the simulator.\n", *report.control_table(controls), "", sep="\n")
-    if games:
-        print("An operator that cheats, in games of one interval.\n", *active_table(games), "", sep="\n")
+def _print(title: str, lines: Iterable[str]) -> None:
+    print(title, "", *lines, "", sep="\n")
+
+
+def _sum_up(attacks: list[report.Outcome], outcomes: list[report.Outcome]) -> None:
     if undecided := sum(outcome.verdict == "undecided" for outcome in attacks):
         print(
             f"{undecided} of {len(attacks)} attacks show no gain, but have too few victims to rule one out."
         )
-    failed = [outcome.attack for outcome in attacks + controls + games if not outcome.passed]
-    print(*(f"Failed: {name}" for name in failed) if failed else ["No attack gained."], sep="\n")
+    if unpromised := sum(outcome.verdict == "gains" and outcome.passed for outcome in attacks):
+        print(
+            f"{unpromised} slow attacks gain, as they may on so small a fleet: see docs/privacy-results.md."
+        )
+    failed = [outcome.attack for outcome in outcomes if not outcome.passed]
+    print(*(f"Failed: {name}" for name in failed) if failed else ["No promise was broken."], sep="\n")

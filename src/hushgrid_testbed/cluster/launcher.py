@@ -186,7 +186,10 @@ class Launcher:
         seen = [fault for host in self.programs.values() if host.agents for fault in outages.faults(host)]
         seen += outages.auditor_faults(new_log_at)
         clearing_s = gather(self.run, self.records, self._openings.lines, self.faults + seen)
-        convert_logs(self.run.message_logs, self.prepared.provisioned.directory.fleet, self.run.transcripts)
+        provisioned = self.prepared.provisioned
+        convert_logs(
+            self.run.message_logs, provisioned.directory.fleet, provisioned.seal_key, self.run.transcripts
+        )
         homes = self.run.read_plan().homes
         usage = measure_usage(self.nodes.meter, self.nodes.deaths, self.records, clearing_s, homes)
         return write_summary(self.run, self.records, clearing_s, usage)

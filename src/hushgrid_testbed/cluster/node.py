@@ -17,7 +17,9 @@ from hushgrid.system.errors import BadInput
 from hushgrid.transport.config import load_config
 from hushgrid_testbed.cluster.run_folder import RunFolder
 from hushgrid_testbed.faults.injection import FaultyCoordinator, FaultyHost
-from hushgrid_testbed.transcripts.recorder import LogWriter, Recorder
+from hushgrid_testbed.transcripts.recorder import LogWriter, Recorder, thinning
+
+_LOGGED_WHOLE_UP_TO = 400  # homes: tests of an operator that cheats read every column from the logs
 
 Watched = Callable[[Equipment], Equipment]
 Altered = Callable[[World], World]
@@ -74,9 +76,13 @@ def _serve_auditor(run: RunFolder, name: str) -> None:
 
 
 def _recorded(run: RunFolder, name: str, world: World, build: Callable[[World], Node]) -> Node:
-    if not run.read_plan().record_transcripts:
+    plan = run.read_plan()
+    if not plan.record_transcripts:
         return build(world)
-    return Recorder(parse_peer(name), LogWriter(run.message_logs, name), world, build)
+    log = LogWriter(run.message_logs, name)
+    return Recorder(
+        parse_peer(name), log if plan.homes <= _LOGGED_WHOLE_UP_TO else thinning(log), world, build
+    )
 
 
 def _await_release(run: RunFolder, name: str) -> None:

@@ -34,6 +34,12 @@ class Provisioned:
     def config_path(self, peer: Peer) -> Path:
         return self.folder / peer_name(peer) / CONFIG_FILE
 
+    def seal_key(self, host: int) -> bytes:
+        """As the auditor works it out."""
+        key = ExchangeKey(self.authority.auditor_key(0)).seal_key(self.directory.exchange_key(host), host)
+        assert key is not None
+        return key
+
     def publish(self, directory: Directory) -> None:
         """Put a directory in place. Running nodes adopt it if its fleet's version is higher."""
         replace_file(

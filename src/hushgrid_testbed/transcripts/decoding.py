@@ -18,9 +18,18 @@ from hushgrid.market.units import Flags, Index, Ints
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.messages import view
 from hushgrid.protocol.record import unpack_flags
-from hushgrid_testbed.transcripts.thinning import kept_columns
 from hushgrid_testbed.transcripts.recorder import Entry
-from hushgrid_testbed.transcripts.tables import Agents, AgentSeals, Edges, Inputs, Openings, RecoveryReplies, Shares, Transcript
+from hushgrid_testbed.transcripts.tables import (
+    Agents,
+    AgentSeals,
+    Edges,
+    Inputs,
+    Openings,
+    RecoveryReplies,
+    Shares,
+    Transcript,
+)
+from hushgrid_testbed.transcripts.thinning import kept_columns, thinned
 
 Kind = TypeVar("Kind", bound=m.Message)
 SealKey = Callable[[int], bytes]
@@ -131,7 +140,8 @@ def _shares(graph: Graph, entries: Sequence[Entry], phase: str, width: int) -> S
         rows, end = slice(end, end + size), end + size
         edge[rows] = np.searchsorted(links, entry.node.number * hosts + entry.peer.number)
         edge[rows] += view(frame.edges, np.int32)
-        values[rows] = view(frame.totals, np.int64, size, width)
+        is_thin = len(frame.totals) == values[rows].nbytes
+        values[rows] = view((frame if is_thin else thinned(frame)).totals, np.int64, size, width)
         received_at[rows] = arrived_at[frame.round][edge[rows]]
     rounds = np.repeat(np.array([frame.round for _, frame in sent], np.int16), sizes)
     sent_at = np.repeat(np.array([entry.at for entry, _ in sent], np.float64), sizes)

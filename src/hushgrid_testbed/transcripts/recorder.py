@@ -75,10 +75,20 @@ class _Tapped(Relay):
         listed = list(peers)
         if isinstance(message, m.AskCanarySeals | m.AskOpening):
             self._asked = message
-        logged = thinned(message) if isinstance(message, m.Shares) else message
         for peer in listed:
-            self._sink(Entry(self.wall(), self._name, True, peer, logged, self.asked_about(message)))
+            self._sink(Entry(self.wall(), self._name, True, peer, message, self.asked_about(message)))
         self.world.send(listed, message)
+
+
+def thinning(sink: Sink) -> Sink:
+    """Passes on only the columns that the tables will keep."""
+
+    def thin(entry: Entry) -> None:
+        if entry.sent and isinstance(entry.message, m.Shares):
+            entry = entry._replace(message=thinned(entry.message))
+        sink(entry)
+
+    return thin
 
 
 class LogWriter:

@@ -20,7 +20,7 @@ def kept_columns(secret_columns: int, weighted: bool = False) -> Ints:
     """Ascending. In the open rounds a row is `weighted`, and has one more."""
     columns = np.arange(secret_columns + weighted)
     stride = -(-secret_columns // _MOST_SPREAD)
-    return columns[(columns % stride == 0) | (columns >= secret_columns - _LAST)]
+    return np.flatnonzero((columns % stride == 0) | (columns >= secret_columns - _LAST))
 
 
 def thinned(shares: m.Shares) -> m.Shares:

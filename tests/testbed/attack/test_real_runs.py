@@ -12,11 +12,13 @@ import httpx
 import numpy as np
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
+import pytest
 
 from hushgrid.fleet.names import Peer
 from hushgrid.market.units import UNITS_PER_KW, Floats, to_units
 from hushgrid.protocol import messages as m
 from hushgrid_testbed.attack.recorded_run import read_run
+from hushgrid_testbed.attack.totals import opened_sets
 from hushgrid_testbed.cluster.launcher import Launcher
 from hushgrid_testbed.cluster.prepare import Options
 from hushgrid_testbed.faults.injection import Faults
@@ -42,9 +44,12 @@ def test_runs_with_killed_hosts_are_recorded_whole_with_fresh_masks_and_hold(tmp
     assert any(line["kind"] == "host_kill" for line in lines(runs[0] / "faults.jsonl"))
 
     for played in read_run(load_scenario(scenario), runs[0]):
-        inputs, probes = played.transcripts[-1].inputs, np.array(played.transcripts[-1].announce.probes)
-        due_kw = np.bincount(played.bids.agent, played.bids.power_kw(probes[5]))[inputs.agent]
-        assert len(due_kw) > 300 and np.abs(inputs.values[:, 5] / UNITS_PER_KW - due_kw).max() < 1e-5
+        inputs, probes = played.transcripts[-1].inputs, played.transcripts[-1].kept_probes
+        due_kw = np.bincount(played.bids.agent, played.bids.power_kw(probes[90]))[inputs.agent]
+        assert len(due_kw) > 300 and np.abs(inputs.values[:, 90] / UNITS_PER_KW - due_kw).max() < 1e-5
+        for participants, totals_kw in opened_sets(played.transcripts):
+            theirs = played.bids.select(participants[played.bids.agent])
+            assert totals_kw == pytest.approx({at: theirs.power_kw(at).sum() for at in totals_kw}, abs=1e-3)
 
     # Were a key used twice, in two runs or two lives of a host, first messages would agree but for the input.
     firsts = []
@@ -62,6 +67,8 @@ def test_runs_with_killed_hosts_are_recorded_whole_with_fresh_masks_and_hold(tmp
         outcome["passed"] and outcome.keys() >= FIELDS for outcome in outcomes
     )
     assert {outcome["control"] for outcome in outcomes} == {True, False}
+    assert {"operator and auditor", "operator"} <= {outcome["attacker"] for outcome in outcomes}
+    assert {"regression", "kinks"} <= {outcome["estimator"] for outcome in outcomes if not outcome["control"]}
 
 
 def test_a_log_that_a_kill_cut_short_keeps_its_whole_entries(tmp_path: Path) -> None:

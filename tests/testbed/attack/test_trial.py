@@ -4,11 +4,11 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from hushgrid.protocol.coordinator.retries import Retries
 
 from hushgrid.consensus.masks import Masks
 from hushgrid.fleet.wiring import Wiring
 from hushgrid.market.units import UNITS_PER_KW, Ints
+from hushgrid.protocol.auditor.rules import SMALLEST_BENCH
 from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid_testbed.attack import plots, report, trial
 from hushgrid_testbed.attack.coalitions import ALL_BUT_ONE, ATTACKERS, ONE_NEIGHBOUR, OPERATOR, ranks
@@ -18,16 +18,14 @@ from hushgrid_testbed.attack.mishaps import Mishap
 from hushgrid_testbed.attack.rehearsal import Rehearsal, Scene
 from hushgrid_testbed.attack.running_sums import group_sums
 from hushgrid_testbed.attack.swap import Trials, held_out_auc, swap_trials
+from hushgrid_testbed.attack.totals import opened_sets
 from hushgrid_testbed.attack.trial import Effort, Row, Scores
-from hushgrid_testbed.attack.victims import ALONE, CRASHED, LARGEST, ORDINARY, STALLED
+from hushgrid_testbed.attack.victims import CRASHED, LARGEST, ORDINARY, STALLED, true_targets
 from hushgrid_testbed.attack.view import everyones_view, target_prices
 from hushgrid_testbed.faults.injection import Faults
 from hushgrid_testbed.scenario.generate import STANDARD_FAULTS
 
-RETRY = Rehearsal(
-    600, 6, 8, plot=plots.one_crashes_before_a_retry, effort=Effort((OPERATOR,), classes=(ALONE,))
-)
-READ_BETWEEN_PASSES = Row(OPERATOR, ALONE, "consumption", trial.PASSES)
+RETRY = Rehearsal(600, 2, 8, plot=plots.one_crashes_before_a_retry)
 
 
 def failures(scores: Scores) -> list[str]:
@@ -88,7 +86,7 @@ def test_the_operator_reads_no_device_whose_masked_inputs_were_all_lost() -> Non
     """They crash once they have passed their mass on, so their open running sums could give them away."""
 
     def late_crashes(scene: Scene) -> list[Mishap]:
-        return [Mishap("crash", scene.draw.choice(1500, 75), "after its report", False, CRASHED)]
+        return [Mishap("crash", scene.draw.choice(1500, 75), "after its report", CRASHED)]
 
     storm, evicted = Rehearsal(1500, 2, 8, faults=Faults(loss=0.5), plot=late_crashes), 0
     fleet = storm.fleet(1)
@@ -110,22 +108,34 @@ def test_a_stalled_host_keeps_its_masked_inputs_but_a_delayed_masked_input_is_a_
         assert found == ({(ONE_NEIGHBOUR, Exposure.EVICTED)} if exposed else set())
 
 
-def test_a_retry_without_cover_gives_a_home_away_and_one_with_cover_does_not(
-    monkeypatch: pytest.MonkeyPatch,
-) -> None:
-    large = replace(RETRY, homes=4500, intervals=4)
-    covered = [len(played.record["left_out"]) for played in large.play(large.fleet(1), large.bids(1), 1)]
-    assert min(covered) > 10
-    monkeypatch.setattr(Retries, "bench", lambda *_: np.empty(0, np.int64))
-    bare = RETRY.attack(seed=1).tallies[READ_BETWEEN_PASSES]
-    assert bare.hits == bare.victims > bare.baseline_hits
+def test_seals_hide_even_a_home_whose_neighbours_all_collude() -> None:
+    rehearsal = Rehearsal(300, 1)
+    fleet = rehearsal.fleet(1)
+    (played,) = rehearsal.play(fleet, rehearsal.bids(1), 1)
+    prices = target_prices(50, played.transcripts)
+    view = everyones_view(played.transcripts[-1], fleet.homes, prices).narrowed_to(
+        np.arange(fleet.agents) != 7
+    )
+    truth_kw = true_targets(played.bids, prices, fleet.agents)[7]
+    assert group_sums(view).sum_kw[7] == pytest.approx(truth_kw, abs=0.01)
+    assert np.abs(group_sums(replace(view, seals_kw=0 * view.seals_kw)).sum_kw[7] - truth_kw).min() > 1000
 
 
-def test_a_small_deployment_refuses_a_retry_that_would_give_a_home_away() -> None:
-    """A generator dies in the first interval, and the leader in the second."""
-    for played in RETRY.play(replace(RETRY.fleet(1), min_homes=100), RETRY.bids(1)[:2], 1):
-        assert played.record["reason"] == "too_little_cover"
-        assert not len(played.transcripts[-1].replies.fact)
+def homes_opened(rehearsal: Rehearsal) -> list[list[int]]:
+    """By interval and set. A generator dies at the first proposal, and the leader at the second."""
+    fleet = rehearsal.fleet(1)
+    intervals = rehearsal.play(fleet, rehearsal.bids(1), 1)
+    sets = (opened_sets(played.transcripts) for played in intervals)
+    return [[int((each.participants & fleet.homes).sum()) for each in opened] for opened in sets]
+
+
+def test_a_second_set_lacks_a_whole_bench() -> None:
+    (sizes,) = homes_opened(replace(RETRY, homes=5000, intervals=1))
+    assert len(set(sizes)) == 2 and max(sizes) - min(sizes) >= SMALLEST_BENCH
+
+
+def test_a_small_fleet_never_has_a_second_set() -> None:
+    assert [len(set(sizes)) for sizes in homes_opened(RETRY)] == [1, 1]
 
 
 def test_a_swap_shows_only_without_masks() -> None:

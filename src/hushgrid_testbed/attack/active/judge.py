@@ -184,9 +184,7 @@ class _Judge:
         """By agent."""
         digest, fleet = announce.digest, self._truth.fleet
         if digest not in self._seals_by_digest:
-            self._seals_by_digest[digest] = FleetSeals(
-                fleet, self._truth.seal_key, digest, fleet.active
-            )
+            self._seals_by_digest[digest] = FleetSeals(fleet, self._truth.seal_key, digest, fleet.active)
         if (digest, column) not in self._seals_by_column:
             self._seals_by_column[digest, column] = self._seals_by_digest[digest].one_by_one(column).tolist()
         return self._seals_by_column[digest, column]
