@@ -40,12 +40,12 @@ def rms(values: Floats) -> float:
 
 
 def tolerance_kw(run: LockStep) -> float:
-    return balance_tolerance_kw(run.inputs[run.roll.present, run.case.probes].sum() / UNITS_PER_KW)
+    return balance_tolerance_kw(np.maximum(run.powers[run.roll.present, -1], 0).sum() / UNITS_PER_KW)
 
 
 def descend(case: Case, every: int) -> tuple[float, int, int]:
     """Bits a round, and the rounds until every device is within tolerance, and until the bound is in half."""
-    run = LockStep(replace(case, canaries=0))
+    run = LockStep(replace(case, canaries=1))
     allowed_kw, bits, within = tolerance_kw(run), [], MAX_ROUNDS
     while run.rounds < MAX_ROUNDS:
         for _ in range(every):
