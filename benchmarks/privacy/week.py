@@ -40,7 +40,6 @@ HOSTS = 12
 HEADING = ["operator", "town", "homes", "span", "target", "victims", "constant", "ledger alone"]
 HEADING += [judge.REGRESSION, judge.KINKS, "both", "bound"]
 _FEWEST_VICTIMS = 3000
-_LOOKALIKES_A_HOME = 3
 _LADDER = 128  # cells: about what an exact pass of fec1eb0 showed, at 3,000 homes
 _LIKED_PRICES = np.geomspace(20, 300, MAX_OPENINGS)
 
@@ -126,7 +125,7 @@ class Study:
 
     @property
     def _town_homes(self) -> int:
-        return self.homes + max(SAMPLE, _LOOKALIKES_A_HOME * self.homes)
+        return self.homes + max(SAMPLE, self.homes)
 
 
 def _scaled(bids: Bids, by_agent: Floats) -> Bids:

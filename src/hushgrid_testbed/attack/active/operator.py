@@ -162,7 +162,7 @@ class Operator:
         refused = set()
         for waits in itertools.count():
             while game.inbox:
-                _, _, _, peer, message = game.inbox.pop()
+                _, _, _, peer, message, _ = game.inbox.pop()
                 if isinstance(message, m.Recheck):
                     game.send(OPERATOR, peer, message)
                     game.settle()

@@ -27,7 +27,7 @@ _USES = {LEDGER: [0, 1], REGRESSION: [0, 1, 2, 3], KINKS: [0, 1, 4], BOTH: [0, 1
 _SCORE_QUANTILES = ndtr(np.linspace(-2.4, 2.4, 13))
 _BANDS = 25
 _SMOOTHING = 0.5, 1.0  # scores, bands
-_IMAGINED_CASES = 10  # in each band of each score, so that a few real ones teach nothing
+_IMAGINED_CASES = 0.2  # in each band of each score, so that one real case does not count for too much
 _FOLDS = 5
 _QUESTIONS = 48
 
