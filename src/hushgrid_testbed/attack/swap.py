@@ -73,10 +73,10 @@ def _trials(played: Played, home: Flags, hungry: Ints, partner: Ints, swapped: F
         (one, spared), (other, also_spared) = (single.circle(graph, v) for v in (victim, partner[victim]))
         return (one | other) - spared - also_spared, spared | also_spared
 
-    prices = target_prices(played.record["price"], played.transcripts)
+    prices = target_prices(played.record["price"], played.decisive)
     statistics = Statistics(true_targets(played.bids, prices, len(home))[home])
-    view = everyones_view(played.transcripts[-1], home, prices)
-    graph, parts = Neighbourhoods(played.transcripts[-1].edges, len(home), 0), []
+    view = everyones_view(played.decisive, home, prices)
+    graph, parts = Neighbourhoods(played.decisive.edges, len(home), 0), []
     for member, homes in replace(single, circle=around_both).unions(graph, hungry, unions):
         rows, exposed = _features(view.narrowed_to(member), statistics)
         homes = homes[~exposed[homes] & ~exposed[partner[homes]]]

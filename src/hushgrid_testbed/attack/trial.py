@@ -91,12 +91,12 @@ class Trial:
             return
         price = played.record["price"]
         if played.record["status"] != "fresh":
-            price = np.median(played.transcripts[-1].announce.probes)
-        prices = target_prices(float(price), played.transcripts)
+            price = np.median(played.decisive.announce.probes)
+        prices = target_prices(float(price), played.decisive)
         self._intervals.append(interval := self._referee(played, prices))
         views = [everyones_view(transcript, self._home, prices) for transcript in played.transcripts]
         victims = self._victims(interval)
-        graph = Neighbourhoods(played.transcripts[-1].edges, len(self._home), self._seed)
+        graph = Neighbourhoods(played.decisive.edges, len(self._home), self._seed)
         for name in self._effort.attackers:
             if name in STANDING:
                 member = self._rank < STANDING[name]

@@ -26,6 +26,12 @@ class Played:
     faults: Sequence[Mapping[str, Any]]
     """Its lines of `faults.jsonl`. One with a `label` makes a class of victims of its own."""
 
+    @property
+    def decisive(self) -> Transcript:
+        """The last pass that was opened, if any was. A later one may have been dropped at its roll call."""
+        opened = [each for each in self.transcripts if len(each.openings.column)]
+        return (opened or self.transcripts)[-1]
+
 
 def true_targets(bids: Bids, prices: Floats, agents: int) -> Floats:
     powers_kw = [np.bincount(bids.agent, bids.power_kw(price), agents) for price in prices.tolist()]

@@ -25,7 +25,7 @@ from hushgrid_testbed.transcripts.tables import (
 from hushgrid_testbed.transcripts.thinning import kept_columns
 
 TARGETS = ("consumption", "sensitivity", "sensitivity, whole ladder")
-"""Net power at the price, and its drop from half the price to twice, and over the last ladder."""
+"""Net power at the price, and its drop from half the price to twice, and over the whole ladder."""
 TARGET, CANARY, WEIGHT, WIDTH = slice(0, 3), slice(3, 5), 5, 6
 TO_TARGETS = np.array([[1, 0, 0], [0, 1, 0], [0, -1, 0], [0, 0, 1], [0, 0, -1]], np.float64)
 """From power at the five `target_prices` to the targets."""
@@ -76,9 +76,9 @@ class View:
         return self.replies.about[chosen], self.replies.values[chosen].astype(np.float64)
 
 
-def target_prices(price: float, transcripts: list[Transcript]) -> Floats:
-    """The nearest that the last pass's transcript has."""
-    probes = transcripts[-1].kept_probes
+def target_prices(price: float, transcript: Transcript) -> Floats:
+    """The nearest that the transcript has."""
+    probes = transcript.kept_probes
     wanted = np.array([price, price - abs(price) / 2, price + abs(price), probes[0], probes[-1]])
     return probes[_nearest(probes, wanted)]
 

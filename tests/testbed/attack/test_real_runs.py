@@ -44,7 +44,7 @@ def test_runs_with_killed_hosts_are_recorded_whole_with_fresh_masks_and_hold(tmp
     assert any(line["kind"] == "host_kill" for line in lines(runs[0] / "faults.jsonl"))
 
     for played in read_run(load_scenario(scenario), runs[0]):
-        inputs, probes = played.transcripts[-1].inputs, played.transcripts[-1].kept_probes
+        inputs, probes = played.decisive.inputs, played.decisive.kept_probes
         due_kw = np.bincount(played.bids.agent, played.bids.power_kw(probes[90]))[inputs.agent]
         assert len(due_kw) > 300 and np.abs(inputs.values[:, 90] / UNITS_PER_KW - due_kw).max() < 1e-5
         for participants, totals_kw in opened_sets(played.transcripts):

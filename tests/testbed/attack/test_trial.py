@@ -59,7 +59,7 @@ def test_a_coalition_sees_only_its_own_edges() -> None:
     rehearsal = Rehearsal(300, 1, faults=Faults(loss=0.1))
     fleet = rehearsal.fleet(1)
     (played,) = rehearsal.play(fleet, rehearsal.bids(1), 1)
-    everything = everyones_view(played.transcripts[-1], fleet.homes, target_prices(50, played.transcripts))
+    everything = everyones_view(played.decisive, fleet.homes, target_prices(50, played.decisive))
     member = ranks(fleet.agents, 1) < 0.1
     view = everything.narrowed_to(member)
     for shares in (view.secret_shares, view.masked_inputs, view.open_shares):
@@ -92,7 +92,7 @@ def test_the_operator_reads_no_device_whose_masked_inputs_were_all_lost() -> Non
     fleet = storm.fleet(1)
     for played in storm.play(fleet, storm.bids(1), 1):
         for transcript in played.transcripts:
-            everything = everyones_view(transcript, fleet.homes, target_prices(50, played.transcripts))
+            everything = everyones_view(transcript, fleet.homes, target_prices(50, played.decisive))
             groups = group_sums(everything.narrowed_to(np.zeros_like(fleet.homes)))
             assert not ((groups.homes == 1) & (groups.error_kw < 1)).any()
             evicted += transcript.agents.evicted.sum()
@@ -112,10 +112,8 @@ def test_seals_hide_even_a_home_whose_neighbours_all_collude() -> None:
     rehearsal = Rehearsal(300, 1)
     fleet = rehearsal.fleet(1)
     (played,) = rehearsal.play(fleet, rehearsal.bids(1), 1)
-    prices = target_prices(50, played.transcripts)
-    view = everyones_view(played.transcripts[-1], fleet.homes, prices).narrowed_to(
-        np.arange(fleet.agents) != 7
-    )
+    prices = target_prices(50, played.decisive)
+    view = everyones_view(played.decisive, fleet.homes, prices).narrowed_to(np.arange(fleet.agents) != 7)
     truth_kw = true_targets(played.bids, prices, fleet.agents)[7]
     assert group_sums(view).sum_kw[7] == pytest.approx(truth_kw, abs=0.01)
     assert np.abs(group_sums(replace(view, seals_kw=0 * view.seals_kw)).sum_kw[7] - truth_kw).min() > 1000
