@@ -26,8 +26,8 @@ test: lint
 
 demo: install
 	rm -rf out/demo
-	$(BIN)/hushgrid scenario out/demo/scenario --homes 3000 --intervals 20 --hosts 12 --faults standard --price-jumps
-	$(BIN)/hushgrid run out/demo/scenario --out out/demo/run --period-s 2.5 --http 127.0.0.1:$(PORT) --linger-s $(LINGER_S)
+	$(BIN)/hushgrid scenario out/demo/scenario --homes 12000 --intervals 20 --hosts 12 --faults standard --price-jumps
+	$(BIN)/hushgrid run out/demo/scenario --out out/demo/run --period-s 3 --http 127.0.0.1:$(PORT) --linger-s $(LINGER_S)
 	$(BIN)/hushgrid check out/demo/scenario out/demo/run
 
 bench: install

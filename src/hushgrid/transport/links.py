@@ -33,7 +33,7 @@ _COORDINATOR_RETRY_S_A_HOST = 5e-4  # so that a whole fleet dials only a few tho
 _REVIEW_EVERY_S = 10.0
 
 _BASE_FRAME_BYTES = 64 << 20
-_FRAME_BYTES_A_HOSTED_AGENT = 64 << 10  # eight edges of a thousand columns
+_FRAME_BYTES_A_HOSTED_AGENT = 320 << 10  # in a recovery, twenty running sums of the whole price grid
 _FRAME_BYTES_AN_ENROLLED_AGENT = 16  # a directory, or records' lists of who was left out
 _MAX_FRAME_BYTES = 2**31 - 1
 

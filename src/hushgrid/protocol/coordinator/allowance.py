@@ -53,17 +53,22 @@ class Allowance:
     def spare_homes(self, admitted: Flags) -> int:
         """How many healthy homes may yet be left out, beside the benches that this set lacks."""
         shrinks = self._homes_before is not None and bool((self._homes_before & ~admitted).any())
-        benched = self._bench_size * (self.standing.benches_used + shrinks)
-        return math.floor(_MAY_BENCH * self._homes_in(admitted)) - benched
+        homes = self._homes_in(admitted)
+        return math.floor(_MAY_BENCH * homes) - self._bench_size(homes) * (
+            self.standing.benches_used + shrinks
+        )
 
     def _can_bench(self, homes: int) -> bool:
         return bool(self._bench.any()) and self._benches_left(homes, _MAY_BENCH) > 0
 
     def _benches_left(self, homes: int, share: float) -> int:
         enrolled = int(self._fleet.homes.sum())
-        size = int(self._bench.sum()) or rules.bench_size(enrolled, homes)
+        size = self._bench_size(homes)
         allowed = min(rules.benches_allowed(enrolled, size), math.floor(share * homes / size))
         return max(0, min(allowed - self.standing.benches_used, (homes - self._fleet.fewest_homes) // size))
+
+    def _bench_size(self, homes: int) -> int:
+        return int(self._bench.sum()) or rules.bench_size(int(self._fleet.homes.sum()), homes)
 
     def _homes_in(self, agents: Flags) -> int:
         return int(np.count_nonzero(agents & self._fleet.homes))

@@ -116,7 +116,9 @@ class PassLog:
         if shares.phase == "masked_input":
             self._masked_inputs.update(zip(self._graph.src[edges].tolist(), rows, strict=True))
         else:
-            self._sums.update(zip((RunningSum(edge, shares.round) for edge in edges.tolist()), rows, strict=True))
+            self._sums.update(
+                zip((RunningSum(edge, shares.round) for edge in edges.tolist()), rows, strict=True)
+            )
 
     def _replied(self, host: int, reply: m.RecoveryReply) -> None:
         wanted = self._parts[host].requests[reply.step].wanted

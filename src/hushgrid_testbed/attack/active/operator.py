@@ -142,7 +142,7 @@ class Operator:
         self.ask(played, questions, of=played.present & ~agents)
 
     def strip(self, played: Pass) -> None:
-        """Each agent is told that all its neighbours are evicted but one home, which hands in the last sum."""
+        """Each agent is told that all its neighbours are evicted but a home, which hands in the last sum."""
         graph, kept = played.graph, np.full(self.fleet.agents, -1)
         to_homes = (played.counted >= 0) & self.fleet.homes[graph.dst]
         kept[graph.src[to_homes]] = graph.dst[to_homes]
