@@ -2,11 +2,12 @@
 
 The controls need a weakened protocol, which no run can have, so they are played in the simulator. So are more
 victims under the scenario's faults and the run's weighting, where the run has too few to bound an attack's
-gain.
+gain. Last, an operator that cheats plays some games against the real devices and auditor.
 """
 
 import argparse
 import logging
+from collections.abc import Iterable
 from pathlib import Path
 
 import msgspec
@@ -14,6 +15,7 @@ import msgspec
 from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid.protocol.messages import Consensus
 from hushgrid_testbed.attack import report
+from hushgrid_testbed.attack.active.outcomes import active_outcomes, active_table
 from hushgrid_testbed.attack.controls import CONTROLS, run_control
 from hushgrid_testbed.attack.recorded_run import attack_run, consensus_of
 from hushgrid_testbed.attack.rehearsal import Rehearsal
@@ -31,22 +33,38 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--json", action="store_true", help="print every attack's outcome as JSON")
     add("--seed", type=int, default=0, help="draws the coalitions and the victims (default 0)")
     add("--top-up", type=int, default=3, metavar="N", help="simulate up to N more fleets (default 3)")
+    add("--games", type=int, default=4, metavar="N", help="of a random cheat (default 4); 0 skips all games")
 
 
 def main(arguments: argparse.Namespace) -> int:
     logging.disable()  # the simulated nodes' own
     scenario, seed = load_scenario(arguments.scenario), abs(arguments.seed)
-    scores, simulated = attack_run(scenario, arguments.run, seed), Scores()
+    attacked, simulated = attack_run(scenario, arguments.run, seed), Scores()
     for fleet in range(arguments.top_up):
-        if any(outcome.verdict == "undecided" for outcome in report.attack_outcomes(scores, simulated)):
+        if any(each.verdict == "undecided" for each in report.attack_outcomes(attacked.messages, simulated)):
             simulated.add(_top_up(scenario.settings.faults, consensus_of(arguments.run)).attack(seed + fleet))
-    attacks = list(report.attack_outcomes(scores, simulated))
+    attacks = list(report.attack_outcomes(attacked.messages, simulated))
+    slow = list(report.slow_outcomes(attacked.slow, attacked.unknown_homes))
     controls = [each for name in CONTROLS for each in report.control_outcomes(name, run_control(name, seed))]
+    controls += report.slow_control_outcomes(seed)
+    games = list(active_outcomes(seed, arguments.games))
+    outcomes = attacks + slow + controls + games
     if arguments.json:
-        print(msgspec.json.encode(attacks + controls).decode())
+        print(msgspec.json.encode(outcomes).decode())
     else:
-        _print(attacks, controls, scores)
-    return int(not all(outcome.passed for outcome in attacks + controls))
+        print("The bound is on the gain over the baseline, in points, and may be at most 1.\n")
+        _print(
+            "Attacks on messages and running sums, with the auditor's keys.", report.worst_attacks(attacks)
+        )
+        _print(
+            "Exposures that are then counted apart, in this run.", report.exposure_table(attacked.messages)
+        )
+        _print("Slow attacks on the totals that were opened.", report.worst_attacks(slow))
+        _print("Controls, in the simulator.", report.control_table(controls))
+        if games:
+            _print("An operator that cheats, in games of one interval.", active_table(games))
+        _sum_up(attacks + slow, outcomes)
+    return int(not all(outcome.passed for outcome in outcomes))
 
 
 def _top_up(faults: Faults, consensus: Consensus) -> Rehearsal:
@@ -60,14 +78,18 @@ def _top_up(faults: Faults, consensus: Consensus) -> Rehearsal:
     )
 
 
-def _print(attacks: list[report.Outcome], controls: list[report.Outcome], scores: Scores) -> None:
-    print("Attacks. The bound is on the gain over the baseline, in points, and may be at most 1.\n")
-    print(*report.worst_attacks(attacks), sep="\n")
-    print("\nExposures that are counted apart, in this run.\n", *report.exposure_table(scores), sep="\n")
-    print("\nControls, in the simulator.\n", *report.control_table(controls), "", sep="\n")
+def _print(title: str, lines: Iterable[str]) -> None:
+    print(title, "", *lines, "", sep="\n")
+
+
+def _sum_up(attacks: list[report.Outcome], outcomes: list[report.Outcome]) -> None:
     if undecided := sum(outcome.verdict == "undecided" for outcome in attacks):
         print(
             f"{undecided} of {len(attacks)} attacks show no gain, but have too few victims to rule one out."
         )
-    failed = [outcome.attack for outcome in attacks + controls if not outcome.passed]
-    print(*(f"Failed: {name}" for name in failed) if failed else ["No attack gained."], sep="\n")
+    if unpromised := sum(outcome.verdict == "gains" and outcome.passed for outcome in attacks):
+        print(
+            f"{unpromised} slow attacks gain, as they may on so small a fleet: see docs/privacy-results.md."
+        )
+    failed = [outcome.attack for outcome in outcomes if not outcome.passed]
+    print(*(f"Failed: {name}" for name in failed) if failed else ["No promise was broken."], sep="\n")
