@@ -81,3 +81,21 @@ I guessed that narrower ladders would help, but at 200 homes the gain rose when 
   intervals of 1,000 homes just one home exported. Someone who knew the generators' bids would learn its figure, but not its name.
 - **The probes a hair from the floor or cap** repeat almost exactly between passes. That is leak 1 without the interpolation, and has
   the same cure.
+
+## Seven attacks from outside
+
+Outside testing then broke commit fec1eb0 in eight ways, which led to seals. P2 is slow and statistical. The other seven read a home's bid exactly, and
+`benchmarks/privacy/before_seals.py` plays them on that commit's code. [Seals under attack](seals-under-attack.md) has the same attacks now.
+
+| | the operator | played on | read |
+|---|---|---|---|
+| P1 | drops one host's roll call, and delays its neighbour's recovery reply until that host is evicted too | real processes | 2,250 of 3,000 |
+| P3 | holds a roll call back for 3 s, and one host of eight shows it the late masked inputs | real processes | 1,499 of 2,626 |
+| P6 | sends roll calls that void every edge, and say that there is one agent | real processes | 3,000 of 3,000 |
+| P4 | takes four totals, each of which the coordinator's own guard allows | the simulator | 5 of 5 |
+| P5 | shuts hosts out until all of the victim's backup neighbours are its own generators | the simulator | 5 of 5 |
+| P7 | asks for the masked inputs, and then calls the victim evicted | the simulator | 5 of 5 |
+| P8 | shows the victim a wide ladder, and all the others one price twice | the simulator | 5 of 5 |
+
+Each real run had six intervals, all fresh. P1 and P3 aimed at another host in each. P3 read nobody at first: the coordinator drops a pass
+that has lost a generator, and every host had one.

@@ -7,6 +7,7 @@ simulator's would. The log has every message sent, and every one accepted.
 from collections import deque
 from collections.abc import Callable, Iterable
 from concurrent.futures import Future
+from dataclasses import replace
 from functools import partial
 from random import Random
 from typing import TypeVar
@@ -55,6 +56,7 @@ class Game:
         """Messages that are kept back, for ever or until they are passed to `carry`."""
         self.audit_log = SharedAuditLog(self.wall, self.wall())
         self._truth = Truth(fleet, bids, FixedAuditorKeys().seal_key)
+        self._auditors_fleet = fleet
         self._timetable = Timetable(period_s, GATE_AT)
         self._disks = {Peer("host", host): Disk() for host in sorted(fleet.carrying)}
         self._nodes: dict[Peer, Node] = {}
@@ -71,7 +73,8 @@ class Game:
 
     def restart(self, peer: Peer) -> None:
         """It keeps only its disk."""
-        world, membership = _World(self, peer), FixedMembership(self.fleet, peer.number)
+        world = _World(self, peer)
+        membership = FixedMembership(self._auditors_fleet if peer in AUDITORS else self.fleet, peer.number)
         if peer.role == "auditor":
             self._nodes[peer] = Auditor(
                 world, membership, FixedAuditorKeys(), self._timetable, self.audit_log
@@ -80,6 +83,15 @@ class Game:
         journal = VirtualJournal(self._disks[peer], world.now, _no_crash)
         equipment = VirtualEquipment(peer.number, lambda _: self._truth.bids, SharedLedger(), [], _no_crash)
         self._nodes[peer] = Host(world, peer.number, membership, self._timetable, journal, equipment)
+
+    def retire(self, agent: int) -> None:
+        """The authority signs a directory without it, and the operator passes that to the auditor."""
+        active = self.fleet.active.copy()
+        active[agent] = False
+        self._auditors_fleet = replace(self.fleet, version=self.fleet.version + 1, active=active)
+        self._truth = replace(self._truth, retired=frozenset([agent]))
+        for peer in AUDITORS:
+            self.restart(peer)
 
     def lose_audit_log(self, kept: int | None) -> None:
         """It is wiped, or put back from a backup with so many entries. The replicas restart."""

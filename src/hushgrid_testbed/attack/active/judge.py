@@ -48,6 +48,8 @@ class Truth:
     fleet: Fleet
     bids: Bids
     seal_key: Callable[[int], bytes]
+    retired: frozenset[int] = frozenset()
+    """By a directory that reached the auditor during the interval."""
 
 
 class Reading(NamedTuple):
@@ -129,6 +131,8 @@ class _Judge:
             self._opened[announce.pass_id].add(request.column)
             agents = np.flatnonzero(unpack_flags(request.participants, len(self._everyone))).tolist()
             each = self._seals(announce, request.column)
+            if sum(each[agent] for agent in agents) != reply.total:
+                agents = [agent for agent in agents if agent not in self._truth.retired]
             if sum(each[agent] for agent in agents) != reply.total:
                 raise Unexplained("an opening is not the sum of its set's seals")
             own = sum(each[agent] for agent in agents if self._colluding[agent])

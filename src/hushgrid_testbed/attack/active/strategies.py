@@ -231,6 +231,14 @@ def restored_backup(operator: Operator, victim: int, kept: int = 0) -> None:
     _with_and_without(operator, played, victim)
 
 
+def retired_meanwhile(operator: Operator, victim: int) -> None:
+    """An opening is asked for again, under a directory that no longer lists the victim."""
+    played = _total(operator)
+    operator.evict(played, operator.flags([victim]))
+    operator.game.retire(victim)
+    operator.open(played.announce, played.present)
+
+
 def raced_replicas(operator: Operator, victim: int) -> None:
     played = operator.play(_ladder(operator))
     operator.evict(played, operator.flags([victim]))
