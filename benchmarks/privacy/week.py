@@ -26,7 +26,7 @@ from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.bids import Bids
 from hushgrid.market.bracket import Bracket
 from hushgrid.market.price_grid import price_grid
-from hushgrid.market.units import Floats, Ints
+from hushgrid.market.units import Floats
 from hushgrid.protocol.auditor.rules import MAX_OPENINGS
 from hushgrid_testbed.attack import markdown
 from hushgrid_testbed.attack.slow import judge
@@ -43,27 +43,39 @@ _FEWEST_VICTIMS = 3000
 _LADDER = 128  # cells: about what an exact pass of fec1eb0 showed, at 3,000 homes
 _LIKED_PRICES = np.geomspace(20, 300, MAX_OPENINGS)
 
-Operator = Callable[[Floats, Cleared], Ints]
-"""From the grid and what the search opened, to more cells to open for its last set."""
+Operator = Callable[[Floats, Cleared], Iterable[float]]
+"""From the grid and the honest search's interval, to the prices that are opened for its last set."""
 
 
-def honest(grid: Floats, cleared: Cleared) -> Ints:
-    return np.empty(0, np.int64)
+def honest(grid: Floats, cleared: Cleared) -> Iterable[float]:
+    return list(cleared.sets[-1].totals_kw)
 
 
-def greedy(grid: Floats, cleared: Cleared) -> Ints:
+def clairvoyant(grid: Floats, cleared: Cleared) -> Iterable[float]:
+    """The least that any search could open: the two prices that the record carries."""
+    committed = _committed(cleared)
+    return committed[:2] if committed else honest(grid, cleared)
+
+
+def greedy(grid: Floats, cleared: Cleared) -> Iterable[float]:
     """It spends the openings that the search leaves on the same prices each time, across the usual range."""
     spare = MAX_OPENINGS - sum(len(opened.totals_kw) for opened in cleared.sets)
-    return np.searchsorted(grid, _LIKED_PRICES[np.linspace(0, MAX_OPENINGS - 1, spare).astype(int)])
+    liked = _LIKED_PRICES[np.linspace(0, MAX_OPENINGS - 1, spare).astype(int)]
+    return [*honest(grid, cleared), *grid[np.searchsorted(grid, liked)]]
 
 
-def whole_ladders(grid: Floats, cleared: Cleared) -> Ints:
+def whole_ladders(grid: Floats, cleared: Cleared) -> Iterable[float]:
     """The control: no seals."""
     cells = np.searchsorted(grid, cleared.price or 0.0) + np.arange(_LADDER) - _LADDER // 2
-    return cells.clip(0, len(grid) - 1)
+    return [*honest(grid, cleared), *grid[cells.clip(0, len(grid) - 1)]]
 
 
-OPERATORS: dict[str, Operator] = {"honest": honest, "24 columns": greedy, "whole ladders": whole_ladders}
+OPERATORS: dict[str, Operator] = {
+    "honest": honest,
+    "2 columns": clairvoyant,
+    "24 columns": greedy,
+    "whole ladders": whole_ladders,
+}
 
 
 Found = dict[str, dict[str, list[judge.Cases]]]
@@ -117,11 +129,12 @@ class Study:
             bids = _scaled(towns_bids, scale)
             market = PlainMarket(fleet, bids.select(fleet.active[bids.agent]))
             cleared = market.clear(cleared, draw, STANDARD_FAULTS.agent_churn, stalled)
-            last, cells = cleared.sets[-1], OPERATORS[self.operator](grid, cleared)
-            last.totals_kw.update(zip(grid[cells], market.totals_kw(last.participants)[cells], strict=True))
+            participants = cleared.sets[-1].participants
+            totals_kw = dict(zip(grid, market.totals_kw(participants), strict=True))
+            opened = {price: totals_kw[price] for price in OPERATORS[self.operator](grid, cleared)}
             if committed := _committed(cleared):
                 town.act(interval, towns_bids, committed)
-            yield Shown(cleared.sets, committed, bids)
+            yield Shown([*cleared.sets[:-1], OpenedSet(participants, opened)], committed, bids)
 
     @property
     def _town_homes(self) -> int:

@@ -6,7 +6,13 @@ from benchmarks.privacy.week import HEADING, Study, rows
 
 
 @pytest.mark.parametrize(
-    ("operator", "town"), [("honest", "closed loop"), ("24 columns", "frozen"), ("whole ladders", "steady")]
+    ("operator", "town"),
+    [
+        ("honest", "sample"),
+        ("2 columns", "closed loop"),
+        ("24 columns", "frozen"),
+        ("whole ladders", "steady"),
+    ],
 )
 def test_an_hour_of_the_study(operator: str, town: str) -> None:
     study = Study(operator, town, 200)
