@@ -44,7 +44,7 @@ The smallest group is the honest homes of a bench, less those with flat bids.
 
 The named attacks read nobody in 16 games each: [P1 and P3 to P8](attacks.md#seven-attacks-from-outside), and the four that broke the
 drafts. With the auditor's keys, P6 and P8 still read nobody, since devices refuse them. P1, P3, P4, P5 and P7 then win 15 or 16 games: the
-operator and the auditor together can read any home. In P5 and P7 the device's own checks stop only the attack as first written.
+operator and the auditor together can read any home. P5 gets round the device's checks with colluding homes in place of generators, and P7 by asking each home for its own mass.
 `tests/findings/test_p1_p3_p6_real_processes.py` plays three of them on real processes.
 
 Each defence, switched off alone, in 16 games with 30% colluding:
