@@ -38,6 +38,12 @@ interval in progress, and losing that is already safe: its token is gone, and it
 sets a damaged log aside, begins a new one, and says so. That costs one interval, where refusing would stop the market
 until someone came. A test flips bits all over the SQLite file: the log is then whole, new or refused, and never shorter.
 
+That test only read, and allowed a refusal. An outside test then stopped a market for good with one bit, in SQLite's count of free
+pages. So we flipped 3,621 bits, one at a time, and appended five intervals after each. In 213 cases writes failed and the log was
+never set aside: 199 showed only to a write, 7 made SQLite call the file read-only, and 7 an unsupported format. In 45 more, an
+old page stopped every reader, and with them the warnings. Now a write that meets damage begins a new log, and readers step over
+what they can't reach.
+
 A log serves only gates that close after it was created. Two things follow.
 
 - The auditor reads its log every second, so that a new one is begun at once. Begun at the next request, it would

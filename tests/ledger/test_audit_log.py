@@ -164,6 +164,43 @@ def test_whichever_byte_of_the_file_rots_the_log_is_whole_or_new_or_refused(file
     assert healed > 50
 
 
+def long_entries_of(interval):
+    """Too long for one of SQLite's own pages."""
+    return [Begun(interval, b"token", 1.5), Countersigned(interval, bytes(6000))]
+
+
+def rotten_copies(file):
+    """Leaves each in the file's place in turn: one bit is flipped, in the header of the file or of a page."""
+    with closing(open_audit_log(file)) as log:
+        for interval in range(3):
+            add(log, long_entries_of(interval))
+    intact = file.path.read_bytes()
+    for at in (at for at in range(len(intact)) if at < 112 or at % 4096 < 16):
+        shutil.rmtree(file.path.parent)
+        file.path.parent.mkdir()
+        file.path.write_bytes(intact[:at] + bytes([intact[at] ^ 1]) + intact[at + 1 :])
+        yield at
+
+
+def test_whichever_header_rots_at_most_one_interval_is_lost(file):
+    for at in rotten_copies(file):
+        failures = 0
+        with closing(open_audit_log(file)) as log:
+            for interval in range(3, 6):
+                try:
+                    log.append(log.newest(), long_entries_of(interval))
+                except Unavailable:
+                    failures += 1
+            assert failures <= len(log.reports()) <= 1, at
+
+
+def test_whichever_header_rots_readers_get_to_the_newest_interval(file):
+    for at in rotten_copies(file):
+        with closing(open_audit_log(file)) as log, closing(open_audit_reader(file)) as reader:
+            newest = log.newest().log
+            assert reader.read(0, 9)[-1:] == ([newest] if newest else []), at
+
+
 def test_an_old_page_that_rots_is_left_out_and_reported(file, opened):
     log = opened(file)
     for interval in range(3):

@@ -21,6 +21,8 @@ SET_ASIDE = ".damaged-"
 
 _DAMAGE_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
 _BUSY_TIMEOUT_S = 2.0
+_WRITE_VERSION_AT = 18
+_NEWEST_WRITE_VERSION = b"\2"
 
 Schema = Callable[[sqlite3.Connection], None]
 
@@ -49,7 +51,7 @@ class SqliteFile:
                 yield self._connection
             except (sqlite3.Error, OSError, UnicodeDecodeError, Damaged) as error:
                 self.close()
-                if _is_damage(error):
+                if _is_damage(error, self.path):
                     raise Damaged(f"{self.path} is damaged: {error}. {self._remedy}") from error
                 raise Unavailable(f"{self.path}: {error}") from error
 
@@ -114,7 +116,19 @@ def _make_durable(connection: sqlite3.Connection) -> None:
     connection.execute("PRAGMA wal_autocheckpoint = 1").fetchall()
 
 
-def _is_damage(error: Exception) -> bool:
+def _is_damage(error: Exception, path: Path) -> bool:
     """A `UnicodeDecodeError` comes from SQLite's complaint about a damaged schema, which quotes it."""
     code = getattr(error, "sqlite_errorcode", 0) & 0xFF
+    if code == sqlite3.SQLITE_READONLY:
+        return _header_forbids_writing(path)
+    if code == sqlite3.SQLITE_ERROR:
+        return str(error) == "unsupported file format"
     return code in _DAMAGE_CODES or isinstance(error, Damaged | UnicodeDecodeError)
+
+
+def _header_forbids_writing(path: Path) -> bool:
+    """SQLite gives the same error for a file that is intact, and that we have no right to write."""
+    with suppress(OSError), path.open("rb") as file:
+        file.seek(_WRITE_VERSION_AT)
+        return file.read(1) > _NEWEST_WRITE_VERSION
+    return False

@@ -3,8 +3,8 @@
 A page holds all the entries of an interval, and is rewritten by each append. The head says when the log was
 created, and vouches for the newest page. Both start with their own checksum.
 
-The rules read only the newest page. If that or the head is damaged, a new log is begun. That is as safe as a
-wiped disk: the interval in progress loses its token, and its seals stay shut.
+The rules read only the newest page. If that or the head is damaged, or a write meets damage, a new log is
+begun. That is as safe as a wiped disk: the interval in progress loses its token, and its seals stay shut.
 """
 
 import hashlib
@@ -14,7 +14,7 @@ from typing import NamedTuple, TypeVar
 
 import msgspec
 
-from hushgrid.ledger.audit.store import Fetch, Page, Store
+from hushgrid.ledger.audit.store import KEPT_INTERVALS, Fetch, Page, Store
 from hushgrid.protocol.auditor.log import Entry, IntervalLog, Newest
 from hushgrid.protocol.ledger import Conflict, Damaged, NeedsUpgrade, Unavailable
 
@@ -77,7 +77,16 @@ class AuditReader:
         self._store.close()
 
     def _pages(self, first: int, limit: int) -> list[Page]:
-        return self._store.snapshot(lambda _, fetch: fetch(first, limit))
+        """A page that the store can't get at comes back empty, so that it hides no later one."""
+        try:
+            return self._store.snapshot(lambda _, fetch: fetch(first, limit))
+        except Damaged:
+            if limit > 1:
+                return self._pages(first, 1)
+            newest = self.newest_interval()
+            if newest is None or first > newest:
+                return []
+            return [Page(max(first, newest - KEPT_INTERVALS + 1), b"")]
 
 
 class StoredAuditLog(AuditReader):
@@ -103,7 +112,7 @@ class StoredAuditLog(AuditReader):
         extended = IntervalLog((*earlier, *entries))
         page = Page(interval, _with_checksum(extended.entries))
         head = _with_checksum(_Head(after.created_at, interval, page.data[:_CHECKSUM_BYTES]))
-        if self._known.newest != after or not self._store.swap(self._known.head, head, page):
+        if self._known.newest != after or not self._swap(self._known.head, head, page):
             raise Conflict("the log has changed since it was read")
         self._known = _State(head, Newest(after.created_at, extended))
 
@@ -112,19 +121,27 @@ class StoredAuditLog(AuditReader):
         try:
             state = self._store.snapshot(self._read_unless_known)
         except Damaged as error:
-            log.error("beginning a new log, as the old one can't be trusted: %s", error)
-            self._stamp(self._store.set_aside(), _Head())
+            self._begin_anew(error)
             return None
         if state is None:
-            self._stamp(b"", _Head())
+            self._swap(b"", _stamped(_Head()))
         elif state.newest.created_at > time.time():  # by a clock that was ahead: it would serve no gate
-            self._stamp(state.head, _checked(state.head, _Head, "the log's head"))
+            self._swap(state.head, _stamped(_checked(state.head, _Head, "the log's head")))
         else:
             return state
         return None
 
-    def _stamp(self, before: bytes, head: _Head) -> None:
-        self._store.swap(before, _with_checksum(msgspec.structs.replace(head, created_at=time.time())))
+    def _swap(self, before: bytes, head: bytes, page: Page | None = None) -> bool:
+        """Some damage shows only to a write, such as that to SQLite's list of free space."""
+        try:
+            return self._store.swap(before, head, page)
+        except Damaged as error:
+            self._begin_anew(error)
+            raise
+
+    def _begin_anew(self, error: Damaged) -> None:
+        log.error("beginning a new log, as the old one can't be trusted: %s", error)
+        self._store.swap(self._store.set_aside(), _stamped(_Head()))
 
     def _read_unless_known(self, head: bytes, fetch: Fetch) -> _State | None:
         known = self._known
@@ -163,6 +180,10 @@ def _parse(page: Page) -> IntervalLog:
     if parsed.interval != page.interval:
         raise Damaged(f"the page of interval {parsed.interval} is in the place of {page.interval}")
     return parsed
+
+
+def _stamped(head: _Head) -> bytes:
+    return _with_checksum(msgspec.structs.replace(head, created_at=time.time()))
 
 
 def _with_checksum(value: object) -> bytes:
