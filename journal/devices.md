@@ -46,6 +46,17 @@ On a running cluster, a battery, solar panels, a heat pump, a car and a generato
 
 The cost: a device that has a problem during a stale record loses the setpoint that it held, and runs on its default until the next fresh one.
 
+## A known bid hides nobody
+
+A restarted home bid 0 kW until its first reading, and counted towards `min_share`. An outside test restarted 39 homes of 40, and
+read the last one's bid from the total. A home now sits out until some device has reported a believable `power_kw`. Any other
+reading would leave the bid at `fallback_kw`. Every kind of device must have that reading, so none is shut out for ever.
+
+The host keeps the setpoints of an agent that is left out, where it used to forget those of silent devices. So the household ignores
+them until the next fresh one. A second restart in between forgets that, and the devices then hold their last real setpoint, marked stale.
+
+Left open: a bid can still be guessed if only an idle charger has reported, or if every device has been silent for an hour.
+
 ## After a pause
 
 A battery that held -5 kW was told 0 when its agent woke from 20 s of `SIGSTOP`. We guessed that it had looked silent, but that takes 600 s. The agent had worked out

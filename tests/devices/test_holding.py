@@ -96,3 +96,37 @@ def test_a_real_setpoint_is_held_across_a_restart(home):
     home.report()
     home.clear(fresh=False)
     assert home.port.command[:2] == (given_kw, True)
+
+
+def test_a_home_sits_out_until_a_device_has_said_what_it_draws(home):
+    for name in home.readings:
+        home.port.report(name, np.nan if name == "power_kw" else home.readings[name])
+    assert home.household.bids(0, AGENT).unsound_agents().tolist() == [0]
+    assert "no device has reported" in home.household.bid_problem
+    home.port.report("power_kw", home.readings["power_kw"])
+    home.port.fault = "broken"
+    assert not len(home.household.bids(1, AGENT).unsound_agents())
+    assert home.household.bid_problem is None
+
+
+@pytest.mark.parametrize(("record_hash", "holds"), [("hash", False), (None, True)], ids=["record", "outage"])
+def test_a_home_that_sat_out_holds_what_a_silent_one_would(home, record_hash, holds):
+    """The host keeps the setpoints of an agent that takes no part, and hands them back as stale."""
+    home.report()
+    home.clear(fresh=True)
+    home.restart()
+    home.household.bids(1, AGENT)
+    home.household.act(replace(home.saved, hash=record_hash, stale_for=np.ones(1, np.int32)))
+    assert home.port.command is None
+    home.report()
+    home.clear(fresh=False)
+    assert (home.port.command is not None) == holds
+    home.clear(fresh=True)
+    home.clear(fresh=False)
+    assert home.port.command.stale
+
+
+def test_a_home_that_is_given_no_setpoint_is_not_shown_as_fresh(home):
+    home.clear(fresh=True)
+    home.household.act(home.saved.select(np.zeros(1, np.bool_)))
+    assert home.household.status().stale_for

@@ -3,6 +3,8 @@
 Rules:
 - A device with a problem is bid as fixed load, left to its own default, and reported. It spoils no other bid.
   That load goes under another name, so that no journal can hand our guess back as the device's setpoint.
+- Until some device has reported its power, the home takes no part. Its bid would be known to anyone, and yet
+  would count as one of the homes that hide each other in a total.
 - A bid is safe for one interval, so no command outlives its bid by more than a short grace. At each gate, or
   when a gate fails to come, the held setpoint is cut to the device's present limits and renewed.
 - A fresh setpoint turns stale when its period ends. If the next gate has closed on time, it first runs on
@@ -16,7 +18,7 @@ import threading
 import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 import msgspec
 import numpy as np
@@ -33,6 +35,7 @@ _GATE_JITTER_S = 0.5
 _GATE_OVERDUE_S = 5.0
 _PROMPT_CLEARING_S = GRACE_S / 2
 _MAX_SEGMENTS = 64
+_NO_READINGS = "no device has reported its power since the agent started; it joins at the gate after one has"
 
 log = logging.getLogger(__name__)
 
@@ -80,22 +83,37 @@ class Household:
         """Unix seconds. Of the latest setpoints."""
         self._resuming_kw: dict[str, float] | None = None
         """Between a restart and the next bid: the setpoints of the devices that have yet to be heard from."""
+        self.bid_problem: str | None = None
+        """Why the latest bid takes no part."""
+        self._awaits_fresh = False
+        """It sat out a record. The host still has older setpoints, but the devices have been let go."""
 
     def bids(self, interval: int, agents: Index) -> Bids:
         with self._lock:
             if self._is_fresh() and self._bid_at <= self._acted_at:
                 self._fresh_until = self._now() + min(_PROMPT_CLEARING_S, self._period_s / 10)
+            has_readings = any(device.port.has_reported_power for device in self._devices.values())
             self._rebid()
             self._command()
-            return to_bids(
+            bids = to_bids(
                 (f"{name} (unsteered)" if device.problem else name, agents[:1], device.bid)
                 for name, device in self._devices.items()
             )
+            if has_readings:
+                self.bid_problem = None
+                return bids
+            self.bid_problem = _NO_READINGS
+            log.warning("this home sits out interval %d: %s", interval, self.bid_problem)
+            return replace(bids, p_max_kw=np.full_like(bids.p_max_kw, np.nan))  # which a host leaves out
 
     def act(self, setpoints: Setpoints, left_s: float | None = None) -> None:
         """`left_s` of their interval, if known. After a late gate that is less than the bid is good for."""
-        given_kw = _given_kw(setpoints)
         with self._lock:
+            if _are_fresh(setpoints):
+                self._awaits_fresh = False
+            elif self.bid_problem and setpoints.hash is not None:
+                self._awaits_fresh = True
+            given_kw = {} if self._awaits_fresh else _given_kw(setpoints)
             if self._resuming_kw is not None or self._bid_left_s() < 0:
                 self._rebid()
             for name, device in self._devices.items():
@@ -139,7 +157,7 @@ class Household:
     def _accept(self, setpoints: Setpoints, left_s: float) -> None:
         self._latest, self._acted_at = setpoints, self._now()
         self._period_ends_at = self._wall() + left_s
-        self._fresh_until = -math.inf if setpoints.stale_for.any() else self._now() + left_s + _GATE_JITTER_S
+        self._fresh_until = self._now() + left_s + _GATE_JITTER_S if _are_fresh(setpoints) else -math.inf
 
     def _take_up(self, resuming_kw: dict[str, float]) -> None:
         """Limits are for the rest of the interval, since some of its energy has been spent."""
@@ -184,6 +202,10 @@ class Household:
 
 def _is_commanded_afresh(device: _Device) -> bool:
     return device.port.command is not None and not device.port.command.stale
+
+
+def _are_fresh(setpoints: Setpoints) -> bool:
+    return len(setpoints.stale_for) > 0 and not setpoints.stale_for.any()
 
 
 def _given_kw(setpoints: Setpoints) -> dict[str, float]:

@@ -51,6 +51,10 @@ class Port:
         self._samples: dict[str, _Sample] = {}
         self._last_power: _Sample | None = None
 
+    @property
+    def has_reported_power(self) -> bool:
+        return self._last_power is not None
+
     def report(self, name: str, value: float) -> None:
         """Take a reading. NaN stands for one that was not a number."""
         self._samples[name] = sample = _Sample(value, self._now())

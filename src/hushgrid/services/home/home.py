@@ -79,7 +79,9 @@ class _Home:
         self.adapters.catch_up()
         bids = self._household.bids(interval, agents)
         self._has_bid = True
-        self._bid_problem = rating_problem(bids, self._membership.fleet.rating_kw)
+        self._bid_problem = self._household.bid_problem or rating_problem(
+            bids, self._membership.fleet.rating_kw
+        )
         return bids
 
     def act(self, setpoints: Setpoints) -> None:
