@@ -61,7 +61,9 @@ decided by reasoning:
   key, the operator could name that host's homes in any set, and so meet the quorum with homes that are not there.
 - **The auditor's key is derived from the authority's.** The same party holds both, and there is no second backup to forget.
   Keys are numbered by the register, so after restoring an old backup, replace the key as often as was done since, and once more.
-- **A replica that lacks the listed key stops.** With the old key its seals would be wrong, which looks like homes that cheat.
+- **A replica that lacks the listed key serves nothing, and waits.** With the old key its seals would be wrong, which looks like
+  homes that cheat. At first it exited. But after a new key, a replica with a wiped disk has only the directory that it was first
+  given, and so could never start to be sent the newer one. It now refuses as `other_directory`, which makes a coordinator send it.
 
 Agreeing on one key takes 36 µs, so 14 s for 400,000 hosts. A replica does it when a host first takes part, and keeps the result
 through new directories. The keys are one packed array: at 400,000 hosts they take the directory from 6.9 MB to 19.7 MB, and its

@@ -1,5 +1,6 @@
 """S1: rotating a coordinator's key in the order that the command printed made the whole market stale."""
 
+import shutil
 from itertools import permutations
 
 import pytest
@@ -81,6 +82,22 @@ def test_a_running_market_is_fresh_after_each_step_of_a_hosts_and_the_auditors_r
             for file, name in copies:
                 enrolled.copy(file, name)
                 enrolled.await_fresh(50)
+
+
+def test_an_auditor_waits_for_a_key_that_comes_late_and_for_the_directory_after_a_wipe(tmp_path):
+    with Enrolled(tmp_path, 5, "--period-s", 2) as enrolled:
+        enrolled.start()
+        enrolled.await_fresh(50)
+        enrolled.enroll("replace-auditor-key")
+        enrolled.copy("directory.signed", COORDINATOR)
+        eventually(lambda: "another directory" in str(enrolled.health()), 60)
+        enrolled.copy("auditor.key", AUDITOR)
+        enrolled.await_fresh(50)
+
+        enrolled.stop(AUDITOR)
+        shutil.rmtree(enrolled.config(AUDITOR).data_dir)
+        enrolled.start(AUDITOR)
+        enrolled.await_fresh(50)
 
 
 def test_a_running_market_is_fresh_after_each_step_of_a_rotation(tmp_path):

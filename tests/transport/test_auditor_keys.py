@@ -53,9 +53,17 @@ def test_a_host_with_no_usable_key_gets_seals_that_only_the_auditor_knows(made, 
     assert auditor_keys(made).seal_key(0) == auditor_keys(made).seal_key(0) != auditor_keys(other).seal_key(0)
 
 
-def test_a_key_that_the_directory_does_not_list_is_named_at_start(made):
+def test_a_key_that_the_directory_does_not_list_is_named_at_start_and_never_used(made, caplog):
     write_auditor_key(config_of(made, AUDITOR).keys, Ed25519PrivateKey.generate())
+    keys = auditor_keys(made)
+    assert "auditor.key: it is not the auditor's key" in keys.problem() in caplog.text
     with pytest.raises(BadInput, match=r"auditor\.key: it is not the auditor's key"):
+        keys.countersign(b"record")
+
+
+def test_a_key_that_cannot_be_read_is_an_error_at_start(made):
+    (config_of(made, AUDITOR).keys / "auditor.key").write_text("rubbish")
+    with pytest.raises(BadInput, match=r"auditor\.key"):
         auditor_keys(made)
 
 

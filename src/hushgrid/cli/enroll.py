@@ -181,7 +181,7 @@ def _replace_auditor_key(deployment: Deployment, _arguments: argparse.Namespace)
         deployment.touch(peer)
     return (
         f"1. Copy {deployment.node_folder(Peer('auditor', 0)) / AUDITOR_KEY_FILE} to every replica. "
-        "One that meets the new directory without it stops.\n"
+        "One that meets the new directory without it serves nothing until it comes.\n"
         f"2. Between two clearings, copy {deployment.folder / DIRECTORY_FILE} to the coordinators.\n"
         f"3. End the old key: hushgrid enroll {deployment.folder} revoke-auditor-keys"
     )

@@ -1,9 +1,11 @@
 """The real `AuditorKeys`: one secret, `auditor.key`, which is the same at every replica.
 
-A new one may arrive before the directory that lists it, so a replica keeps a copy of the last that was
-listed. A replica that lacks the listed key stops: its seals would be wrong, and homes would get the blame.
+A new one and the directory that lists it may arrive in either order, so a replica keeps a copy of the last
+that was listed. While it lacks the listed key it uses none: its seals would be wrong, and homes would get the
+blame.
 """
 
+import logging
 from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -18,14 +20,34 @@ from hushgrid.transport.membership import COUNTERSIGNATURE_CONTEXT, FileMembersh
 
 _KEPT_FILE = "adopted-auditor.key"
 
+log = logging.getLogger(__name__)
+
 
 class FileAuditorKeys:
     def __init__(self, config: NodeConfig, membership: FileMembership) -> None:
-        """Raises `BadInput` unless it has the key that the directory lists. So may any later call."""
+        """Raises `BadInput` if it can read no key at all. So does using it while there is a `problem`."""
         self._path = config.keys / AUDITOR_KEY_FILE
         self._kept = KeptFile(config.data_dir / _KEPT_FILE, private=True)
         self._membership = membership
-        self._load()
+        self._problem: str | None = None
+        self._use(self._kept.load(read_key) or read_key(self._path))
+        self._kept.save(key_pem(self._key))
+        self.problem()
+
+    def problem(self) -> str | None:
+        """Why the replica can't serve now. Each call looks for the key again, and logs any change."""
+        problem = None
+        try:
+            self._follow_directory()
+        except BadInput as error:
+            problem = str(error)
+        if problem != self._problem:
+            if problem:
+                log.error("serving nothing for now: %s", problem)
+            else:
+                log.info("serving again, with the key that the directory lists")
+        self._problem = problem
+        return problem
 
     def seal_key(self, host: int) -> bytes:
         self._follow_directory()
@@ -46,27 +68,21 @@ class FileAuditorKeys:
 
     def _follow_directory(self) -> None:
         if self._exchange.public != self._membership.directory.auditor.exchange_key:
-            self._load()
-
-    def _load(self) -> None:
-        kept = self._kept.load(read_key)
-        if kept is not None and self._is_listed(kept):
-            self._key = kept
-        else:
-            self._key = self._read_listed(self._path)
+            self._use(self._read_listed(self._path))
             self._kept.save(key_pem(self._key))
-        self._exchange = ExchangeKey(self._key)
+
+    def _use(self, key: Ed25519PrivateKey) -> None:
+        self._key = key
+        self._exchange = ExchangeKey(key)
         self._seal_keys: dict[int, tuple[bytes, bytes]] = {}
         """By host: its exchange key, and the seal key agreed with that."""
 
     def _read_listed(self, path: Path) -> Ed25519PrivateKey:
         key = read_key(path)
-        if not self._is_listed(key):
+        if ExchangeKey(key).public != self._membership.directory.auditor.exchange_key:
             raise BadInput(
                 f"{path}: it is not the auditor's key that version {self._membership.fleet.version} of the "
-                f"directory lists; copy the newest {AUDITOR_KEY_FILE} and directory from the authority"
+                f"directory lists; copy the newest {AUDITOR_KEY_FILE} here, and the newest directory to the "
+                "coordinators, which pass it on"
             )
         return key
-
-    def _is_listed(self, key: Ed25519PrivateKey) -> bool:
-        return ExchangeKey(key).public == self._membership.directory.auditor.exchange_key

@@ -1,22 +1,45 @@
 """An auditor: its state machine, wired to its log."""
 
+from collections.abc import Callable
 from typing import Any
 
+from hushgrid.fleet.names import Peer
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.auditor import jobs
 from hushgrid.protocol.auditor.auditor import AuditorKeys, AuditorMachine
 from hushgrid.protocol.auditor.log import AuditLog
+from hushgrid.protocol.messages import AuditRefusal, AuditRequest, Message
 from hushgrid.protocol.step import Job
 from hushgrid.protocol.world import Membership, World
 from hushgrid.services.driver import Driver
 
+_LOOK_FOR_THE_KEY_S = 1.0
+
 
 class Auditor(Driver):
     def __init__(
-        self, world: World, membership: Membership, keys: AuditorKeys, timetable: Timetable, log: AuditLog
+        self,
+        world: World,
+        membership: Membership,
+        keys: AuditorKeys,
+        timetable: Timetable,
+        log: AuditLog,
+        key_problem: Callable[[], str | None] = lambda: None,
     ) -> None:
+        """While there is a `key_problem`, the machine is given nothing that it might use `keys` for."""
         self._log = log
+        self._key_problem = key_problem
         super().__init__(world, membership, AuditorMachine(world, membership, keys, timetable), self._run_job)
+
+    def receive(self, peer: Peer, message: Message) -> None:
+        if peer.role == "coordinator" and isinstance(message, AuditRequest) and self._key_problem():
+            # The coordinator answers with its directory, which may be all that is lacking.
+            self._world.send([peer], AuditRefusal(message.nonce, "other_directory"))
+        else:
+            super().receive(peer, message)
+
+    def poll(self) -> float:
+        return _LOOK_FOR_THE_KEY_S if self._key_problem() else super().poll()
 
     def _run_job(self, job: Job[Any]) -> Any:
         match job:

@@ -32,7 +32,7 @@ def serve(config: AuditorConfig) -> None:
         threading.Thread(target=log_warnings, args=(open_audit_reader(config.log),), daemon=True).start()
         if config.http is not None and config.source is not None:
             stack.enter_context(console_beside(runtime, config.source))
-        runtime.run(Auditor(runtime, runtime.membership, keys, config.timetable, audit_log))
+        runtime.run(Auditor(runtime, runtime.membership, keys, config.timetable, audit_log, keys.problem))
 
 
 class _Upkeep:
