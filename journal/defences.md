@@ -15,7 +15,7 @@ Each defence has an aimed test, which sees only messages or files, so that it ou
 | the record's signature | `tests/protocol/device/test_records.py`, and with real keys `tests/protocol/test_signing.py` |
 | the host's chain | `tests/protocol/device/test_records.py` |
 | the journal's `fsync` | `tests/services/test_power_loss.py` |
-| scouting noise | `tests/protocol/device/test_scouting.py` |
+| scouting noise, which seals have since replaced | `tests/protocol/device/test_seals.py` |
 | two edges of cover; each check of the roll call | `tests/protocol/device/test_roll_call.py` |
 | the recheck after a stall; no open rounds without a masked input; withholding an evicted neighbour's | `tests/protocol/device/test_evictions.py` |
 

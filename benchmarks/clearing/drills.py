@@ -69,7 +69,9 @@ def drill(campaign: Campaign, blow: Blow) -> Outcome:
     passes = msgspec.msgpack.decode(journal.load("passes", interval) or b"", type=list[NotedPass])
     left_out = np.bincount(launcher.host[record.left_out], minlength=launcher.hosts)
     absent = {f"host-{host}" for host in np.flatnonzero(left_out == np.bincount(launcher.host))}
-    return Outcome(record, absent, any(one.backups for one, _ in passes if one.pass_id == record.pass_id))
+    return Outcome(
+        record, absent, any(one.announce.backups for one in passes if one.announce.pass_id == record.pass_id)
+    )
 
 
 def main(folder: Path, homes: int = 50_000, hosts: int = 50, repeats: int = 3) -> int:

@@ -188,8 +188,10 @@ def test_racing_replicas_countersign_one_record(order):
 def test_a_set_is_not_summed_again_under_a_directory_that_lacks_one_of_its_homes():
     """The two answers would differ by that home's seal. The operator chooses when the directory arrives."""
     auditor, announce = begun()
-    auditor.open(announce, EVERYONE)
+    first = auditor.open(announce, EVERYONE)
     auditor.fleet = fleet_of(200, version=2, gone=[7])
+    assert auditor.open(announce, EVERYONE).total == first.total  # from the seals that it still holds
+    auditor.ask(m.AskCanarySeals(1, 0, replace(announce, version=2), pack_flags(auditor.fleet.active)))
     assert refused(auditor.open(announce, EVERYONE)) == "other_directory"
     assert auditor.sent[-2] == m.NewDirectory(auditor.signed)
 

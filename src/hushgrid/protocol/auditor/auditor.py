@@ -46,6 +46,13 @@ class _Request(NamedTuple):
     message: m.AuditRequest
 
 
+class _SealedSet(NamedTuple):
+    name: tuple[bytes, bytes]
+    """The announcement's digest, and the packed participants."""
+    seals: FleetSeals
+    canary_total: int
+
+
 class _Unpredictable(Random):
     """Draws from the machine's own entropy, as `random.SystemRandom` does from the system's."""
 
@@ -68,8 +75,8 @@ class AuditorMachine:
         self._draw = _Unpredictable(self._context)
         self._waiting: deque[_Request] = deque()
         """The first is being dealt with."""
-        self._seals: tuple[object, FleetSeals, int] | None = None
-        """Of the last set asked about: what names it, its seals, and their total on the sealed canary."""
+        self._set: _SealedSet | None = None
+        """The last that was asked about."""
 
     def step(self, event: Event) -> Step:
         match event:
@@ -122,11 +129,11 @@ class AuditorMachine:
             case m.AskStanding():
                 return rules.begin(request.interval, newest, now, self._draw)
             case m.AskCanarySeals():  # they hide nothing, so they are not counted
-                rules.check_token(newest.log, self._announcement(request))
+                rules.check_token(newest.log, self._announcement(request, newest.log))
                 self._participants(request)
                 return []
             case m.AskOpening():
-                audit = rules.check_token(newest.log, self._announcement(request))
+                audit = rules.check_token(newest.log, self._announcement(request, newest.log))
                 if request.column >= len(request.announce.probes):
                     raise rules.Refused("malformed")
                 fleet, participants = self._membership.fleet, self._participants(request)
@@ -168,11 +175,20 @@ class AuditorMachine:
         if self._waiting:
             self._context.do(ReadLog())
 
-    def _announcement(self, request: m.AskCanarySeals | m.AskOpening) -> m.Announce:
+    def _announcement(
+        self, request: m.AskCanarySeals | m.AskOpening, audit: IntervalLog | None
+    ) -> m.Announce:
         if request.announce.interval != request.interval:
             raise rules.Refused("malformed")
-        rules.check_directory(self._membership.fleet, request.announce)
+        if not self._is_being_opened(request, audit):
+            rules.check_directory(self._membership.fleet, request.announce)
         return request.announce
+
+    def _is_being_opened(self, request: m.AskCanarySeals | m.AskOpening, audit: IntervalLog | None) -> bool:
+        """Its seals were worked out under its own directory, so a new one need not cost it its set."""
+        name = request.announce.digest, request.participants
+        fixed = audit is not None and any(each.digest == name[0] for each in audit.sets)
+        return fixed and self._set is not None and self._set.name == name
 
     def _participants(self, request: m.AskCanarySeals | m.AskOpening) -> Flags:
         try:
@@ -182,11 +198,11 @@ class AuditorMachine:
 
     def _seals_of(self, request: m.AskCanarySeals | m.AskOpening) -> tuple[FleetSeals, int]:
         fleet, announce = self._membership.fleet, request.announce
-        name = fleet.version, announce.digest, request.participants
-        if self._seals is None or self._seals[0] != name:
+        name = announce.digest, request.participants
+        if self._set is None or self._set.name != name:
             seals = FleetSeals(fleet, self._keys.seal_key, announce.digest, self._participants(request))
-            self._seals = name, seals, seals.total(len(announce.probes))
-        return self._seals[1:]
+            self._set = _SealedSet(name, seals, seals.total(len(announce.probes)))
+        return self._set.seals, self._set.canary_total
 
 
 def _parsed(request: m.AskCountersignature) -> Record:

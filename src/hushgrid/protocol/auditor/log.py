@@ -20,6 +20,8 @@ class Begun(_Entry, frozen=True):
     """Random. Seals depend on it, and a host uses only one in an interval."""
     at: float
     """Unix seconds."""
+    spared: bytes = b""
+    """Homes that have lately sat on a bench, and are not drawn for another. Packed as in a record."""
 
 
 class SetFixed(_Entry, frozen=True):

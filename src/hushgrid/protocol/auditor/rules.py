@@ -16,6 +16,7 @@ A request that has been granted before needs none, and is answered as it was the
 """
 
 import math
+from itertools import pairwise
 from random import Random
 
 import numpy as np
@@ -26,7 +27,7 @@ from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import Flags
 from hushgrid.protocol.auditor.log import Begun, Entry, IntervalLog, Newest, Opened, SetFixed
 from hushgrid.protocol.messages import Announce, AuditRefusalReason
-from hushgrid.protocol.record import Record, pack_flags, unpack_agents, unpack_flags
+from hushgrid.protocol.record import Record, pack_agents, pack_flags, unpack_agents, unpack_flags
 
 MAX_OPENINGS = 24
 BENCH_SHARE = 0.002
@@ -34,6 +35,7 @@ SMALLEST_BENCH = 20
 THIN_SET_SHARE = 0.75
 LARGEST_BENCH = 200
 ALL_BENCHES_SHARE = 0.004
+SPARED_SHARE = 0.1
 
 
 class Refused(Exception):
@@ -76,7 +78,18 @@ def check_time(interval: int, newest: Newest, timetable: Timetable, now: float) 
 def begin(interval: int, newest: Newest, now: float, draw: Random) -> list[Entry]:
     if newest.log and newest.log.interval == interval:
         return []
-    return [Begun(interval, draw.randbytes(16), now)]
+    return [Begun(interval, draw.randbytes(16), now, spared_after(newest.log))]
+
+
+def spared_after(log: IntervalLog | None) -> bytes:
+    """Homes that have sat on a bench are spared for a while, or chance would pick some again and again."""
+    if log is None or not log.sets:
+        return log.begun.spared if log else b""
+    used = [unpack_agents(before.bench) for before, after in pairwise(log.sets) if after.homes < before.homes]
+    earlier = unpack_agents(log.begun.spared)
+    if len(earlier) > SPARED_SHARE * log.sets[0].homes:
+        earlier = earlier[:0]
+    return pack_agents(np.concatenate([earlier, *used]))
 
 
 def check_token(log: IntervalLog | None, announce: Announce) -> IntervalLog:
@@ -99,6 +112,8 @@ def open_column(
     log: IntervalLog, fleet: Fleet, announce: Announce, participants: Flags, column: int, draw: Random
 ) -> list[Entry]:
     price = announce.probes[column]
+    if announce.probes.count(price) > 1:
+        raise Refused("malformed")  # its second column would pass for a repeat
     fixed = next((each for each in log.sets if each.pass_number == announce.number), None)
     if fixed:
         check_same_set_and_ladder(fixed, announce, participants)
@@ -188,6 +203,8 @@ def next_bench(log: IntervalLog, fleet: Fleet, homes: Flags, draw: Random) -> by
     bench = np.zeros_like(homes)
     if used < benches_allowed(enrolled, size) and homes.sum() - size >= fleet.fewest_homes:
         members = np.flatnonzero(homes)
+        if len(members) >= THIN_SET_SHARE * enrolled:  # or the spared could be most of its honest homes
+            members = np.setdiff1d(members, unpack_agents(log.begun.spared), assume_unique=True)
         bench[members[draw.sample(range(len(members)), size)]] = True
     return pack_flags(bench)
 

@@ -35,6 +35,8 @@ class AuditorLink:
         self._context = context
         self._membership = membership
         self._connected: set[int] = set()
+        self._versions_sent: dict[int, int] = {}
+        """Of the directory, by replica, on its present link."""
         self._preferred = 0
         self._request: m.AuditRequest | None = None
         """Until it is answered."""
@@ -99,7 +101,20 @@ class AuditorLink:
         if self._context.now() >= self._again.due_at:
             self._send(self._connected)
 
+    def spread_directory(self) -> None:
+        """It may revoke a coordinator. Only between intervals: a replica opens no pass of an older one."""
+        version = self._membership.fleet.version
+        lacking = sorted(
+            replica for replica in self._connected if self._versions_sent.get(replica) != version
+        )
+        self._versions_sent |= dict.fromkeys(lacking, version)
+        if lacking:
+            self._context.send(
+                [Peer("auditor", each) for each in lacking], m.NewDirectory(self._membership.signed)
+            )
+
     def connected(self, replica: int) -> None:
+        self._versions_sent.pop(replica, None)
         self._connected.add(replica)
         self._again = Resend()
 

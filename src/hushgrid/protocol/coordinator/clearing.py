@@ -103,6 +103,9 @@ class Clearing:
         while self.phase.now is not ClearingPhase.DECIDED:
             if refusal := self._auditor.take_refusal():
                 self._refused(refusal)
+            elif self._opens_an_outdated_pass():
+                self._auditor.drop()
+                self._end_pass(Outcome.OVERTAKEN)
             elif self._is_ready():
                 self._WORK[self.phase.now](self)
             else:
@@ -150,7 +153,8 @@ class Clearing:
         sealed = None if self._reading.error else SealedTotals.from_bytes(self._reading.result())
         if (
             sealed
-            and (sealed.announce.token, sealed.announce.version) == (self._token, self._fleet.version)
+            and sealed.announce.token == self._token
+            and sealed.announce.version <= self._fleet.version
             and sealed.announce.number >= self._allowance.standing.pass_number
         ):
             self._sealed = sealed
@@ -225,6 +229,14 @@ class Clearing:
         self.phase.enter(phase)
         self._is_ready = is_ready
 
+    def _opens_an_outdated_pass(self) -> bool:
+        """An earlier leader's, when the auditor has moved on to the directory that this leader has."""
+        return (
+            self.phase.now is ClearingPhase.OPENING
+            and self._auditor.has_other_directory
+            and self._sealed.announce.version < self._fleet.version
+        )
+
     def _auditor_has_replied(self) -> bool:
         return not self._auditor.waiting
 
@@ -256,7 +268,13 @@ class Clearing:
             case Imbalance(reason, kw):
                 consensus = self._sealed.announce.consensus
                 self._decide(
-                    Verdict(reason, imbalance_kw=kw, participants=unsealing.participants, consensus=consensus)
+                    Verdict(
+                        reason,
+                        imbalance_kw=kw,
+                        participants=unsealing.participants,
+                        packed_left_out=self._sealed.left_out,
+                        consensus=consensus,
+                    )
                 )
             case None:
                 if unsealing.crossing.level is not None:

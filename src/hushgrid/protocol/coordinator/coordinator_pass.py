@@ -206,6 +206,7 @@ class CoordinatorPass:
         return SealedTotals(
             announce=self.announce,
             participants=pack_flags(self.recovery.participants),
+            left_out=pack_flags(self._fleet.active & ~self.recovery.participants),
             at_probes=totals.at_probes,
             bound_kw=totals.bound_kw,
             canary_seals=canary_seals,

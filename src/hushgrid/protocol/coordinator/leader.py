@@ -118,6 +118,8 @@ class Leader:
         self.delivery.spread_directory()
         self.delivery.catch_up(self.next_interval)
         self.delivery.ask_for_price_checks()
+        if self.phase.now in (LeaderPhase.DELIVERING, LeaderPhase.AWAITING_GATE) and not self._inherits:
+            self._office.auditor.spread_directory()
 
     # Hosts.
 

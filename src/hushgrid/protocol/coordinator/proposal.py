@@ -43,6 +43,7 @@ class Proposal:
         return Verdict(
             bracket=self._bracket,
             participants=self.unsealing.participants,
+            packed_left_out=sealed.left_out,
             generators=dict(sorted(self._generators_kw.items())),
             pass_id=sealed.announce.pass_id,
             bound_kw=sealed.bound_kw,

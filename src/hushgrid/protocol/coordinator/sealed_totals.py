@@ -22,7 +22,8 @@ _DIGEST_BYTES = 32
 class SealedTotals(msgspec.Struct, frozen=True):
     announce: Announce
     participants: bytes
-    """Packed as in a record."""
+    left_out: bytes
+    """By the pass's own directory. Both are packed as in a record."""
     at_probes: list[int]
     bound_kw: float
     canary_seals: int

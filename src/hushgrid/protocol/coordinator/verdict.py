@@ -41,6 +41,7 @@ class Verdict:
     bracket: Bracket | None = None
     imbalance_kw: float | None = None
     participants: Flags | None = None
+    packed_left_out: bytes = b""
     generators: dict[int, float] = field(default_factory=dict)
     pass_id: int | None = None
     bound_kw: float | None = None
@@ -73,9 +74,10 @@ def record_of(gate: Gate, verdict: Verdict, passes: int, rounds: int, not_acted:
         packed_not_acted=pack_flags(not_acted),
     )
     if verdict.participants is not None:
-        left_out = pack_flags(fleet.active & ~verdict.participants)
         record = replace(
-            record, packed_left_out=left_out, homes=int((verdict.participants & fleet.homes).sum())
+            record,
+            packed_left_out=verdict.packed_left_out,
+            homes=int((verdict.participants & ~fleet.generator).sum()),
         )
     bracket = verdict.bracket
     if bracket is None:

@@ -163,8 +163,7 @@ class Device:
             if fleet
             else "other_directory"
         )
-        if reason is None and self._gates.is_still_open(announce.interval):
-            reason = "gate_not_closed"
+        reason = reason or self._gates.objection(announce.interval)
         if reason:
             newest_number = earlier[-1].number if earlier else 0
             self._context.send([leader], m.Refusal(announce.pass_id, reason, newest_number))

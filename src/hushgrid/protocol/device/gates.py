@@ -12,6 +12,7 @@ from hushgrid.market.units import Index
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.device.jobs import CloseGate
 from hushgrid.protocol.device.market_clock import MarketClock
+from hushgrid.protocol.messages import RefusalReason
 from hushgrid.protocol.step import Context
 
 
@@ -21,38 +22,38 @@ class Gates:
         self._timetable = timetable
         self._clock = clock
         self._started_at = context.now()
-        self._closed: int | None = None
+        self._closed = timetable.interval_at(clock.own())
         """The newest gate that had closed when it last looked."""
 
     def tick(self, agents: Index, next_interval: int) -> float:
-        """Returns the seconds until the next gate.
-
-        A wall clock that has never agreed with the market's may be hours ahead, so it closes only the gate
-        that is due next.
-        """
-        own = self._clock.own()
-        now = self._context.wall() if own is None else own
+        """Returns the seconds until the next gate."""
+        now = self._clock.own()
         before, closed = self._closed, self._timetable.interval_at(now)
         self._closed = closed
-        if closed is None:
+        if before is None or closed is None:
             return math.inf
         last = math.inf if self._timetable.intervals is None else self._timetable.intervals - 1
-        due = closed == next_interval or (closed > next_interval and own is not None)
-        if before is not None and before < closed <= last and due:
+        if before < closed and next_interval <= closed <= last:
             self._context.save(CloseGate(closed, agents))
         return (self._timetable.gate_at(closed + 1) or math.inf) - now
 
-    def is_still_open(self, interval: int) -> bool:
-        """By more than honest clocks differ."""
-        now, gate_at = self._clock.own(), self._timetable.gate_at(interval)
-        return now is not None and gate_at is not None and now < gate_at - timeouts.CLOCK_SLACK_S
+    def objection(self, interval: int) -> RefusalReason | None:
+        """It joins only between a gate and its deadline, give or take what honest clocks differ by."""
+        if self._age_s(interval) is not None or self._timetable.period_s is None:
+            return None
+        early = (self._timetable.interval_at(self._clock.own()) or 0) < interval
+        return "gate_not_closed" if early else "missed_the_gate"
 
     def closed_before_the_start(self, interval: int) -> bool:
-        """A clock by which even its deadline is long past must be wrong, since it has been announced."""
-        gate_at = self._timetable.gate_at(interval)
-        if gate_at is None:
-            return False
-        uptime_s = self._context.now() - self._started_at
-        return (
-            uptime_s < self._context.wall() - gate_at <= self._timetable.deadline_s + timeouts.CLOCK_SLACK_S
-        )
+        age_s = self._age_s(interval)
+        return age_s is not None and age_s > self._context.now() - self._started_at
+
+    def _age_s(self, interval: int) -> float | None:
+        """Of an interval that is under way. A wall clock that has just been put right counts too."""
+        gate_at, period_s = self._timetable.gate_at(interval), self._timetable.period_s
+        if gate_at is None or period_s is None:
+            return None
+        earliest_s = -min(timeouts.CLOCK_SLACK_S, timeouts.EARLY_SHARE * period_s)
+        latest_s = self._timetable.deadline_s + timeouts.CLOCK_SLACK_S
+        ages_s = (now - gate_at for now in (self._clock.own(), self._context.wall()))
+        return next((age_s for age_s in ages_s if earliest_s <= age_s <= latest_s), None)

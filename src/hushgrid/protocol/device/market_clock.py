@@ -6,7 +6,7 @@ the market's time, which hold however long it was on its way. The host carries t
 clock, and believes its own wall clock only while that is near them.
 
 The bounds are the operator's word, though, so gates go by the host's *own* time: its wall clock as it stood
-when it last agreed with them.
+at the start, or when it last agreed with them. The operator can confirm that clock, but never move it.
 """
 
 import math
@@ -21,20 +21,17 @@ class MarketClock:
         self._context = context
         self._least_offset_s = -math.inf
         self._most_offset_s = math.inf
-        self._agreed_offset_s: float | None = None
+        self._own_offset_s = context.wall() - context.now()
 
     def hear(self, commit: Commit) -> None:
         now = self._context.now()
         self._least_offset_s = commit.clock - now
         self._most_offset_s = commit.clock - min(now, commit.uptime_s)
         if self._wall_is_believed():
-            self._agreed_offset_s = self._context.wall() - now
+            self._own_offset_s = self._context.wall() - now
 
-    def own(self) -> float | None:
-        """None if the wall clock has yet to agree with the market's."""
-        if self._agreed_offset_s is None:
-            return None
-        wall, carried = self._context.wall(), self._context.now() + self._agreed_offset_s
+    def own(self) -> float:
+        wall, carried = self._context.wall(), self._context.now() + self._own_offset_s
         return wall if abs(wall - carried) <= timeouts.CLOCK_SLACK_S else carried
 
     def read(self) -> float:

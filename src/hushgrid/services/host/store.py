@@ -178,6 +178,8 @@ class Store:
             return  # so the host refuses this pass
         bidders = self._save_bids(interval).whole.agent
         earlier = self._passes(interval)
+        if any(noted.announce.token != announce.token for noted in earlier):
+            raise OSError("these bids have gone into a pass under another token")
         retired = np.unique(bidders[~np.isin(bidders, agents)]).tolist()
         self._journal.save(
             "passes",
@@ -279,14 +281,16 @@ class Store:
 
     def _remember(self, record: Record | None, setpoints: Setpoints | None) -> None:
         """A participant may have acted on a fresh record, so it must never go back to what it held before."""
-        if record and record.status == "fresh" and self._last:
+        if record and self._is_fresh(record) and self._last:
             self._last = self._last.select(np.isin(self._last.agent, record.left_out))
         if setpoints:
             self._last = setpoints.remembering(self._last)
 
     def _dispatch(self, bids: Bids, record: Record, in_time: bool) -> Setpoints:
         schedule = Schedule(record.interval, record.hash, record.price)
-        if record.status == "fresh":
+        if fault := self._fault_in(record):
+            schedule = replace(schedule, price=self._last.price if self._last else None)
+        if self._is_fresh(record):
             joined = self._joined(record.interval, record.pass_id)
             if joined is None:
                 bids = bids.select(np.isin(bids.agent, record.left_out))
@@ -294,23 +298,25 @@ class Store:
                 bids = bids.select(
                     ~np.isin(bids.agent, joined.retired) & (bids.agent < joined.enrolled_below)
                 )
-            if joined and self._contradiction_in(record, joined):
-                schedule = replace(schedule, price=self._last.price if self._last else None)
-            elif joined and in_time:
+            if joined and in_time and not fault:
                 assert record.price_lo is not None and record.price_hi is not None
                 schedule = replace(
                     schedule, prices=(record.price_lo, record.price_hi), fill=record.fill or 0.0
                 )
         return dispatch(bids, schedule, record.left_out, self._last, self._limits, self._expire_after)
 
-    def _fault_in(self, record: Record) -> Contradiction | None:
-        joined = self._joined(record.interval, record.pass_id) if record.status == "fresh" else None
-        return self._contradiction_in(record, joined) if joined else None
+    def _is_fresh(self, record: Record) -> bool:
+        return record.status == "fresh" and is_countersigned(record, self._membership)
 
-    def _contradiction_in(self, record: Record, joined: NotedPass) -> Contradiction | None:
-        if fault := contradiction(record, joined.announce, self._limits):
+    def _fault_in(self, record: Record) -> Contradiction | None:
+        """A record from before there was an auditor is at fault only if it claims a pass of this release."""
+        if record.status != "fresh":
+            return None
+        joined = self._joined(record.interval, record.pass_id)
+        if joined and (fault := contradiction(record, joined.announce, self._limits)):
             return fault
-        return None if is_countersigned(record, self._membership) else "not_countersigned"
+        excused = self._is_fresh(record) or not (joined or record.takes_a_countersignature)
+        return None if excused else "not_countersigned"
 
     def _joined(self, interval: int, pass_id: int | None) -> NotedPass | None:
         """That pass, if the journal holds it and the bids that went into it."""
