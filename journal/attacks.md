@@ -1,7 +1,8 @@
 # Attacks that won, and attacks that lost
 
 The masks held against everything. What leaked was the *totals*, and the recovery's running sums, and each time it was to
-the operator alone. [docs/privacy.md](../docs/privacy.md) has the final figures.
+the operator alone. This was before seals. [slow-attacks.md](slow-attacks.md) takes up the story, and
+[docs/privacy-results.md](../docs/privacy-results.md) has today's figures.
 
 ## Writing an attacker that can be believed
 

@@ -1,7 +1,7 @@
 """The slow attacks on a day and a week of openings, under the standard faults.
 
     .venv/bin/python -m benchmarks.privacy.week
-    .venv/bin/python -m benchmarks.privacy.week --homes 3000 --towns sample --operators "whole ladders"
+    .venv/bin/python -m benchmarks.privacy.week --homes 3000 --towns frozen --operators "whole ladders"
 
 Totals are plain sums of bids, opened by the real search under the auditor's real rules.
 """
@@ -168,7 +168,7 @@ def rows(study: Study, fleets: list[Found]) -> Iterator[list[str]]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--homes", type=int, nargs="+", default=[200, 3000, 10_000, 20_000, 50_000])
-    parser.add_argument("--towns", nargs="+", choices=TOWNS, default=list(TOWNS))
+    parser.add_argument("--towns", nargs="+", choices=TOWNS, default=["frozen", "steady", "closed loop"])
     parser.add_argument("--operators", nargs="+", choices=OPERATORS, default=["honest"])
     parser.add_argument("--jobs", type=int, default=4, help="each takes up to 4 GB")
     arguments = parser.parse_args()
