@@ -39,7 +39,6 @@ SPANS = {"day": INTERVALS_A_DAY, "week": 7 * INTERVALS_A_DAY}
 HOSTS = 12
 HEADING = ["operator", "town", "homes", "span", "target", "victims", "constant", "ledger alone"]
 HEADING += [judge.REGRESSION, judge.KINKS, "both", "bound"]
-_FEWEST_VICTIMS = 3000
 _LADDER = 128  # cells: about what an exact pass of fec1eb0 showed, at 3,000 homes
 _LIKED_PRICES = np.geomspace(20, 300, MAX_OPENINGS)
 
@@ -170,6 +169,7 @@ def main() -> None:
     parser.add_argument("--homes", type=int, nargs="+", default=[200, 3000, 10_000, 20_000, 50_000])
     parser.add_argument("--towns", nargs="+", choices=TOWNS, default=["frozen", "steady", "closed loop"])
     parser.add_argument("--operators", nargs="+", choices=OPERATORS, default=["honest"])
+    parser.add_argument("--victims", type=int, default=3000, help="small fleets are repeated to have so many")
     parser.add_argument("--jobs", type=int, default=4, help="each takes up to 4 GB")
     arguments = parser.parse_args()
     studies = itertools.starmap(
@@ -178,7 +178,7 @@ def main() -> None:
     table = [HEADING]
     with ProcessPoolExecutor(arguments.jobs) as pool:
         started = {
-            each: pool.map(each.attack, range(math.ceil(_FEWEST_VICTIMS / each.homes))) for each in studies
+            each: pool.map(each.attack, range(math.ceil(arguments.victims / each.homes))) for each in studies
         }
         for study, fleets in started.items():
             table += rows(study, list(fleets))

@@ -119,6 +119,17 @@ def test_seals_hide_even_a_home_whose_neighbours_all_collude() -> None:
     assert np.abs(group_sums(replace(view, seals_kw=0 * view.seals_kw)).sum_kw[7] - truth_kw).min() > 1000
 
 
+@pytest.mark.parametrize("tuning", [Tuning(), Tuning("gossip")])
+def test_the_opened_totals_follow_from_the_coordinators_transcript(tuning: Tuning) -> None:
+    rehearsal = Rehearsal(
+        300, 2, 8, faults=Faults(loss=0.05), tuning=tuning, plot=plots.crashes_in_each_round
+    )
+    for played in rehearsal.play(rehearsal.fleet(1), rehearsal.bids(1), 1):
+        ((participants, totals_kw),) = opened_sets(played.transcripts)
+        theirs = played.bids.select(participants[played.bids.agent])
+        assert totals_kw == pytest.approx({at: theirs.power_kw(at).sum() for at in totals_kw}, abs=0.01)
+
+
 def homes_opened(rehearsal: Rehearsal) -> list[list[int]]:
     """By interval and set. A generator dies at the first proposal, and the leader at the second."""
     fleet = rehearsal.fleet(1)
