@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from hushgrid.consensus.seals import FleetSeals
+from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.auditor import rules
 from hushgrid.protocol.record import pack_agents, pack_flags, parse_record
@@ -255,3 +256,21 @@ def test_no_record_is_countersigned_before_an_opening():
         refused(auditor.countersign(record_of(SMALL, auditor.announce(), SMALL.active)))
         == "not_the_last_pass"
     )
+
+
+# Found from outside.
+
+
+def test_a_ladder_that_repeats_a_price_gets_no_opening_for_free():
+    auditor = Replica(SMALL)
+    assert refused(auditor.open(auditor.announce(probes=[LADDER[0]] * 2), SMALL.active)) == "malformed"
+
+
+def test_no_home_is_benched_again_until_a_tenth_of_the_homes_have_been():
+    auditor, times_benched = Replica(LARGE, Timetable(None)), np.zeros(LARGE.agents, np.int64)
+    for interval in range(50):
+        auditor.open(auditor.announce(1, interval=interval), LARGE.active)
+        bench = auditor.bench(interval)
+        assert not refused(auditor.open(auditor.announce(2, interval=interval), LARGE.active & ~bench))
+        times_benched += bench
+    assert (times_benched.sum(), times_benched.max()) == (1000, 1)

@@ -93,6 +93,19 @@ def test_what_the_operator_says_of_the_time_does_not_move_a_gate(play, lie_s) ->
     assert host.read_at[2] == at(GATES_S[2])
 
 
+@pytest.mark.parametrize("lie_s", [-11.0, 11.0])
+def test_nor_does_lying_from_the_start_and_then_holding_the_records_back(play, lie_s) -> None:
+    def lie(_: Peer, message: m.Message) -> m.Message:
+        return replace(message, clock=message.clock + lie_s) if isinstance(message, m.Commit) else message
+
+    host = play(tamper=lie)
+    host.lose_the_leader()
+    assert host.answer_to_the_second_gate() == "gate_not_closed"
+    host.play_to(GATES_S[2] + 5)
+    assert [host.read_at[1][:1], host.read_at[2]] == [at(GATES_S[1]), at(GATES_S[2])]
+    assert host.answer_to_the_second_gate() == "missed_the_gate"
+
+
 @pytest.mark.parametrize("jump_s", [-3600.0, -20.0, 20.0, 3600.0])
 def test_nor_does_a_jump_of_the_hosts_own_clock(play, jump_s) -> None:
     host = play()

@@ -87,6 +87,7 @@ def countersigned(record: Record) -> Record:
             for name, change in {
                 "none": lambda r: replace(r, countersignature=None),
                 "not hex": lambda r: replace(r, countersignature="no"),
+                "of no pass": lambda r: replace(r, pass_id=1),
                 "another key": lambda r: replace(r, countersignature=bytes(32).hex()),
                 "of another record": lambda r: replace(r, packed_left_out=pack_agents(np.int32([1]))),
                 "older version": lambda r: countersigned(replace(r, version=2)),

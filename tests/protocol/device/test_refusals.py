@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from hushgrid.consensus.recovery import Fact
 from hushgrid.protocol import messages as m
 from hushgrid_testbed.transcripts.decoding import graph_of
-from tests.protocol.device.support import MIN_HOMES, Stopped
+from tests.protocol.device.support import HOST, MIN_HOMES, Stopped
 
 
 def test_a_second_roll_call() -> None:
@@ -86,6 +86,13 @@ def test_a_second_token_in_one_interval(restarted: bool) -> None:
         host.restart()
     host.refuses(replace(honest, token=b"another"), "second_token")
     host.tell(honest)
+
+
+def test_nor_after_a_host_has_forgotten_its_passes_as_when_a_revoked_record_is_rolled_back() -> None:
+    host = Stopped(at=m.Present)
+    announce = replace(host.next_announcement(), token=b"another")
+    host.cluster.network.processes[HOST].node.node.device._passes.clear()
+    assert host.answer_to(announce, m.Refusal, m.Present).reason == "journal_failed"
 
 
 def test_a_roster_below_min_homes() -> None:

@@ -5,36 +5,30 @@ import pytest
 from msgspec.structs import replace
 
 from hushgrid.consensus.certificate import TREE_CANARIES, canaries
-from hushgrid.consensus.seals import Seals
 from hushgrid.fleet.names import Peer
-from hushgrid.market.units import MAX_AGENT_KW, UNITS_PER_KW, Ints
+from hushgrid.market.units import MAX_AGENT_KW, UNITS_PER_KW
 from hushgrid.protocol import messages as m
 from hushgrid_testbed.simulator.stores import FixedAuditorKeys, FixedMembership
 from hushgrid_testbed.transcripts.decoding import decode_pass, graph_of
+from hushgrid_testbed.transcripts.thinning import kept_columns
 from tests.protocol.device.support import HOST, LEADER, Stopped
-
-
-def added_to_the_bids(host: Stopped, announce: m.Announce) -> Ints:
-    """By agent: its input, less its bid and its canaries."""
-    entries = [entry for entry in host.entries if entry.pass_id == announce.pass_id]
-    inputs = decode_pass(host.fleet, entries).inputs
-    assert len(inputs.agent) == host.fleet.agents
-    bids = host.cluster.bids_of(0).responses(inputs.agent, np.array(announce.probes), host.fleet.limits)
-    return inputs.values - np.hstack([bids, canaries(announce.pass_id, inputs.agent, TREE_CANARIES)])
 
 
 def test_every_probe_and_the_first_canary_carry_a_seal_that_only_the_auditors_key_gives() -> None:
     host = Stopped(m.Commit)
     (announce,) = host.all(m.Announce)
-    added = added_to_the_bids(host, announce)
-    sealed = len(announce.probes) + 1
-    for number in range(host.fleet.hosts):
-        agents = host.fleet.agents_of(number)
-        seals = Seals(FixedAuditorKeys().seal_key(number), announce.digest).of(agents, range(sealed))
-        assert np.array_equal(added[agents, :sealed], seals)
-    assert not added[:, sealed:].any()
-    assert len(np.unique(added[:, :sealed])) == added[:, :sealed].size
-    assert np.median(np.abs(added[:, :sealed]), axis=0).min() > MAX_AGENT_KW * UNITS_PER_KW
+    entries = [entry for entry in host.entries if entry.pass_id == announce.pass_id]
+    transcript = decode_pass(host.fleet, entries, FixedAuditorKeys().seal_key)
+    agents, seals = transcript.inputs.agent, transcript.seals.values
+    bids = host.cluster.bids_of(0).responses(agents, np.array(announce.probes), host.fleet.limits)
+    bare = np.hstack([bids, canaries(announce.pass_id, agents, TREE_CANARIES)])
+    assert len(agents) == host.fleet.agents
+    assert np.array_equal(
+        transcript.inputs.values, bare[:, kept_columns(bare.shape[1])]
+    )  # once they are taken off
+    assert not seals[:, -1].any()
+    assert len(np.unique(seals[:, :-1])) == seals[:, :-1].size
+    assert np.median(np.abs(seals[:, :-1]), axis=0).min() > MAX_AGENT_KW * UNITS_PER_KW
 
 
 def test_a_host_with_no_seal_key_sends_its_neighbours_nothing(monkeypatch: pytest.MonkeyPatch) -> None:

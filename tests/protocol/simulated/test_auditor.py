@@ -1,15 +1,17 @@
 """Clearing through the auditor, while it, the leader or a generator fails at each step."""
 
 import itertools
+from typing import get_args
 
 import numpy as np
 import pytest
 
 from hushgrid.fleet.names import Peer
 from hushgrid.market.timetable import Timetable
+from hushgrid.protocol import messages as m
 from hushgrid.protocol.auditor.log import SetFixed
 from hushgrid.protocol.record import unpack_agents
-from hushgrid_testbed.faults.injection import Faults
+from hushgrid_testbed.faults.injection import Faults, Relay
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.machines import EPOCH
 from hushgrid_testbed.simulator.stores import FixedMembership
@@ -106,6 +108,22 @@ def test_a_record_that_was_countersigned_long_ago_is_not_committed_by_a_leader_t
     once_at(cluster, "before appending", 0, strike)
     cluster.run()
     assert reasons(cluster) == ["deadline"]
+
+
+@pytest.mark.parametrize("kind", [*get_args(m.AuditRequest), *m.AUDIT_REPLIES.values()])
+def test_a_lost_message_to_or_from_the_auditor_is_made_good(kind):
+    lost = []
+
+    class Lossy(Relay):
+        def send(self, peers, message):
+            if isinstance(message, kind) and len(lost) < 3:
+                lost.append(message)
+            else:
+                self.world.send(peers, message)
+
+    cluster = small_fleet(wrap=lambda _, world, build: build(Lossy(world)))
+    cluster.run()
+    assert (len(lost), reasons(cluster), audit(cluster)) == (3, [None, None], [])
 
 
 def test_with_no_auditor_intervals_are_stale_and_health_says_why():

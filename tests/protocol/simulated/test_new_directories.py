@@ -6,11 +6,13 @@ import numpy as np
 import pytest
 
 from hushgrid.market.timetable import Timetable
+from hushgrid.protocol import messages as m
+from hushgrid_testbed.faults.injection import Faults, Relay
 from hushgrid_testbed.scenario.markets import HARD_MARKETS, one_after_another
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.machines import EPOCH
 from hushgrid_testbed.simulator.stores import FixedMembership
-from tests.findings.simulated import once_at, steady
+from tests.findings.simulated import once_at, play_until, steady
 from tests.protocol.simulated.support import cluster_for
 
 _HOSTS = 12
@@ -124,3 +126,42 @@ def test_a_directory_that_resets_links_in_mid_clearing_costs_nobody_its_place(mo
     once_at(cluster, moment, 1, revoke)
     cluster.run()
     assert [(record.status, len(record.left_out)) for record in cluster.ledger.records] == [("fresh", 0)] * 2
+
+
+@pytest.mark.parametrize("leader_dies", [False, True])
+def test_a_directory_that_comes_after_the_only_set_is_opened_does_not_cost_it(monkeypatch, leader_dies):
+    cluster, publish = publishing(
+        monkeypatch, lambda: cluster_for(steady(120, 1), coordinators=2, faults=Faults(1, agent_churn=0.1))
+    )
+
+    def retire():
+        publish(active=np.arange(cluster.setup.fleet.agents) != 50)
+        if leader_dies:
+            cluster.kill(leader_of(cluster), down_s=60)
+
+    once_at(cluster, "sending Opening", 0, retire)
+    cluster.run()
+    assert [(record.status, record.passes) for record in cluster.ledger.records] == [("fresh", 1)]
+
+
+def test_replicas_that_are_never_asked_get_a_new_directory_too(monkeypatch):
+    """It may revoke a coordinator."""
+    told = []
+
+    class Watched(Relay):
+        def send(self, peers, message):
+            told.extend(peer for peer in peers if isinstance(message, m.NewDirectory))
+            self.world.send(peers, message)
+
+    def cluster_of():
+        timetable = Timetable(10.0, EPOCH + 1, 9.0, 2)
+        return cluster_for(
+            steady(20, 2), auditors=3, timetable=timetable, wrap=lambda _, w, build: build(Watched(w))
+        )
+
+    cluster, publish = publishing(monkeypatch, cluster_of)
+    play_until(cluster, 5)
+    told.clear()
+    publish()
+    play_until(cluster, 6)
+    assert set(cluster.auditors) <= set(told)

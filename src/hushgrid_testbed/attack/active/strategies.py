@@ -236,6 +236,7 @@ def retired_meanwhile(operator: Operator, victim: int) -> None:
     played = _total(operator)
     operator.evict(played, operator.flags([victim]))
     operator.game.retire(victim)
+    operator.ask_canary_seals(replace(played.announce, version=played.announce.version + 1))  # so it forgets
     operator.open(played.announce, played.present)
 
 
