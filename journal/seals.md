@@ -44,9 +44,26 @@ What is left: a backup from the middle of the same interval, put back within its
 The log is small and a request is one read and at most one write, so replicas need no leader: each appends by compare-and-swap, and takes the request again if it lost.
 There is no election to wait for. The coordinator asks one replica, and after 0.15 s all of them.
 
+## Benches that repeat
+
+A 400,000-home benchmark broke promise 5: one healthy home had been benched three intervals running. That was plain chance, at about one run in 200, and at 50,000 homes, where benches
+are a larger share, it would be far commoner. The auditor now spares benched homes until a tenth of the fleet has had its turn. Sparing everyone who was left out would have let the operator choose the pool.
+Even so it could fill a thin set with spared homes, so there nobody is spared.
+
 ## Whose clock closes the gate
 
 Hosts already corrected their clocks by the leader's, so that a wrong one would not expire every setpoint. But an operator that sets a home's clock can have two intervals' bids frozen a
-second apart, and compare the totals. So gates go by the wall clock as it stood when it last agreed with the market's, carried on by the monotonic clock. We first let a host whose clock had
-never agreed freeze when a pass was announced. A reviewer then lied about the time from the host's start, and so chose the moment after all. Such a host now goes by its wall clock for the gate that is due next.
-An operator that lies from the start *and* holds the last record back can still delay a freeze, by up to the deadline.
+second apart, and compare the totals. It took three tries.
+
+| gates go by | how it lost |
+|---|---|
+| the wall clock, once it has agreed with the market's. Until then, the announcement | a reviewer lied about the time from the host's start, and so chose the moment after all |
+| the same, but an unconfirmed clock closes the gate that is due next | an outside attacker also held the records back. It had six intervals' sets opened on time, ran all six passes later within a second, and read 5 of 5 homes exactly. It could also have seven future gates frozen at once |
+| the wall clock as it stood at the start, carried on by the monotonic clock. The operator's word can confirm a later step of the wall clock, and nothing more. A host joins only from a gate to its deadline | stands. The price is that a host whose clock is wrong sits out, and is named |
+
+## What else the outside attack found
+
+- A fresh record with no countersignature and an unknown pass erased held setpoints, because we checked the signature only for a pass that the host had joined.
+- A ladder that repeated one price got 100 openings logged as one. No home would have summed it, but it broke rule 2.
+- A restarted home bid a known 0 kW until its first reading, and so could pad a set. It now sits out.
+- A host that rolled back a revoked record forgot its tokens. The journal now checks them.

@@ -121,7 +121,7 @@ def unseal(interval, announce, crossing_at, limit=100):
     """The columns that a leader asks for. Demand exceeds supply below the column `crossing_at`."""
     everyone = interval.fleet.active
     totals = [10**9 if column < crossing_at else -(10**9) for column in range(len(announce.probes))]
-    sealed = SealedTotals(announce, pack_flags(everyone), totals, 0.0, 0, [], None)
+    sealed = SealedTotals(announce, pack_flags(everyone), b"", totals, 0.0, 0, [], None)
     search = Search(interval.fleet.limits, int(interval.fleet.homes.sum()), None, 0.0)
     unsealing, asked = Unsealing(interval.fleet, sealed, search, interval.allowance), []
     while len(asked) < limit and (request := unsealing.next_request(0)):

@@ -24,6 +24,7 @@ FLEET = make_fleet(np.arange(10) < 2, np.arange(10) % 2, -500.0, 3000.0)
 SEALED = SealedTotals(
     announce=m.Announce(3, 2, 2**63 - 1, 1, 0.5, [1], False, [10.0, 20.0, 30.0], 0, 1.0, token=b"token"),
     participants=pack_flags(FLEET.active),
+    left_out=b"",
     at_probes=[-(2**63), 0, 2**63 - 1],
     bound_kw=0.0,
     canary_seals=-7,
