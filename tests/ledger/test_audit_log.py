@@ -3,6 +3,7 @@
 import shutil
 import signal
 import sqlite3
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
@@ -12,13 +13,15 @@ import pytest
 from hushgrid.ledger.audit.location import open_audit_log, open_audit_reader
 from hushgrid.ledger.audit.store import KEPT_INTERVALS
 from hushgrid.ledger.chain import BrokenChain
-from hushgrid.ledger.etcd_store import REPORTS, connect, only_value
+from hushgrid.ledger.etcd_store import connect, only_value
 from hushgrid.ledger.gateway import Gateway, encoded
 from hushgrid.ledger.location import LedgerConfig
 from hushgrid.protocol.auditor.log import Begun, Countersigned, IntervalLog, Opened, SetFixed
 from hushgrid.protocol.ledger import Conflict, Unavailable
+from hushgrid_etcd.process import find_etcd
 from hushgrid_etcd.replica import Replica
 from tests.ledger.support import ALL, chain, eventually, fill
+from tests.support import free_port
 
 
 def entries_of(interval):
@@ -212,9 +215,21 @@ def test_an_old_page_that_rots_is_left_out_and_reported(file, opened):
     assert reader.reports() == ["the entries of interval 0 are damaged"]
 
 
+@pytest.fixture
+def unsupervised(tmp_path):
+    """A supervisor would stop its member if it saw the damage first."""
+    url, peer = (f"http://127.0.0.1:{free_port()}" for _ in range(2))
+    flags = [f"--data-dir={tmp_path / 'etcd'}", f"--listen-peer-urls={peer}"]
+    flags += [f"--listen-client-urls={url}", f"--advertise-client-urls={url}"]
+    with subprocess.Popen([find_etcd(), *flags]) as etcd:
+        yield LedgerConfig("etcd", endpoints=(url,))
+        etcd.kill()
+    shutil.rmtree(tmp_path / "etcd")
+
+
 @pytest.mark.parametrize("key", ["audit/newest", "audit/pages/000000000001"])
-def test_damage_in_etcd_is_seen_by_the_supervisor_and_healed_by_the_auditor(cluster, opened, key):
-    config = cluster.ledger
+def test_damage_in_etcd_is_seen_by_the_supervisor_and_healed_by_the_auditor(unsupervised, opened, key):
+    config = unsupervised
     log = opened(config)
     add(log, entries_of(0))
     add(log, entries_of(1))
@@ -229,7 +244,6 @@ def test_damage_in_etcd_is_seen_by_the_supervisor_and_healed_by_the_auditor(clus
         restarted = opened(config)
         assert restarted.newest().log is None
         assert any("a new one was begun" in report for report in restarted.reports())
-        gateway.call("kv/deleterange", {"key": encoded(f"{REPORTS}audit")})
     assert restarted.read(0, 1) == [IntervalLog(tuple(entries_of(0)))]
 
 

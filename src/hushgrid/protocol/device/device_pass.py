@@ -119,7 +119,10 @@ class DevicePass:
             return self._refuse("missed_the_gate")
         if (seal_key := self._setting.membership.seal_key) is None:
             return self._refuse("no_seal_key")
-        self.alive &= ~np.isin(self.wiring.agents, frozen.unsound)
+        sound = ~np.isin(self.wiring.agents, frozen.unsound)
+        if not sound.any():
+            return self._refuse("no_bids")  # silence would keep everyone waiting
+        self.alive &= sound
         announce, agents = self.announce, self.wiring.agents
         seals = Seals(seal_key, announce.digest)
         mass = inputs(

@@ -67,7 +67,7 @@ class Frozen:
         unsound = bids.unsound_agents()
         if not len(unsound):
             return cls(interval, bids, bids, unsound, enrolled_below)
-        log.warning("%d agents bid nonsense and are left out, such as %d", len(unsound), unsound[0])
+        log.warning("%d agents have no sound bid and are left out, such as %d", len(unsound), unsound[0])
         return cls(interval, bids, bids.select(~np.isin(bids.agent, unsound)), unsound, enrolled_below)
 
     @classmethod
