@@ -8,10 +8,11 @@ LINGER_S ?= 10
 
 install: .venv/installed
 
-.venv/installed: pyproject.toml requirements.txt src/hushgrid/consensus/_rows.c
+.venv/installed: pyproject.toml requirements.txt requirements-broker.txt src/hushgrid/consensus/_rows.c
 	test -x $(BIN)/python || python3 -m venv .venv
 	test -x $(BIN)/uv || $(BIN)/python -m pip install --quiet uv
 	$(BIN)/uv pip install --quiet --compile-bytecode --python $(BIN)/python --reinstall-package hushgrid -r requirements.txt -e .
+	$(BIN)/uv pip install --quiet --python $(BIN)/python --require-hashes -r requirements-broker.txt
 	touch $@
 
 lint: install
@@ -27,7 +28,7 @@ test: lint
 demo: install
 	rm -rf out/demo
 	$(BIN)/hushgrid scenario out/demo/scenario --homes 3000 --intervals 20 --hosts 12 --faults standard --price-jumps
-	$(BIN)/hushgrid run out/demo/scenario --out out/demo/run --period-s 2.5 --http 127.0.0.1:$(PORT) --linger-s $(LINGER_S)
+	$(BIN)/hushgrid run out/demo/scenario --out out/demo/run --brokers 2 --period-s 2.5 --http 127.0.0.1:$(PORT) --linger-s $(LINGER_S)
 	$(BIN)/hushgrid check out/demo/scenario out/demo/run
 
 bench: install

@@ -4,23 +4,19 @@ The ledger has an authority of its own, because etcd admits every certificate th
 and no host may be admitted. That authority's key is never written down: to renew, provision again.
 """
 
-import ipaddress
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from cryptography.x509.oid import ExtendedKeyUsageOID
 
-from hushgrid.fleet.authority import Authority, certificate_builder, certificate_pem, key_pem
+from hushgrid.fleet.authority import Authority, certificate_pem, key_pem
 from hushgrid.ledger.location import LedgerConfig, LedgerFile
 from hushgrid.system.config import load_table, write_table
 from hushgrid.system.files import replace_file
-from hushgrid_etcd.config import MEMBER_NAME, Address, MemberConfig, is_ip_address
+from hushgrid_etcd.config import MEMBER_NAME, Address, MemberConfig
 from hushgrid_etcd.process import member_name
 
-_VALID_DAYS = 10 * 365
 _CA, _CERT, _KEY = Path("ledger-authority.crt"), Path("ledger.crt"), Path("ledger.key")
 
 
@@ -55,13 +51,6 @@ def provision(folder: Path, members: Sequence[Address], data_dirs: Sequence[Path
 
 def _write_keys(folder: Path, authority: Authority, name: str, host: str | None) -> None:
     key = Ed25519PrivateKey.generate()
-    builder = certificate_builder(name, authority.certificate.subject, key.public_key(), _VALID_DAYS)
-    issuer = x509.AuthorityKeyIdentifier.from_issuer_public_key(authority.key.public_key())
-    uses = [ExtendedKeyUsageOID.CLIENT_AUTH, *([ExtendedKeyUsageOID.SERVER_AUTH] if host else [])]
-    builder = builder.add_extension(issuer, False).add_extension(x509.ExtendedKeyUsage(uses), False)
-    if host:
-        known_as = x509.IPAddress(ipaddress.ip_address(host)) if is_ip_address(host) else x509.DNSName(host)
-        builder = builder.add_extension(x509.SubjectAlternativeName([known_as]), False)
     replace_file(folder / _KEY, key_pem(key), private=True)
-    replace_file(folder / _CERT, certificate_pem(builder.sign(authority.key, None)))
+    replace_file(folder / _CERT, certificate_pem(authority.issue_to_service(name, key.public_key(), host)))
     replace_file(folder / _CA, certificate_pem(authority.certificate))

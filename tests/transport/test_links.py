@@ -191,7 +191,7 @@ def test_a_live_link_ends_when_its_certificate_expires(net, monkeypatch):
     coordinator = net.start(COORDINATOR)
     net.call_as(coordinator, HOST_0)
     net.until(lambda: coordinator.events)
-    monkeypatch.setattr("hushgrid.transport.links._REVIEW_EVERY_S", 0)
+    monkeypatch.setattr("hushgrid.transport.links.REVIEW_EVERY_S", 0)
     monkeypatch.setattr(time, "time", lambda now=time.time: now() + 366 * 86_400)
     assert net.until(lambda: coordinator.dropped) == {"expired": 1}
 

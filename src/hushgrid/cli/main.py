@@ -33,6 +33,7 @@ COMMANDS = {
     "enroll": Command("issue, renew or revoke a node's keys", None),
     "coordinator": Command("run a coordinator", "operator"),
     "auditor": Command("run the auditor, or one of its replicas", "operator"),
+    "broker": Command("run one of the NATS servers that hosts dial", "operator"),
     "host": Command("run a host", None),
     "home": Command("run one home's agent", None),
     "ledger": Command("run a ledger member, or export, back up, restore or verify a ledger", "operator"),

@@ -5,6 +5,7 @@ certificate's common name is the node's name, which binds its role and number, a
 can sign another. The auditor's key is derived from it, so one backup restores both.
 """
 
+import ipaddress
 import secrets
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
@@ -20,6 +21,7 @@ from hushgrid.fleet.names import Peer, peer_name
 
 CERTIFICATE_DAYS = 365
 _AUTHORITY_DAYS = 30 * 365
+_SERVICE_DAYS = 10 * 365
 _BACKDATED = timedelta(days=30)  # so that a node whose clock is behind accepts a new certificate
 _EXCHANGE_KEY = x509.ObjectIdentifier("2.25.20677990579973558600570563496176297512")  # a UUID: ITU-T X.667
 
@@ -43,7 +45,12 @@ class Authority:
 
     @classmethod
     def create(cls) -> Self:
-        key, name = Ed25519PrivateKey.generate(), f"hushgrid authority {secrets.token_hex(4)}"
+        return cls.of(Ed25519PrivateKey.generate())
+
+    @classmethod
+    def of(cls, key: Ed25519PrivateKey) -> Self:
+        """The name follows from the key, so any two certificates made for one key serve alike."""
+        name = f"hushgrid authority {key.public_key().public_bytes_raw()[:4].hex()}"
         builder = certificate_builder(name, _name(name), key.public_key(), _AUTHORITY_DAYS)
         builder = builder.add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
         builder = builder.add_extension(_key_usage(signs_certificates=True), critical=True)
@@ -58,9 +65,22 @@ class Authority:
         builder = builder.add_extension(both_ends, critical=False).add_extension(issuer, critical=False)
         return builder.sign(self.key, None)
 
+    def issue_to_service(self, name: str, key: Ed25519PublicKey, host: str | None) -> x509.Certificate:
+        """For a program that knows its peers by address, as etcd and NATS do. A mere client has no `host`."""
+        builder = certificate_builder(name, self.certificate.subject, key, _SERVICE_DAYS)
+        issuer = x509.AuthorityKeyIdentifier.from_issuer_public_key(self.key.public_key())
+        uses = [ExtendedKeyUsageOID.CLIENT_AUTH, *([ExtendedKeyUsageOID.SERVER_AUTH] if host else [])]
+        builder = builder.add_extension(issuer, False).add_extension(x509.ExtendedKeyUsage(uses), False)
+        if host:
+            builder = builder.add_extension(x509.SubjectAlternativeName([_known_as(host)]), False)
+        return builder.sign(self.key, None)
+
     def auditor_key(self, number: int) -> Ed25519PrivateKey:
         """The auditor's first key is number 0, and the one that replaces it number 1."""
-        seed = derive_key(self.key.private_bytes_raw(), b"hushgrid auditor key 1 number %d" % number)
+        return self.derived_key(b"auditor key 1 number %d" % number)
+
+    def derived_key(self, purpose: bytes) -> Ed25519PrivateKey:
+        seed = derive_key(self.key.private_bytes_raw(), b"hushgrid " + purpose)
         return Ed25519PrivateKey.from_private_bytes(seed)
 
 
@@ -95,6 +115,13 @@ def requested_keys(pem: bytes) -> PublicKeys:
 
 def _name(common_name: str) -> x509.Name:
     return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
+
+
+def _known_as(host: str) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ipaddress.ip_address(host))
+    except ValueError:
+        return x509.DNSName(host)
 
 
 def certificate_builder(

@@ -86,7 +86,7 @@ class Directory:
     fleet: Fleet
     hosts: tuple[str, ...]
     coordinators: tuple[str, ...]
-    """Addresses by number."""
+    """Addresses by number. That of a host that uses a broker may be empty."""
     record_keys: tuple[tuple[RecordKey, ...], ...]
     """By coordinator: every key that it has had, oldest first, so that old records still verify."""
     revoked: frozenset[int] = frozenset()
@@ -103,7 +103,7 @@ class Directory:
             raise ValueError("every host and every coordinator needs one address")
         if len(self.exchange_keys) % KEY_BYTES:
             raise ValueError(f"an exchange key has {KEY_BYTES} bytes")
-        for address in self.every_address:
+        for address in (*filter(None, self.hosts), *self.coordinators, *self.auditor.replicas):
             parse_address(address)
 
     @property

@@ -25,7 +25,7 @@ AUDITOR_KEY_FILE = "auditor.key"
 
 
 class Credential(NamedTuple):
-    """What a certificate that TLS has verified says about its holder."""
+    """What a certificate that has been verified says about its holder."""
 
     peer: Peer
     serial: int
@@ -47,9 +47,7 @@ class Identity:
         self.authority = public_key(authority)
         self._issuer = authority
         self.certificate = certificate.public_bytes(Encoding.DER)
-        self.credential = Credential(
-            peer, certificate.serial_number, certificate.not_valid_after_utc.timestamp()
-        )
+        self.credential = _credential(peer, certificate)
         self.pem = key_pem(self.key) + certificate_pem(certificate)
         files = certificate_file, key_file, folder / AUTHORITY_FILE
         try:
@@ -59,13 +57,15 @@ class Identity:
             raise BadInput(f"TLS can't use one of {', '.join(map(str, files))}: {error}") from error
         self.answering.num_tickets = 0
 
-    def vouched_for(self, certificate: bytes, peer: Peer) -> tuple[int, Ed25519PublicKey] | None:
-        """Another node's serial number and key, if this node's authority issued it that DER certificate."""
+    def vouched_for(self, certificate: bytes, peer: Peer) -> tuple[Credential, Ed25519PublicKey] | None:
+        """Another node's credential and key, if this node's authority issued it that DER certificate."""
         try:
             issued = x509.load_der_x509_certificate(certificate)
             issued.verify_directly_issued_by(self._issuer)
             return (
-                (issued.serial_number, public_key(issued)) if holder_of(issued) == peer_name(peer) else None
+                (_credential(peer, issued), public_key(issued))
+                if holder_of(issued) == peer_name(peer)
+                else None
             )
         except (ValueError, TypeError, InvalidSignature, UnsupportedAlgorithm, x509.InvalidVersion):
             return None
@@ -132,6 +132,10 @@ def public_key(certificate: x509.Certificate) -> Ed25519PublicKey:
     if not isinstance(key, Ed25519PublicKey):
         raise ValueError("it is not for an Ed25519 key")
     return key
+
+
+def _credential(peer: Peer, certificate: x509.Certificate) -> Credential:
+    return Credential(peer, certificate.serial_number, certificate.not_valid_after_utc.timestamp())
 
 
 def _context(protocol: int, certificate_file: Path, key_file: Path, authority_file: Path) -> ssl.SSLContext:

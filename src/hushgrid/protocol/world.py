@@ -20,8 +20,8 @@ class World(Senses, Protocol):
     def send(self, peers: Iterable[Peer], message: Message) -> None:
         """Encode once and send to each, without blocking. May be lost. A host may send to itself."""
 
-    def prepare(self, peers: Iterable[Peer]) -> None:
-        """A hint: keep links to these neighbouring hosts open, so that a pass need not dial them."""
+    def prepare(self, peers: Iterable[Peer], callers: Iterable[Peer]) -> None:
+        """A hint: keep links open with the hosts that this one sends to, and hears from, ready for a pass."""
 
     def submit(self, work: Callable[[], T]) -> Future[T]:
         """Run blocking work off the node's thread, one piece at a time, in order. Polls the node after."""

@@ -35,6 +35,8 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     """The folder with `node.key`, `node.crt` and `authority.crt`, and at an auditor `auditor.key`."""
     directory: Path = Path(DIRECTORY_FILE)
     data_dir: Path = Path("data")
+    broker: tuple[str, ...] = ()
+    """NATS servers. With any, the node listens on nothing, and hosts are reached only through them."""
     listen: str | None = None
     """By default the port that the directory gives for this node: on every interface, unless the
     directory's address is a loopback one."""
@@ -55,6 +57,11 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
             key = "listen"
             if self.listen is not None:
                 parse_address(self.listen)
+            key = "broker"
+            if self.broker and self.role == "auditor":
+                raise ValueError("an auditor takes none, since coordinators dial it directly")
+            for address in self.broker:
+                parse_address(address)
             for name, address in self.dial.items():
                 key = f"dial.{name}"
                 parse_peer(name)

@@ -20,11 +20,11 @@ from hushgrid.fleet.identity import Credential, read_credential
 from hushgrid.fleet.names import Peer
 from hushgrid.system.errors import Rejected
 from hushgrid.transport import framing
+from hushgrid.transport.peers import REPORT_EVERY_CPU_S
 
 BULK_CHUNK_BYTES = 1 << 18
 _CHUNK_BYTES = 1 << 15  # a link's buffers never shrink, and a coordinator has thousands of links
 _TURN_S = 0.01
-_REPORT_EVERY_CPU_S = 0.002  # most turns are far shorter, and not worth a report each
 _PIECE_OVERHEAD_BYTES = 256  # so that a queue of tiny frames is bounded too
 _CERTIFICATE_EXPIRED = 10  # OpenSSL's X509_V_ERR_CERT_HAS_EXPIRED
 
@@ -118,7 +118,7 @@ class Link:
         began_s = time.thread_time()
         self._take_turn()
         self._unreported_cpu_s += time.thread_time() - began_s
-        if self.credential is not None and (self._unreported_cpu_s > _REPORT_EVERY_CPU_S or not was_up):
+        if self.credential is not None and (self._unreported_cpu_s > REPORT_EVERY_CPU_S or not was_up):
             self._owner.link_used(self, self._unreported_cpu_s)
             self._unreported_cpu_s = 0.0
 

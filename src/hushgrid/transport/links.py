@@ -13,7 +13,6 @@ import random
 import socket
 import time
 from collections.abc import Iterable
-from typing import Protocol
 
 from hushgrid.fleet.identity import Credential
 from hushgrid.fleet.names import Peer, Role, peer_name
@@ -23,34 +22,13 @@ from hushgrid.transport.acceptor import Acceptor
 from hushgrid.transport.config import NodeConfig
 from hushgrid.transport.link import BULK_CHUNK_BYTES, Link
 from hushgrid.transport.membership import FileMembership
+from hushgrid.transport.peers import ANSWERS, REVIEW_EVERY_S, Events, frame_limit_bytes, objection
 
 _KEEPS_LINKS_TO: dict[Role, Role] = {"host": "coordinator", "coordinator": "auditor"}
-_ANSWERS: dict[Role, Role] = {"host": "host", "coordinator": "host", "auditor": "coordinator"}
 
 _FIRST_RETRY_S = 0.05
 _LONGEST_RETRY_S = {"auditor": 0.75, "coordinator": 0.75, "host": 2.0}
 _COORDINATOR_RETRY_S_A_HOST = 5e-4  # so that a whole fleet dials only a few thousand times a second
-_REVIEW_EVERY_S = 10.0
-
-_BASE_FRAME_BYTES = 64 << 20
-_FRAME_BYTES_A_HOSTED_AGENT = 64 << 10  # eight edges of a thousand columns
-_FRAME_BYTES_AN_ENROLLED_AGENT = 16  # a directory, or records' lists of who was left out
-_MAX_FRAME_BYTES = 2**31 - 1
-
-
-class Events(Protocol):
-    def frame(self, peer: Peer, frame: memoryview) -> None: ...
-
-    def connected(self, peer: Peer) -> None: ...
-
-    def disconnected(self, peer: Peer) -> None: ...
-
-    def drop(self, reason: str, peer: Peer | None) -> None: ...
-
-    def used(self, peer: Peer, cpu_s: float) -> None:
-        """The thread spent so long on what came from this peer."""
-
-    def is_cut_off(self, peer: Peer) -> bool: ...
 
 
 class Links:
@@ -59,9 +37,10 @@ class Links:
         loop: asyncio.AbstractEventLoop,
         config: NodeConfig,
         membership: FileMembership,
-        listener: socket.socket,
+        listener: socket.socket | None,
         events: Events,
     ) -> None:
+        """Without a `listener` it only dials."""
         self.loop = loop
         self._config = config
         self._membership = membership
@@ -74,7 +53,7 @@ class Links:
         self._connecting: dict[Link, asyncio.Task[None]] = {}
         self._closing = False
         self._reviewed = membership.directory
-        self._acceptor = Acceptor(
+        self._acceptor = listener and Acceptor(
             self, listener, config.limits, lambda: Link(self, membership.identity.answering, None)
         )
         self._review()
@@ -92,7 +71,7 @@ class Links:
         else:
             link.send(frame, limit_bytes)
 
-    def prepare(self, peers: Iterable[Peer]) -> None:
+    def prepare(self, peers: Iterable[Peer], callers: Iterable[Peer] = ()) -> None:
         """Dial these hosts, and again whenever their links are lost. Replaces the last call's."""
         self._prepared = set(peers) - {self._config.peer}
         for peer in self._prepared:
@@ -104,26 +83,23 @@ class Links:
                 links[peer].close()
 
     def frame_limit_bytes(self, peer: Peer) -> int:
-        """The same at both ends."""
-        fleet = self._membership.fleet
-        hosts = [end.number for end in (peer, self._config.peer) if end.role == "host"]
-        limit = _BASE_FRAME_BYTES + _FRAME_BYTES_AN_ENROLLED_AGENT * fleet.agents
-        limit += _FRAME_BYTES_A_HOSTED_AGENT * int(fleet.host_sizes[hosts].max(initial=0))
-        return self._config.limits.frame_bytes or min(limit, _MAX_FRAME_BYTES)
+        return frame_limit_bytes(self._config, self._membership.fleet, peer)
 
     def tick(self) -> None:
         """Call a few times a second."""
-        self._acceptor.tick()
+        if self._acceptor:
+            self._acceptor.tick()
         now = time.monotonic()
         for link in list(self._dialled.values()):
             if not link.up and link.started_at and now - link.started_at > self._config.limits.handshake_s:
                 link.close("slow_handshake")
-        if self._reviewed is not self._membership.directory or now - self._reviewed_at > _REVIEW_EVERY_S:
+        if self._reviewed is not self._membership.directory or now - self._reviewed_at > REVIEW_EVERY_S:
             self._review()
 
     def close(self) -> None:
         self._closing = True
-        self._acceptor.close()
+        if self._acceptor:
+            self._acceptor.close()
         for retry in self._retries.values():
             retry.cancel()
         for link in [*self._dialled.values(), *self._answered.values()]:
@@ -133,11 +109,11 @@ class Links:
         peer = credential.peer
         if link.dialled is not None and peer != link.dialled:
             raise Rejected("wrong_peer")
-        if link.dialled is None and (peer.role != _ANSWERS[self._config.role] or peer == self._config.peer):
+        if link.dialled is None and (peer.role != ANSWERS[self._config.role] or peer == self._config.peer):
             raise Rejected("wrong_peer")
-        if (reason := self._objection(credential)) is not None:
+        if (reason := objection(self._membership.directory, credential)) is not None:
             raise Rejected(reason)
-        if link.dialled is None and self._events.is_cut_off(peer):
+        if self._acceptor and link.dialled is None and self._events.is_cut_off(peer):
             self._acceptor.slow_down(link)
             raise Rejected("cut_off")
         link.deframer.limit_bytes = self.frame_limit_bytes(peer)
@@ -146,7 +122,7 @@ class Links:
 
     def link_up(self, link: Link) -> None:
         peer = link.peer
-        if link.dialled is None:
+        if self._acceptor and link.dialled is None:
             self._acceptor.forget(link)
             if peer in self._answered:
                 self._answered[peer].close()
@@ -173,20 +149,12 @@ class Links:
             self._retry_later(link.dialled)
         elif link.up:
             del self._answered[link.peer]
-        else:
+        elif self._acceptor:
             self._acceptor.forget(link)
         if reason is not None:
             self._events.drop(reason, link.peer if link.up else link.dialled)
         if link.up and link.peer.role != self._config.role and not self._closing:
             self._events.disconnected(link.peer)
-
-    def _objection(self, credential: Credential) -> str | None:
-        directory = self._membership.directory
-        if credential.serial in directory.revoked:
-            return "revoked"
-        if credential.expires_at < time.time():
-            return "expired"
-        return "unknown_peer" if directory.address(credential.peer) is None else None
 
     def _review(self) -> None:
         """Hold every link against the directory and the date."""
@@ -195,7 +163,7 @@ class Links:
         for link in [*self._dialled.values(), *self._answered.values()]:
             if link.credential is None:
                 continue
-            if (reason := self._objection(link.credential)) is not None:
+            if (reason := objection(self._reviewed, link.credential)) is not None:
                 link.close(reason)
             elif changed:
                 link.deframer.limit_bytes = self.frame_limit_bytes(link.peer)
@@ -204,11 +172,11 @@ class Links:
                 self._dial(Peer(role, number))
 
     def _dial(self, peer: Peer) -> Link | None:
-        """The link to `peer`, new if there is none. None if the peer is not enrolled, or is cut off."""
+        """The link to `peer`, new if there is none. None if the peer has no address, or is cut off."""
         if peer in self._dialled:
             return self._dialled[peer]
         address = self._membership.directory.address(peer)
-        if address is None or self._closing or self._events.is_cut_off(peer):
+        if not address or self._closing or self._events.is_cut_off(peer):
             return None
         if peer in self._retries:
             self._retries.pop(peer).cancel()

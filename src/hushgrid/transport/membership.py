@@ -106,7 +106,7 @@ class FileMembership:
 
     def verify_host(self, host: int, certificate: bytes, data: bytes, signature: bytes) -> bool:
         match self.identity.vouched_for(certificate, Peer("host", host)):
-            case (serial, key) if serial not in self.directory.revoked:
+            case (credential, key) if credential.serial not in self.directory.revoked:
                 return _signed_by(key.public_bytes_raw(), SIGNATURE_CONTEXT + data, signature)
         return False
 

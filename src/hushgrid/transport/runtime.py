@@ -12,22 +12,25 @@ import gc
 import logging
 import os
 import signal
+import socket
 import time
 from collections import Counter, deque
 from collections.abc import Callable, Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
-from typing import Self, TypeVar
+from contextlib import closing
+from typing import Self, TypeVar, get_args
 
 import uvloop
 
-from hushgrid.fleet.names import Peer, peer_name
+from hushgrid.fleet.names import Peer, Role, peer_name
 from hushgrid.protocol.messages import Malformed, Message, OtherVersion, decode, encode
 from hushgrid.protocol.world import Node
 from hushgrid.system import memory, tcp
 from hushgrid.system.addresses import parse_address
-from hushgrid.system.errors import Rejected
+from hushgrid.system.errors import BadInput, Rejected
 from hushgrid.system.logs import log_to_stderr
 from hushgrid.system.process import locked, take_port, tune_process
+from hushgrid.transport.broker_links import BrokerLinks
 from hushgrid.transport.budget import RUBBISH_FINE_S, Budgets, Offence
 from hushgrid.transport.config import NodeConfig
 from hushgrid.transport.links import Links
@@ -67,18 +70,15 @@ class Runtime:
         with contextlib.ExitStack() as stack:
             stack.enter_context(locked(config.data_dir))
             self.membership = FileMembership(config)
-            advertised = self.membership.directory.address(config.peer)
-            assert advertised is not None
-            address = parse_address(config.listen) if config.listen else tcp.default_listen(advertised)
-            listener = stack.enter_context(take_port(*address))
+            listener = None if config.broker else stack.enter_context(self._listen())
             self._loop = uvloop.new_event_loop()
             stack.callback(self._close_loop)
             self._stopped = self._loop.create_future()
             for number in (signal.SIGTERM, signal.SIGINT):
                 stack.callback(signal.signal, number, signal.signal(number, self._signalled))
             self._worker = stack.enter_context(ThreadPoolExecutor(1, "worker"))
-            self._links = Links(self._loop, config, self.membership, listener, self)
-            stack.callback(self._links.close)
+            self._links: dict[Role, Links | BrokerLinks] = self._open_links(listener, stack)
+            """By the role at the other end."""
             self._cleanup = stack.pop_all()
         return self
 
@@ -132,7 +132,7 @@ class Runtime:
         frame, me = encode(message), self._config.peer
         for peer in peers:
             if peer != me:
-                self._links.send(peer, frame)
+                self._links[peer.role].send(peer, frame)
             elif len(self._looped_back) < _MOST_LOOPED_BACK:
                 self._looped_back.append(frame)
                 self._wake()
@@ -141,8 +141,8 @@ class Runtime:
         if me.role == "host":
             self._budgets.sent(time.thread_time() - began_s)
 
-    def prepare(self, peers: Iterable[Peer]) -> None:
-        self._links.prepare(peers)
+    def prepare(self, peers: Iterable[Peer], callers: Iterable[Peer] = ()) -> None:
+        self._links["host"].prepare(peers, callers)
 
     def submit(self, work: Callable[[], T]) -> Future[T]:
         future = self._worker.submit(work)
@@ -178,13 +178,37 @@ class Runtime:
     def is_cut_off(self, peer: Peer) -> bool:
         return peer.role == "host" and self._budgets.is_cut_off(peer.number, self.now())
 
+    def _listen(self) -> socket.socket:
+        config = self._config
+        if config.listen:
+            return take_port(*parse_address(config.listen))
+        if advertised := self.membership.directory.address(config.peer):
+            return take_port(*tcp.default_listen(advertised))
+        raise BadInput(
+            f"the directory gives {peer_name(config.peer)} no address, so its config needs `broker`"
+        )
+
+    def _open_links(
+        self, listener: socket.socket | None, stack: contextlib.ExitStack
+    ) -> dict[Role, Links | BrokerLinks]:
+        """With a broker, only a coordinator's links to the auditor are direct."""
+        config = self._config
+        links: dict[Role, Links | BrokerLinks] = {}
+        if config.broker:
+            brokered = stack.enter_context(closing(BrokerLinks(self._loop, config, self.membership, self)))
+            links = dict.fromkeys(get_args(Role), brokered)
+        if not config.broker or config.role == "coordinator":
+            direct = stack.enter_context(closing(Links(self._loop, config, self.membership, listener, self)))
+            links |= dict.fromkeys(["auditor"] if config.broker else get_args(Role), direct)
+        return links
+
     def _charge(self, peer: Peer, cpu_s: float, offence: Offence) -> None:
         if peer.role != "host" or peer == self._config.peer:  # a host can't do without its coordinators
             return
         if cut := self._budgets.charge(peer.number, cpu_s, offence, self.membership.fleet, self.now()):
             fields = {"peer": peer_name(peer), "reason": cut.offence, "for_s": cut.for_s}
             log.warning("cut off a host", extra={"fields": fields})
-            self._links.hang_up(peer)
+            self._links[peer.role].hang_up(peer)
 
     def _tell(self, peer: Peer, call: Callable[[Node], None]) -> None:
         if self._node is None or self._failed:
@@ -239,7 +263,8 @@ class Runtime:
     def _tick(self) -> None:
         directory = self.membership.directory
         self.membership.refresh()
-        self._links.tick()
+        for links in set(self._links.values()):
+            links.tick()
         if directory is not self.membership.directory:
             self._wake()
 

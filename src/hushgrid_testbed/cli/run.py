@@ -33,6 +33,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--hosts", type=int, metavar="H", help="by default 12 to 32, to suit the fleet and the machine")
     add("--coordinators", type=int, default=Options.coordinators, metavar="C", help="default %(default)s")
     add("--auditors", type=int, default=Options.auditors, metavar="A", help="more than one share an etcd")
+    add("--brokers", type=int, default=Options.brokers, metavar="B", help="NATS servers; 0 for direct links")
     add("--ledger", choices=["sqlite", "etcd"], default=Options.ledger, help="etcd starts three members")
     add("--deadline-s", type=float, default=Options.deadline_s, metavar="S", help="default %(default)s")
     add("--period-s", type=float, metavar="S", help="close gates by the wall clock, and not back to back")

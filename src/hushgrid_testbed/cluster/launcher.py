@@ -19,6 +19,7 @@ from typing import Any, Self
 
 import numpy as np
 
+from hushgrid.fleet.broker_servers import SERVER_CONFIG_FILE, Server, server_name
 from hushgrid.fleet.names import peer_name
 from hushgrid.ledger.audit.location import open_audit_log, open_audit_reader
 from hushgrid.ledger.location import LedgerConfig, LedgerFile, open_reader
@@ -29,6 +30,7 @@ from hushgrid.services.host.journal import FileJournal
 from hushgrid.system.config import load_table
 from hushgrid.system.process import allow_open_files
 from hushgrid.transport.config import load_config
+from hushgrid_testbed.cluster.brokers import broker_argv
 from hushgrid_testbed.cluster.etcd import MEMBERS, EtcdCluster, provision_etcd
 from hushgrid_testbed.cluster.folders import new_folder
 from hushgrid_testbed.cluster.gather import gather
@@ -184,6 +186,7 @@ class Launcher:
         self.close()
         outages = Outages(self.run, self.records, self.nodes.deaths, self.nodes.pauses)
         seen = [fault for host in self.programs.values() if host.agents for fault in outages.faults(host)]
+        seen += outages.broker_faults(self.brokers, self.programs.values())
         seen += outages.auditor_faults(new_log_at)
         clearing_s = gather(self.run, self.records, self._openings.lines, self.faults + seen)
         convert_logs(self.run.message_logs, self.prepared.provisioned.directory.fleet, self.run.transcripts)
@@ -216,7 +219,10 @@ class Launcher:
         )
         nodes = peers(self.hosts, options.coordinators, options.auditors)
         self.addresses = {peer: f"127.0.0.1:{self.ports.reserve()}" for peer in nodes}
-        self.prepared = prepare(self.run, self.scenario, self.host, self.addresses, stores, options)
+        self.brokers = [self._add_broker(number) for number in range(options.brokers)]
+        self.prepared = prepare(
+            self.run, self.scenario, self.host, self.addresses, stores, options, self.brokers
+        )
         self.ledger = load_table(self.run.config("coordinator-0"), LedgerFile).ledger
         self.audit_log = load_config(self.run.config("auditor-0"), AuditorConfig).log
         fleet = self.prepared.provisioned.directory.fleet
@@ -224,6 +230,12 @@ class Launcher:
             agents = fleet.agents_of(peer.number).tolist() if peer.role == "host" else []
             name = peer_name(peer)
             self.programs[name] = Program(peer.role, peer.number, node_argv(self.run, name), agents)
+
+    def _add_broker(self, number: int) -> Server:
+        name = server_name(number)
+        config = self.run.setup / name / SERVER_CONFIG_FILE
+        self.programs[name] = Program("broker", number, broker_argv(config))
+        return Server(f"127.0.0.1:{self.ports.reserve()}", f"127.0.0.1:{self.ports.reserve()}")
 
     def _add_etcd(self, role: StoreRole) -> LedgerConfig:
         disks = [self.run.disk(f"{role}-{number}") for number in range(MEMBERS)]

@@ -5,12 +5,14 @@ only for the intervals that an outage touched. A host that crashed by its own fa
 """
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
 import numpy as np
 
+from hushgrid.fleet.broker_servers import Server, server_name
 from hushgrid.protocol.record import Record
+from hushgrid_testbed.cluster.brokers import connections
 from hushgrid_testbed.cluster.run_folder import RunFolder
 from hushgrid_testbed.cluster.stage import read_lines
 from hushgrid_testbed.cluster.supervisor import Death, Pause, Program
@@ -40,6 +42,25 @@ class Outages:
         events += [("auditor_wipe", new_log_at)] if new_log_at else []
         for kind, at in events:
             yield {"interval": max(self._touched(0, at), default=0), "kind": kind, "agents": [], "at": at}
+
+    def broker_faults(
+        self, brokers: Sequence[Server], programs: Iterable[Program]
+    ) -> Iterator[dict[str, Any]]:
+        """A broker that is killed or paused hits the hosts that were connected to it, until they move on."""
+        events = [("broker_kill", death.name, death.at) for death in self._deaths if not death.crash]
+        events += [("broker_stall", pause.name, pause.at) for pause in self._pauses]
+        address = {server_name(number): server.address for number, server in enumerate(brokers)}
+        events = [event for event in events if event[1] in address]
+        hosts = [(p, connections(self._run.log(p.name))) for p in programs if p.agents and events]
+        for kind, name, at in events:
+            hit: dict[int, list[int]] = {interval: [] for interval in self._touched(at, at)}
+            for host, made in hosts:
+                if [to for made_at, to in made if made_at < at][-1:] == [address[name]]:
+                    back_at = min((made_at for made_at, _ in made if made_at >= at), default=math.inf)
+                    for interval in self._touched(at, back_at + _REACH_S):
+                        hit.setdefault(interval, []).extend(host.agents)
+            for interval, agents in hit.items():
+                yield {"interval": interval, "until": interval, "kind": kind, "agents": agents, "at": at}
 
     def _kills(self, host: Program, starts: list[dict[str, Any]]) -> Iterator[tuple[str, float, int]]:
         """A kill that the scenario asked for has its line already, but may outlast its interval."""

@@ -5,7 +5,7 @@ The folder is `prepare`d, its nodes are started (here or on other machines), and
 
 import secrets
 import tomllib
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Literal, NamedTuple
@@ -15,6 +15,7 @@ import numpy as np
 import tomli_w
 
 from hushgrid.console.settings import HttpConfig, mint_token, split_listen
+from hushgrid.fleet.broker_servers import Server
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.names import Peer, Role, peer_name
 from hushgrid.ledger.location import LedgerConfig
@@ -32,6 +33,7 @@ from hushgrid_testbed.cluster.run_folder import Plan, RunFolder
 from hushgrid_testbed.scenario.scenario import Scenario
 
 _MAX_REPLICAS = 16
+_MAX_BROKERS = 64
 _MAX_SECONDS = 86_400
 
 
@@ -48,12 +50,15 @@ class Options:
     http: str | None = None
     tuning: Tuning = field(default_factory=Tuning)
     auditors: int = 1
+    brokers: int = 0
 
     def __post_init__(self) -> None:
         if not 1 <= self.coordinators <= _MAX_REPLICAS:
             raise BadInput(f"--coordinators must be from 1 to {_MAX_REPLICAS}")
         if not 1 <= self.auditors <= _MAX_REPLICAS:
             raise BadInput(f"--auditors must be from 1 to {_MAX_REPLICAS}: only an auditor can open a total")
+        if not 0 <= self.brokers <= _MAX_BROKERS:
+            raise BadInput(f"--brokers must be from 0 to {_MAX_BROKERS}")
         for flag, seconds in (("--deadline-s", self.deadline_s), ("--period-s", self.period_s)):
             if seconds is not None and not 0 < seconds <= _MAX_SECONDS:
                 raise BadInput(f"{flag} is {seconds}, and must be above 0 and at most {_MAX_SECONDS}")
@@ -94,6 +99,7 @@ def prepare(
     addresses: Mapping[Peer, str],
     stores: Stores,
     options: Options,
+    brokers: Sequence[Server] = (),
 ) -> Prepared:
     """`host` is by agent. This reads every bid, and so raises `BadInput` for a bad one."""
     settings, fleet = scenario.settings, _fleet(scenario, host)
@@ -113,7 +119,7 @@ def prepare(
             )
         placed = msgspec.structs.replace(config, data_dir=_disk(peer_name(peer)), timetable=timetable)
         nodes.append((addresses[peer], placed))
-    provisioned = provision(run.setup, fleet, nodes)
+    provisioned = provision(run.setup, fleet, nodes, brokers)
     feeds = [run.feed(number) for number in range(fleet.hosts)]
     write_feeds(feeds, host, settings.intervals, scenario.each_interval())
     plan = Plan(

@@ -3,6 +3,7 @@
     FOLDER/directory.signed          shared by every node, and watched by them
     FOLDER/host-3/node.toml          with node.key, node.crt and authority.crt beside it
     FOLDER/auditor-0/node.toml       likewise, and with auditor.key
+    FOLDER/broker-0/nats.conf        if there are brokers
 
 The authority's key is never written. Nothing is synced: a deployment that must last uses `hushgrid init`.
 """
@@ -16,6 +17,8 @@ import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from hushgrid.fleet.authority import Authority
+from hushgrid.fleet.broker_access import BrokerAccess
+from hushgrid.fleet.broker_servers import Server, write_servers
 from hushgrid.fleet.directory import AuditorListing, Directory, RecordKey, sign_directory
 from hushgrid.fleet.exchange import ExchangeKey
 from hushgrid.fleet.fleet import Fleet
@@ -45,13 +48,18 @@ class Provisioned:
         self.publish(dataclasses.replace(self.directory, fleet=fleet))
 
 
-def provision(folder: Path, fleet: Fleet, nodes: Sequence[tuple[str, NodeConfig]]) -> Provisioned:
+def provision(
+    folder: Path, fleet: Fleet, nodes: Sequence[tuple[str, NodeConfig]], brokers: Sequence[Server] = ()
+) -> Provisioned:
     """`nodes` holds the advertised address and the config of every host, coordinator and auditor.
 
     Each config's `keys` and `directory` are filled in. A relative path in it is relative to its own folder.
+    With `brokers`, all but the auditors use them.
     """
     authority = Authority.create()
     auditor_key = authority.auditor_key(0)
+    access = BrokerAccess(authority)
+    write_servers(folder, access, brokers)
     addresses: dict[str, list[str]] = {"host": [], "coordinator": [], "auditor": []}
     record_keys = []
     exchange_keys = []
@@ -60,8 +68,12 @@ def provision(folder: Path, fleet: Fleet, nodes: Sequence[tuple[str, NodeConfig]
             raise ValueError(f"{config.role}s must be numbered from 0 with no gaps")
         addresses[config.role].append(address)
         key, home = Ed25519PrivateKey.generate(), folder / peer_name(config.peer)
-        write_keys(home, authority, authority.issue(config.peer, key.public_key()), key, durable=False)
+        certificate = authority.issue(config.peer, key.public_key())
+        write_keys(home, authority, certificate, key, durable=False)
         placed = msgspec.structs.replace(config, keys=Path(), directory=Path("..", DIRECTORY_FILE))
+        if brokers and config.role != "auditor":
+            access.write_token(home, config.peer, certificate.not_valid_after_utc.timestamp(), durable=False)
+            placed = msgspec.structs.replace(placed, broker=tuple(server.address for server in brokers))
         write_config(home / CONFIG_FILE, placed, durable=False)
         match config.role:
             case "host":

@@ -7,4 +7,5 @@ from hushgrid.fleet.names import Role
 StoreRole = Literal["ledger", "auditor_store"]
 """A member of the operator's etcd, or of the auditor's."""
 STORE_ROLES: tuple[StoreRole, ...] = get_args(StoreRole)
-ROLES: tuple[Role | StoreRole, ...] = (*get_args(Role), *STORE_ROLES)
+ProcessRole = Role | StoreRole | Literal["broker"]
+ROLES: tuple[ProcessRole, ...] = (*get_args(Role), *STORE_ROLES, "broker")

@@ -19,10 +19,9 @@ from typing import NamedTuple
 
 import msgspec
 
-from hushgrid.fleet.names import Role
 from hushgrid.system.files import replace_file
 from hushgrid_testbed.cluster.meter import Meter
-from hushgrid_testbed.cluster.roles import STORE_ROLES, StoreRole
+from hushgrid_testbed.cluster.roles import STORE_ROLES, ProcessRole
 from hushgrid_testbed.cluster.run_folder import RunFolder
 
 _TETHER = Path(__file__).with_name("tether.py")
@@ -35,7 +34,7 @@ _LOG_TAIL_BYTES = 2000
 
 @dataclass
 class Program:
-    role: Role | StoreRole
+    role: ProcessRole
     index: int
     argv: list[str]
     agents: list[int] = field(default_factory=list)

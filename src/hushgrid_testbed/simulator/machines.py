@@ -180,7 +180,7 @@ class Process:
             if self.alive:
                 self._network.send(self, peer, frame)
 
-    def prepare(self, peers: Iterable[Peer]) -> None:
+    def prepare(self, peers: Iterable[Peer], callers: Iterable[Peer]) -> None:
         """Virtual links need no warming."""
 
     def submit(self, work: Callable[[], T]) -> Future[T]:

@@ -4,11 +4,11 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from hushgrid.protocol.coordinator.retries import Retries
 
 from hushgrid.consensus.masks import Masks
 from hushgrid.fleet.wiring import Wiring
 from hushgrid.market.units import UNITS_PER_KW, Ints
-from hushgrid.protocol.coordinator.retries import Retries
 from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid_testbed.attack import plots, report, trial
 from hushgrid_testbed.attack.coalitions import ALL_BUT_ONE, ATTACKERS, ONE_NEIGHBOUR, OPERATOR, ranks

@@ -69,8 +69,8 @@ class CountingWorld:
     def entropy(self, size: int) -> bytes:
         return self._world.entropy(size)
 
-    def prepare(self, peers: Iterable[Peer]) -> None:
-        self._world.prepare(peers)
+    def prepare(self, peers: Iterable[Peer], callers: Iterable[Peer]) -> None:
+        self._world.prepare(peers, callers)
 
     def submit(self, work: Callable[[], T]) -> Future[T]:
         return self._world.submit(work)

@@ -56,7 +56,9 @@ class Host(Driver):
         return wake_in_s
 
     def _prepare_links(self) -> None:
-        self._world.prepare(Peer("host", host) for host in self._wiring.out.links)
+        sends_to = [Peer("host", host) for host in self._wiring.out.links]
+        hears_from = [Peer("host", host) for host in self._wiring.into.links]
+        self._world.prepare(sends_to, hears_from)
 
     def _run_and_log(self, job: Job[Any]) -> Any:
         try:

@@ -1,0 +1,82 @@
+"""The folders of a cluster of NATS servers: for each, a config, a key and a certificate.
+
+Servers have an authority of their own, because one takes any holder of its authority's certificates for a
+fellow server, and no node may pass for one.
+"""
+
+import json
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from hushgrid.fleet.authority import certificate_pem, key_pem
+from hushgrid.fleet.broker_access import BROKER_AUTHORITY_FILE, MAX_PAYLOAD_BYTES, BrokerAccess
+from hushgrid.system import tcp
+from hushgrid.system.addresses import parse_address
+from hushgrid.system.files import replace_file
+
+SERVER_CONFIG_FILE = "nats.conf"
+
+_KEY_FILE = "broker.key"
+_CERTIFICATE_FILE = "broker.crt"
+_HANDSHAKE_S = 15  # a whole fleet may be dialling
+
+
+class Server(NamedTuple):
+    address: str
+    """Where nodes reach it."""
+    cluster_address: str
+    """Where the other servers do."""
+
+
+def server_name(number: int) -> str:
+    return f"broker-{number}"
+
+
+def write_servers(parent: Path, access: BrokerAccess, servers: Sequence[Server]) -> None:
+    """Paths in a config are relative to its folder, so a server must be started there."""
+    for number, server in enumerate(servers):
+        folder = parent / server_name(number)
+        folder.mkdir(parents=True, exist_ok=True)
+        key = Ed25519PrivateKey.generate()
+        host, _ = parse_address(server.address)
+        certificate = access.authority.issue_to_service(server_name(number), key.public_key(), host)
+        replace_file(folder / _KEY_FILE, key_pem(key), private=True)
+        replace_file(folder / _CERTIFICATE_FILE, certificate_pem(certificate))
+        replace_file(folder / BROKER_AUTHORITY_FILE, certificate_pem(access.authority.certificate))
+        replace_file(
+            folder / SERVER_CONFIG_FILE, json.dumps(_config(access, servers, number), indent=2).encode()
+        )
+
+
+def _config(access: BrokerAccess, servers: Sequence[Server], number: int) -> dict[str, Any]:
+    own = servers[number]
+    tls = {"cert_file": _CERTIFICATE_FILE, "key_file": _KEY_FILE, "timeout": _HANDSHAKE_S}
+    return {
+        "server_name": server_name(number),
+        "listen": _listen(own.address),
+        "tls": tls,
+        "authorization": {"timeout": _HANDSHAKE_S},
+        "operator": access.operator_jwt(),
+        "resolver": "MEMORY",
+        "resolver_preload": {access.account: access.account_jwt()},
+        "max_payload": MAX_PAYLOAD_BYTES,
+        # With the defaults for these three, a burst loses messages.
+        "max_pending": 256 << 20,
+        "write_deadline": "120s",
+        "no_sublist_cache": True,
+        "cluster": {
+            "name": "hushgrid",
+            "listen": _listen(own.cluster_address),
+            "tls": {**tls, "ca_file": BROKER_AUTHORITY_FILE},
+            "no_advertise": True,
+            "routes": [f"nats://{other.cluster_address}" for other in servers if other != own],
+        },
+    }
+
+
+def _listen(advertised: str) -> str:
+    host, port = tcp.default_listen(advertised)
+    return advertised if host else f"0.0.0.0:{port}"

@@ -1,0 +1,165 @@
+"""What two nodes say to each other through a broker that they do not trust. No I/O.
+
+    caller -> callee    HELLO    a fresh X25519 key, its certificate, and its signature on both names and the
+    key callee -> caller    WELCOME  likewise, and the signature covers both keys either way          PART
+    a piece of a frame, under AES-GCM-SIV with that direction's key either way          RESET    "I have no
+    such session" callee -> caller    KNOCK    "if you are there, say something"
+
+This is the signed Diffie-Hellman exchange of ISO/IEC 9798-3. Its keys are never stored, so nothing from
+before a restart can be replayed after it, and a node's stolen key opens no recording. A hello may itself be a
+replay, so the callee believes in a session only once a part has come in it.
+
+Parts are numbered, and one that is no newer than the last is refused. A lost part costs its own frame and no
+other. Resets and knocks are not signed: forging them does no more than dropping messages would.
+"""
+
+import struct
+from collections import deque
+
+from cryptography.exceptions import InvalidSignature, InvalidTag
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
+from cryptography.hazmat.primitives.ciphers.aead import AESGCMSIV
+
+from hushgrid.fleet.exchange import KEY_BYTES, derive_key
+from hushgrid.fleet.identity import Credential, Identity
+from hushgrid.fleet.names import Peer, peer_name
+from hushgrid.system.errors import Rejected
+
+HELLO, WELCOME, PART, RESET, KNOCK = b"H", b"W", b"P", b"R", b"K"
+PART_BYTES = 1 << 17
+
+_ID_BYTES = 8
+_SIGNATURE_BYTES = 64
+_CONTEXT = b"hushgrid session 1\0"
+_PART_HEADER = struct.Struct(f">c{_ID_BYTES}s??Q")  # kind, session, first, last, number
+_NONCE_BYTES = 12
+_FRAME_OVERHEAD_BYTES = 256  # so that a queue of tiny frames is bounded too
+
+Packet = bytes | bytearray
+
+
+def session_id(packet: Packet) -> bytes:
+    """It is how the caller's fresh key starts, and follows the kind in every packet but a knock."""
+    return bytes(packet[1 : 1 + _ID_BYTES])
+
+
+class Session:
+    """Made by `call` or `answer`. Frames may be queued at once."""
+
+    def __init__(self, identity: Identity, peer: Peer, *, calling: bool) -> None:
+        self.peer = peer
+        self.calling = calling
+        self.id = b""
+        self.greeting = b""
+        """This end's hello or welcome, for as long as it may have to be said again."""
+        self.credential: Credential | None = None
+        """The peer's, once the keys are agreed."""
+        self.queued_bytes = 0
+        ends = [identity.credential.peer, peer]
+        self._names = " ".join(map(peer_name, ends if calling else ends[::-1])).encode() + b"\0"
+        self._secret: X25519PrivateKey | None = X25519PrivateKey.generate()
+        self._public = self._secret.public_key().public_bytes_raw()
+        self._queue: deque[memoryview] | None = None  # an empty one is as large as all the rest
+        self._starts_a_frame = True
+        self._parts_sent = 0
+        self._next_part = 0
+        self._pieces: list[bytes] | None = None
+        self._pieces_bytes = 0
+
+    @classmethod
+    def call(cls, identity: Identity, peer: Peer) -> "Session":
+        session = cls(identity, peer, calling=True)
+        session._greet(identity, HELLO + session._public)
+        return session
+
+    @classmethod
+    def answer(cls, identity: Identity, peer: Peer, hello: Packet) -> "Session":
+        """Raises `Rejected` unless `peer` said that hello to this node."""
+        session = cls(identity, peer, calling=False)
+        theirs = session._agree(identity, hello, HELLO)
+        session._greet(identity, WELCOME + theirs + session._public)
+        return session
+
+    def welcomed(self, identity: Identity, welcome: Packet) -> None:
+        """Raises `Rejected`, and changes nothing, unless the peer said that in answer to this hello."""
+        self._agree(identity, welcome, WELCOME + self._public)
+        self.greeting = b""
+
+    def queue(self, frame: bytes) -> None:
+        self._queue = self._queue or deque()
+        self._queue.append(memoryview(frame))
+        self.queued_bytes += len(frame) + _FRAME_OVERHEAD_BYTES
+
+    def forget_queue(self) -> None:
+        self._queue = None
+        self.queued_bytes = 0
+        self._starts_a_frame = True
+
+    def next_part(self) -> bytes:
+        """Of the oldest frame that is queued."""
+        assert self._queue
+        frame = self._queue.popleft()
+        last = len(frame) <= PART_BYTES
+        header = _PART_HEADER.pack(PART, self.id, self._starts_a_frame, last, self._parts_sent)
+        self._parts_sent += 1
+        self._starts_a_frame = last
+        self.queued_bytes -= len(frame) + _FRAME_OVERHEAD_BYTES if last else PART_BYTES
+        if not last:
+            self._queue.appendleft(frame[PART_BYTES:])
+        elif not self._queue:
+            self._queue = None
+        return header + self._sending.encrypt(header[-_NONCE_BYTES:], frame[:PART_BYTES], header)
+
+    def open(self, part: Packet, limit_bytes: int) -> bytes | None:
+        """The frame that this part completes, if any. Raises `Rejected`."""
+        if self.credential is None or len(part) < _PART_HEADER.size:
+            raise Rejected("forged")
+        _, _, first, last, number = _PART_HEADER.unpack_from(part)
+        if number < self._next_part:
+            raise Rejected("replayed")
+        header, sealed = part[: _PART_HEADER.size], memoryview(part)[_PART_HEADER.size :]
+        try:
+            piece = self._receiving.decrypt(header[-_NONCE_BYTES:], sealed, header)
+        except InvalidTag as error:
+            raise Rejected("forged") from error
+        follows, self._next_part = number == self._next_part, number + 1
+        self.greeting = b""
+        pieces, self._pieces = self._pieces, None
+        if first:
+            pieces, self._pieces_bytes = [], 0
+        elif pieces is None or not follows:
+            return None
+        pieces.append(piece)
+        self._pieces_bytes += len(piece)
+        if self._pieces_bytes > limit_bytes or not (last or len(piece) == PART_BYTES):
+            raise Rejected("oversized")
+        if last:
+            return b"".join(pieces)
+        self._pieces = pieces
+        return None
+
+    def _greet(self, identity: Identity, said: bytes) -> None:
+        self.greeting = said + identity.key.sign(_CONTEXT + self._names + said) + identity.certificate
+        self.id = session_id(said)
+
+    def _agree(self, identity: Identity, packet: Packet, start: bytes) -> bytes:
+        """`packet` is `start`, the peer's fresh key, a signature and a certificate. Returns that key."""
+        if self._secret is None:
+            raise Rejected("replayed")
+        signature_at = len(start) + KEY_BYTES
+        theirs = bytes(packet[len(start) : signature_at])
+        signature = bytes(packet[signature_at : signature_at + _SIGNATURE_BYTES])
+        vouched = identity.vouched_for(bytes(packet[signature_at + _SIGNATURE_BYTES :]), self.peer)
+        if vouched is None:
+            raise Rejected("bad_certificate")
+        credential, key = vouched
+        try:
+            key.verify(signature, _CONTEXT + self._names + start + theirs)
+            shared = self._secret.exchange(X25519PublicKey.from_public_bytes(theirs))
+        except (InvalidSignature, ValueError) as error:
+            raise Rejected("forged") from error
+        self._sending = AESGCMSIV(derive_key(shared, _CONTEXT + self._names + self._public + theirs))
+        self._receiving = AESGCMSIV(derive_key(shared, _CONTEXT + self._names + theirs + self._public))
+        self._secret = None
+        self.credential = credential
+        return theirs
