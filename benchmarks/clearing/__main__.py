@@ -32,11 +32,13 @@ SMALL = f"--homes 50000 --hosts 32 {STANDARD}"
 FULL = f"--homes 400000 --hosts 32 {STANDARD}"
 CASES = {
     "400k": Case(f"{FULL} --intervals 24", clarabel=True),
+    "400k-broker": Case(f"{FULL} --intervals 24", run="--brokers 4"),
     "no-stall": Case(f"{FULL} --intervals 24 --slow-hosts 0"),
     "inelastic": Case(f"{FULL} --intervals 24 --inelastic"),
     "half-speed": Case(f"{FULL} --intervals 12", half_speed=True),
     "2m": Case(f"--homes 2000000 --hosts 32 --intervals 6 {STANDARD}"),
     "50k": Case(f"{SMALL} --intervals 24"),
+    "50k-broker": Case(f"{SMALL} --intervals 24", run="--brokers 2"),
     "50k-long": Case(f"{SMALL} --intervals 300"),
     "no-jumps": Case("--homes 50000 --hosts 32 --intervals 24 --faults standard"),
     "gossip": Case(f"{SMALL} --intervals 6", run="--consensus gossip"),

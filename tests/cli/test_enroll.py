@@ -78,6 +78,21 @@ def test_each_enrolment_is_a_cohort_and_numbers_are_never_reused(grid, hushgrid,
     assert timetable.first_gate_at % 300 == 0 and abs(timetable.first_gate_at - time.time()) < 400
 
 
+def test_a_deployment_with_direct_links_can_move_to_brokers(hushgrid, tmp_path):
+    hushgrid("init grid --direct")
+    assert "--address" in hushgrid("enroll grid host --homes 1", code=2)
+    hushgrid("enroll grid host --address a:1 --homes 1")
+    assert 'broker = ["b:1", "c:1"]' in hushgrid("enroll grid brokers b:1 c:1")
+    hushgrid("enroll grid host --homes 1")
+    nodes = tmp_path / "grid/nodes"
+    tokens = {path.parent.name: path.read_text() for path in nodes.glob("*/broker.jwt")}
+    assert tokens.keys() == {"coordinator-0", "host-0", "host-1"}
+    assert load_config(nodes / "host-1/node.toml", HostConfig).broker == ("b:1", "c:1")
+    assert "nats://b:2" in (nodes / "broker-1/nats.conf").read_text()
+    assert "broker.jwt" in hushgrid("enroll grid renew host-0")
+    assert (nodes / "host-0/broker.jwt").read_text() != tokens["host-0"]
+
+
 def test_the_authoritys_key_is_on_no_node(grid, tmp_path):
     secret = (tmp_path / "grid/authority/authority.key").read_bytes()
     assert not any(secret in path.read_bytes() for path in (tmp_path / "grid/nodes").glob("*/*"))
@@ -265,6 +280,8 @@ def test_a_deployment_in_format_2_is_told_what_it_lacks(hushgrid, node, auditor,
         ("enroll grid auditor --address c:1 --auditor-etcd http://a:1", "the first replica fixed"),
         ("enroll grid revoke-auditor-keys", "replace it first"),
         ("init other --period-s 60 --deadline-s 61", "--deadline-s"),
+        ("init other --broker a:1 --broker a:2", "would share one"),
+        ("enroll grid brokers nowhere", "not an address"),
         ("enroll other list", "hushgrid init"),
         ("enroll grid host --address a.example:7401 --homes 1", "another node is at"),
         ("enroll grid host --address nowhere --homes 1", "not an address"),
@@ -292,7 +309,9 @@ def start(tmp_path):
     processes = []
 
     def started(name):
-        argv = [sys.executable, "-m", "hushgrid.cli", name.split("-")[0], f"grid/nodes/{name}/node.toml"]
+        role = name.split("-")[0]
+        config = "nats.conf" if role == "broker" else "node.toml"
+        argv = [sys.executable, "-m", "hushgrid.cli", role, f"grid/nodes/{name}/{config}"]
         with (tmp_path / f"{name}.log").open("a") as log:
             processes.append(subprocess.Popen(argv, cwd=tmp_path, stderr=log))
         return processes[-1]
@@ -303,13 +322,16 @@ def start(tmp_path):
         process.wait()
 
 
-def test_a_deployment_clears_takes_in_a_host_and_cuts_one_off(hushgrid, start, tmp_path):
-    addresses, nodes = free_addresses(8), tmp_path / "grid/nodes"
+@pytest.mark.parametrize("direct", [True, False], ids=["direct", "broker"])
+def test_a_deployment_clears_takes_in_a_host_and_cuts_one_off(hushgrid, start, tmp_path, direct):
+    addresses, nodes = free_addresses(9), tmp_path / "grid/nodes"
     servers = f"--coordinator {addresses.pop()} --auditor {addresses.pop()}"
+    servers += " --direct" if direct else f" --broker {addresses.pop()}"
     hushgrid(f"init grid {servers} --min-homes 5 --period-s 4")
 
     def enrol(number, generators):
-        hushgrid(f"enroll grid host --address {addresses.pop()} --homes 5 --generators {generators}")
+        address = f"--address {addresses.pop()}" if direct else ""
+        hushgrid(f"enroll grid host {address} --homes 5 --generators {generators}")
         folder, rows = nodes / f"host-{number}", {"home": "base,2,2,0,0", "generator": "unit,0,-100,0,100"}
         agents = csv.DictReader((folder / "agents.csv").read_text().splitlines())
         (folder / "bids").mkdir()
@@ -323,6 +345,8 @@ def test_a_deployment_clears_takes_in_a_host_and_cuts_one_off(hushgrid, start, t
 
     for number in range(5):
         enrol(number, generators=int(number == 0))
+    if not direct:
+        start("broker-0")
     running = [
         start(name) for name in ("auditor-0", "coordinator-0", *(f"host-{number}" for number in range(5)))
     ]

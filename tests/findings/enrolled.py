@@ -44,12 +44,13 @@ def _rows(path: Path) -> list[dict[str, str]]:
 class Enrolled(contextlib.AbstractContextManager):
     """Five homes a host, each drawing 2 kW. Agent 5, on host 0, is the generator."""
 
-    def __init__(self, folder: Path, hosts: int, *options: object) -> None:
+    def __init__(self, folder: Path, hosts: int, *options: object, broker: bool = False) -> None:
         self.grid = folder / "grid"
         self._machines = folder / "machines"
         self._running: dict[str, subprocess.Popen] = {}
         servers = "--coordinator", f"127.0.0.1:{free_port()}", "--auditor", f"127.0.0.1:{free_port()}"
-        hushgrid("init", self.grid, *servers, "--min-homes", 5, *options)
+        links = ["--broker", f"127.0.0.1:{free_port()}"] if broker else ["--direct"]
+        hushgrid("init", self.grid, *servers, *links, "--min-homes", 5, *options)
         for number in range(hosts):
             self.enroll(f"host --address 127.0.0.1:{free_port()} --homes 5 --generators {int(number == 0)}")
         shutil.copytree(self.grid / "nodes", self._machines)
@@ -86,7 +87,8 @@ class Enrolled(contextlib.AbstractContextManager):
     def start(self, *names: str) -> None:
         """By default, every node."""
         for name in names or [machine.name for machine in self._machines.iterdir()]:
-            self.run(name, name.split("-")[0], "node.toml")
+            role = name.split("-")[0]
+            self.run(name, role, "nats.conf" if role == "broker" else "node.toml")
 
     def run(self, name: str, *words: str) -> None:
         with (self.machine(name) / "log").open("a") as log:

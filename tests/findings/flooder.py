@@ -1,6 +1,6 @@
 """`python -m tests.findings.flooder CONFIG KIND ROLE...`: a home with valid keys floods every node of a role.
 
-It dials again whenever it is refused, and never reads beyond the welcome.
+Over direct links it dials again whenever it is refused, and never reads beyond the welcome.
 """
 
 import contextlib
@@ -10,11 +10,14 @@ import threading
 import time
 from pathlib import Path
 
+import uvloop
+
 from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
 from hushgrid.services.host.config import HostConfig
 from hushgrid.system.addresses import parse_address
 from hushgrid.transport import framing
+from hushgrid.transport.broker_links import BrokerLinks
 from hushgrid.transport.config import load_config
 from hushgrid.transport.membership import FileMembership
 
@@ -50,12 +53,40 @@ def flood(membership: FileMembership, victim: Peer, data: bytes) -> None:
                 link.sendall(data)
 
 
+class ThroughTheBroker:
+    """A real host's links, with as much in each session as they will take."""
+
+    def __init__(
+        self, config: HostConfig, membership: FileMembership, victims: set[Peer], data: bytes
+    ) -> None:
+        self._loop = uvloop.new_event_loop()
+        self._links = BrokerLinks(self._loop, config, membership, self)
+        self._victims = victims
+        self._frame = data[framing.HEADER_BYTES :][: int.from_bytes(data[: framing.HEADER_BYTES])]
+        self._loop.call_soon(self._flood)
+        self._loop.run_forever()
+
+    def _flood(self) -> None:
+        self._links.tick()
+        for victim in list(self._victims) * 200:
+            self._links.send(victim, self._frame)
+        self._loop.call_soon(self._flood)
+
+    def ignore(self, *_: object) -> None:
+        pass
+
+    frame = connected = disconnected = drop = used = is_cut_off = ignore
+
+
 def main(path: str, kind: str, *roles: str) -> None:
     config = load_config(Path(path), HostConfig)
     config.data_dir.mkdir(parents=True, exist_ok=True)
     membership, data = FileMembership(config), ammunition(kind)
     counts = {"host": membership.fleet.hosts, "coordinator": len(membership.directory.coordinators)}
-    for victim in {Peer(role, number) for role in roles for number in range(counts[role])} - {config.peer}:
+    victims = {Peer(role, number) for role in roles for number in range(counts[role])} - {config.peer}
+    if config.broker:
+        ThroughTheBroker(config, membership, victims, data)
+    for victim in victims:
         threading.Thread(target=flood, args=(membership, victim, data)).start()
 
 

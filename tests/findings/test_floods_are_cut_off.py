@@ -35,10 +35,15 @@ def cuts(launcher: Launcher, node: str) -> list[str]:
     return [line for line in launcher.run.log(node).read_text().splitlines() if "cut off a host" in line]
 
 
-@pytest.mark.parametrize(("kind", "offence"), [("tiny", "flooding"), ("rubbish", "sending rubbish")])
-def test_only_the_flooder_is_left_out_and_it_is_named(tmp_path: Path, kind: str, offence: str) -> None:
+@pytest.mark.parametrize(
+    ("kind", "offence", "brokers"),
+    [("tiny", "flooding", 0), ("rubbish", "sending rubbish", 0), ("costly", "flooding", 2)],
+)
+def test_only_the_flooder_is_left_out_and_it_is_named(
+    tmp_path: Path, kind: str, offence: str, brokers: int
+) -> None:
     scenario = with_one_home_on_its_own_host(tmp_path / "scenario")
-    with Launcher(scenario, tmp_path / "run", Options(period_s=2)) as launcher:
+    with Launcher(scenario, tmp_path / "run", Options(period_s=2, brokers=brokers)) as launcher:
         launcher.start()
         launcher.wait_for(0)
         launcher.nodes.kill(NAME, hold=True)

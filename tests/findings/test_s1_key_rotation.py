@@ -12,6 +12,7 @@ from tests.support import eventually
 
 _FILES = ("directory.signed", "node.key", "node.crt")
 _RECORD = Record(interval=10**6, status="stale", gate_closed_at=0.0, committed_at=0.0, prev_hash=None)
+either_way = pytest.mark.parametrize("broker", [False, True], ids=["direct", "broker"])
 
 
 @pytest.mark.parametrize("restarts", [False, True], ids=["running", "restarted"])
@@ -67,8 +68,9 @@ def test_the_auditor_uses_its_old_key_until_the_directory_lists_the_new(tmp_path
     assert host.seal_key != first
 
 
-def test_a_running_market_is_fresh_after_each_step_of_a_hosts_and_the_auditors_rotation(tmp_path):
-    with Enrolled(tmp_path, 5, "--period-s", 2) as enrolled:
+@either_way
+def test_a_running_market_is_fresh_after_each_step_of_a_hosts_and_the_auditors_rotation(tmp_path, broker):
+    with Enrolled(tmp_path, 5, "--period-s", 2, broker=broker) as enrolled:
         enrolled.start()
         enrolled.await_fresh(50)
         for command, copies in (
@@ -83,8 +85,9 @@ def test_a_running_market_is_fresh_after_each_step_of_a_hosts_and_the_auditors_r
                 enrolled.await_fresh(50)
 
 
-def test_a_running_market_is_fresh_after_each_step_of_a_rotation(tmp_path):
-    with Enrolled(tmp_path, 5, "--period-s", 2) as enrolled:
+@either_way
+def test_a_running_market_is_fresh_after_each_step_of_a_rotation(tmp_path, broker):
+    with Enrolled(tmp_path, 5, "--period-s", 2, broker=broker) as enrolled:
 
         def copy(*files):
             for file in files:

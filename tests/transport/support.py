@@ -18,6 +18,7 @@ from hushgrid.fleet.names import Peer
 from hushgrid.services.host.config import HostConfig
 from hushgrid.system import tcp
 from hushgrid.system.addresses import parse_address
+from hushgrid.transport.broker_links import BrokerLinks
 from hushgrid.transport.config import NodeConfig, load_config
 from hushgrid.transport.links import Links
 from hushgrid.transport.membership import FileMembership
@@ -48,10 +49,10 @@ def small_fleet(hosts=3, agents=12):
     )
 
 
-def provision_small(folder):
+def provision_small(folder, brokers=()):
     configs = [HostConfig(number=number) for number in range(3)]
     configs += [BareCoordinatorConfig(number=0), BareAuditorConfig(number=0)]
-    return provision(folder, small_fleet(), list(zip(free_addresses(5), configs, strict=True)))
+    return provision(folder, small_fleet(), list(zip(free_addresses(5), configs, strict=True)), brokers)
 
 
 def config_of(made, peer, **changes):
@@ -84,8 +85,11 @@ class End:
         self.used_s, self.cut_off = Counter(), set()
         self.membership = FileMembership(config)
         self.address = parse_address(config.listen or self.membership.directory.address(config.peer))
-        self._listener = tcp.listen(*self.address)
-        self.links = Links(loop, config, self.membership, self._listener, self)
+        self._listener = None if config.broker else tcp.listen(*self.address)
+        if config.broker:
+            self.links = BrokerLinks(loop, config, self.membership, self)
+        else:
+            self.links = Links(loop, config, self.membership, self._listener, self)
         self.open = True
 
     def frame(self, peer, frame):
@@ -110,25 +114,31 @@ class End:
         if self.open:
             self.open = False
             self.links.close()
-            self._listener.close()
+            if self._listener:
+                self._listener.close()
+
+    def vanish(self):
+        """From a broker, with no goodbye."""
+        self.open = False
+        self.links._client.close()
 
 
 class Network:
-    def __init__(self, folder):
-        self.made = provision_small(folder)
-        self._loop, self._ends, self._sockets, self._errors = uvloop.new_event_loop(), [], [], []
-        self._loop.set_exception_handler(lambda _, context: self._errors.append(context))
+    def __init__(self, folder, brokers=()):
+        self.made = provision_small(folder, brokers)
+        self.loop, self._ends, self.closing, self._errors = uvloop.new_event_loop(), [], [], []
+        self.loop.set_exception_handler(lambda _, context: self._errors.append(context))
 
     def start(self, peer, **changes):
-        self._ends.append(End(self._loop, config_of(self.made, peer, **changes)))
+        self._ends.append(End(self.loop, config_of(self.made, peer, **changes)))
         return self._ends[-1]
 
     def until(self, condition):
         return eventually(condition, 60, self.step)
 
     def step(self):
-        self._loop.call_later(0.005, self._loop.stop)
-        self._loop.run_forever()
+        self.loop.call_later(0.005, self.loop.stop)
+        self.loop.run_forever()
         for end in self._ends:
             if end.open:
                 end.membership.refresh()
@@ -137,13 +147,13 @@ class Network:
 
     def call(self, end, source="127.0.0.1"):
         """A plain socket to a node."""
-        self._sockets.append(socket.create_connection(end.address, source_address=(source, 0)))
-        return self._sockets[-1]
+        self.closing.append(socket.create_connection(end.address, source_address=(source, 0)))
+        return self.closing[-1]
 
     def call_securely(self, end, context):
         """A socket that has done its half of the handshake, and may then write anything."""
         secure = context.wrap_socket(self.call(end), do_handshake_on_connect=False)
-        self._sockets.append(secure)
+        self.closing.append(secure)
         secure.setblocking(False)
 
         def shaken():
@@ -162,7 +172,7 @@ class Network:
         return self.call_securely(end, Identity(keys or self.made.config_path(peer).parent, peer).dialling)
 
     def close(self):
-        for closable in self._ends + self._sockets:
+        for closable in self._ends + self.closing:
             closable.close()
         self.step()
-        self._loop.close()
+        self.loop.close()

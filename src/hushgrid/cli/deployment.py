@@ -4,6 +4,7 @@
     DIR/directory.signed    the newest directory
     DIR/nodes/host-0/       all that one node needs, ready to be copied to it
     DIR/nodes/auditor-0/    likewise, with the auditor's key; never on a machine of the operator's
+    DIR/nodes/broker-0/     all that one NATS server needs
 
 A node's config is written once, so that edits to it survive.
 """
@@ -20,10 +21,12 @@ from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from hushgrid.fleet.authority import PublicKeys
+from hushgrid.fleet.broker_access import BrokerAccess
+from hushgrid.fleet.broker_servers import Server, server_name, write_servers
 from hushgrid.fleet.directory import FORMAT, NO_INTERVAL
 from hushgrid.fleet.identity import CERTIFICATE_FILE, KEY_FILE, read_issued, read_key
 from hushgrid.fleet.key_files import write_auditor_key, write_keys
-from hushgrid.fleet.names import Peer, Role, peer_name
+from hushgrid.fleet.names import Peer, Role, parse_peer, peer_name
 from hushgrid.fleet.register import REGISTER_FILE, Register
 from hushgrid.ledger.location import LedgerConfig
 from hushgrid.market.timetable import Timetable
@@ -53,6 +56,8 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     etcd: LedgerConfig | None = None
     home_rating_kw: float = HOME_RATING_KW
     auditor_etcd: LedgerConfig | None = None
+    brokers: tuple[str, ...] = ()
+    """With none, nodes use direct links."""
 
 
 def parse_rating(text: str) -> float:
@@ -74,12 +79,32 @@ class Deployment:
         self._saved_settings = settings
         self._new_keys: dict[Peer, tuple[x509.Certificate, Ed25519PrivateKey | None]] = {}
         self._touched: set[Peer] = set()
+        self._new_servers: list[Server] = []
 
     def nodes(self, role: Role) -> list[Peer]:
         return [Peer(role, number) for number in range(len(self.register.directory.addresses(role)))]
 
     def node_folder(self, peer: Peer) -> Path:
         return self.folder / _NODES_FOLDER / peer_name(peer)
+
+    def broker_folder(self, number: int) -> Path:
+        return self.folder / _NODES_FOLDER / server_name(number)
+
+    def place_brokers(self, addresses: list[str]) -> None:
+        """Each server gets a new folder, and every node a new token."""
+        try:
+            self._new_servers = [Server.at(address) for address in addresses]
+        except ValueError as error:
+            raise BadInput(str(error)) from error
+        taken = [address for server in self._new_servers for address in server]
+        if len(set(taken)) < len(taken):
+            raise BadInput("a broker takes its own port and the next, and two of these would share one")
+        self.settings = msgspec.structs.replace(self.settings, brokers=tuple(addresses))
+
+    def add_host(self, address: str | None) -> Peer:
+        if address is None and not self.settings.brokers:
+            raise BadInput("with no broker, a host needs --address, where its neighbours reach it")
+        return self.register.add_node("host", address)
 
     def add_coordinator(self, address: str) -> Peer:
         if self.settings.etcd is None and self.register.directory.coordinators:
@@ -136,15 +161,30 @@ class Deployment:
             write_keys(self.node_folder(peer), self.register.authority, certificate, key)
             if not (path := self.node_folder(peer) / CONFIG_FILE).exists():
                 write_config(path, self._config(peer))
+        if self.settings.brokers:
+            self._write_broker_files()
+
+    def _write_broker_files(self) -> None:
+        """A token expires with its node's newest certificate."""
+        access = BrokerAccess(self.register.authority)
+        write_servers(self.folder / _NODES_FOLDER, access, self._new_servers)
+        for name, issued in self.register.newest_certificates().items():
+            peer = parse_peer(name)
+            due = self._new_servers or peer in self._new_keys
+            if due and peer.role != "auditor" and issued.serial not in self.register.directory.revoked:
+                self.node_folder(peer).mkdir(exist_ok=True)
+                access.write_token(self.node_folder(peer), peer, issued.expires_at)
 
     def _config(self, peer: Peer) -> NodeConfig:
-        timetable = self.settings.timetable
+        timetable, broker = self.settings.timetable, self.settings.brokers
         match peer.role:
             case "host":
-                return HostConfig(number=peer.number, timetable=timetable, bids=Path("bids"))
+                return HostConfig(number=peer.number, broker=broker, timetable=timetable, bids=Path("bids"))
             case "coordinator":
                 ledger = self.settings.etcd or _SQLITE_LEDGER
-                return CoordinatorConfig(number=peer.number, timetable=timetable, ledger=ledger)
+                return CoordinatorConfig(
+                    number=peer.number, broker=broker, timetable=timetable, ledger=ledger
+                )
             case "auditor":
                 log = self.settings.auditor_etcd or _SQLITE_LOG
                 return AuditorConfig(number=peer.number, timetable=timetable, log=log)

@@ -1,6 +1,7 @@
 """`hushgrid enroll`: everything that the enrolment authority does after `hushgrid init`."""
 
 import argparse
+import json
 import math
 import re
 import time
@@ -14,6 +15,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 from hushgrid.cli.deployment import Deployment, opened, parse_rating
 from hushgrid.cli.etcd_options import AUDITOR_ETCD
 from hushgrid.fleet.authority import CERTIFICATE_DAYS, PublicKeys, key_pem, request_pem, requested_keys
+from hushgrid.fleet.broker_access import BROKER_AUTHORITY_FILE, TOKEN_FILE
 from hushgrid.fleet.directory import RecordKey
 from hushgrid.fleet.identity import AUDITOR_KEY_FILE, CERTIFICATE_FILE, KEY_FILE, read_key
 from hushgrid.fleet.names import Peer, parse_peer, peer_name
@@ -47,13 +49,16 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     renew = action("renew", _renew, "issue a node a new certificate")
     revoke = action("revoke", _revoke, "cut off everyone who holds a node's certificates")
     move = action("move", _move, "change a node's address")
+    brokers = action("brokers", _place_brokers, "say where the NATS servers are, and write their folders")
     action("replace-auditor-key", _replace_auditor_key, "make a new key for the auditor's replicas to share")
     revoke_keys = action("revoke-auditor-keys", _revoke_auditor_keys, "end all of those keys but the newest")
     action("list", None, "show every node")
     action("request", None, "on a node: make a key in DIR, and a request to send to the authority")
     for command in (agents, renew, revoke, move):
         command.add_argument("node", metavar="NODE", help="such as host-3")
-    for command in (host, coordinator, auditor, move):
+    brokers.add_argument("addresses", nargs="+", metavar="HOST:PORT", help="of every server")
+    host.add_argument("--address", metavar="HOST:PORT", help="with no broker: where others reach it")
+    for command in (coordinator, auditor, move):
         command.add_argument("--address", required=True, metavar="HOST:PORT", help="where others reach it")
     for command in (host, agents):
         command.add_argument("--homes", type=int, default=0)
@@ -104,7 +109,7 @@ def main(arguments: argparse.Namespace) -> int:
 
 
 def _add_host(deployment: Deployment, arguments: argparse.Namespace) -> str:
-    peer = deployment.register.add_node("host", arguments.address)
+    peer = deployment.add_host(arguments.address)
     agents = _enrol_agents(deployment, peer, arguments)
     return f"{agents}\n{_certify_new(deployment, peer, arguments)}"
 
@@ -149,7 +154,10 @@ def _renew(deployment: Deployment, arguments: argparse.Namespace) -> str:
         newest = deployment.register.certificates(peer)[-1]
         keys = PublicKeys(Ed25519PublicKey.from_public_bytes(newest.key), newest.exchange_key)
     deployment.certify(peer, keys, arguments.days)
-    files = f"{KEY_FILE} and {CERTIFICATE_FILE}" if arguments.new_key else CERTIFICATE_FILE
+    names = [KEY_FILE, CERTIFICATE_FILE] if arguments.new_key else [CERTIFICATE_FILE]
+    if deployment.settings.brokers and peer.role != "auditor":
+        names.append(TOKEN_FILE)
+    files = " and ".join(names)
     return (
         f"Renewed. Copy {files} from {deployment.node_folder(peer)} to the node; it needs no restart.\n"
         f"Last, cancel its older certificates: hushgrid enroll {deployment.folder} revoke {arguments.node} "
@@ -217,6 +225,15 @@ def _move(deployment: Deployment, arguments: argparse.Namespace) -> str:
     return f"{arguments.node} is now at {arguments.address}. Start it there with the new directory."
 
 
+def _place_brokers(deployment: Deployment, arguments: argparse.Namespace) -> str:
+    deployment.place_brokers(arguments.addresses)
+    return (
+        f"1. Copy {deployment.broker_folder(0)} and the like to the servers, and restart them one by one.\n"
+        f"2. Copy {TOKEN_FILE} and {BROKER_AUTHORITY_FILE} to each host and coordinator that lacks them.\n"
+        f"3. In the {CONFIG_FILE} of each, put: broker = {json.dumps(arguments.addresses)}"
+    )
+
+
 def _listing(register: Register) -> str:
     directory, lines = register.directory, [f"{'node':16} {'address':28} {'agents':>8}  certificate"]
     for name, issued in sorted(register.newest_certificates().items(), key=lambda item: parse_peer(item[0])):
@@ -224,7 +241,7 @@ def _listing(register: Register) -> str:
         agents = directory.fleet.host_sizes[peer.number] if peer.role == "host" else "-"
         state = f"valid until {date}" if issued.expires_at > time.time() else f"expired on {date}"
         state = "revoked" if issued.serial in directory.revoked else state
-        lines.append(f"{name:16} {directory.address(peer):28} {agents:>8}  {state}")
+        lines.append(f"{name:16} {directory.address(peer) or '-':28} {agents:>8}  {state}")
     return "\n".join(lines)
 
 

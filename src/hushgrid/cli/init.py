@@ -9,6 +9,7 @@ from pathlib import Path
 from hushgrid.cli.deployment import HOME_RATING_KW, Settings, creating, parse_rating
 from hushgrid.cli.etcd_options import AUDITOR_ETCD, LEDGER_ETCD
 from hushgrid.fleet.authority import CERTIFICATE_DAYS
+from hushgrid.fleet.broker_servers import SERVER_CONFIG_FILE
 from hushgrid.fleet.register import Register
 from hushgrid.ledger.location import LedgerConfig
 from hushgrid.market.timetable import Timetable, check_timetable
@@ -17,6 +18,7 @@ from hushgrid.transport.config import CONFIG_FILE
 
 _COORDINATOR = "127.0.0.1:7400"
 _AUDITOR = "127.0.0.1:7300"
+_BROKER = "127.0.0.1:7200"
 _DEADLINE_SHARE = 0.8
 
 
@@ -36,6 +38,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     LEDGER_ETCD.add_to(parser)
     add("--auditor", action="append", metavar="HOST:PORT", help=f"once for each replica (default {_AUDITOR})")
     AUDITOR_ETCD.add_to(parser)
+    links = parser.add_mutually_exclusive_group().add_argument
+    links("--broker", action="append", metavar="HOST:PORT", help=f"once for each server (default {_BROKER})")
+    links("--direct", action="store_true", help="no broker: every host listens at an address of its own")
 
 
 def main(arguments: argparse.Namespace) -> int:
@@ -44,6 +49,8 @@ def main(arguments: argparse.Namespace) -> int:
         arguments.price_floor, arguments.price_cap, arguments.min_homes, arguments.min_share
     )
     with creating(arguments.folder, register, settings) as deployment:
+        if not arguments.direct:
+            deployment.place_brokers(arguments.broker or [_BROKER])
         if etcd := AUDITOR_ETCD.read(arguments):
             deployment.place_auditor_log(etcd)
         nodes = [deployment.add_auditor(address) for address in arguments.auditor or [_AUDITOR]]
@@ -54,7 +61,10 @@ def main(arguments: argparse.Namespace) -> int:
     print(f"Created {arguments.folder}. Its first gate closes at {first_gate:%Y-%m-%d %H:%M:%S} UTC.")
     print(f"Keep {arguments.folder / 'authority'} backed up, and away from the operator and from every node.")
     print("The auditor must not run on a machine of the operator's. It serves gates from its first start on.")
-    print(f"Add hosts:  hushgrid enroll {arguments.folder} host --address HOST:PORT --homes N")
+    address = "--address HOST:PORT " if arguments.direct else ""
+    print(f"Add hosts:  hushgrid enroll {arguments.folder} host {address}--homes N")
+    for number in range(len(deployment.settings.brokers)):
+        print(f"Start:      hushgrid broker {deployment.broker_folder(number) / SERVER_CONFIG_FILE}")
     for peer in nodes:
         print(f"Start:      hushgrid {peer.role} {deployment.node_folder(peer) / CONFIG_FILE}")
     return 0

@@ -7,7 +7,7 @@ fellow server, and no node may pass for one.
 import json
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, Self
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
@@ -29,6 +29,14 @@ class Server(NamedTuple):
     """Where nodes reach it."""
     cluster_address: str
     """Where the other servers do."""
+
+    @classmethod
+    def at(cls, address: str) -> Self:
+        """The other servers use the next port. Raises `ValueError`."""
+        _, port = parse_address(address)
+        cluster_address = f"{address.rpartition(':')[0]}:{port + 1}"
+        parse_address(cluster_address)
+        return cls(address, cluster_address)
 
 
 def server_name(number: int) -> str:
@@ -54,7 +62,7 @@ def write_servers(parent: Path, access: BrokerAccess, servers: Sequence[Server])
 def _config(access: BrokerAccess, servers: Sequence[Server], number: int) -> dict[str, Any]:
     own = servers[number]
     tls = {"cert_file": _CERTIFICATE_FILE, "key_file": _KEY_FILE, "timeout": _HANDSHAKE_S}
-    return {
+    config = {
         "server_name": server_name(number),
         "listen": _listen(own.address),
         "tls": tls,
@@ -67,14 +75,15 @@ def _config(access: BrokerAccess, servers: Sequence[Server], number: int) -> dic
         "max_pending": 256 << 20,
         "write_deadline": "120s",
         "no_sublist_cache": True,
-        "cluster": {
-            "name": "hushgrid",
-            "listen": _listen(own.cluster_address),
-            "tls": {**tls, "ca_file": BROKER_AUTHORITY_FILE},
-            "no_advertise": True,
-            "routes": [f"nats://{other.cluster_address}" for other in servers if other != own],
-        },
     }
+    cluster = {
+        "name": "hushgrid",
+        "listen": _listen(own.cluster_address),
+        "tls": {**tls, "ca_file": BROKER_AUTHORITY_FILE},
+        "no_advertise": True,
+        "routes": [f"nats://{other.cluster_address}" for other in servers if other != own],
+    }
+    return config | {"cluster": cluster} if len(servers) > 1 else config
 
 
 def _listen(advertised: str) -> str:

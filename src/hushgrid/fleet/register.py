@@ -146,10 +146,12 @@ class Register:
     def newest_certificates(self) -> dict[str, Issued]:
         return {issued.node: issued for issued in self._issued}
 
-    def add_node(self, role: Role, address: str) -> Peer:
-        self._check_address(address)
+    def add_node(self, role: Role, address: str | None) -> Peer:
+        """Only a host that uses a broker can do without an address."""
+        if address is not None:
+            self._check_address(address)
         others = self.directory.addresses(role)
-        self.directory = self.directory.with_addresses(role, (*others, address))
+        self.directory = self.directory.with_addresses(role, (*others, address or ""))
         if role == "auditor" and not others:
             self._add_auditor_key()
         return Peer(role, len(others))
