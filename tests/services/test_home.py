@@ -127,4 +127,4 @@ def test_systemd_accepts_the_units(tmp_path):
         (tmp_path / unit.name).write_text(text)
     command = ["systemd-analyze", "verify", "--man=no", *(tmp_path / unit.name for unit in units)]
     verified = subprocess.run(command, capture_output=True, text=True)
-    assert len(units) == 6 and verified.returncode == 0 and "hushgrid" not in verified.stderr, verified.stderr
+    assert len(units) == 7 and verified.returncode == 0 and "hushgrid" not in verified.stderr, verified.stderr

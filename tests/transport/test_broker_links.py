@@ -179,8 +179,9 @@ def test_a_node_cannot_pass_for_a_fellow_server(net):
     listening = psutil.Process(net.brokers[0].pid).net_connections
     net.until(lambda: any(each.laddr == address for each in listening()))
     identity.dialling.verify_mode = ssl.CERT_NONE
-    with identity.dialling.wrap_socket(socket.create_connection(address)) as secure:
-        pytest.raises(ssl.SSLError, secure.recv, 1).match("ALERT")
+    secure = identity.dialling.wrap_socket(socket.create_connection(address))
+    with secure, pytest.raises(ssl.SSLError, match="ALERT"):
+        secure.recv(1)
 
 
 def test_the_broker_stops_delivering_from_a_host_that_is_cut_off(net, monkeypatch):
