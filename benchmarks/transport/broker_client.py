@@ -117,7 +117,8 @@ async def measure(kind, configs, server):
         (kind.__name__, "  its server"), each, message_us, strict=True
     ):
         print(
-            f"{name:14} {1000 * connect_s:5.2f} ms and {size / 1000:4.0f} kB a connection, {cost_us:3.0f} µs a message"
+            f"{name:14} {1000 * connect_s:5.2f} ms and {size / 1000:4.0f} kB a connection, "
+            f"{cost_us:3.0f} µs a message"
         )
 
 

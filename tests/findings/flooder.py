@@ -1,25 +1,25 @@
 """`python -m tests.findings.flooder CONFIG KIND ROLE...`: a home with valid keys floods every node of a role.
 
-Over direct links it dials again whenever it is refused, and never reads beyond the welcome.
+It dials again whenever it is refused, and never reads beyond the welcome.
 """
 
 import contextlib
+import json
 import socket
 import sys
 import threading
 import time
 from pathlib import Path
 
-import uvloop
-
-from hushgrid.fleet.names import Peer
+from hushgrid.fleet.broker_access import BROKER_AUTHORITY_FILE, MAX_PAYLOAD_BYTES, TOKEN_FILE, subject
+from hushgrid.fleet.names import Peer, peer_name
 from hushgrid.protocol import messages as m
 from hushgrid.services.host.config import HostConfig
 from hushgrid.system.addresses import parse_address
 from hushgrid.transport import framing
-from hushgrid.transport.broker_links import BrokerLinks
 from hushgrid.transport.config import load_config
 from hushgrid.transport.membership import FileMembership
+from hushgrid.transport.nats import trusting
 
 
 def framed(frame: bytes) -> bytes:
@@ -53,29 +53,22 @@ def flood(membership: FileMembership, victim: Peer, data: bytes) -> None:
                 link.sendall(data)
 
 
-class ThroughTheBroker:
-    """A real host's links, with as much in each session as they will take."""
-
-    def __init__(
-        self, config: HostConfig, membership: FileMembership, victims: set[Peer], data: bytes
-    ) -> None:
-        self._loop = uvloop.new_event_loop()
-        self._links = BrokerLinks(self._loop, config, membership, self)
-        self._victims = victims
-        self._frame = data[framing.HEADER_BYTES :][: int.from_bytes(data[: framing.HEADER_BYTES])]
-        self._loop.call_soon(self._flood)
-        self._loop.run_forever()
-
-    def _flood(self) -> None:
-        self._links.tick()
-        for victim in list(self._victims) * 200:
-            self._links.send(victim, self._frame)
-        self._loop.call_soon(self._flood)
-
-    def ignore(self, *_: object) -> None:
-        pass
-
-    frame = connected = disconnected = drop = used = is_cut_off = ignore
+def flood_the_broker(config: HostConfig, victims: set[Peer], kind: str) -> None:
+    """With no session, since messages that are made once can be sent much faster than any node reads."""
+    payload = b"P" + bytes(MAX_PAYLOAD_BYTES - 1 if kind == "huge" else 40)
+    subjects = [subject(peer_name(config.peer), peer_name(victim)).encode() for victim in victims]
+    data = b"".join(b"PUB %b %d\r\n%b\r\n" % (each, len(payload), payload) for each in subjects)
+    data *= 1 + (1 << 20) // len(data)
+    context = trusting((config.keys / BROKER_AUTHORITY_FILE).read_text())
+    options = json.dumps({"jwt": (config.keys / TOKEN_FILE).read_text(), "verbose": False})
+    host, port = parse_address(config.broker[0])
+    while True:
+        with contextlib.suppress(OSError), socket.create_connection((host, port)) as plain:
+            plain.recv(1 << 16)
+            with context.wrap_socket(plain, server_hostname=host) as secure:
+                secure.sendall(f"CONNECT {options}\r\n".encode())
+                while True:
+                    secure.sendall(data)
 
 
 def main(path: str, kind: str, *roles: str) -> None:
@@ -85,7 +78,7 @@ def main(path: str, kind: str, *roles: str) -> None:
     counts = {"host": membership.fleet.hosts, "coordinator": len(membership.directory.coordinators)}
     victims = {Peer(role, number) for role in roles for number in range(counts[role])} - {config.peer}
     if config.broker:
-        ThroughTheBroker(config, membership, victims, data)
+        flood_the_broker(config, victims, kind)
     for victim in victims:
         threading.Thread(target=flood, args=(membership, victim, data)).start()
 

@@ -16,6 +16,7 @@ from cryptography.hazmat.primitives.serialization import Encoding, load_pem_priv
 from hushgrid.fleet.authority import certificate_pem, key_pem
 from hushgrid.fleet.exchange import ExchangeKey
 from hushgrid.fleet.names import Peer, parse_peer, peer_name
+from hushgrid.system import tcp
 from hushgrid.system.errors import BadInput
 
 KEY_FILE = "node.key"
@@ -140,14 +141,10 @@ def _credential(peer: Peer, certificate: x509.Certificate) -> Credential:
 
 def _context(protocol: int, certificate_file: Path, key_file: Path, authority_file: Path) -> ssl.SSLContext:
     context = ssl.SSLContext(protocol)
-    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    tcp.tune_tls(context)
     context.check_hostname = False  # links check the node's name instead, whatever address it is at
     context.verify_mode = ssl.CERT_REQUIRED
     context.verify_flags |= ssl.VERIFY_X509_STRICT
-    # Where a system prefers P-384, a handshake costs three times as much. OpenSSL 3.5 is left to choose for
-    # itself, because naming a curve would rule out its post-quantum exchange.
-    if ssl.OPENSSL_VERSION_INFO < (3, 5):
-        context.set_ecdh_curve("X25519")
     context.load_cert_chain(certificate_file, key_file)
     context.load_verify_locations(authority_file)
     return context

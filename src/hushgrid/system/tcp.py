@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import ipaddress
 import socket
+import ssl
 
 from hushgrid.system.addresses import parse_address
 
@@ -56,6 +57,14 @@ async def connect(address: str) -> socket.socket:
             on_failure.pop_all()
             return tcp
     raise failure
+
+
+def tune_tls(context: ssl.SSLContext) -> None:
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    # Where a system prefers P-384, a handshake costs three times as much. OpenSSL 3.5 is left to choose for
+    # itself, because naming a curve would rule out its post-quantum exchange.
+    if ssl.OPENSSL_VERSION_INFO < (3, 5):
+        context.set_ecdh_curve("X25519")
 
 
 def tune(tcp: socket.socket, silence_s: float) -> None:

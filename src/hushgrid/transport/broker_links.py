@@ -41,6 +41,7 @@ CONNECTED = "connected to a broker"
 _FIRST_RETRY_S = 0.4
 _RETRY_GROWTH = 1.5
 _LONGEST_RETRY_S = 20.0  # a peer that comes back does not wait for this: it calls or knocks itself
+_LOOK_EVERY_S = 1.0  # at a peer whose sessions are up
 _UNANSWERED_S = 2.0  # after sending to a host, before knocking
 _IDLE_S = 120.0  # likewise, if nothing was sent
 _UNPREPARED_IDLE_S = 2.0  # such a neighbour would not knock after a restart
@@ -147,7 +148,7 @@ class BrokerLinks:
         if self._client.up:
             self._online_at = self._ticked_at
             self._now += min(self._ticked_at - before, _LONGEST_TICK_S)
-            for contact in list(self._contacts.values()):
+            for contact in [each for each in self._contacts.values() if each.retry_at <= self._now]:
                 self._tend(contact)
 
     def close(self) -> None:
@@ -279,6 +280,7 @@ class BrokerLinks:
         if session is contact.unconfirmed:
             contact.unconfirmed = None
             return
+        contact.retry_at = self._now
         if session is contact.called:
             contact.called = None
         else:
@@ -297,8 +299,7 @@ class BrokerLinks:
                 self._end(contact, called)
         elif contact.answered and self._in_doubt(contact) and now > contact.doubt_at + limits.silence_s:
             self._end(contact, contact.answered)
-        if now >= contact.retry_at:
-            self._retry(contact)
+        self._retry(contact)
 
     def _retry(self, contact: _Contact) -> None:
         """Say whatever is still unanswered."""
@@ -310,11 +311,10 @@ class BrokerLinks:
         knocks = expected and (contact.answered is None or self._in_doubt(contact))
         if knocks:
             self._say(contact, KNOCK)
-        if called or knocks:
-            contact.retry_at = self._now + contact.retry_s * random.uniform(0.5, 1.0)
-            contact.retry_s = min(_RETRY_GROWTH * contact.retry_s, _LONGEST_RETRY_S)
-        else:
-            contact.retry_s = _FIRST_RETRY_S
+        unanswered = called or (knocks and contact.answered is None)
+        wait_s = contact.retry_s if unanswered else _LOOK_EVERY_S
+        contact.retry_at = self._now + wait_s * random.uniform(0.5, 1.0)
+        contact.retry_s = min(_RETRY_GROWTH * wait_s, _LONGEST_RETRY_S) if unanswered else _FIRST_RETRY_S
 
     def _repeat_hello(self, contact: _Contact) -> bool:
         """Whether there was one to say."""

@@ -1,7 +1,7 @@
 """A client of core NATS over TLS, which keeps one connection up to any one of some servers.
 
-It knows nothing of hushgrid, has no thread or timer of its own, and holds no buffer while idle, so a process
-can run thousands. Reply subjects are ignored. Whatever was in flight when a connection ended is lost.
+It knows nothing of hushgrid, and has no thread or timer of its own, so a process can run thousands.
+ Reply subjects are ignored. Whatever was in flight when a connection ended is lost.
 
 A frozen server's kernel still answers, so a server that has been quiet is pinged, and left if it stays quiet.
 """
@@ -22,7 +22,7 @@ from hushgrid.system.addresses import parse_address
 
 _LARGEST_MESSAGE_BYTES = 1 << 20  # a server's default
 _LONGEST_LINE_BYTES = 1 << 16
-_RECORD_BYTES = 1 << 14  # TLS gives no more in one read
+_CHUNK_BYTES = 1 << 18
 _TURN_S = 0.01
 _PING_AFTER_S = 1.0  # of quiet, if something has been published meanwhile
 _IDLE_PING_AFTER_S = 10.0
@@ -52,13 +52,77 @@ class _Refused(OSError):
 def trusting(authorities_pem: str) -> ssl.SSLContext:
     """Shared, since a context is larger than a connection."""
     context = ssl.create_default_context(cadata=authorities_pem)
-    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    tcp.tune_tls(context)
     return context
 
 
-class NatsClient:
-    _scratch = memoryview(bytearray(_RECORD_BYTES))  # shared: emptied before anything else can run
+class _Connection:
+    """TLS runs on memory buffers, so that one system call carries many records."""
 
+    _scratch = memoryview(bytearray(_CHUNK_BYTES))  # shared: emptied before anything else can run
+
+    def __init__(self, tcp: socket.socket, context: ssl.SSLContext, name: str) -> None:
+        self.tcp = tcp
+        self.received = bytearray()
+        self.unsent = bytearray()
+        self._sealed_in = ssl.MemoryBIO()
+        self._sealed_out = ssl.MemoryBIO()
+        self._tls = context.wrap_bio(self._sealed_in, self._sealed_out, server_hostname=name)
+
+    async def log_in(self, token: str) -> None:
+        loop = asyncio.get_running_loop()
+        greeting = b""  # it comes before TLS, and so is not believed
+        while not greeting.endswith(b"\n"):
+            greeting = await self._hear(loop)
+        options = {"jwt": token, "verbose": False, "tls_required": True}
+        while not self._shake_hands():
+            self._sealed_in.write(await self._hear(loop))
+        self.seal(b"CONNECT %b\r\nPING\r\n" % json.dumps(options).encode())
+        while b"PONG\r\n" not in self.received:
+            self._unseal(await self._hear(loop))
+            if b"-ERR" in self.received or len(self.received) > _LONGEST_LINE_BYTES:
+                raise _Refused(f"it said {bytes(self.received[-80:])!r}")
+
+    def read(self) -> bool:
+        """Into `received`. False if that was all."""
+        size = self.tcp.recv_into(self._scratch)
+        if not size:
+            raise _Refused("it hung up")
+        self._unseal(self._scratch[:size])
+        return size == _CHUNK_BYTES
+
+    def seal(self, data: bytes) -> None:
+        """Into `unsent`."""
+        self._tls.write(data)
+        self.unsent += self._sealed_out.read()
+
+    def _unseal(self, sealed: bytes | memoryview) -> None:
+        self._sealed_in.write(sealed)
+        with contextlib.suppress(ssl.SSLWantReadError):
+            while self._sealed_in.pending:
+                size: int = self._tls.read(_CHUNK_BYTES, self._scratch)  # type: ignore[assignment]
+                if not size:
+                    return
+                self.received += self._scratch[:size]
+
+    def _shake_hands(self) -> bool:
+        try:
+            self._tls.do_handshake()
+        except ssl.SSLWantReadError:
+            self.unsent += self._sealed_out.read()
+            return False
+        return True
+
+    async def _hear(self, loop: asyncio.AbstractEventLoop) -> bytes:
+        """The answer to what is unsent."""
+        await loop.sock_sendall(self.tcp, bytes(self.unsent))
+        self.unsent.clear()
+        if heard := await loop.sock_recv(self.tcp, _LONGEST_LINE_BYTES):
+            return heard
+        raise _Refused("it hung up")
+
+
+class NatsClient:
     def __init__(
         self,
         loop: asyncio.AbstractEventLoop,
@@ -75,9 +139,7 @@ class NatsClient:
         self._owner = owner
         self._subscriptions: dict[bytes, int] = {}
         self._subscriptions_made = 0
-        self._tls: ssl.SSLSocket | None = None
-        self._received = bytearray()
-        self._unsent = bytearray()
+        self._connection: _Connection | None = None
         self._blocked = False
         self._quiet_s = 0.0
         self._ping_at_s = _IDLE_PING_AFTER_S
@@ -87,16 +149,16 @@ class NatsClient:
 
     @property
     def up(self) -> bool:
-        return self._tls is not None
+        return self._connection is not None
 
     @property
     def has_room(self) -> bool:
         """Whether the socket has taken all that was published. The owner is told when that is so again."""
-        return self._tls is not None and not self._blocked
+        return self.up and not self._blocked
 
     def publish(self, subject: bytes, payload: bytes) -> None:
         """Written at once, or lost if there is no connection or a long backlog. Never calls the owner."""
-        if len(self._unsent) > _LARGEST_MESSAGE_BYTES:
+        if self._connection and len(self._connection.unsent) > _LARGEST_MESSAGE_BYTES:
             return
         if not self._pinged:
             self._ping_at_s = min(self._ping_at_s, self._quiet_s + _PING_AFTER_S)
@@ -116,11 +178,11 @@ class NatsClient:
     def tick(self) -> None:
         """Call a few times a second."""
         before, self._ticked_at = self._ticked_at, time.monotonic()
-        if self._tls is None:
+        if self._connection is None:
             return
         self._quiet_s += min(self._ticked_at - before, _LONGEST_TICK_S)
         if self._quiet_s > self._ping_at_s + _ANSWER_S:
-            self._lose(self._tls, "it does not answer")
+            self._lose(self._connection, "it does not answer")
         elif self._quiet_s > self._ping_at_s and not self._pinged:
             self._pinged = True
             self._send(b"PING\r\n")
@@ -135,91 +197,56 @@ class NatsClient:
             await asyncio.sleep(random.uniform(0, wait_s))
             try:
                 async with asyncio.timeout(allowed_s):
-                    tls = await self._log_in()
+                    connection = await self._connect()
                 break
             except OSError as error:
                 self._leave(str(error) or "it does not answer")
             wait_s = min(max(1.5 * wait_s, _FIRST_RETRY_S), _LONGEST_RETRY_S)
             allowed_s = min(allowed_s + 1, _LONGEST_DIAL_S)
-        self._tls = tls
+        self._connection = connection
         self._heard()
-        self._loop.add_reader(tls.fileno(), self._readable, tls)
+        self._loop.add_reader(connection.tcp.fileno(), self._readable, connection)
         self._send(b"".join(b"SUB %b %d\r\n" % each for each in self._subscriptions.items()))
         self._owner.broker_up(self._server)
 
-    async def _log_in(self) -> ssl.SSLSocket:
+    async def _connect(self) -> _Connection:
         context, token = self._credentials()
         with contextlib.ExitStack() as on_failure:
             plain = on_failure.enter_context(await tcp.connect(self._server))
             plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            await self._read_until(plain, b"\r\n")  # its INFO, which comes before TLS and so is not believed
-            name, _ = parse_address(self._server)
-            tls = context.wrap_socket(plain, server_hostname=name, do_handshake_on_connect=False)
-            on_failure.enter_context(tls)
-            await self._when_read(tls, tls.do_handshake)
-            options = {"jwt": token, "verbose": False, "tls_required": True}
-            tls.sendall(b"CONNECT %b\r\nPING\r\n" % json.dumps(options).encode())
-            self._received = bytearray(await self._read_until(tls, b"PONG\r\n"))
+            connection = _Connection(plain, context, parse_address(self._server)[0])
+            await connection.log_in(token)
             on_failure.pop_all()
-        return tls
+        return connection
 
-    async def _read_until(self, connection: socket.socket, end: bytes) -> bytes:
-        """Returns what came after it."""
-        said = bytearray()
-        while end not in said:
-            before = len(said)
-            await self._when_read(connection, lambda: said.extend(connection.recv(_RECORD_BYTES)))
-            if not before < len(said) < _LONGEST_LINE_BYTES:
-                raise _Refused(f"it hung up, after saying {bytes(said[-80:])!r}")
-        return bytes(said.partition(end)[2])
-
-    async def _when_read(self, connection: socket.socket, attempt: Callable[[], None]) -> None:
-        """Repeat `attempt` until enough has arrived for it."""
-        readable, descriptor = asyncio.Event(), connection.fileno()
-        self._loop.add_reader(descriptor, readable.set)
+    def _readable(self, connection: _Connection) -> None:
+        turn_ends_at, more = time.monotonic() + _TURN_S, True
         try:
-            while True:
-                with contextlib.suppress(BlockingIOError, ssl.SSLWantReadError):
-                    return attempt()
-                readable.clear()
-                await readable.wait()
-        finally:
-            self._loop.remove_reader(descriptor)
-
-    def _readable(self, tls: ssl.SSLSocket) -> None:
-        turn_ends_at = time.monotonic() + _TURN_S
-        try:
-            while self._tls is tls:
-                size = tls.recv_into(self._scratch)
-                if not size:
-                    raise _Refused("it hung up")
+            while more and self._connection is connection and time.monotonic() < turn_ends_at:
+                more = connection.read()
                 self._heard()
-                self._received += self._scratch[:size]
-                self._deliver()
-                if time.monotonic() > turn_ends_at:
-                    break
-        except (ssl.SSLWantReadError, ssl.SSLWantWriteError):
+                self._deliver(connection.received)
+        except BlockingIOError:
             pass
         except OSError as error:
-            self._lose(tls, str(error))
+            self._lose(connection, str(error))
 
-    def _deliver(self) -> None:
-        received, start = self._received, 0
-        while (line_end := received.find(b"\r\n", start)) >= 0:
-            line = bytes(received[start:line_end])
+    def _deliver(self, received: bytearray) -> None:
+        while (size := received.find(b"\r\n")) >= 0:
+            line, start = bytes(received[:size]), size + 2
             if line.startswith(b"MSG "):
                 subject, size = _subject_and_size(line)
-                end = line_end + 2 + size
-                if end + 2 > len(received):
+                if start + size + 2 > len(received):
                     break
-                self._owner.broker_message(subject, received[line_end + 2 : end])
-                line_end = end
-            elif line == b"PING" and not self._blocked:
+                payload = received[start : start + size]
+                del received[: start + size + 2]
+                self._owner.broker_message(subject, payload)
+                continue
+            del received[:start]
+            if line == b"PING" and not self._blocked:
                 self._send(b"PONG\r\n")
             elif line.startswith(b"-ERR"):
                 raise _Refused(f"it said {line[:200]!r}")
-            start = line_end + 2
-        del received[:start]
         if len(received) > _LARGEST_MESSAGE_BYTES + _LONGEST_LINE_BYTES:
             raise _Refused("it sent a line with no end")
 
@@ -229,32 +256,32 @@ class NatsClient:
         self._pinged = False
 
     def _send(self, data: bytes) -> None:
-        if self._tls is not None:
-            self._unsent += data
-            if not self._blocked:
-                self._write(self._tls)
+        if self._connection:
+            self._write(self._connection, data)
 
-    def _write(self, tls: ssl.SSLSocket) -> None:
+    def _write(self, connection: _Connection, data: bytes = b"") -> None:
         try:
-            while self._unsent:
-                del self._unsent[: tls.send(self._unsent)]
-        except (ssl.SSLWantWriteError, ssl.SSLWantReadError):
+            if data:
+                connection.seal(data)
+            while connection.unsent and not self._blocked:
+                del connection.unsent[: connection.tcp.send(connection.unsent)]
+        except BlockingIOError:
             self._blocked = True
-            self._loop.add_writer(tls.fileno(), self._writable, tls)
+            self._loop.add_writer(connection.tcp.fileno(), self._writable, connection)
         except OSError as error:
             self._blocked = True
-            self._loop.call_soon(self._lose, tls, str(error))
+            self._loop.call_soon(self._lose, connection, str(error))
 
-    def _writable(self, tls: ssl.SSLSocket) -> None:
+    def _writable(self, connection: _Connection) -> None:
         self._heard()  # it is reading, and a ping would only wait behind the rest
-        self._loop.remove_writer(tls.fileno())
+        self._loop.remove_writer(connection.tcp.fileno())
         self._blocked = False
-        self._write(tls)
+        self._write(connection)
         if not self._blocked:
             self._owner.broker_has_room()
 
-    def _lose(self, tls: ssl.SSLSocket, why: str) -> None:
-        if self._tls is tls:
+    def _lose(self, connection: _Connection, why: str) -> None:
+        if self._connection is connection:
             self._hang_up()
             self._leave(why)
             self._dialling = self._loop.create_task(self._dial(_FIRST_RETRY_S))
@@ -266,13 +293,11 @@ class NatsClient:
         self._owner.broker_down(left, why)
 
     def _hang_up(self) -> None:
-        if self._tls is not None:
-            self._loop.remove_reader(self._tls.fileno())
-            self._loop.remove_writer(self._tls.fileno())
-            self._tls.close()
-            self._tls = None
-            self._received = bytearray()
-            self._unsent = bytearray()
+        if self._connection:
+            self._loop.remove_reader(self._connection.tcp.fileno())
+            self._loop.remove_writer(self._connection.tcp.fileno())
+            self._connection.tcp.close()
+            self._connection = None
             self._blocked = False
 
 
