@@ -15,7 +15,7 @@ REVIEW_EVERY_S = 10.0
 REPORT_EVERY_CPU_S = 0.002  # most messages cost far less, and are not worth a report each
 
 _BASE_FRAME_BYTES = 64 << 20
-_FRAME_BYTES_A_HOSTED_AGENT = 64 << 10  # eight edges of a thousand columns
+_FRAME_BYTES_A_HOSTED_AGENT = 320 << 10  # in a recovery, twenty running sums of the whole price grid
 _FRAME_BYTES_AN_ENROLLED_AGENT = 16  # a directory, or records' lists of who was left out
 _MAX_FRAME_BYTES = 2**31 - 1
 
