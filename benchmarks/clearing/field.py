@@ -1,10 +1,12 @@
 """What a host costs the coordinator when every home is its own host.
 
-    python benchmarks/clearing/field.py [HOSTS ...] [--intervals N] [--workers W]
+    python benchmarks/clearing/field.py [HOSTS ...] [--intervals N] [--workers W] [--brokers B]
 
 The coordinator is the real service in a process of its own, with SQLite, and a mutual-TLS link from every
 host. The hosts are real `Host`s of one agent each, sharing a few worker processes. What is not real is on
 their side only: neighbours talk through queues, journals are in memory, and a worker draws the graph once.
+With `--brokers` each host has its own connection to a real NATS server instead, and neighbours talk through
+that.
 
 A first coordinator is dialled by all hosts at once, waits for a gate that is far off, and takes the lead
 anew. A second one replaces it, and clears intervals back to back while 2% of the homes fall silent in each.
@@ -35,6 +37,7 @@ import numpy as np
 import psutil
 import uvloop
 
+from hushgrid.fleet.broker_servers import SERVER_CONFIG_FILE, Server
 from hushgrid.fleet.identity import Identity
 from hushgrid.fleet.names import Peer
 from hushgrid.ledger.location import LedgerConfig, open_reader
@@ -51,11 +54,14 @@ from hushgrid.services.host.config import HostConfig
 from hushgrid.services.host.host import Host
 from hushgrid.system.errors import Rejected
 from hushgrid.system.process import tune_process
+from hushgrid.transport.broker_links import BrokerLinks
 from hushgrid.transport.config import load_config
 from hushgrid.transport.links import Links
 from hushgrid.transport.membership import SIGNATURE_CONTEXT, FileMembership
 from hushgrid_testbed.check.evidence import Acts, Fault, Terms
 from hushgrid_testbed.check.judge import judge
+from hushgrid_testbed.cluster.brokers import broker_argv
+from hushgrid_testbed.cluster.ports import Ports
 from hushgrid_testbed.cluster.provision import provision
 from hushgrid_testbed.scenario.generate import PRICE_CAP, PRICE_FLOOR, Recipe, sample_bids
 from hushgrid_testbed.simulator.cluster import make_fleet
@@ -87,15 +93,20 @@ class Home:
         )
         self.poll_at, self.interval, self.sends_left = np.inf, -1, np.inf
         journal = VirtualJournal(self.disk, self.now, lambda moment: None)
+        self.brokered = bool(config.broker)
+        if self.brokered:
+            self.links = BrokerLinks(worker.loop, config, self, self)
+            self.prepare = self.links.prepare
+        else:
+            self.links = Links(worker.loop, config, self, listener, self)
         self.host = Host(self, config.number, self, config.timetable, journal, self)
-        self.links = Links(worker.loop, config, self, listener, self)
         self.connected, self.disconnected = self.host.connected, self.host.disconnected
 
     def send(self, peers, message):
         frame = m.encode(message)
         for peer in peers:
-            if peer == COORDINATOR:
-                self.worker.count("from", message, frame)
+            if peer == COORDINATOR or (self.brokered and peer != self.peer):
+                self.worker.count("from it" if peer == COORDINATOR else "to neighbours", message, frame)
                 self.links.send(peer, frame)
             else:
                 self.worker.post(self.peer.number, peer.number, frame)
@@ -113,7 +124,7 @@ class Home:
     def frame(self, peer, frame):
         message = m.decode(frame)
         if peer == COORDINATOR:
-            self.worker.count("to", message, frame)
+            self.worker.count("to it", message, frame)
             if isinstance(message, m.Announce) and message.interval > self.interval:
                 self.interval = message.interval
                 self.sends_left = self.worker.silences[self.interval].get(self.peer.number, np.inf)
@@ -266,6 +277,11 @@ def clearing(intervals, meter):
     yield from meter.finish()
 
 
+def run_broker(config):
+    os.dup2(os.open(config.with_name("log"), os.O_WRONLY | os.O_CREAT), sys.stderr.fileno())
+    os.execv(sys.executable, broker_argv(config))
+
+
 def run_coordinator(config, hosts, script):
     fresh = multiprocessing.get_context("spawn")  # a fork would grow unseen into memory that we have freed
     process = fresh.Process(target=serve, args=(config, functools.partial(Meter, script, hosts)))
@@ -282,10 +298,10 @@ def draw_silences(homes, intervals):
     return [dict(zip(who.tolist(), when.tolist(), strict=True)) for who, when in draws]
 
 
-def provision_fleet(folder, hosts, timetable):
+def provision_fleet(folder, hosts, timetable, servers, silence_s):
     each = np.arange(hosts)
     fleet = make_fleet(each >= hosts - GENERATORS, each, PRICE_FLOOR, PRICE_CAP)
-    tuning = Tuning(silence_s=max(3.0, hosts / 1000), delivery_s=60.0, start_s=DEADLINE_S)
+    tuning = Tuning(silence_s=max(silence_s, hosts / 1000), delivery_s=60.0, start_s=DEADLINE_S)
     config = CoordinatorConfig(
         number=0, log_level="error", timetable=timetable, ledger=LedgerConfig(), tuning=tuning
     )
@@ -295,7 +311,7 @@ def provision_fleet(folder, hosts, timetable):
     nodes = list(zip(addresses, (config, auditor), strict=True))
     nodes += [("127.0.0.1:1", HostConfig(number=number, timetable=timetable)) for number in range(hosts)]
     print(f"{hosts} hosts, silence_s = {tuning.silence_s:g}. The coordinator's CPU and memory, for a host:")
-    return provision(folder, fleet, nodes)
+    return provision(folder, fleet, nodes, servers)
 
 
 def report(fleet, records, bids, results):
@@ -303,7 +319,7 @@ def report(fleet, records, bids, results):
     print("  messages and their bytes, before TLS, for a host and an interval:")
     for way, kind in sorted({key[:2] for key in traffic if key[1] not in ("Summon", "Hello")}):
         count, size = (traffic[way, kind, unit] / share for unit in ("messages", "bytes"))
-        print(f"    {kind + ' ' + way + ' it':<18}{count:>7.2f}{size:>8.0f} B")
+        print(f"    {kind + ' ' + way:<26}{count:>7.2f}{size:>8.0f} B")
     journals = [entry for result in results for entry in result[2]]
     verdict = judge(
         Terms(fleet.generator, len(bids), PRICE_FLOOR, PRICE_CAP, fleet.min_homes, DEADLINE_S),
@@ -321,8 +337,13 @@ def report(fleet, records, bids, results):
     return not verdict.findings and all(record.status == "fresh" for record in records)
 
 
-def measure(folder, hosts, intervals, workers):
-    made = provision_fleet(folder, hosts, Timetable(None, deadline_s=DEADLINE_S, intervals=intervals))
+def measure(folder, hosts, options):
+    intervals, workers, ports = options.intervals, options.workers, Ports()
+    servers = [Server(*(f"127.0.0.1:{ports.reserve()}" for _ in range(2))) for _ in range(options.brokers)]
+    timetable = Timetable(None, deadline_s=DEADLINE_S, intervals=intervals)
+    made = provision_fleet(folder, hosts, timetable, servers, options.silence_s)
+    for config in folder.glob(f"*/{SERVER_CONFIG_FILE}"):
+        multiprocessing.Process(target=run_broker, args=(config,), daemon=True).start()
     bids = list(sample_bids(Recipe(hosts - GENERATORS, GENERATORS, intervals)))
     silences = draw_silences(hosts - GENERATORS, intervals)
     inboxes = [multiprocessing.Queue() for _ in range(workers)]
@@ -351,10 +372,12 @@ def main():
     parser.add_argument("hosts", type=int, nargs="*", default=[1000, 3000, 10_000])
     parser.add_argument("--intervals", type=int, default=3)
     parser.add_argument("--workers", type=int, default=5)
+    parser.add_argument("--brokers", type=int, default=0)
+    parser.add_argument("--silence-s", type=float, default=3.0, help="at least")
     options = parser.parse_args()
     for hosts in options.hosts:
         with tempfile.TemporaryDirectory() as folder:
-            if not measure(Path(folder), hosts, options.intervals, options.workers):
+            if not measure(Path(folder), hosts, options):
                 sys.exit(1)
 
 

@@ -164,7 +164,7 @@ class _World:
         for peer in peers:
             self._game.send(self._peer, peer, message)
 
-    def prepare(self, peers: Iterable[Peer]) -> None:
+    def prepare(self, peers: Iterable[Peer], callers: Iterable[Peer]) -> None:
         """There are no links to warm."""
 
     def submit(self, work: Callable[[], T]) -> Future[T]:
