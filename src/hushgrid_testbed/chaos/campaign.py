@@ -105,7 +105,9 @@ class Campaign:
             self.launcher.copy_openings()
         if blow.kind == "outage":
             self.injector.aim(blow)
-            self.wait_until(lambda: self.injector.caught or self.clients.newest + _LAST_CALM_INTERVALS >= self.intervals)
+            self.wait_until(
+                lambda: self.injector.caught or self.clients.newest + _LAST_CALM_INTERVALS >= self.intervals
+            )
         struck = self.injector.strike(blow)
         if blow.kind != "copy":
             self._say(f"interval {self.clients.newest + 1}: {struck.blow}")

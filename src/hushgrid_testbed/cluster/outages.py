@@ -12,7 +12,7 @@ import numpy as np
 
 from hushgrid.fleet.broker_servers import Server, server_name
 from hushgrid.protocol.record import Record
-from hushgrid_testbed.cluster.brokers import connections
+from hushgrid_testbed.cluster.brokers import stays_of
 from hushgrid_testbed.cluster.run_folder import RunFolder
 from hushgrid_testbed.cluster.stage import read_lines
 from hushgrid_testbed.cluster.supervisor import Death, Pause, Program
@@ -51,16 +51,23 @@ class Outages:
         events += [("broker_stall", pause.name, pause.at) for pause in self._pauses]
         address = {server_name(number): server.address for number, server in enumerate(brokers)}
         events = [event for event in events if event[1] in address]
-        hosts = [(p, connections(self._run.log(p.name))) for p in programs if p.agents and events]
+        stays = [
+            (p, stay) for p in programs if p.agents and events for stay in stays_of(self._run.log(p.name))
+        ]
         for kind, name, at in events:
-            hit: dict[int, list[int]] = {interval: [] for interval in self._touched(at, at)}
-            for host, made in hosts:
-                if [to for made_at, to in made if made_at < at][-1:] == [address[name]]:
-                    back_at = min((made_at for made_at, _ in made if made_at >= at), default=math.inf)
-                    for interval in self._touched(at, back_at + _REACH_S):
-                        hit.setdefault(interval, []).extend(host.agents)
+            hit: dict[int, set[int]] = {interval: set() for interval in self._touched(at, at)}
+            for host, stay in stays:
+                if stay.address == address[name] and stay.at < at < stay.until + _REACH_S:
+                    for interval in self._touched(at, stay.until + _REACH_S):
+                        hit.setdefault(interval, set()).update(host.agents)
             for interval, agents in hit.items():
-                yield {"interval": interval, "until": interval, "kind": kind, "agents": agents, "at": at}
+                yield {
+                    "interval": interval,
+                    "until": interval,
+                    "kind": kind,
+                    "agents": sorted(agents),
+                    "at": at,
+                }
 
     def _kills(self, host: Program, starts: list[dict[str, Any]]) -> Iterator[tuple[str, float, int]]:
         """A kill that the scenario asked for has its line already, but may outlast its interval."""
