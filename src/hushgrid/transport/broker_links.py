@@ -293,7 +293,12 @@ class BrokerLinks:
     def _tend(self, contact: _Contact) -> None:
         now, limits, called = self._now, self._config.limits, contact.called
         if called and called.credential is None and now - contact.called_at > limits.handshake_s:
-            contact.called = None  # and with it the frames that have waited so long
+            # The hello stands: new ones would keep a coordinator that is behind from ever catching up.
+            called.forget_queue()
+            contact.called_at = now
+            certificate = self._membership.identity.certificate
+            if not (called.greeting.endswith(certificate) and self._keeps_calling(contact.peer)):
+                contact.called = None
         elif called and now - contact.sent_at > _UNPREPARED_IDLE_S and not self._keeps_calling(contact.peer):
             if called.credential and not called.queued_bytes:
                 self._end(contact, called)
