@@ -110,3 +110,7 @@ right. Load 35 to 50.
 |---|---|---|---|---|---|
 | 1,000 | 8, 2 | 13 and 14 s, one pass | 304 | 265 | 410 kB |
 | 5,100 | 16, 4 | 26 s for one pass, 56 s for two | 467 | 413 | 225 kB |
+| 10,000 | 20, 4 | 173 s for two passes, at a load of 45 to 64 | 904 | 835 | 432 kB |
+
+The 10,000 first took 187 s to connect. Each host gave up on its hello after 10 s and made a new one, so the coordinator
+kept answering hellos that nobody waited for. With the same hello repeated, which costs little, it took 27 s.
