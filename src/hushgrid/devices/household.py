@@ -104,7 +104,7 @@ class Household:
                 return bids
             self.bid_problem = _NO_READINGS
             log.warning("this home sits out interval %d: %s", interval, self.bid_problem)
-            return replace(bids, p_max_kw=np.full_like(bids.p_max_kw, np.nan))  # which a host leaves out
+            return replace(bids, price_lo=np.full_like(bids.price_lo, np.nan))  # which a host leaves out
 
     def act(self, setpoints: Setpoints, left_s: float | None = None) -> None:
         """`left_s` of their interval, if known. After a late gate that is less than the bid is good for."""

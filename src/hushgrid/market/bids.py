@@ -18,7 +18,7 @@ from hushgrid.market.device_names import shared_names
 from hushgrid.market.units import MAX_AGENT_KW, Flags, Floats, Index, Ints, Limits, to_units
 
 _CELLS_AT_ONCE = 1 << 16  # keeps the rows-by-probes temporaries in cache
-_ROUNDING_KW = 1e-6  # rows that add up to exactly a rating may come out a hair above it
+ROUNDING_KW = 1e-6  # rows that add up to exactly a rating may come out a hair above it
 
 
 NO_LIMITS = (-np.inf, np.inf)
@@ -94,7 +94,7 @@ class Bids:
             drawn_kw = np.bincount(local_index, self.p_max_kw, len(agents))
             given_kw = -np.bincount(local_index, self.p_min_kw, len(agents))
             allowed_kw = rating_kw.take(agents, mode="clip")  # hosts ignore agents that are not enrolled
-            unsound |= np.maximum(drawn_kw, given_kw) > allowed_kw + _ROUNDING_KW
+            unsound |= np.maximum(drawn_kw, given_kw) > allowed_kw + ROUNDING_KW
         return agents[unsound]
 
     def power_kw(self, price: float, limits: Limits = NO_LIMITS) -> Floats:

@@ -79,9 +79,8 @@ class _Home:
         self.adapters.catch_up()
         bids = self._household.bids(interval, agents)
         self._has_bid = True
-        self._bid_problem = self._household.bid_problem or rating_problem(
-            bids, self._membership.fleet.rating_kw
-        )
+        problems = self._household.bid_problem, rating_problem(bids, self._membership.fleet.rating_kw)
+        self._bid_problem = "; and ".join(filter(None, problems)) or None
         return bids
 
     def act(self, setpoints: Setpoints) -> None:

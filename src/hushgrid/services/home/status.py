@@ -3,7 +3,7 @@
 import msgspec
 
 from hushgrid.devices.household import DeviceStatus, HouseholdStatus
-from hushgrid.market.bids import Bids
+from hushgrid.market.bids import ROUNDING_KW, Bids
 from hushgrid.market.units import Floats
 from hushgrid.services.home.traffic import Traffic
 
@@ -20,7 +20,9 @@ class HomeStatus(msgspec.Struct, frozen=True):
 
 def rating_problem(bids: Bids, rating_kw: Floats | None) -> str | None:
     """For one home's bids."""
-    if rating_kw is None or not len(bids.unsound_agents(rating_kw)):
+    if rating_kw is None or not len(bids.agent):
+        return None
+    if max(bids.p_max_kw.sum(), -bids.p_min_kw.sum()) <= rating_kw[bids.agent[0]] + ROUNDING_KW:
         return None
     return (
         f"its bid runs from {bids.p_min_kw.sum():+g} to {bids.p_max_kw.sum():+g} kW, beyond its rating of "
