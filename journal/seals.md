@@ -67,3 +67,12 @@ second apart, and compare the totals. It took three tries.
 - A ladder that repeated one price got 100 openings logged as one. No home would have summed it, but it broke rule 2.
 - A restarted home bid a known 0 kW until its first reading, and so could pad a set. It now sits out.
 - A host that rolled back a revoked record forgot its tokens. The journal now checks them.
+
+A second outside attack, on those mends, read homes in five more ways:
+
+- It kept the host's one worker busy with 1,400 copies of `Propose`, so that two gates' bids were read a tenth of a second apart. The clock had closed the gate on time, but the *reading* is a job. A job now reads no bids later than 30 s after their gate.
+- It made hosts skip a gate with a record from the future, which a key revocation then rolled back. The same limit closes that.
+- The auditor countersigned a price of NaN, which left-out homes took into their memory of prices, and then bid nothing flexible. It now checks that the price lies between the two that it opened.
+- An idle inverter's zero counted as a first reading. The meter must now be heard.
+- It taught one home, and not the others, that 5,000 was a usual price. **That is still open.** Making every home learn from every record does not close it, since records can be held back until
+  after a gate, and a battery's charge can be steered the same way. Next we would have the auditor warn of it, and have homes plan on one forecast that the announcement names.

@@ -32,7 +32,7 @@ def test_a_rating_limits_net_power_either_way(rows_kw, unsound):
 def test_the_verdict_is_fixed_when_the_bid_is_frozen(tmp_path, first_kw, later_kw, unsound):
     equipment = mock.Mock(**{"bids.return_value": bids_of((5, 0))})
     membership = mock.Mock(**{"fleet.limits": (-10, 100)})
-    store = Store(FileJournal(tmp_path, None), equipment, mock.Mock(), membership, 12)
+    store = Store(FileJournal(tmp_path, None), equipment, mock.Mock(now=float), membership, 12)
     for rating_kw in (first_kw, later_kw):
         membership.fleet.rating_kw = np.full(2, rating_kw)
         assert store.freeze(0, np.array([1], np.int32))[1].tolist() == unsound

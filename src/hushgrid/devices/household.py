@@ -3,8 +3,8 @@
 Rules:
 - A device with a problem is bid as fixed load, left to its own default, and reported. It spoils no other bid.
   That load goes under another name, so that no journal can hand our guess back as the device's setpoint.
-- Until some device has reported its power, the home takes no part. Its bid would be known to anyone, and yet
-  would count as one of the homes that hide each other in a total.
+- Until its meter, or with none some device, has reported its power, the home takes no part. Its bid would be
+  known to anyone, and yet would count as one of the homes that hide each other in a total.
 - A bid is safe for one interval, so no command outlives its bid by more than a short grace. At each gate, or
   when a gate fails to come, the held setpoint is cut to the device's present limits and renewed.
 - A fresh setpoint turns stale when its period ends. If the next gate has closed on time, it first runs on
@@ -24,6 +24,7 @@ import msgspec
 import numpy as np
 
 from hushgrid.devices.adapters.port import Command, DeviceProblem, Port
+from hushgrid.devices.models.base_load import BaseLoad
 from hushgrid.devices.models.model import Outlook, Segment, fixed, limits_kw, to_bids
 from hushgrid.devices.models.prices import PriceMemory
 from hushgrid.market.bids import Bids
@@ -35,7 +36,9 @@ _GATE_JITTER_S = 0.5
 _GATE_OVERDUE_S = 5.0
 _PROMPT_CLEARING_S = GRACE_S / 2
 _MAX_SEGMENTS = 64
-_NO_READINGS = "no device has reported its power since the agent started; it joins at the gate after one has"
+_NO_READINGS = (
+    "no device has reported its power since the start, or the meter has not; it joins once that has"
+)
 
 log = logging.getLogger(__name__)
 
@@ -92,7 +95,7 @@ class Household:
         with self._lock:
             if self._is_fresh() and self._bid_at <= self._acted_at:
                 self._fresh_until = self._now() + min(_PROMPT_CLEARING_S, self._period_s / 10)
-            has_readings = any(device.port.has_reported_power for device in self._devices.values())
+            has_readings = self._has_readings()
             self._rebid()
             self._command()
             bids = to_bids(
@@ -153,6 +156,12 @@ class Household:
                 return HouseholdStatus(None, None, None, 0, devices)
             stale_for = int(latest.stale_for.max(initial=0 if self._is_fresh() else 1))
             return HouseholdStatus(latest.interval, latest.hash, latest.price, stale_for, devices)
+
+    def _has_readings(self) -> bool:
+        """An idle battery or inverter reports a zero that anyone could guess, so a meter has to be heard."""
+        ports = [device.port for device in self._devices.values()]
+        meters = [port for port in ports if isinstance(port.model, BaseLoad)]
+        return any(port.has_reported_power for port in meters or ports)
 
     def _accept(self, setpoints: Setpoints, left_s: float) -> None:
         self._latest, self._acted_at = setpoints, self._now()

@@ -38,7 +38,9 @@ IDLE_TICK_S = 0.5
 RECORD_SLACK_S = 2.0  # after a deadline, before it holds
 STALL_MEMORY_S = 10.0
 CLOCK_SLACK_S = 10.0  # a wall clock further than this from the market's is not believed, at any node
-EARLY_SHARE = 0.25  # of a period, at most: how long before its own gate a host joins a pass
+FREEZE_SHARE = 0.25  # of a period, at most: how far from its own gate a host freezes its bids
+LEAST_TO_FREEZE_S = 5.0  # after the gate, however short the period
+MOST_TO_FREEZE_S = 30.0
 
 # The leader's failure detector.
 

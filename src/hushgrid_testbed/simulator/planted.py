@@ -32,19 +32,24 @@ def _sign_before_commit() -> AbstractContextManager[object]:
 
 
 def _answer_before_saving() -> AbstractContextManager[object]:
-    """A host answers the roll call at once, and saves its bids only when the record comes."""
-    note, follow = Store.note, Store.follow
+    """A host answers the roll call at once, and saves its bids only when it needs them again."""
+    note = Store.note
     unsaved: WeakKeyDictionary[Store, tuple[Any, ...]] = WeakKeyDictionary()
 
     def put_off(store: Store, *arguments: Any) -> None:
         unsaved[store] = arguments
 
-    def save_and_follow(store: Store, *arguments: Any) -> Any:
-        if store in unsaved:
-            note(store, *unsaved.pop(store))
-        return follow(store, *arguments)
+    def saving_first(job: Callable[..., Any]) -> Callable[..., Any]:
+        def run(store: Store, *arguments: Any) -> Any:
+            if store in unsaved:
+                note(store, *unsaved.pop(store))
+            return job(store, *arguments)
 
-    return patch.multiple(Store, note=put_off, follow=save_and_follow)
+        return run
+
+    return patch.multiple(
+        Store, note=put_off, quote=saving_first(Store.quote), follow=saving_first(Store.follow)
+    )
 
 
 def _ignore_the_fencing() -> AbstractContextManager[object]:

@@ -274,3 +274,12 @@ def test_no_home_is_benched_again_until_a_tenth_of_the_homes_have_been():
         assert not refused(auditor.open(auditor.announce(2, interval=interval), LARGE.active & ~bench))
         times_benched += bench
     assert (times_benched.sum(), times_benched.max()) == (1000, 1)
+
+
+@pytest.mark.parametrize("price", [float("nan"), None, 5000.0])
+def test_a_record_whose_price_is_not_between_its_two_is_not_countersigned(price):
+    auditor, announce = opened_once(SMALL)
+    auditor.open(announce, SMALL.active, 1)
+    record = record_of(SMALL, announce, SMALL.active)
+    assert refused(auditor.countersign(replace(record, price=price))) == "prices_not_opened"
+    assert not refused(auditor.countersign(record))

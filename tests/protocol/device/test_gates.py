@@ -115,6 +115,35 @@ def test_nor_does_a_jump_of_the_hosts_own_clock(play, jump_s) -> None:
     assert [len(record.left_out) for record in host.cluster.ledger.records] == [0, 0, 0]
 
 
+def test_bids_are_not_read_late_because_other_jobs_were_queued_first(play) -> None:
+    host = play()
+    host.lose_the_leader()
+    host.play_to(GATES_S[1] - 1)
+    host.cluster.network.processes[HOST]._worker_free_at = GATES_S[1] + 20
+    host.play_to(GATES_S[1] + 21)
+    assert host.answer_to_the_second_gate() == "missed_the_gate"
+    assert not host.read_at[1]
+
+
+def test_an_old_record_is_not_fresh_because_the_operator_says_that_it_is_early(play) -> None:
+    held = []
+
+    def hold_back(_: Peer, message: m.Message) -> m.Message | None:
+        if not (isinstance(message, m.Commit) and host and message.records):
+            return message
+        held.append(message)
+        return None
+
+    host = None
+    host = play(tamper=hold_back)
+    host.play_until(lambda: held)
+    host.lose_the_leader()
+    host.play_for(5 * PERIOD_S)
+    host.answer_to(replace(held[0], uptime_s=host.cluster.network.now), m.Acted)
+    acts = [act.setpoints for act in host.cluster.acts if act.host == HOST.number]
+    assert not [each for each in acts if each.interval == 1 and not each.stale_for.all()]
+
+
 def test_no_gate_closes_after_the_last_interval(play) -> None:
     host = play()
     host.play_to(GATES_S[-1] + PERIOD_S + 1)

@@ -24,7 +24,7 @@ class PriceMemory:
 
     def note(self, setpoints: Setpoints) -> None:
         """A stale record only repeats an old price, so it teaches nothing."""
-        if setpoints.price is not None and not setpoints.stale_for.any():
+        if setpoints.price is not None and len(setpoints.stale_for) and not setpoints.stale_for.any():
             self._prices.append(setpoints.price)
 
     def outlook(self, interval_h: float) -> Outlook:

@@ -24,7 +24,7 @@ import numpy as np
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.price_grid import price_grid
 from hushgrid.market.timetable import Timetable
-from hushgrid.market.units import Flags
+from hushgrid.market.units import Flags, price_tolerance
 from hushgrid.protocol.auditor.log import Begun, Entry, IntervalLog, Newest, Opened, SetFixed
 from hushgrid.protocol.messages import Announce, AuditRefusalReason
 from hushgrid.protocol.record import Record, pack_agents, pack_flags, unpack_agents, unpack_flags
@@ -224,5 +224,10 @@ def check_record(log: IntervalLog, record: Record) -> None:
         raise Refused("not_the_last_pass")
     if not record.leaves_out(last.left_out) or record.homes != last.homes:
         raise Refused("not_the_last_set")
-    if not {record.price_lo, record.price_hi} <= set(log.prices_opened(last.pass_number)):
+    opened = log.prices_opened(last.pass_number)
+    ends = [price for price in (record.price_lo, record.price_hi) if price in opened and price is not None]
+    if len(ends) < 2:
         raise Refused("prices_not_opened")
+    hair = price_tolerance(0.0)  # the grid's ends lie just outside the floor and the cap
+    if record.price is None or not ends[0] - hair <= record.price <= ends[1] + hair:
+        raise Refused("prices_not_opened")  # homes that were left out can't check it

@@ -18,6 +18,8 @@ def objection(
         return "not_caught_up"
     if (np.diff(probes) <= 0).any() or (off_roster >= fleet.hosts).any() or host in off_roster:
         return "impossible_announcement"
+    if len(off_roster) < len(announce.off_roster):
+        return "impossible_announcement"
     if announce.number > MAX_PASSES:
         return "too_many_passes"
     if fleet.host_homes.sum() - fleet.host_homes[off_roster].sum() < fleet.fewest_homes:

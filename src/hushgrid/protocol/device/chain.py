@@ -89,7 +89,10 @@ class Chain:
 
     def _fresh_until(self, record: Record) -> float:
         gate_at = self._timetable.gate_at(record.interval)
-        age_s = self._clock.latest() - (record.gate_closed_at if gate_at is None else gate_at)
+        if gate_at is None:
+            age_s = self._clock.latest() - record.gate_closed_at
+        else:  # its own clock has let it join, so the operator can't talk that back
+            age_s = max(self._clock.latest(), self._clock.own()) - gate_at
         return self._context.now() + self._timetable.fresh_for_s - age_s
 
     def _overdue(self) -> int:

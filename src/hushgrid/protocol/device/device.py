@@ -1,5 +1,6 @@
 """A host's devices as a state machine: it joins the passes that it may, and follows the records."""
 
+import math
 from collections import deque
 from contextlib import suppress
 from functools import lru_cache
@@ -53,6 +54,7 @@ class Device:
         self._passes = recovered.passes
         """Those that it has joined in the newest interval."""
         self.current: DevicePass | None = None
+        self._quoting: Quote | None = None
         self._proposals: dict[int, m.Propose] = {}
         """By pass, in the newest interval."""
         self._checks = PriceChecks(self._context, finished=self._acknowledge)
@@ -96,7 +98,8 @@ class Device:
                 if isinstance(job, GiveAccount) and not error:
                     self._give_account(job, result)
                 elif isinstance(job, Quote) and not error:
-                    self._context.send([job.leader], m.Dispatch(job.propose.pass_id, result))
+                    # Twice, since nothing else would show its loss.
+                    self._context.send([job.leader] * 2, m.Dispatch(job.propose.pass_id, result))
                 elif isinstance(job, Recover) and not error:
                     self._chain.start_from(result.head)
             case Disconnected(peer) if self.current and self.current.leader == peer:
@@ -175,9 +178,9 @@ class Device:
         self._passes = [*earlier, announce]
         wiring = self._wiring(fleet, tuple(announce.off_roster) if announce.backups else ())
         usual = self._wiring(fleet, ())
-        late = self._gates.closed_before_the_start(announce.interval) and not wiring.generator.all()
+        read_by = math.inf if wiring.generator.all() else self._gates.read_by(announce.interval)
         self.current = DevicePass(
-            self._context, self._membership, leader, announce, fleet, wiring, usual, self._links, late
+            self._context, self._membership, leader, announce, fleet, wiring, usual, self._links, read_by
         )
         self.lose(self._down)
         for host, frame in self._early.take(announce.pass_id):
@@ -224,7 +227,8 @@ class Device:
             raise Rejected("second_proposal")
         self._checks.propose(propose)
         generators = np.setdiff1d(self.agents[self.wiring.generator], self._down)
-        self._context.do(Quote(leader, announce.interval, propose, generators))
+        if self._quoting is None or self._quoting.done or self._quoting.propose != propose:
+            self._quoting = self._context.do(Quote(leader, announce.interval, propose, generators))
 
     # Records.
 

@@ -60,7 +60,7 @@ class DevicePass:
         wiring: Wiring,
         usual_wiring: Wiring,
         links: LinkHistory,
-        missed_the_gate: bool,
+        read_by: float,
     ) -> None:
         self.phase = Phases(DEVICE_MOVES)
         self.leader = leader
@@ -71,7 +71,7 @@ class DevicePass:
         self._fleet = fleet
         self._home_edges_needed = home_edges_needed(fleet, wiring.generator, usual_wiring.home_degree)
         self._columns = Columns.of(len(announce.probes), announce.fanout, fleet.agents)
-        self._frozen = context.save(FreezeBids(announce.interval, wiring.agents, missed_the_gate))
+        self._frozen = context.save(FreezeBids(announce.interval, wiring.agents, read_by))
         self._noted = context.save(NotePass(announce, wiring.agents))
         outweighed_by = int(fleet.host_sizes.max()) - len(wiring.agents)
         self._neighbours = Neighbours(

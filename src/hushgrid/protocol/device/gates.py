@@ -34,7 +34,7 @@ class Gates:
             return math.inf
         last = math.inf if self._timetable.intervals is None else self._timetable.intervals - 1
         if before < closed and next_interval <= closed <= last:
-            self._context.save(CloseGate(closed, agents))
+            self._context.save(CloseGate(closed, agents, self.read_by(closed)))
         return (self._timetable.gate_at(closed + 1) or math.inf) - now
 
     def objection(self, interval: int) -> RefusalReason | None:
@@ -44,16 +44,24 @@ class Gates:
         early = (self._timetable.interval_at(self._clock.own()) or 0) < interval
         return "gate_not_closed" if early else "missed_the_gate"
 
-    def closed_before_the_start(self, interval: int) -> bool:
-        age_s = self._age_s(interval)
-        return age_s is not None and age_s > self._context.now() - self._started_at
+    def read_by(self, interval: int) -> float:
+        """The last moment to read its bids. That is a job, and the operator can queue others first."""
+        age_s, period_s = self._age_s(interval), self._timetable.period_s
+        if period_s is None:
+            return math.inf
+        closed_at = -math.inf if age_s is None else self._context.now() - age_s
+        if closed_at < self._started_at:
+            return -math.inf
+        return closed_at + min(
+            max(timeouts.FREEZE_SHARE * period_s, timeouts.LEAST_TO_FREEZE_S), timeouts.MOST_TO_FREEZE_S
+        )
 
     def _age_s(self, interval: int) -> float | None:
         """Of an interval that is under way. A wall clock that has just been put right counts too."""
         gate_at, period_s = self._timetable.gate_at(interval), self._timetable.period_s
         if gate_at is None or period_s is None:
             return None
-        earliest_s = -min(timeouts.CLOCK_SLACK_S, timeouts.EARLY_SHARE * period_s)
+        earliest_s = -min(timeouts.CLOCK_SLACK_S, timeouts.FREEZE_SHARE * period_s)
         latest_s = self._timetable.deadline_s + timeouts.CLOCK_SLACK_S
         ages_s = (now - gate_at for now in (self._clock.own(), self._context.wall()))
         return next((age_s for age_s in ages_s if earliest_s <= age_s <= latest_s), None)

@@ -1,5 +1,6 @@
 """What a device asks of its disk and its equipment. `services.host.store` carries these out."""
 
+import math
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -46,6 +47,7 @@ class CloseGate(Job[None]):
 
     interval: int
     agents: Index
+    read_by: float
 
 
 @dataclass(eq=False)
@@ -54,8 +56,8 @@ class FreezeBids(Job[FrozenBids | None]):
 
     interval: int
     agents: Index
-    only_if_saved: bool = False
-    """If they are not, it gives None."""
+    read_by: float = math.inf
+    """On the monotonic clock. After that it gives the bids that were frozen already, or None."""
 
 
 @dataclass(eq=False)

@@ -69,10 +69,10 @@ class Host(Driver):
 
     def _run_job(self, job: Job[Any]) -> Any:
         match job:
-            case jobs.CloseGate(interval, agents):
-                return self._store.close_gate(interval, agents)
-            case jobs.FreezeBids(interval, agents, only_if_saved):
-                return self._store.freeze(interval, agents, only_if_saved)
+            case jobs.CloseGate(interval, agents, read_by):
+                return self._store.close_gate(interval, agents, read_by)
+            case jobs.FreezeBids(interval, agents, read_by):
+                return self._store.freeze(interval, agents, read_by)
             case jobs.Quote(_, interval, propose, generators):
                 return self._store.quote(interval, propose, generators)
             case jobs.NotePass(announce, agents):

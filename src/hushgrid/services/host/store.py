@@ -153,14 +153,14 @@ class Store:
         passes = [noted.announce for interval in newest for noted in self._passes(interval)]
         return Recovered(head[1] if head else None, passes)
 
-    def close_gate(self, interval: int, agents: Index) -> None:
-        self.freeze(interval, agents)
-        self._save_bids(interval)
+    def close_gate(self, interval: int, agents: Index, read_by: float) -> None:
+        if self.freeze(interval, agents, read_by) is not None:
+            self._save_bids(interval)
 
-    def freeze(self, interval: int, agents: Index, only_if_saved: bool = False) -> FrozenBids | None:
+    def freeze(self, interval: int, agents: Index, read_by: float = np.inf) -> FrozenBids | None:
         frozen = self._saved_bids(interval)
         if frozen is None:
-            if only_if_saved:
+            if self._senses.now() > read_by:
                 return None
             if self._passes(interval):
                 raise OSError("the bids that went into an earlier pass are lost")
