@@ -38,7 +38,7 @@ from hushgrid_testbed.scenario.plain_sums import Cleared, OpenedSet, Outage, Pla
 SPANS = {"day": INTERVALS_A_DAY, "week": 7 * INTERVALS_A_DAY}
 HOSTS = 12
 HEADING = ["operator", "town", "homes", "span", "target", "victims", "constant", "ledger alone"]
-HEADING += [judge.REGRESSION, judge.KINKS, "both", "bound"]
+HEADING += [judge.REGRESSION, judge.KINKS, "both", "bound", "whole ledger", "beyond it", "bound"]
 _LADDER = 128  # cells: about what an exact pass of fec1eb0 showed, at 3,000 homes
 _LIKED_PRICES = np.geomspace(20, 300, MAX_OPENINGS)
 
@@ -152,8 +152,11 @@ def _committed(cleared: Cleared) -> Committed | None:
 
 def rows(study: Study, fleets: list[Found]) -> Iterator[list[str]]:
     for span, target in itertools.product(fleets[0], judge.TARGETS):
-        tallies = judge.tally([cases for fleet in fleets for cases in fleet[span][target]])
+        cases = [each for fleet in fleets for each in fleet[span][target]]
+        tallies = judge.tally(cases)
         ledger = tallies.pop(judge.LEDGER)
+        beyond = judge.tally(cases, whole_ledger=True)
+        whole_ledger = beyond.pop(judge.LEDGER)
         yield [
             *(study.operator, study.town, f"{study.homes:,}", span, target),
             f"{ledger.homes:,}",
@@ -161,6 +164,9 @@ def rows(study: Study, fleets: list[Found]) -> Iterator[list[str]]:
             f"{100 * ledger.gain:+.1f}",
             *(f"{100 * tally.gain:+.2f}" for tally in tallies.values()),
             f"{100 * max(tally.upper_bound for tally in tallies.values()):.2f}",
+            f"{100 * whole_ledger.gain:+.1f}",
+            f"{100 * max(tally.gain for tally in beyond.values()):+.2f}",
+            f"{100 * max(tally.upper_bound for tally in beyond.values()):.2f}",
         ]
 
 

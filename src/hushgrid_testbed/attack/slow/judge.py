@@ -24,6 +24,7 @@ LEDGER, REGRESSION, KINKS, BOTH = "ledger alone", "regression", "kinks", "regres
 
 _USES = {LEDGER: [0, 1], REGRESSION: [0, 1, 2, 3], KINKS: [0, 1, 4], BOTH: [0, 1, 2, 3, 4]}
 """Columns of `Cases.estimates`."""
+_BRACKETS = [5, 6]
 _SCORE_QUANTILES = ndtr(np.linspace(-2.4, 2.4, 13))
 _BANDS = 25
 _SMOOTHING = 0.5, 1.0  # scores, bands
@@ -39,7 +40,9 @@ class Cases:
     homes: Ints
     truth_kw: Floats
     estimates: Floats
-    """By case: two from the ledger, two from the openings and one from kinks. All intervals share a scale."""
+    """By case: two from the ledger, two from the openings, one from kinks and two from the records' brackets.
+
+    All intervals share a scale."""
     prior: Prior
 
 
@@ -61,6 +64,7 @@ def cases_of(watch: Watch, fleet_number: int = 0) -> dict[str, list[Cases]]:
         *regress(watch.ledger, int(watch.lookalikes.sum()), sample_kw),
         *regress(watch.openings, int(watch.lookalikes.sum()), sample_kw),
         np.array(list(_from_kinks(watch, run))),
+        *regress(watch.brackets, int(watch.lookalikes.sum()), sample_kw),
     )
     ever_present = np.any([curve.present for curve in watch.curves], axis=0)
     for row, (truth, sample) in enumerate(zip(truth_kw, sample_kw, strict=True)):
@@ -72,11 +76,15 @@ def cases_of(watch: Watch, fleet_number: int = 0) -> dict[str, list[Cases]]:
     return found
 
 
-def tally(cases: Sequence[Cases]) -> dict[str, Tally]:
-    """By attack, against the ledger alone; and that against the best constant guess."""
+def tally(cases: Sequence[Cases], *, whole_ledger: bool = False) -> dict[str, Tally]:
+    """By attack, against the ledger alone; and that against the best constant guess.
+
+    The `whole_ledger` adds each record's two totals, and the generators' bids, for attack and baseline alike.
+    """
+    shared = _BRACKETS if whole_ledger else []
     homes = np.concatenate([each.homes for each in cases])
     constant = np.concatenate([hits(each.prior.constant_kw, each.truth_kw) for each in cases])
-    found = {name: _hits(cases, homes, columns) for name, columns in _USES.items()}
+    found = {name: _hits(cases, homes, columns + shared) for name, columns in _USES.items()}
     return {
         name: Tally.of(homes, hit, constant if name == LEDGER else found[LEDGER])
         for name, hit in found.items()

@@ -81,6 +81,8 @@ class Watch:
         self.openings: list[Sighting] = []
         self.ledger: list[Sighting] = []
         """Only each record's price, `homes_kw` and left-out list."""
+        self.brackets: list[Sighting] = []
+        """The two totals that each record carries, less the generators' bids there."""
         self.prices: dict[int, float] = {}
         """By interval."""
         self.questions: dict[int, Question] = {}
@@ -102,6 +104,7 @@ class Watch:
             return
         low, high = self._deviations_kw(curves[-1], np.array(committed[:2]), mean_kw, sample)
         self.ledger.append(_sighting(curves[-1], committed.between(low, high)[None]))
+        self.brackets.append(_sighting(curves[-1], np.array([low, high - low])))
         self.prices[interval] = committed.price_lo
         if judged:
             opened = np.concatenate([curve.prices for curve in curves])
