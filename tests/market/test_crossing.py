@@ -19,7 +19,7 @@ cells = st.sampled_from([0, 1, END - 1, END]) | st.integers(0, END)
 
 
 @st.composite
-def ladders(draw) -> tuple[Crossing, Floats]:
+def ladders(draw, near_cells: int = 0) -> tuple[Crossing, Floats]:
     """A run of neighbouring probes and some others, on steps and ramps that are never quite zero."""
     centre, reach = draw(cells), draw(st.sampled_from([0, 1, 5, 40, END]))
     run = np.arange(centre - reach, centre + reach + 1).clip(0, END)
@@ -29,7 +29,8 @@ def ladders(draw) -> tuple[Crossing, Floats]:
         fall_kw[start : start + length] += kw
     curve_kw = -fall_kw.cumsum()
     curve_kw += draw(st.sampled_from([-0.5, 0.5])) - curve_kw[draw(st.just(centre) | cells)]
-    crossing = Crossing(GRID[probed], LIMITS, draw(cells), draw(st.floats(0, 1e6)), 0.0, ROUNDING_KW)
+    guess = draw(cells), draw(st.floats(0, 1e6))
+    crossing = Crossing(GRID[probed], LIMITS, *guess, 0.0, ROUNDING_KW, near_cells)
     return crossing, curve_kw[probed]
 
 
@@ -58,6 +59,16 @@ def test_it_finds_what_reading_every_total_would_if_bisection_could(ladder, spar
         assert (found.price_lo, found.price_hi) == (GRID[low], GRID[high])
         assert high - low <= 2
         assert found.net_kw == pytest.approx(0, abs=1e-6)
+
+
+@given(ladders(near_cells=16) | ladders(near_cells=END), st.integers(0, 24))
+def test_staying_near_never_keeps_it_from_finishing(ladder, spare):
+    crossing, totals_kw = ladder
+    bisection = len(totals_kw).bit_length()
+    open_all(crossing, totals_kw, bisection + spare)
+    assert len(crossing.totals_kw) <= bisection + min(spare, 6)
+    short = np.count_nonzero(totals_kw > 0) - 1
+    assert (crossing.short, crossing.long) == (short, short + 1)
 
 
 @given(ladders(), st.integers(0, 5))

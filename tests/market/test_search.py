@@ -87,6 +87,18 @@ def test_the_last_set_is_not_spent_on_a_fleet_that_has_changed(actual):
     assert search.would_miss(search.ladder(expected, 1, 16), actual)
 
 
+@pytest.mark.parametrize("move", [-5, -2, 0, 3, 6])
+@pytest.mark.parametrize("steeper", [0.5, 1.0, 3.0])
+def test_a_small_fleet_opens_only_near_a_price_that_has_moved_a_little(move, steeper):
+    grid, last_cell = price_grid(LIMITS), 1300
+    search = Search(LIMITS, 200, grid[last_cell], 1.5, fall_kw=10.0)
+    beyond = np.arange(len(grid)) - (last_cell + move - 0.4)
+    total_kw = -10.0 * steeper * np.sign(beyond) * np.abs(beyond) ** 0.8
+    crossing = one_pass(search, Turnout(200, TEN), 1, lambda _: total_kw, MAX_OPENINGS)
+    assert crossing.finding().price_hi == grid[last_cell + move]
+    assert all(abs(rung - last_cell) < 16 for rung in crossing.totals_kw)
+
+
 def assert_right(cleared: Cleared, limits: tuple[float, float]) -> None:
     """By the bids themselves, of the last set."""
     bids = cleared.bids.select(cleared.sets[-1].participants[cleared.bids.agent])

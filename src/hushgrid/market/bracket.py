@@ -24,6 +24,10 @@ class Bracket:
     def net_kw(self) -> float:
         return net_between(self.total_lo_kw, self.total_hi_kw, self.fill)
 
+    @property
+    def fall_kw(self) -> float:
+        return self.total_lo_kw - self.total_hi_kw
+
 
 def net_between(total_lo_kw: float, total_hi_kw: float, fill: float) -> float:
     return total_lo_kw + fill * (total_hi_kw - total_lo_kw)

@@ -17,6 +17,8 @@ from hushgrid.market.units import Floats, Limits
 
 _SPARE_OPENINGS = 2
 """How many more than bisection a ladder may take."""
+_SPARE_IF_NEAR = 6
+"""The same, while the price seems near. With two, a small move can force an opening far away."""
 _FLATTEST_KW_A_CELL = 1e-9
 
 
@@ -37,10 +39,12 @@ class Crossing:
         kw_a_cell: float,
         bound_kw: float,
         rounding_kw: float,
+        near_cells: int = 0,
     ) -> None:
         """Totals are expected to fall by `kw_a_cell`, through zero at `expected_cell`.
 
         Each is right to `bound_kw`. An imbalance of up to `rounding_kw` may be only rounding.
+        Within `near_cells` of `expected_cell`, the line is followed for longer.
         """
         self.probes = probes
         self.cells = np.searchsorted(price_grid(limits), probes)
@@ -57,6 +61,7 @@ class Crossing:
         self._kw_a_cell = kw_a_cell
         self._bound_kw = bound_kw
         self._rounding_kw = rounding_kw
+        self._near_cells = near_cells
 
     @property
     def is_bracketed(self) -> bool:
@@ -67,13 +72,16 @@ class Crossing:
         unknown = self.long - self.short - 1
         if self.level is not None or unknown <= 0 or openings_left <= 0:
             return None
-        allowance = len(self.probes).bit_length() + _SPARE_OPENINGS - len(self.totals_kw)
-        openings = min(openings_left, allowance)
+        likeliest = self._likeliest_cell()
+        is_near = abs(likeliest - self._expected_cell) < self._near_cells
+        spare = _SPARE_IF_NEAR if is_near else _SPARE_OPENINGS
+        allowance = len(self.probes).bit_length() + spare - len(self.totals_kw)
+        openings = min(openings_left, max(allowance, unknown.bit_length()))
         # The openings after this one must be able to bisect whichever side is left. If none could, gamble.
         reach = 2 ** (openings - 1) if openings >= unknown.bit_length() else unknown
         lowest = max(self.short + 1, self.long - reach)
         highest = min(self.long - 1, self.short + reach)
-        return lowest + int(np.argmin(np.abs(self.cells[lowest : highest + 1] - self._likeliest_cell())))
+        return lowest + int(np.argmin(np.abs(self.cells[lowest : highest + 1] - likeliest)))
 
     def opened(self, rung: int, total_kw: float) -> None:
         self.totals_kw[rung] = total_kw

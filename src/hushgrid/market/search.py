@@ -44,17 +44,25 @@ _WORTH_A_SET = 0.75
 """The share of the last ladder that must be well aimed, if it can't cover the whole forecast."""
 _KW_A_HOME_A_CELL = 0.007
 """How steep a fleet's curve is taken to be until it has been seen."""
+_NEAR_CELLS = 16
+"""If the only ladder is the whole grid, it has openings to spare for staying so near the last price."""
 
 
 class Search:
     """One interval's search."""
 
-    def __init__(self, limits: Limits, homes: int, last_price: float | None, kw_a_home: float) -> None:
-        """`homes` are those enrolled. `kw_a_home` is their mean power in the last schedule, or zero."""
+    def __init__(
+        self, limits: Limits, homes: int, last_price: float | None, kw_a_home: float, fall_kw: float = 0.0
+    ) -> None:
+        """`homes` are those enrolled. `kw_a_home` is their mean power in the last schedule, or zero.
+
+        `fall_kw` is the difference between the last record's two totals, or zero.
+        """
         self._limits = limits
         self._grid = price_grid(limits)
         self._end = len(self._grid) - 1
         self._kw_a_home = kw_a_home
+        self._fall_kw = fall_kw
         self._last_cell = min(int(np.searchsorted(self._grid, last_price or 0.0)), self._end)
         self._passes: list[tuple[Crossing, Turnout]] = []
         self._is_last = False
@@ -104,9 +112,14 @@ class Search:
         forecast = self._forecast()
         cell = forecast.cell(turnout) if forecast else self._last_cell
         kw_a_cell = forecast.kw_a_cell(cell) if forecast else _KW_A_HOME_A_CELL * turnout.homes
+        near_cells = 0
+        if forecast is None and len(probes) == len(self._grid):
+            # A small fleet's totals tell most about its homes, and more the further they are from the price.
+            kw_a_cell = self._fall_kw or kw_a_cell
+            near_cells = _NEAR_CELLS
         agents = turnout.homes + len(turnout.generators)
         rounding_kw = min(0.5 * agents / UNITS_PER_KW, balance_tolerance_kw(0.0) / 4)
-        crossing = Crossing(probes, self._limits, cell, kw_a_cell, bound_kw, rounding_kw)
+        crossing = Crossing(probes, self._limits, cell, kw_a_cell, bound_kw, rounding_kw, near_cells)
         self._passes.append((crossing, turnout))
         return crossing
 

@@ -144,7 +144,8 @@ class PlainMarket:
         cleared = (
             Cleared(self._bids, price=last.price, kw_a_home=last.kw_a_home) if last else Cleared(self._bids)
         )
-        search = Search(fleet.limits, int(fleet.homes.sum()), cleared.price, cleared.kw_a_home)
+        fall_kw = last.finding.fall_kw if last and isinstance(last.finding, Bracket) else 0.0
+        search = Search(fleet.limits, int(fleet.homes.sum()), cleared.price, cleared.kw_a_home, fall_kw)
         audit = _Audit(fleet, Random(int(draw.integers(2**63))))
         victims = draw.choice(np.flatnonzero(fleet.homes), round(churn * fleet.homes.sum()), replace=False)
         moments = draw.uniform(0, last.seconds - _FIXED_S if last else _FIRST_WINDOW_S, len(victims))

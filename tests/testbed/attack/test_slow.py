@@ -41,6 +41,20 @@ def test_useless_estimates_neither_gain_nor_spoil_the_baseline() -> None:
     assert all(abs(tally.gain) < 0.01 for tally in judge.tally(cases).values())
 
 
+def test_the_whole_ledger_takes_the_credit_only_for_what_it_shows() -> None:
+    draw = np.random.default_rng(1)
+    truth_kw, estimates = draw.lognormal(size=1000) + 0.1, draw.normal(size=(1000, 7))
+    estimates[:, 2] = np.log(truth_kw)  # from the openings
+
+    def gain() -> float:
+        cases = [judge.Cases(np.arange(1000), truth_kw, estimates, Prior(truth_kw))]
+        return judge.tally(cases, whole_ledger=True)[judge.REGRESSION].gain
+
+    assert gain() > 0.3
+    estimates[:, 5] = estimates[:, 2]  # and from the brackets
+    assert abs(gain()) < 0.01
+
+
 def test_a_gain_fails_only_a_fleet_that_is_promised_otherwise() -> None:
     gains = {judge.REGRESSION: Tally.of(np.arange(100), np.ones(100, bool), np.zeros(100, bool))}
 

@@ -308,4 +308,6 @@ def _search_after(previous: Record | None, fleet: Fleet) -> Search:
     homes = int(fleet.homes.sum())
     if previous is None:
         return Search(fleet.limits, homes, None, 0.0)
-    return Search(fleet.limits, homes, previous.price, previous.homes_kw / max(1, previous.homes or homes))
+    kw_a_home = previous.homes_kw / max(1, previous.homes or homes)
+    fall_kw = previous.bracket.fall_kw if previous.bracket else 0.0
+    return Search(fleet.limits, homes, previous.price, kw_a_home, fall_kw)
