@@ -4,19 +4,22 @@ It dials again whenever it is refused, and never reads beyond the welcome.
 """
 
 import contextlib
+import json
 import socket
 import sys
 import threading
 import time
 from pathlib import Path
 
-from hushgrid.fleet.names import Peer
+from hushgrid.fleet.broker_access import BROKER_AUTHORITY_FILE, MAX_PAYLOAD_BYTES, TOKEN_FILE, subject
+from hushgrid.fleet.names import Peer, peer_name
 from hushgrid.protocol import messages as m
 from hushgrid.services.host.config import HostConfig
 from hushgrid.system.addresses import parse_address
 from hushgrid.transport import framing
 from hushgrid.transport.config import load_config
 from hushgrid.transport.membership import FileMembership
+from hushgrid.transport.nats import trusting
 
 
 def framed(frame: bytes) -> bytes:
@@ -50,12 +53,33 @@ def flood(membership: FileMembership, victim: Peer, data: bytes) -> None:
                 link.sendall(data)
 
 
+def flood_the_broker(config: HostConfig, victims: set[Peer], kind: str) -> None:
+    """With no session, since messages that are made once can be sent much faster than any node reads."""
+    payload = b"P" + bytes(MAX_PAYLOAD_BYTES - 1 if kind == "huge" else 40)
+    subjects = [subject(peer_name(config.peer), peer_name(victim)).encode() for victim in victims]
+    data = b"".join(b"PUB %b %d\r\n%b\r\n" % (each, len(payload), payload) for each in subjects)
+    data *= 1 + (1 << 20) // len(data)
+    context = trusting((config.keys / BROKER_AUTHORITY_FILE).read_text())
+    options = json.dumps({"jwt": (config.keys / TOKEN_FILE).read_text(), "verbose": False})
+    host, port = parse_address(config.broker[0])
+    while True:
+        with contextlib.suppress(OSError), socket.create_connection((host, port)) as plain:
+            plain.recv(1 << 16)
+            with context.wrap_socket(plain, server_hostname=host) as secure:
+                secure.sendall(f"CONNECT {options}\r\n".encode())
+                while True:
+                    secure.sendall(data)
+
+
 def main(path: str, kind: str, *roles: str) -> None:
     config = load_config(Path(path), HostConfig)
     config.data_dir.mkdir(parents=True, exist_ok=True)
     membership, data = FileMembership(config), ammunition(kind)
     counts = {"host": membership.fleet.hosts, "coordinator": len(membership.directory.coordinators)}
-    for victim in {Peer(role, number) for role in roles for number in range(counts[role])} - {config.peer}:
+    victims = {Peer(role, number) for role in roles for number in range(counts[role])} - {config.peer}
+    if config.broker:
+        flood_the_broker(config, victims, kind)
+    for victim in victims:
         threading.Thread(target=flood, args=(membership, victim, data)).start()
 
 
