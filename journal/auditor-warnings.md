@@ -59,6 +59,7 @@ for 39 days of calm, jumping and inelastic markets, at 200 to 400,000 homes:
 | uses all that it may | 39 | 10 to 17 |
 
 The worst honest day had an excess of 28. Run it again after any change to the search.
+Since [small fleets open less](slow-attacks.md#openings-that-tell-less), six days at 200 and 3,000 homes had an honest excess of at most 3. On one of them, inelastic, 4 more went unseen.
 Unseen: about two nested openings an interval, and a few more in passes that were not needed.
 
 ## What testing the rules found

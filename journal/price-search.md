@@ -20,6 +20,7 @@ The grid has 1,924 prices, or *cells*, and the answer is two neighbours. Three t
 
 `forecast.py` aims each later ladder: it pieces the curve together from the totals opened so far, and shifts it by the homes that have gone.
 `crossing.py` opens by interpolation, but never takes more than two openings over bisection. No answer rests on either guess.
+A fleet with one set starts from the last record's slope, and may take six over while the price seems near, [for privacy](slow-attacks.md#openings-that-tell-less).
 
 ## What it costs
 
@@ -28,7 +29,7 @@ With 2% churn, as mean / 99th percentile:
 
 | homes | calm: probes | openings | with jumps: probes | openings | seconds | inelastic: seconds |
 |---|---|---|---|---|---|---|
-| 3,000 | 1,924 | 3.8 / 9 | 1,924 | 8.5 / 13 | | |
+| 3,000 | 1,924 | 3.2 / 9 | 1,924 | 9.1 / 13 | | |
 | 5,000 | 106 / 1,990 | 3.9 / 9 | 1,389 / 1,990 | 10.1 / 16 | | |
 | 10,000 | 66 / 110 | 4.0 / 9 | 96 / 113 | 8.1 / 14 | 4.2 / 4.8 | 9.5 / 25 |
 | 50,000 | 66 / 111 | 4.0 / 10 | 95 / 113 | 8.4 / 15 | 4.2 / 4.8 | 9.4 / 21 |

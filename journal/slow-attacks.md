@@ -33,13 +33,43 @@ In the testbed's usual homes, whose batteries' thresholds move with the clock, a
 
 ## The miss
 
-We expected consumption to hold at every size. In the closed loop at 200 homes it gives up 5.9 points in a week, on top of the ledger's 4.9; at 1,000 homes, 1.9; at 3,000, 0.6.
-The steady town at 200 is on the line, at 1.0. Our reading is that a difference between two prices is free of the base loads' noise, so it shows who has a battery, a car or a heat pump,
+We expected consumption to hold at every size. With the first search, the closed loop at 200 homes gave up 5.9 points in a week, on top of the ledger's 4.9; at 1,000 homes, 1.9; at 3,000, 0.6.
+The steady town at 200 was on the line, at 1.0. Our reading is that a difference between two prices is free of the base loads' noise, so it shows who has a battery, a car or a heat pump,
 and in the closed loop those are most of a home's power.
 
-Could the search open differently? One that never missed, and opened only the record's own two prices, still gave 3.5 (against 6.4 on the same six fleets). So no search meets the promise there.
-The record carries those two totals, so a reader of the ledger who knows the generators' bids has that much too. The baseline is not given them, which would have hidden the loss.
+A search that never missed, and opened only the record's own two prices, still gave 3.5 (against 6.4 on the same six fleets). So no search meets the promise there, against that baseline.
 What would help is fewer absences, or a left-out list that does not name homes. Neither was tried.
+
+## Two baselines
+
+The record carries those two totals, so part of the operator's gain is anyone's. The *whole ledger* baseline has them, with the generators' bids, which a reader needs to take the generators out.
+The ledger holds only their setpoints, but their offers are not a protected secret. A reader without the bids lies between the two baselines, and was not measured.
+
+We guessed that this would explain the miss. It explained less than half: the whole ledger gives 7.7 points, and the first search still gave 3.3 (bound 3.7) beyond it. That much was the search's own doing.
+Both figures are published, since the second alone would hide what the ledger loses.
+
+## Openings that tell less
+
+In the closed loop the price usually moves by one cell, yet the openings spanned eight (medians). The search took the curve to fall by 1.3 kW a cell, where it fell by 9, and overshot.
+Gains are on consumption, in a week of the closed loop at 200 homes, on the same nine fleets. Their standard errors are 0.2 to 0.35.
+
+| search | openings | gain | beyond the whole ledger |
+|---|---|---|---|
+| the first | 3.8 | 6.3 | 3.5 |
+| no slope: a cell at a time, then doubling | 3.6 | 4.5 | 1.7 |
+| the last record's slope, and steps of at most 2, 4, 8... | 3.1 | 4.4 | 1.4 |
+| that slope, and six openings over bisection instead of two | 2.9 | 4.2 | 1.3 |
+| and steps of at most 4, 16, 64... | 2.9 | 4.1 | 1.1 |
+| and a first guess that follows the last two prices' trend | 2.9 | 3.4 | 0.5 |
+| **that slope, and six over only within 16 cells of the last price** | 2.8 | 4.2 | 1.2 |
+
+- The slope alone is not enough. With two openings to spare, the guard that lets bisection finish forced far jumps: the mean span grew from 27 cells to 73.
+- Six to spare everywhere made the auditor warn of an honest search when prices jump: an excess of 194, where 150 is the limit. Only near the last price, it is 1 to 3.
+- The trend looked best, but was picked on those nine fleets. On six fresh ones it gave 0.87 beyond the whole ledger, and the choice gave 0.88. It also needs a second record, so we left it out.
+
+On all fifteen fleets the choice takes 5.9 to 3.5, and 3.3 to 1.0 (bound 1.26) beyond the whole ledger. **That is still a miss, by either baseline.** The steady town did not improve
+(1.1 to 1.2 on the same twenty fleets, or 0.3 to 0.4 beyond the whole ledger). When prices jump, it costs 0.6 more openings.
+It applies only where the first ladder is the whole grid: `benchmarks.clearing.ladder` gave the same figures as before at 5,000 and 10,000 homes.
 
 ## Transcripts
 
