@@ -58,6 +58,15 @@ A node's `Identity` is not counted. It holds two TLS contexts that a host behind
 | | 4 brokers | 7.31 s | 7.65 s | 0.37 ms |
 | | 4 brokers, AES-GCM | 6.98 s | 7.17 s | 0.34 ms |
 
+Then on an idle machine, in turn, on three new fleets of 400,000 homes and six intervals (`400k` at `02f5295`, and `400k-broker` at `11ba0a1`):
+
+| links | median | worst | CPU a home |
+|---|---|---|---|
+| direct | 2.87, 2.79, 2.90 s | 3.59, 3.38, 3.35 s | 0.13 ms |
+| brokers | 5.47, 5.43, 5.35 s | 5.72, 5.78, 5.47 s | 0.31 ms |
+
+We had meant to keep direct links only if they were at least 1.5 times faster. They are 1.7 times faster at the worst and 1.9 at the median, so they stay, for hosts that carry many homes.
+
 Two wrong guesses. AES-GCM-SIV runs at 0.6 GB/s here and AES-GCM at 11, and that was half of a node's cost for large
 frames, yet it is 5% of a clearing. So SIV stays. And batching system calls took that cost only from 10.4 to 9.9 ns a byte.
 
@@ -114,3 +123,15 @@ right. Load 35 to 50.
 
 The 10,000 first took 187 s to connect. Each host gave up on its hello after 10 s and made a new one, so the coordinator
 kept answering hellos that nobody waited for. With the same hello repeated, which costs little, it took 27 s.
+
+## What a connection for each home still needs
+
+None of this is built. Nine messages in ten above are heartbeats, and the rest come to about 28 a pass and 7 an interval, against a budget of 75.
+
+- **One device machine, with a phase for each agent.** Today a host's agents move in step. If every message to or from the leader named the agents that it is about, the same code would serve a
+  real home, an emulator of thousands, and an aggregator. A concentrator would only split and merge such messages, and decide when a step is over.
+- **Steps that end without heartbeats.** A home answers once it has heard all its neighbours. With 1% lost and 2% crashed about a sixth never will, so the concentrator closes the step when answers die down.
+- **Replies must be authenticated from end to end.** A broker that rewrote only a recovery reply's real columns would pass the certificate.
+- **Fewer copies.** Only the newest secret running sum counts, and a masked input goes to all six neighbours where two or three may do.
+- **A home's own place in the record** needs a root hash over blocks of the left-out list, under the auditor's countersignature.
+- **The auditor keeps a cipher for each host, and calls each for every opening.** With 400,000 hosts it should work out all of a ladder's columns while the pass runs.
