@@ -15,6 +15,9 @@ opens it for any set, and agent by agent if asked. Every check that can drop a p
 generator, gossip that has not mixed, and a leader that reaches too few hosts. The last used to come after the verdict, where a better leader would have been
 bound to the poor one's set.
 
+The simulator added one more: a leader that had been deposed, and did not know, cleared with the one host that the true leader had not taken from it. It could not commit, but its opening bound its successor
+to that set. A leader now opens only if the ledger's store has just confirmed its lead.
+
 We sealed one of the two canaries, and added none. A column costs 29 ms at 400,000 homes, and the inspection tells a wrong key from a spoiled sum without a third.
 
 ## What can still fail afterwards

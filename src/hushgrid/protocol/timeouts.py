@@ -70,6 +70,7 @@ SEALED_TOTALS_SAVED_WITHIN_S = 1.0  # or they are opened all the same
 
 LEADER_TICK_S = 0.05
 MUSTER_EVERY_S = 0.25
+LONGEST_MUSTER_PAUSE = 4  # times that, after passes that were too thin
 GOSSIP_SHARE = 0.2  # of the deadline; after that, passes use the tree
 LAST_GOSSIP_SHARE = 0.4  # and one that is still gossiping is dropped
 REDIAL_S = 10.0  # after a power loss, hosts take up to this long to notice that their link is dead
@@ -84,6 +85,7 @@ ACTS_WITHIN_S = 2.0  # or a generator raises the alarm
 
 CAMPAIGN_EVERY_S = 0.3
 LEAD_UNCONFIRMED_S = 5.0
+SURELY_LEADS_S = 1.5  # less than the lease
 PING_ANSWER_S = 1.0
 PING_AGAIN_S = 0.5
 OFFER_ARRIVES_S = PING_ANSWER_S + 1.5

@@ -85,7 +85,9 @@ def test_seeds_that_once_failed(seed):
     assert play(seed, fanouts=FANOUTS)[2] == []
 
 
-@pytest.mark.parametrize("seed", [30359, 31748, 40660, 43105, 43262, 44804, 60102])
+@pytest.mark.parametrize(
+    "seed", [30359, 31748, 40660, 43105, 43262, 44804, 60102, 82220, 90699, 91680, 91799]
+)
 def test_later_seeds_that_once_failed(seed):
     assert play(seed)[2] == []
 

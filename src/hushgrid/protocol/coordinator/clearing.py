@@ -166,8 +166,12 @@ class Clearing:
     def _take_totals(self) -> None:
         if self.summing.sealed and self.current:
             self._sealed = self.summing.sealed
-            doubt = self._office.handover.doubt(self.gate, self.current.exchange.staying)
-            self._enter(ClearingPhase.DOUBTING, lambda: doubt is None or doubt.is_over())
+            # A leader that has been deposed can't commit, but its opening would bind its successor.
+            handover = self._office.handover
+            doubt = handover.doubt(self.gate, self.current.exchange.staying)
+            self._enter(
+                ClearingPhase.DOUBTING, lambda: (doubt is None or doubt.is_over()) and handover.surely_leads()
+            )
         elif self._proposal and self.summing.reason == "out_of_sets":
             # The last set may still serve, since all that it lacked was a generator's word.
             self._proposal.wait_longer(self._office.tuning.rejoin_s)

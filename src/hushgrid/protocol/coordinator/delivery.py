@@ -75,6 +75,8 @@ class Delivery:
         self._may_lack_directory: set[int] = set()
         self._may_lack_records: set[int] = set()
         self._version = self._next_interval = -1
+        self.cannot_read = False
+        """The ledger, for hosts that are behind."""
         self._reading: tuple[ReadPage, dict[int, Standing]] | None = None
 
     def greet(self, host: int, hello: m.Hello, next_interval: int) -> None:
@@ -181,6 +183,7 @@ class Delivery:
         """Send one batch to hosts that are behind, starting with the one that has waited longest."""
         if self._reading and self._reading[0].done:
             (read, audience), self._reading = self._reading, None
+            self.cannot_read = read.error is not None
             if not read.error:
                 self._send_batch(*read.result(), audience)
         if self._reading is not None:

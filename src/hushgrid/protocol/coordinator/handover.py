@@ -47,7 +47,7 @@ class Handover:
         self._notice: Notice | None = None
         self._noticed_at: float | None = None
         self._checking_since: float | None = None
-        self._handed_over_at = -math.inf
+        self._handed_over_at = self._led_at = -math.inf
         self.repeated_interval: int | None = None
 
     def campaign(self, leading: bool) -> Campaign:
@@ -69,6 +69,7 @@ class Handover:
     def lead(self) -> str | None:
         """The leader's turn, after each `read`. If it has resigned, returns why."""
         self._checking_since = None
+        self._led_at = self._context.now()
         agents = self._reach.agents()
         if (rival := self._rival()) and _exceeds(rival.agents, agents):
             self._context.do(Resign())
@@ -78,6 +79,10 @@ class Handover:
         if notice is None or _exceeds(notice.agents, agents) or _exceeds(agents, notice.agents):
             self._post(agents, offer=False)
         return None
+
+    def surely_leads(self) -> bool:
+        """Whether the ledger's store has just said so."""
+        return self._context.now() - self._led_at <= timeouts.SURELY_LEADS_S
 
     def follow(self) -> None:
         """A follower's turn, after each `read`."""

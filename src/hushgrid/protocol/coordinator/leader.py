@@ -325,6 +325,8 @@ class Leader:
                 host
             ):  # a few records behind, it is a moment from being ready
                 behind = standing.told < self.next_interval
+                if behind and self.delivery.cannot_read and self._context.now() < began_at + rejoin_s:
+                    behind_since[host] = self._context.now()  # it is not the host's fault
                 return (
                     behind
                     and self._context.now()

@@ -219,7 +219,9 @@ class Summing:
         if is_too_thin(roll, self._allowance.spare_homes(roll.answered) - self._sat_out):
             if self._thin_rolls:
                 self._roster.drop_the_isolated(self._pass.graph, roll)
-                self._pause()  # the missing neighbours may be restarting
+                self._pause(
+                    min(self._thin_rolls, timeouts.LONGEST_MUSTER_PAUSE)
+                )  # the missing neighbours may be restarting
             self._thin_rolls += 1
             self.reason = "too_little_cover"
             return self._try_again(Outcome.TOO_LITTLE_COVER)
@@ -387,8 +389,8 @@ class Summing:
     def _has_used(self, share_of_deadline: float) -> bool:
         return self._context.now() > self._gate.began_at + share_of_deadline * self._gate.deadline_s
 
-    def _pause(self) -> None:
-        self._look_again_at = self._context.now() + timeouts.MUSTER_EVERY_S
+    def _pause(self, times: int = 1) -> None:
+        self._look_again_at = self._context.now() + times * timeouts.MUSTER_EVERY_S
 
     def _too_few_homes(self, agents: Flags) -> bool:
         return bool((agents & self._fleet.homes).sum() < self._fleet.fewest_homes)
