@@ -139,7 +139,9 @@ class Session:
         return None
 
     def _greet(self, identity: Identity, said: bytes) -> None:
-        self.greeting = said + identity.key.sign(_CONTEXT + self._names + said) + identity.certificate
+        """The signature covers the certificate too, since one certificate can be spelt in two ways."""
+        signature = identity.key.sign(_CONTEXT + self._names + said + identity.certificate)
+        self.greeting = said + signature + identity.certificate
         self.id = session_id(said)
 
     def _agree(self, identity: Identity, packet: Packet, start: bytes) -> bytes:
@@ -149,12 +151,13 @@ class Session:
         signature_at = len(start) + KEY_BYTES
         theirs = bytes(packet[len(start) : signature_at])
         signature = bytes(packet[signature_at : signature_at + _SIGNATURE_BYTES])
-        vouched = identity.vouched_for(bytes(packet[signature_at + _SIGNATURE_BYTES :]), self.peer)
+        certificate = bytes(packet[signature_at + _SIGNATURE_BYTES :])
+        vouched = identity.vouched_for(certificate, self.peer)
         if vouched is None:
             raise Rejected("bad_certificate")
         credential, key = vouched
         try:
-            key.verify(signature, _CONTEXT + self._names + start + theirs)
+            key.verify(signature, _CONTEXT + self._names + start + theirs + certificate)
             shared = self._secret.exchange(X25519PublicKey.from_public_bytes(theirs))
         except (InvalidSignature, ValueError) as error:
             raise Rejected("forged") from error
