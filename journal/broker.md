@@ -27,6 +27,9 @@ their server every 10 s.
 and a second key would be one more secret to copy, as the token is. `nkeys` would then serve only to spell public keys,
 which takes two lines, and it brings a second cryptography library.
 
+**Tokens are revoked with their certificates.** At first they only expired, since sessions check certificates anyway. An outside test then used a revoked coordinator's token to
+flood a generator's host out of six intervals, and an old token to reset its successor's sessions. Each token's user is now derived from its certificate's serial number, and the servers' config lists the revoked ones.
+
 **Servers have their own authority.** A server takes any certificate from its authority for a fellow server's, and
 fellow servers have no permissions to obey.
 

@@ -3,6 +3,8 @@ import json
 import math
 import re
 import shutil
+import socket
+import ssl
 import subprocess
 import sys
 import time
@@ -11,6 +13,7 @@ from pathlib import Path
 import psutil
 import pytest
 
+from hushgrid.cli.broker import find_server
 from hushgrid.cli.main import main
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.signing import by_revoked_key, open_record, sign_record
@@ -21,7 +24,7 @@ from hushgrid.transport.auditor_keys import FileAuditorKeys
 from hushgrid.transport.config import load_config
 from hushgrid.transport.membership import FileMembership
 from tests.findings.enrolled import CONFIGS
-from tests.support import eventually
+from tests.support import eventually, free_port
 from tests.transport.support import free_addresses
 
 
@@ -393,3 +396,35 @@ def test_a_host_builds_its_equipment_from_the_named_factory(hushgrid, start, tmp
         config.write_text(plain.replace('bids = "bids"', line))
         assert start("host-0").wait(60) == code
     assert (tmp_path / "host-0.log").read_text().count("`equipment`") == 2
+
+
+def test_a_real_broker_refuses_the_token_of_a_revoked_certificate_and_takes_its_successors(
+    hushgrid, tmp_path
+):
+    port = free_port()
+    hushgrid(f"init grid --broker 127.0.0.1:{port}")
+    hushgrid("enroll grid host --homes 1")
+    host, broker = tmp_path / "grid/nodes/host-0", tmp_path / "grid/nodes/broker-0"
+    stolen = (host / "broker.jwt").read_text()
+    hushgrid("enroll grid renew host-0 --new-key")
+    assert "nats.conf" in hushgrid("enroll grid revoke host-0 --superseded")
+
+    def answer_to(token):
+        with socket.create_connection(("127.0.0.1", port)) as plain:
+            plain.recv(1 << 16)
+            tls = ssl.create_default_context(cafile=host / "broker-authority.crt")
+            with tls.wrap_socket(plain, server_hostname="127.0.0.1") as link:
+                link.sendall(f"CONNECT {json.dumps({'jwt': token, 'verbose': False})}\r\nPING\r\n".encode())
+                return link.recv(1 << 16)
+
+    def is_up():
+        with socket.socket() as probe:
+            return probe.connect_ex(("127.0.0.1", port)) == 0
+
+    with subprocess.Popen([find_server(), "--config", "nats.conf"], cwd=broker) as server:
+        try:
+            eventually(is_up)
+            assert b"PONG" in answer_to((host / "broker.jwt").read_text())
+            assert b"Authorization Violation" in answer_to(stolen)
+        finally:
+            server.kill()

@@ -145,7 +145,7 @@ def test_revoked_and_expired_certificates_are_refused(net, tmp_path):
     net.reaches(host, coordinator)
     net.made.publish(next_version(net.made.directory, revoked={host.membership.identity.credential.serial}))
     keys = new_keys(tmp_path / "old", net.made, HOST_1, days=-1)
-    BrokerAccess(net.made.authority).write_token(keys, HOST_1, time.time() + 3600)
+    BrokerAccess(net.made.authority).write_token(keys, HOST_1, 1, time.time() + 3600)
     net.start(HOST_1, keys=keys)
     net.until(lambda: coordinator.dropped["revoked"] > 1 and coordinator.dropped["expired"])
     assert coordinator.events == [("up", HOST_0), ("down", HOST_0)]
@@ -166,11 +166,11 @@ def test_a_node_cannot_publish_as_another_or_read_anothers_inbox(net):
 
 def test_an_expired_token_is_refused_and_a_new_one_needs_no_restart(net):
     access = BrokerAccess(net.made.authority)
-    access.write_token(net.keys(HOST_0), HOST_0, time.time() - 1)
+    access.write_token(net.keys(HOST_0), HOST_0, 1, time.time() - 1)
     refused, host, coordinator = Client(net, net.keys(HOST_0)), net.start(HOST_0), net.start(COORDINATOR)
     net.until(lambda: refused.was_told("Authorization Violation"))
     assert not coordinator.events
-    access.write_token(net.keys(HOST_0), HOST_0, time.time() + 3600)
+    access.write_token(net.keys(HOST_0), HOST_0, 1, time.time() + 3600)
     net.reaches(host, coordinator)
 
 

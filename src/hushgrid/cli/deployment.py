@@ -22,7 +22,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from hushgrid.fleet.authority import PublicKeys
 from hushgrid.fleet.broker_access import BrokerAccess
-from hushgrid.fleet.broker_servers import Server, server_name, write_servers
+from hushgrid.fleet.broker_servers import Server, server_name, write_configs, write_servers
 from hushgrid.fleet.directory import FORMAT, NO_INTERVAL
 from hushgrid.fleet.identity import CERTIFICATE_FILE, KEY_FILE, read_issued, read_key
 from hushgrid.fleet.key_files import write_auditor_key, write_keys
@@ -166,14 +166,17 @@ class Deployment:
 
     def _write_broker_files(self) -> None:
         """A token expires with its node's newest certificate."""
-        access = BrokerAccess(self.register.authority)
+        revoked = self.register.revoked_before_expiry(time.time())
+        access = BrokerAccess(self.register.authority, revoked)
         write_servers(self.folder / _NODES_FOLDER, access, self._new_servers)
+        if revoked:
+            write_configs(self.folder / _NODES_FOLDER, access, [*map(Server.at, self.settings.brokers)])
         for name, issued in self.register.newest_certificates().items():
             peer = parse_peer(name)
             due = self._new_servers or peer in self._new_keys
             if due and peer.role != "auditor" and issued.serial not in self.register.directory.revoked:
                 self.node_folder(peer).mkdir(exist_ok=True)
-                access.write_token(self.node_folder(peer), peer, issued.expires_at)
+                access.write_token(self.node_folder(peer), peer, issued.serial, issued.expires_at)
 
     def _config(self, peer: Peer) -> NodeConfig:
         timetable, broker = self.settings.timetable, self.settings.brokers

@@ -16,6 +16,7 @@ from hushgrid.cli.deployment import Deployment, opened, parse_rating
 from hushgrid.cli.etcd_options import AUDITOR_ETCD
 from hushgrid.fleet.authority import CERTIFICATE_DAYS, PublicKeys, key_pem, request_pem, requested_keys
 from hushgrid.fleet.broker_access import BROKER_AUTHORITY_FILE, TOKEN_FILE
+from hushgrid.fleet.broker_servers import SERVER_CONFIG_FILE
 from hushgrid.fleet.directory import RecordKey
 from hushgrid.fleet.identity import AUDITOR_KEY_FILE, CERTIFICATE_FILE, KEY_FILE, read_key
 from hushgrid.fleet.names import Peer, parse_peer, peer_name
@@ -175,6 +176,11 @@ def _revoke(deployment: Deployment, arguments: argparse.Namespace) -> str:
     lines = [f"Revoked {len(chosen)} of the {len(certificates)} certificates of {arguments.node}."]
     if peer.role == "coordinator":
         lines += _ended(register.directory.record_keys[peer.number])
+    if peer.role != "auditor" and deployment.settings.brokers:
+        lines.append(
+            f"Its broker tokens work until you copy {deployment.broker_folder(0) / SERVER_CONFIG_FILE} "
+            "and the like to the servers, and restart them one by one."
+        )
     if peer.role == "auditor" and not arguments.superseded:
         lines.append(
             f"If its {AUDITOR_KEY_FILE} may be in other hands, "

@@ -13,6 +13,7 @@ import binascii
 import hashlib
 import json
 import time
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
@@ -29,6 +30,8 @@ MOST_SUBSCRIPTIONS = 2048
 """Of one connection of a host."""
 
 _UNLIMITED = -1
+_END_OF_TIME = 1 << 40
+"""A revocation holds for tokens that were issued before its time."""
 _SUBSCRIPTIONS: dict[Role, int] = {"host": MOST_SUBSCRIPTIONS, "coordinator": _UNLIMITED}
 _OPERATOR, _ACCOUNT, _USER = 14 << 3, 0, 20 << 3  # the first byte of an nkey
 
@@ -38,7 +41,10 @@ def subject(sender: str, receiver: str) -> str:
 
 
 class BrokerAccess:
-    def __init__(self, authority: Authority) -> None:
+    def __init__(self, authority: Authority, revoked: Iterable[int] = ()) -> None:
+        """A token goes with a certificate, and is `revoked` with it, by its serial number."""
+        self._derived_key = authority.derived_key
+        self._revoked = sorted(revoked)
         self.authority = Authority.of(authority.derived_key(b"broker authority"))
         """The one that certifies servers."""
         self._operator = authority.derived_key(b"broker operator")
@@ -56,25 +62,30 @@ class BrokerAccess:
             for role, key in self._signing.items()
         ]
         limits = dict.fromkeys(("subs", "data", "payload", "conn"), _UNLIMITED)
-        account = {"type": "account", "limits": limits, "signing_keys": scopes}
+        revocations = {self._user(serial): _END_OF_TIME for serial in self._revoked}
+        account = {"type": "account", "limits": limits, "signing_keys": scopes, "revocations": revocations}
         return _jwt(_OPERATOR, self._operator, {"sub": self.account, "name": "hushgrid"}, account)
 
-    def write_token(self, folder: Path, peer: Peer, expires_at: float, *, durable: bool = True) -> None:
+    def write_token(
+        self, folder: Path, peer: Peer, serial: int, expires_at: float, *, durable: bool = True
+    ) -> None:
         """With what the node needs to know a server by."""
         replace_file(
-            folder / TOKEN_FILE, self.token(peer, expires_at).encode(), durable=durable, private=True
+            folder / TOKEN_FILE, self.token(peer, serial, expires_at).encode(), durable=durable, private=True
         )
         if not (folder / BROKER_AUTHORITY_FILE).exists():  # a deployment may have put its own there
             pem = certificate_pem(self.authority.certificate)
             replace_file(folder / BROKER_AUTHORITY_FILE, pem, durable=durable)
 
-    def token(self, peer: Peer, expires_at: float) -> str:
+    def token(self, peer: Peer, serial: int, expires_at: float) -> str:
         """The name goes into subjects, where `*` would match everyone's, so it is only taken as a `Peer`."""
-        user = _nkey(_USER, Ed25519PrivateKey.generate())
-        claims = {"sub": user, "name": peer_name(peer), "exp": int(expires_at)}
+        claims = {"sub": self._user(serial), "name": peer_name(peer), "exp": int(expires_at)}
         limits = dict.fromkeys(("subs", "data", "payload"), 0)  # a scoped user may have none of its own
         details = {"type": "user", "issuer_account": self.account, **limits}
         return _jwt(_ACCOUNT, self._signing[peer.role], claims, details)
+
+    def _user(self, serial: int) -> str:
+        return _nkey(_USER, self._derived_key(f"broker user {serial}".encode()))
 
 
 def _template(role: Role) -> dict[str, Any]:

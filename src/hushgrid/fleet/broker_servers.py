@@ -54,6 +54,13 @@ def write_servers(parent: Path, access: BrokerAccess, servers: Sequence[Server])
         replace_file(folder / _KEY_FILE, key_pem(key), private=True)
         replace_file(folder / _CERTIFICATE_FILE, certificate_pem(certificate))
         replace_file(folder / BROKER_AUTHORITY_FILE, certificate_pem(access.authority.certificate))
+    write_configs(parent, access, servers)
+
+
+def write_configs(parent: Path, access: BrokerAccess, servers: Sequence[Server]) -> None:
+    for number in range(len(servers)):
+        folder = parent / server_name(number)
+        folder.mkdir(parents=True, exist_ok=True)
         replace_file(
             folder / SERVER_CONFIG_FILE, json.dumps(_config(access, servers, number), indent=2).encode()
         )

@@ -143,6 +143,13 @@ class Register:
         name = peer_name(peer)
         return [issued for issued in self._issued if issued.node == name]
 
+    def revoked_before_expiry(self, now: float) -> list[int]:
+        """Serial numbers."""
+        revoked = self.directory.revoked
+        return [
+            issued.serial for issued in self._issued if issued.serial in revoked and issued.expires_at > now
+        ]
+
     def newest_certificates(self) -> dict[str, Issued]:
         return {issued.node: issued for issued in self._issued}
 

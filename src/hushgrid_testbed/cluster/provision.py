@@ -78,7 +78,13 @@ def provision(
         write_keys(home, authority, certificate, key, durable=False)
         placed = msgspec.structs.replace(config, keys=Path(), directory=Path("..", DIRECTORY_FILE))
         if brokers and config.role != "auditor":
-            access.write_token(home, config.peer, certificate.not_valid_after_utc.timestamp(), durable=False)
+            access.write_token(
+                home,
+                config.peer,
+                certificate.serial_number,
+                certificate.not_valid_after_utc.timestamp(),
+                durable=False,
+            )
             placed = msgspec.structs.replace(placed, broker=tuple(server.address for server in brokers))
         write_config(home / CONFIG_FILE, placed, durable=False)
         match config.role:
