@@ -30,6 +30,9 @@ We sealed one of the two canaries, and added none. A column costs 29 ms at 400,0
 
 In 600 simulator seeds with every kind of fault (3,000 intervals), 12 were stale for want of a set.
 
+Small fleets now sum the whole grid, which made a pass on two cores about as long as one test's period of 0.6 s. That showed an old weakness. After an outage the leader tried each overdue interval in
+the last moments before its deadline, and never caught up: 40 stale of 40 in the simulator. After a missed deadline it now skips intervals that are more than half gone, and the last 24 of those 40 are fresh.
+
 ## A lost log
 
 An auditor that forgets what it opened would open a second set. Its clock covers a wiped disk, since it serves only gates that closed after its log began. It does not cover a

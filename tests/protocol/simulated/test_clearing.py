@@ -222,3 +222,12 @@ def test_gossip_that_would_miss_the_deadline_gives_way_to_the_tree():
     cluster = cluster_for(ordinary(40, 1), deadline_s=20.0, faults=far_apart, tuning=TUNINGS["gossip"])
     cluster.run()
     assert [(record.status, record.consensus) for record in cluster.ledger.records] == [("fresh", "tree")]
+
+
+def test_after_an_outage_passes_that_take_a_whole_period_still_catch_up():
+    timetable = Timetable(0.6, EPOCH + 1, 5.0, 40)
+    cluster = cluster_for(ordinary(10, 40), hosts=2, faults=Faults(delay_ms=30), timetable=timetable)
+    cluster.kill(cluster.coordinators[0], down_s=12)
+    cluster.run()
+    assert audit(cluster) == []
+    assert reasons(cluster)[-15:] == [None] * 15

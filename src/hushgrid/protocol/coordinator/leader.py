@@ -228,6 +228,8 @@ class Leader:
         clearing = self._clearing
         if clearing.is_outdated(self._office.membership.fleet):
             raise StartOver("starting the interval again, with the new directory")
+        if self._is_better_skipped():
+            return self._begin_commit()
         if not self._past_the_deadline():
             clearing.advance()
         if clearing.phase.now is not ClearingPhase.DECIDED:
@@ -361,6 +363,16 @@ class Leader:
             passes_before=inheritance.passes(self._tuning.max_passes),
             suspected=self.conduct.suspect(),
         )
+
+    def _is_better_skipped(self) -> bool:
+        """After an outage, if deadlines overlap. Trying each interval at its end would never catch up."""
+        gate = self._clearing.gate
+        if self._clearing.phase.now is not ClearingPhase.BEGINNING or gate.previous is None:
+            return False
+        period_s, age_s = self._timetable.period_s, self._context.now() - gate.began_at
+        is_last = gate.interval + 1 == self._timetable.intervals
+        behind = period_s is not None and age_s > max(period_s, gate.deadline_s / 2)
+        return behind and gate.previous.reason == "deadline" and not is_last
 
     def _past_the_deadline(self) -> bool:
         return self._context.now() >= self._clearing.gate.deadline_at
