@@ -145,13 +145,13 @@ class Link:
     def _read(self) -> bool:
         """False if there is more, but it is other links' turn."""
         assert self._tcp is not None
-        turn_ends_at = time.thread_time() + _TURN_S  # time in which it is not running is no part of its turn
+        turn_ends_at = time.monotonic() + _TURN_S
         while True:
             if self.credential is None and not self.closed:
                 self._shake_hands()
             if self.credential is not None:
                 self._deliver(turn_ends_at)
-            if self.closed or time.thread_time() > turn_ends_at:
+            if self.closed or time.monotonic() > turn_ends_at:
                 return self.closed
             try:
                 size = self._tcp.recv_into(self._scratch, self.chunk_bytes)
@@ -199,7 +199,7 @@ class Link:
                 self._owner.link_frame(self, frame)
             else:
                 self._come_up()
-            if time.thread_time() > turn_ends_at:
+            if time.monotonic() > turn_ends_at:
                 break
 
     def _write(self) -> None:

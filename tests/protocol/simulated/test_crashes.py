@@ -5,7 +5,6 @@ import pytest
 from hushgrid_testbed.scenario.markets import HARD_MARKETS
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.campaign import play
-from hushgrid_testbed.simulator.machines import EPOCH
 from hushgrid_testbed.simulator.planted import BUGS
 from tests.protocol.simulated.support import cluster_for
 
@@ -14,7 +13,6 @@ MARKET = replace(HARD_MARKETS["zero_price"](9), rows=HARD_MARKETS["zero_price"](
 ONE_GENERATOR = replace(MARKET, rows=HARD_MARKETS["zero_price"](9).rows[1:] * 2)
 # What the pinned seeds drew from when they were chosen. With any other list, a seed is another story.
 FANOUTS = (0, 0, 0, 0, 0, 4)
-UNNOTICED_S = 0.002  # how long the simulator takes to reset a link
 
 
 def steps_from_certificate_to_acting(market, coordinators: int) -> list[tuple[int, str]]:
@@ -36,10 +34,6 @@ def test_a_crash_at_every_step_between_the_certificate_and_the_devices_acting(ma
         cluster = cluster_for(market, hosts=3, coordinators=coordinators)
         cluster.on_moment = strike_at(place, blow, cluster)
         cluster.run()
-        for (
-            note
-        ) in cluster.notes:  # a death that nobody can have noticed by the next gate falls in that interval
-            note["until"] |= cluster.ledger.records[1].gate_closed_at - note["at"] < UNNOTICED_S
         assert audit(cluster) == [], name
         assert [record.interval for record in cluster.ledger.records] == [0, 1]
         after = cluster.ledger.records[1]
@@ -61,9 +55,8 @@ def strike_at(place, blow, cluster):
                 cluster.kill(victim, down_s=1.0, power_loss=blow != "kill")
             if victim.role == "host":
                 agents = cluster.setup.fleet.agents_of(victim.number).tolist()
-                at = EPOCH + cluster.network.now
                 cluster.notes.append(
-                    {"interval": 0, "until": int(blow == "pause"), "kind": blow, "agents": agents, "at": at}
+                    {"interval": 0, "until": int(blow == "pause"), "kind": blow, "agents": agents}
                 )
 
     return moment

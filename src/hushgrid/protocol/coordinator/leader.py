@@ -219,9 +219,7 @@ class Leader:
         self.delivery.spread_directory()
         gate = self._gate()
         roster = Roster(gate, partial(self.delivery.ready, gate.interval, gate.fleet.version))
-        self._clearing = Clearing(
-            self._office, gate, roster, self._attendance.may_be_dialling, self._record_of
-        )
+        self._clearing = Clearing(self._office, gate, roster, self._is_expected_back, self._record_of)
         return self._enter(LeaderPhase.CLEARING)
 
     def _clear(self) -> bool:
@@ -339,6 +337,17 @@ class Leader:
             return not begun and self._attendance.has_just_gone(host, rejoin_s, began_at)
 
         return worth_waiting_for
+
+    def _is_expected_back(self, host: int) -> bool:
+        """With intervals back to back, the gate would have waited for one that went before the first pass."""
+        gate = self._clearing.gate
+        went_at_the_gate = (
+            self._timetable.period_s is None
+            and self._clearing.summing.passes == gate.passes_before
+            and self._attendance.left_since(host, gate.began_at)
+            and self._context.now() < gate.began_at + self._tuning.takeover_s
+        )
+        return went_at_the_gate or self._attendance.may_be_dialling(host)
 
     def _inherited_hellos(self) -> dict[int, m.Hello]:
         return (
