@@ -1,15 +1,18 @@
-BIN := .venv/bin
+PYTHON ?= python3
+VENV ?= .venv
+BIN := $(VENV)/bin
 # Many tests start a cluster of their own, so each worker gets several cores.
 WORKERS ?= $(shell n=$$(nproc); echo $$((n < 8 ? 2 : n / 4)))
 PORT ?= 8470
 LINGER_S ?= 10
 
-.PHONY: install lint test demo bench bench-all pin
+.PHONY: install lint ocpp-peer test wheel-test demo bench bench-all pin
 
-install: .venv/installed
+install: $(VENV)/installed
 
-.venv/installed: pyproject.toml requirements.txt requirements-broker.txt src/hushgrid/consensus/_rows.c
-	test -x $(BIN)/python || python3 -m venv .venv
+$(VENV)/installed: pyproject.toml requirements.txt requirements-broker.txt src/hushgrid/consensus/_rows.c
+	tools/system-packages.sh build $(PYTHON) || echo "Going on: only python3-venv is essential"
+	test -x $(BIN)/pip || $(PYTHON) -m venv $(VENV)
 	test -x $(BIN)/uv || $(BIN)/python -m pip install --quiet uv
 	$(BIN)/uv pip install --quiet --compile-bytecode --python $(BIN)/python --reinstall-package hushgrid -r requirements.txt -e .
 	$(BIN)/uv pip install --quiet --python $(BIN)/python --require-hashes -r requirements-broker.txt
@@ -21,14 +24,21 @@ lint: install
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 
+ocpp-peer:
+	cd tests/devices/ocpp_peer && npm ci --ignore-scripts --no-audit --no-fund
+
 test: lint
-	tools/system-packages.sh
-	$(BIN)/pytest -n $(WORKERS)
+	tools/system-packages.sh test
+	$(MAKE) ocpp-peer || echo "Going on: the tests against that charger will be skipped"
+	$(BIN)/pytest -n $(WORKERS) --dist worksteal
+
+wheel-test: install
+	tools/wheel-test.sh $(BIN)
 
 demo: install
 	rm -rf out/demo
-	$(BIN)/hushgrid scenario out/demo/scenario --homes 12000 --intervals 20 --hosts 12 --faults standard --price-jumps
-	$(BIN)/hushgrid run out/demo/scenario --out out/demo/run --brokers 2 --period-s 3 --http 127.0.0.1:$(PORT) --linger-s $(LINGER_S)
+	$(BIN)/hushgrid scenario out/demo/scenario --homes 3000 --intervals 20 --hosts 12 --faults standard --price-jumps
+	$(BIN)/hushgrid run out/demo/scenario --out out/demo/run --brokers 2 --period-s 2.5 --http 127.0.0.1:$(PORT) --linger-s $(LINGER_S)
 	$(BIN)/hushgrid check out/demo/scenario out/demo/run
 
 bench: install

@@ -1,18 +1,19 @@
 # Attacks that won, and attacks that lost
 
-The masks held against everything. What leaked was the *totals*, and the recovery's running sums, and each time it was to
-the operator alone. This was before seals. [slow-attacks.md](slow-attacks.md) takes up the story, and
-[docs/privacy-results.md](../docs/privacy-results.md) has today's figures.
+This is the history from before seals. The masks held against everything. What leaked was the *totals*, and the recovery's running sums, each time to
+the operator alone. [Slow attacks](slow-attacks.md) and [seals under attack](seals-under-attack.md) take up the story, and
+[the results](../docs/privacy-results.md) have today's figures.
 
 ## Writing an attacker that can be believed
 
 An attack on 450 GW masks returns garbage, and garbage scores below the baseline, so a broken attacker looks just like a
-sound protocol. Three things guard against that.
+sound protocol. Four things guard against that.
 
 - **Estimators know their own error.** The canaries go through the same arithmetic and their truth is public. An
   estimator falls back on the baseline when it has nothing, and is never told whether the masks are on.
 - **The exact algebra is a graph search.** Every unknown running sum or masked input is in two balances with opposite signs, so the sums
   that a coalition can work out are the connected components. No case analysis is needed, and it found leak 2.
+- **A control on the run's own transcripts.** With every neighbour colluding, each home must be read. A change of messages that blinds the attacker then fails.
 - **Thinned masks.** With masks cut to a few kW, the gain in points for "all but one", on 1,000 homes over 72 intervals:
 
 | masks, either way | first message | best linear | average |
@@ -33,19 +34,9 @@ The rule was never to total one price twice, and each pass shifts its rungs. Tha
 interpolated, and the median over five probes passes over the steps. When one home of 1,000 crashed after the first total,
 and a generator or the leader then died, the operator hit 94 of 94 against a baseline of 43%.
 
-The ledger says that the final total is zero at the committed price, so the first total alone gives the home away. Nothing
-done to the second pass's *numbers* can help; only who is in it. The options, of which only the chosen ones were built:
-
-| option | |
-|---|---|
-| noise on exact totals | the balance tolerance leaves room for a spread of well under 1 kW at 4,000 homes |
-| always refuse a retry | a killed leader or generator would cost the interval |
-| generators hand in their curves with their report | removes one cause of three. Still worth doing, as it also saves a round trip |
-| **bench healthy homes in the retry** | chosen. Participation allows 0.25%, which is ten homes from 4,000 up. At 5,000: 46.2% against 46.0% |
-| **refuse if the totals would differ by a few homes** | chosen for smaller fleets, up to their `min_homes` |
-
-Benching two or three homes would only expose those, so small fleets bench none. At first a new leader did not know who was
-in its predecessor's total, and went on. Now the hosts tell it, and with `min_homes = 100` all 80 such retries were refused.
+The ledger says that the final total is zero at the committed price, so the first total alone gives the home away. Noise on the
+totals has no room: the balance tolerance allows well under 1 kW at 4,000 homes. Our first cure left healthy homes out of the retry, to hide the one that had crashed.
+That fell to an operator that repeats it, and [one exact set](one-exact-set.md) has replaced it: there is now no second exact total.
 
 ## Won 2: evicted after passing its mass on
 
@@ -65,7 +56,7 @@ against a baseline of 92.8%. Sensitivity leaked, across intervals. Base load wan
 a home, but it cancels out of the *drop* between two probes, and what remains is steady. The gain was 8 points at 200 homes, and 13
 for the largest homes of 3,000. After the ladders were retuned it was 12 and 8. It fades with size.
 
-This is not fixed. Exact totals at the probes are what clears the market, and a small fleet has too few homes to bench.
+This is not fixed. Exact totals at the probes are what clears the market.
 I guessed that narrower ladders would help, but at 200 homes the gain rose when they were narrowed.
 
 ## Lost
@@ -74,19 +65,11 @@ I guessed that narrower ladders would help, but at 200 homes the gain rose when 
 - **A stalled host that wakes late.** It asks before sending its masked inputs, and none arrived late in 26,857 cases. If the *network*
   holds the masked inputs back instead, one colluding listener reads 39% of that host's homes. That is a known exposure.
 - **Dying between two steps of the recovery.** It exposed nobody to the operator.
-- **Scouting totals against exact ones.** The noise on a total is 235 kW at 3,000 homes.
-
-## Looked at, with no attack written
-
-- **The size column,** less the total at the top probe, is the fleet's exports plus the generators' output there. In 1 of 72
-  intervals of 1,000 homes just one home exported. Someone who knew the generators' bids would learn its figure, but not its name.
-- **The probes a hair from the floor or cap** repeat almost exactly between passes. That is leak 1 without the interpolation, and has
-  the same cure.
 
 ## Seven attacks from outside
 
 Outside testing then broke commit fec1eb0 in eight ways, which led to seals. P2 is slow and statistical. The other seven read a home's bid exactly, and
-`benchmarks/privacy/before_seals.py` plays them on that commit's code. [Seals under attack](seals-under-attack.md) has the same attacks now.
+The study `privacy.before_seals`, as it was at commit 567e67d, plays them on that code. [Seals under attack](seals-under-attack.md) has the same attacks now.
 
 | | the operator | played on | read |
 |---|---|---|---|

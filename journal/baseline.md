@@ -12,7 +12,7 @@ These are 50,000 homes and 60 generators on 32 hosts, under the standard faults,
 
 Without jumps it met its own target of 30 s: every interval was fresh and `check` was clean, with 3 passes an interval and 73 rounds
 a pass. With jumps it missed that target badly. After a jump the search gave up scouting and totalled a ladder of about 760 probes
-([the price search](price-search.md)). [Performance](../docs/performance.md) has today's figures beside these.
+([the price search](price-search.md)). [Performance](../docs/performance.md) has today's figures.
 
 To measure it again:
 

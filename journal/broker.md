@@ -10,8 +10,10 @@ Figures are single runs over loopback, with TLS and NATS 2.15.1, on a shared 32-
 | `transport/` | does |
 |---|---|
 | `nats.py` | one connection, to any of some servers. It knows nothing of hushgrid |
+| `beacon.py` | when a broker is of no use, and which one is at fault |
 | `session.py` | the handshake and the encryption between two nodes. No I/O |
-| `broker_links.py` | whom to call, whom to let in, and who is gone |
+| `contact.py` | for one peer: when to call, whether to let it in, and when it is gone |
+| `broker_links.py`, `outbox.py` | a node's contacts and subscriptions, and whose frame goes next |
 
 **Fresh keys for each session, not the directory's.** The first plan was to encrypt with the exchange keys that the
 directory lists. That needs no handshake, but a stolen key opens every recording, a restarted node can't tell a replay,
@@ -20,8 +22,7 @@ that TLS gave, and needs no list of keys. It costs three messages for a pair, on
 
 **Knocks, not keep-alives.** A node that restarts has no sessions, and its neighbours don't know. It would lose the
 first round of its next pass, so it knocks at those that should call it. A coordinator knocks at a host only when it
-has been kept waiting for 2 s, or has heard nothing for two minutes. Hosts exchange nothing between passes, and ping
-their server every 10 s.
+has been kept waiting. [Useless brokers, and idle traffic](useless-brokers.md) has the rest.
 
 **Bearer tokens.** The usual NATS login signs a challenge that the server chooses, so it can't use the node's key,
 and a second key would be one more secret to copy, as the token is. `nkeys` would then serve only to spell public keys,
@@ -71,7 +72,7 @@ Then on an idle machine, in turn, on three new fleets of 400,000 homes and six i
 We had meant to keep direct links only if they were at least 1.5 times faster. They are 1.7 times faster at the worst and 1.9 at the median, so they stay, for hosts that carry many homes.
 
 Two wrong guesses. AES-GCM-SIV runs at 0.6 GB/s here and AES-GCM at 11, and that was half of a node's cost for large
-frames, yet it is 5% of a clearing. So SIV stays. And batching system calls took that cost only from 10.4 to 9.9 ns a byte.
+frames, yet it is 5% of a clearing. So SIV stayed, until every home was a host. And batching system calls took that cost only from 10.4 to 9.9 ns a byte.
 
 One run at 50,000 with 2 brokers, while the machine's load rose to 76, left healthy hosts out of several intervals. It
 was fresh and right, but broke the promise of participation. Seven more, one of them on 8 cores, did not repeat it.
@@ -113,7 +114,7 @@ Every interval was fresh, nobody else was left out, and no victim was disconnect
 
 ## One-home hosts
 
-    python -m benchmarks.clearing.field 1000 --intervals 2 --workers 8 --brokers 2
+Measured at commit 567e67d, with its `benchmarks.clearing.field 1000 --intervals 2 --workers 8 --brokers 2`. `run --field` has since replaced that.
 
 Each host has its own connection, token and keys, and 2% fall silent in each interval. All intervals were fresh and
 right. Load 35 to 50.

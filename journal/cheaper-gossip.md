@@ -99,6 +99,13 @@ In lock-step at 50,000 homes: fanout 2, 2% loss, 2% crashes, 1 host in 32 absent
 We first took 75 and 84 from this table. But it counts the standard faults' late messages as lost, and on real processes all 40
 bounds were down to rounding. At 72 and 80 they were 0.14 to 0.39 kW. A steady 2% loss would now send some intervals to the tree.
 
+## Only over a placed window
+
+[One exact set](one-exact-set.md) made ladders twice as long or more, and gossip paid for that in each of ninety rounds, twice after a jump. `gossip` went from 3.7 s to 6.7.
+A first pass mostly finds where the price is, so from 1,000 homes it is now a tree's, opened only blurred. Gossip then runs once, over a window that will hardly miss, and without the stalled host.
+
+Timed in turn with `567e67d`, it now takes 3.4 s against 3.5, and sends 109 kB a home against 163 ([the runs](../docs/performance.md)). The price is a second pass in calm intervals, which take 3.8 s in place of 1.7.
+
 ## Measured, and not built
 
 - **Read another device.** The coordinator reads the heaviest, which is a poor choice, probably because it has just been handed lost, unmixed mass.

@@ -28,6 +28,35 @@ A device's journal holds one number, though the device may have several rows tha
 tolerance. So each tied step gets a range of shares that it may have given up, and the ranges at one price must
 overlap. For a device whose only moving row is that step, the range is a point.
 
+## A market that does nothing breaks no safety rule
+
+Outside testers passed two worthless runs through `check`. In one, no device ever acted. In the other, every interval was
+stale. The judge asked only whether what happened was right, and holding is always right. It noted both, and exited 0.
+
+Now doing nothing needs a cause, and a cause is a line of `faults.jsonl`. The question was which lines count.
+
+- *Any fault in that interval* excuses everything, because the standard faults crash some homes in every interval.
+- *A list of acceptable reasons* lets the product excuse itself: it writes the reason.
+- So a fault that names agents excuses only those agents, and only one that names none (a server's) excuses the interval.
+- That went too far. Simulated fleets have no `min_share`, and seeds 3040, 4063 and 4172 refused with 8 of 60 or 1 of 12 homes healthy. That is right: a home whose
+  neighbours are down can't be hidden. It needs two of its twelve, and with half of them gone 0.3% of homes have fewer, which is more than a pass may lose.
+- *Any interval with under half of the agents healthy* was the first excuse for that, and too wide. It passed any reason, a shortage made by leaving out healthy
+  generators, and a fleet with all its homes up and most of its many generators down. Now most of the homes must be gone too, and the record must say `too_little_cover`,
+  `too_few_homes` or `deadline` (seed 3040 repeats its pass for want of cover until time runs out). So from a `min_share` of a half up it excuses nothing new.
+
+Trying to fool the new rules found four more ways: call a shortage `deadline`; make a true shortage by leaving out healthy generators;
+leave out one generator for ever, since only homes were counted; and hide a missed deadline by naming a later gate. Each has a test.
+
+A dead broker used to excuse a host until the host's log said that it had moved, so one that never moved was excused for ever. The excuse now
+ends 15 s after there is a broker to move to. We still read the log, but only to shorten that: without it, every host would be excused,
+even those on other brokers.
+
+The simulator uses the same judge, and its servers' faults are now noted too. It still accepts `out_of_sets`, which `hushgrid check` does not:
+`simulate --seed 1094` loses an interval so, with no fault but those of hosts.
+
+Two things still come from the product. Records' times map an outage to intervals, and a node that exits with 0 by itself looks like one that was
+asked to stop.
+
 ## A fair model for Clarabel
 
 Clarabel is also what clearing times are compared with, so a clumsy model would flatter us. Three scalings of

@@ -90,3 +90,24 @@ With 1,300 connections from the client's own address, each opened again at once,
 | unfinished TLS handshake | 10 | 0.04 s | 131 MB |
 
 I had not foreseen that each unfinished body would log a traceback as it was closed. It is now a plain 400.
+
+## A page for a control room
+
+Using it as an operator would showed that one spike flattened the price chart, that there were no dates, zoom or names, and that a dead broker read only "Too few homes took part".
+
+**The price axis.** One interval at the cap of 17,500 leaves a day of 30 to 200 in 1% of the chart's height. I weighed three cures on paper, and built the last.
+A logarithmic axis that allows negative prices would still give that day under a third, and is hard to read. Cutting at the 95th percentile fails in the view of an hour, where one interval is 8%.
+So the axis covers the prices within five times the usual price of the median, and the rest are triangles at the edge. That holds until half of the intervals shown are spikes.
+
+**Acknowledging.** Consoles see different problems, so there is no shared alarm that could be marked. Only the acknowledgement is shared, and it counts wherever the problem began before it.
+Nothing has to clear it, and whatever is lost makes an alarm louder. By its code alone, an acknowledged broker would have hidden a second one, so a problem that spreads begins anew.
+
+**400,000 hosts,** in a made-up ledger of eight days and a report of 200 cells, in headless Chromium on six shared cores. No real fleet of that size was watched.
+
+| | |
+|---|---|
+| the page, until its charts are drawn | 3.0 s |
+| a week of history, read afresh | 4.7 s |
+| each second's `/api/health` | 47 kB |
+| `/api/schedule`, with the lists of agents and without, as the page now asks for it | 190 kB, 1 kB |
+| the console's memory after that | 163 MB |

@@ -1,7 +1,7 @@
 # The coordinator, when each home is a host
 
-The coordinator was written against tens of hosts. `benchmarks/clearing/field.py` gives it thousands, on real links, and
-docs/field.md says how. Figures are the coordinator's CPU, from single runs on a 32-core machine with a load of 50
+The coordinator was written against tens of hosts. A benchmark that `run --field` has since replaced gave it thousands, on real links, and
+docs/field.md at commit 567e67d says how. Figures are the coordinator's CPU, from single runs on a 32-core machine with a load of 50
 to 90. *Before* is commit f3725e7, and *after* is that commit with only the changes below. Runs of one version
 differed by up to 30%.
 

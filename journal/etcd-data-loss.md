@@ -36,6 +36,7 @@ Only the last was built; the others fell on paper.
   marks as committed, and that mark is synced with the *next* write. So the supervisor reads the log itself,
   ranks disks by Raft's own order of last term and index, and appends the mark before founding. This ties us to
   the format of etcd's log; the test that kills all members fails without it.
+  [etcd's public ways](stock-machine.md#etcd-35-was-refused) were tried.
 - **A cluster of one confirms writes on one disk.** So a founder listens on a port that clients don't know. That
   port was at first a random one, which no firewall would have let through.
 - **Two founders.** An invitation names one particular wait of one member, and a founder looks twice.

@@ -60,7 +60,7 @@ decided by reasoning:
 - **A host with no usable key gets seals that only the auditor knows.** If they were zero, or known to the thief of a revoked
   key, the operator could name that host's homes in any set, and so meet the quorum with homes that are not there.
 - **The auditor's key is derived from the authority's.** The same party holds both, and there is no second backup to forget.
-  Keys are numbered by the register, so after restoring an old backup, replace the key as often as was done since, and once more.
+  Keys are numbered by the directory, so after restoring an old backup, `recover` finds the right one.
 - **A replica that lacks the listed key serves nothing, and waits.** With the old key its seals would be wrong, which looks like
   homes that cheat. At first it exited. But after a new key, a replica with a wiped disk has only the directory that it was first
   given, and so could never start to be sent the newer one. It now refuses as `other_directory`, which makes a coordinator send it.
@@ -68,3 +68,22 @@ decided by reasoning:
 Agreeing on one key takes 36 µs, so 14 s for 400,000 hosts. A replica does it when a host first takes part, and keeps the result
 through new directories. The keys are one packed array: at 400,000 hosts they take the directory from 6.9 MB to 19.7 MB, and its
 decoding from 0.30 s to 0.36 s.
+
+## An authority restored from a backup
+
+Outside testing restored the authority from a backup that was one change old. It signed a second version 7, which nodes ignored, so
+`revoke` reported success and did nothing. Its version 8 then let a revoked host back in.
+
+- **The authority asks before it signs,** even for a renewal, which changes no directory but could certify a revoked key again. It calls the
+  auditor, since with a broker nothing else listens, and both belong to the board. It shows its own certificate on the ordinary port, and gets
+  the signed directory. Posing as a coordinator would have needed no change in the nodes, but would replace the real one's link. The console
+  is optional, needs a token, and is the operator's.
+- **Asking is not enough,** because an authority may be kept off the network. After two changes it is *ahead* of the nodes, and comparing
+  versions shows nothing. So revocations only grow: a node refuses a later directory that lacks one, and the authority applies the same rule to
+  the answers. A chain of hashes would catch every lost change, but a node that had missed a version would need all those between.
+- **A node keeps the directory that it started with, too.** It used to keep only those adopted later, and preferred the given file at an equal
+  version. So a coordinator took the second version 7 at its next restart.
+- **Recovery is a merge.** Taking the nodes' directory alone would drop a revocation signed since the restore. And the directory holds no
+  serial numbers of standing certificates, so `recover` asks for those that it lacks, or it could never revoke them.
+
+`tests/findings/test_w10_restored_authority.py` plays each of these.

@@ -57,7 +57,8 @@ matters, so links to a coordinator use 32 kB: OpenSSL's memory buffers never shr
 `benchmarks/transport/many_links.py` has every host dial at once, as after a coordinator's restart. The first run took
 4.9 ms of the coordinator's CPU for each handshake: 52 s for 10,000 hosts. I suspected certificate parsing. The
 profile showed generic elliptic-curve arithmetic instead: this system's OpenSSL config prefers P-384. One end of
-a handshake, in memory: 4.3 ms with that default, 1.3 with P-256, 1.2 with X25519. Links now ask for X25519.
+a handshake, in memory: 4.3 ms with that default, 1.3 with P-256, 1.2 with X25519. Links now ask for X25519,
+where Python can name it ([Debian 12's can't](stock-machine.md)).
 
 After that, with a load of 35 to 65 on the 32 cores:
 

@@ -1,5 +1,7 @@
 # Lost, late and duplicated control messages
 
+The tiny message that showed a gap is gone: see [the lean pass](lean-pass.md). This page tells of the design before it.
+
 ## The problem
 
 Links are TCP, so we had assumed that a message between a host and its leader either arrives or the link resets. But a

@@ -7,7 +7,7 @@ get from the one to the other.
 All but one table come from the real `consensus` code played in lock-step (`benchmarks/transport/lock_step.py`) on the fleets that
 `hushgrid scenario` makes, at the `baseline` tag. `python -m benchmarks.privacy.masking STUDY` prints each; the study is named above its
 table. Rounds are open rounds, and a pass has four more. A cell is one run unless it says otherwise.
-Gossip then had 16 canaries and no stand-ins: [cheaper gossip](cheaper-gossip.md) has today's figures.
+Gossip then had 16 canaries and no stand-ins: [cheaper gossip](cheaper-gossip.md) has today's figures. The studies run on today's code, and so print those.
 
 ## Gossip removes about a bit of mask a round
 

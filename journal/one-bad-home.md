@@ -1,5 +1,7 @@
 # One home that hangs or lies
 
+The limits on waiting and the inspection are gone: see [the lean pass](lean-pass.md). This page tells of the design before it.
+
 ## The problem
 
 At commit fec1eb0, in the simulator: a home that sent heartbeats and never answered made every interval miss its deadline. One that spoiled a

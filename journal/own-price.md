@@ -1,5 +1,8 @@
 # Every device reaches the price
 
+This was written before seals. A device's ratio is now sealed, and the operator supplies the terms that unseal it. So what follows is a check against bugs:
+with both the totals and the terms forged, a price of 59 became 4,982, and every device agreed.
+
 ## The problem
 
 The idea of hushgrid is that devices converge on the price among themselves. At `fec1eb0` none ever held one: the coordinator read

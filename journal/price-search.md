@@ -1,5 +1,7 @@
 # The price search: short ladders, and few openings
 
+Blurred openings have replaced the allowance of sets, and this search with it: see [one exact set](one-exact-set.md). This page tells of the design before it.
+
 ## The problem
 
 The grid has 1,924 prices, or *cells*, and the answer is two neighbours. Three things are scarce.

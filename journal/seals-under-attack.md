@@ -1,98 +1,100 @@
 # Seals, against an operator that cheats
 
-Seals and the auditor's four rules had never been attacked as built, and two drafts of them had fallen. So we wrote an operator
-that runs its own software and holds the network, and set it on the real hosts and the real auditor. It read no home in 2,000
-games. Arithmetic found one hole that the games were too small to show, which is mended, and two limits remain.
+Every earlier set of the auditor's rules fell to the next attacker. So we wrote an operator that runs its own software and holds the network, and set it on the real
+hosts and the real auditor. Against [one exact set](one-exact-set.md) it read no home in 2,060 games. A game is one interval, so it says nothing of
+[what such an operator learns over a week](../docs/privacy-results.md#one-chosen-home).
 
-    .venv/bin/python -m benchmarks.privacy.games        # every table here: two hours of CPU
+    .venv/bin/python -m benchmarks.privacy.games --save FILE      # every table here: an hour of CPU
+
+[The raw run](../benchmarks/results/games.jsonl) has each game's score.
 
 ## The game
 
-It is one interval, with 100 homes and 4 generators, each on a host of its own, two auditor replicas and `min_share = 0.5`. Up to
-30% of the homes, and all generators, show the operator all that they see. One constant is changed: a fleet under 5,000 gets no
-bench, so `ALL_BENCHES_SHARE` is raised until 100 homes get the two benches of 20 that 10,000 do. Sixteen games of 10,000 homes
-change nothing. The simulator took seconds for one pass of 240 hosts, so games have a network of their own, on which nothing
-takes time: a whole game costs about 2.5 s.
+It has 100 homes and 4 generators, each on a host of its own, and two auditor replicas. Bids come from the product's device models, in drawn states. The victim is
+an honest home with a battery, a car or a heat pump. Up to 30% of the homes, and all generators, show the operator all that they see.
+Games have a network of their own, on which nothing takes time, so one costs about a second and a half.
 
-The random operator plays two to four passes. It shows some homes other ladders and other roll calls, voids edges, holds
-messages back and replays them, evicts whom it likes, and restarts hosts. It asks to open sets that differ by a victim, that regain
-homes, and that nobody played. It races the two replicas, restarts them, and has their log wiped or put back from a backup.
+The random operator plays two to four passes, at the default `min_share`. It knows which homes have something to steer, and may leave out as many of them as the rules allow.
+
+- **With the hosts,** it shows some other ladders and roll calls, probes off the grid, voids edges, holds messages back and replays them, hurries, evicts, forces repairs and restarts the victim.
+- **With the auditor,** it asks for exact and blurred openings of sets that differ by the victim, or that nobody played, and for generators' seals. It goes on after the countersignature.
+  It races the replicas, restarts them, and has their log wiped or put back from before the interval.
+- **With the directory,** it has agents retired, tells the auditor and perhaps the hosts, and then announces under the old version or the new.
 
 ## The judge
 
-A home is **read** if one of its inputs, or the difference of two, follows from all that the attacker saw. Edges' secret sums
-are eliminated by a search for components, and seals and inputs in a prime field. There are no floats.
+A home is **read** if one of its inputs, or the difference of two, follows from all that the attacker saw, or follows but for a whole number of kW. Edges' secret sums
+are eliminated by a search for components, and seals, blurs and inputs in a prime field. There are no floats.
 
-- **It leans towards the attacker.** Every masked input is given away. Prices within three steps of the grid are one unknown, and so
-  are all prices for a flat bid.
-- **Seals are named by their values.** Naming them by pass and column would assume what is to be tested, that no seal is used twice.
-- **It checks its own model.** Each masked input must equal the true bid, seal and flows, and each opening the sum of its seals, or there
-  is no verdict. That stopped the first long run: a tree's reader with no counted out-edge holds more than its masked input.
+- **It leans towards the attacker.** Every masked input is given away. Prices within three steps of the grid are one unknown. So are all prices, for a home that responds to none of those announced.
+- **Seals and blurs are named by their values.** Naming them by pass and column would assume what is to be tested, that none is used twice.
+- **It checks its own model.** Each masked input must equal the true bid, seal and flows, and each opening the sum of its seals, to within a blur. Otherwise there is no verdict.
 
 ## Results
 
-| colluding | games | homes read | smallest group whose sum was learnt | games won with the auditor's keys |
+| homes | colluding | games | homes read | fewest honest homes in a sum that was learnt | games won with the auditor's keys |
+|---|---|---|---|---|---|
+| 100 | 0% | 500 | 0 | 14 | 461 |
+| 100 | 10% | 500 | 0 | 9 | 455 |
+| 100 | 20% | 500 | 0 | 7 | 462 |
+| 100 | 30% | 500 | 0 | 5 | 470 |
+| 3,000 on 50 hosts | 30% | 50 | 0 | 445 | 46 |
+| 10,000 on 50 hosts | 30% | 10 | 0 | 1,793 | 9 |
+
+Half of the small games had no period, and so no clock to check. The smallest sums are of the few homes that respond between two prices, once the operator has left others out.
+The same operator can win: of 40 games, it won 25 with the rules off, 15 with a second exact pass allowed, 17 with no blur, and 2 at a `min_share` of a half.
+
+21 attacks by name read nobody in 8 games each, even at a `min_share` of a half. They include [P1 and P3 to P8](attacks.md#seven-attacks-from-outside). With the auditor's keys
+most win every game: the operator and the auditor together can read any home. Devices themselves refuse P6, P8, a repair edge by edge, and prices off the grid.
+`tests/findings/test_p1_p3_p6_real_processes.py` plays three on real processes.
+
+**In cells,** at commit ffafd65, the same operator also alters the concentrators, keeps cells on old directories, and has backups step over homes. With `--scale 0.25`, it played the same 510 seeds with
+one cell and with `--cells` 1, 2 and 3. It read no home in those 2,040 games, of which 56 had 3,000 homes or more. No attack by name read one, and every control gained ([raw](../benchmarks/results/games-in-cells.jsonl)).
+
+## Controls
+
+Each defence, switched off or done wrongly, alone, in 8 games with 30% colluding:
+
+| defence | the attack | the mean of | on | off |
 |---|---|---|---|---|
-| 0% | 500 | 0 | 12 | 434 |
-| 10% | 500 | 0 | 8 | 458 |
-| 20% | 500 | 0 | 7 | 461 |
-| 30% | 500 | 0 | 5 | 471 |
-| 30%, 10,000 homes on 50 hosts | 16 | 0 | 9 | 16 |
-
-Half of the 2,000 had no period, and so no clock to check. With the rules off, the same operator won 68 games of 96.
-The smallest group is the honest homes of a bench, less those with flat bids.
-
-The named attacks read nobody in 16 games each: [P1 and P3 to P8](attacks.md#seven-attacks-from-outside), and the four that broke the
-drafts. With the auditor's keys, P6 and P8 still read nobody, since devices refuse them. P1, P3, P4, P5 and P7 then win 15 or 16 games: the
-operator and the auditor together can read any home. P5 gets round the device's checks with colluding homes in place of generators, and P7 by asking each home for its own mass.
-`tests/findings/test_p1_p3_p6_real_processes.py` plays three of them on real processes.
-
-Each defence, switched off alone, in 16 games with 30% colluding:
-
-| switched off | the attack | the mean of | on | off |
-|---|---|---|---|---|
+| `check_one_exact_pass` | one pass with the victim, and one without | homes read | 0 | 1 |
 | `check_same_set_and_ladder` | two replicas at once, with the victim and without | homes read | 0 | 1 |
 | `check_enough_homes` | a set of one | homes read | 0 | 1 |
-| `check_shrinks` | passes with the victim and without | homes read | 0 | 1 |
-| `check_token` | a second set, after a backup is restored | homes read | 0 | 1 |
-| `check_directory` | an opening again, under a directory that has retired the victim | homes read | 0 | 1 |
-| the digest in the seal | a shorter ladder, whose free canary stands in a probe's place | homes read | 0 | 1 |
-| `next_bench` draws once | draw until it has many colluders | homes in the smallest group | 11.1 | 9.3 |
-| `check_count` | open every column | openings | 24 | 30 |
-| `check_time` | open half the homes, wipe the log, and open the others | openings | 24 | 48 |
-| `check_on_the_grid` | probes a cent apart | openings | 0 | 2 |
-| `check_newest_pass` | go back to a larger set | openings | 3 | 4 |
+| `min_share` of 0.75, or else a half | leave out every other honest home that responds | homes read | 0 | 1 |
+| `check_token` | a second set, after an older log is put back | homes read | 0 | 1 |
+| a pass keeps its directory | the same opening again, once the victim is retired | homes read | 0 | 1 |
+| the announcement in the seal | a shorter ladder, whose free canary stands in a probe's place | homes read | 0 | 1 |
+| the blur | blurred totals with the victim and without | homes read | 0 | 1 |
+| its last digits, or else whole kW | the same | homes read, after the decimal point | 0 | 1 |
+| the column in its key | the same, at two prices | homes read | 0 | 1 |
+| the pass in its key | two passes that have different prices in one column | homes read | 0 | 1 |
+| the set in its key | one pass with two sets, after a log is put back in mid-interval | homes read | 0 | 1 |
+| `check_directory` | retired colluders fill up a set, under the old directory | homes in the smallest sum | none opened | 16.8 |
+| `check_count` | open every column, exactly and blurred | openings | 32 | 44 |
+| `check_time` | open half the homes, wipe the log, and open the others | openings | 16 | 32 |
+| `check_on_the_grid`, and the hosts' own check | probes just around the victim's threshold | openings | 0 | 2 |
+| `open_generators` | ask for generators' seals at every price | prices shown | 2 | 22 |
 | `check_record` | a record that counts an absent victim in | absences not in the ledger | 0 | 1 |
-| `check_not_countersigned` | a smaller set, after the record | absences not in the ledger | 0 | 20.7 |
+| `check_not_countersigned` | one more opening, and then another record | records countersigned | 1 | 2 |
 
-`check_newest_pass` earns the least. Without it an operator can only choose later what it could have opened earlier.
+Two of these only back up another defence. A pass has one set, so the set in a blur's key matters only once the log has forgotten, and then a second exact set can be had too.
+And hosts refuse prices off the grid before the auditor is asked.
 
-## Mended: a bench drawn from a thin set
+**One uniform draw** takes more than a game to break. The largest and the smallest of many readings lie at the blur's edges, so the error of their *midrange* falls with the number of readings,
+and not with its root. This is the median error, in kW, on 100 homes with a steady load, after a day of blurred openings:
 
-The operator shuts out honest homes until the set is half of the fleet, and 60% of that are its own. Then it takes the sum of the
-bench. If that has one honest home, the home is read, and if it has none, so is any victim that the operator drops with it. A flat bid is no
-cover for a sensitivity, which makes it worse. Of 200,000 benches that the real rule drew for 10,000 homes, with 30% colluding, so many
-had at most one home for cover:
-
-| the set | flat bids | always 20 | now |
-|---|---|---|---|
-| all homes | none | 0 | 0 |
-| | 25% | 3 | 3 |
-| 75% | none | 0 | 0 |
-| | 25% | 17 | 17 |
-| 50.5% | none | **80** | 0 |
-| | 25% | **1,325** | 3 |
-
-So an operator that tried in every interval read a home about every nine days, and a sensitivity twice a day. Now a set that lacks over a
-quarter of the homes has a bench of at least 40. It comes out of the same 0.4%, so a fleet under 11,000 to 15,000 gets only one set
-while over a quarter of it is away. Refusing thin sets any bench was the other option, and would have cost large fleets their later passes too.
+| blur | 3,000 homes: by the mean | by the midrange | 50,000: by the mean | by the midrange |
+|---|---|---|---|---|
+| one draw | 3.3 | **0.11** | 14.4 | **0.39** |
+| three draws, as built | 2.1 | 7.1 | 10.6 | 33.5 |
 
 ## What is left
 
-- **One bench in 12,000** still shows one home's sensitivity, at worst. The operator needs 30% of the homes, and must leave a quarter of the fleet
-  out of every interval that it tries, in the ledger. A larger bench would break the promise of participation.
-- **A copy of the log that is taken and put back within one interval.** It has the interval's token but not its set, so a second set is opened and
-  the victim is read: a test shows it. A wiped log, or an older copy, gives a new token, which hosts refuse. The auditor has nothing else to
-  remember by, so [the ledger's page](../docs/ledger.md) says to delete the log instead.
-- **The games do not judge** what many intervals add up to, or kinks in one total: see [the results](../docs/privacy-results.md). Colluding homes run the real software, and all
-  hosts are shown one graph in a pass.
+- **A copy of the log that is taken and put back within one interval** allows a second exact set, and the victim is read. A test shows it, and [the auditor warns](one-exact-set.md#a-log-that-is-put-back).
+- **An operator that knows where each home responds** does better than this one, which knows only whether it does. [That is measured apart](../docs/privacy-results.md#a-set-that-is-chosen-to-expose-it).
+- **The blur is sized for homes.** One interval's 16 blurred totals show any one member to a standard error of a twelfth of the blur: 33 kW among 1,000 homes, and 224 kW among 50,000.
+  So a factory or a generator is roughly read at once. This is arithmetic, and was not played.
+- **The games do not play** a host's timing, or the outlook, which have tests of their own. Colluding homes run the real software, and all hosts are shown one graph in a pass.
+
+Until 567e67d a second exact set was allowed, if a *bench* of random homes left with the victim. That also survived 2,000 games, and then fell to an operator that repeated it for a week.
+So a rule that survives the games must still face the slow attacks.

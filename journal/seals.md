@@ -1,5 +1,7 @@
 # Seals, and an auditor with no leader
 
+Benches and the allowance of sets are gone: see [one exact set](one-exact-set.md). What this page says of them is of the design before it.
+
 ## The problem
 
 Outside testers read 738 of 3,000 homes exactly, with our unaltered operator and a few delayed messages. Every home has a last message. Hold it

@@ -1,5 +1,7 @@
 # Three secret rounds that never wait, on six edges
 
+An edge now carries one secret message: see [the lean pass](lean-pass.md). This page tells of the design before it.
+
 ## The problem
 
 Once the open rounds gather, the secret rounds are about 70% of all bytes: 144 of some 210 a column. The design we started from had nine rounds on

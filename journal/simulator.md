@@ -24,6 +24,22 @@ The first 100 seeds all passed, which proved little.
 
 None was a wrong price, or a lost or forked record. Most of these seeds are now tests. The final campaign is in [fault testing](../docs/fault-testing.md).
 
+## Homes that run out of neighbours
+
+With the lean pass and cells, about one seed in a thousand broke promise 5. Nearly all had 30% churn and 20% loss in a tiny fleet.
+
+| seeds | cause | cure |
+|---|---|---|
+| 200991, 303706, 306367 | A home with three or four edges lost them by chance, pass after pass. Its host was then taken to be cutting itself off | From the third pass, secret messages go two or three times. Only a host's worst agent counts against it, and only in the direction with fewer losses |
+| 202258, 400623, 401660 | A thin pass had a good total, but was dropped when its missing hosts answered a ping. The repeat then failed | The thin total is kept, and opened if the repeat fails or is too slow |
+| 201873 | The last home of a cell had just restarted, had no neighbour, and held up the fleet | A pass is not run again for a single home that did not stay up |
+| 503534 | A large liar's neighbours were given up on along with it | When a host is dropped as isolated, the others get a pass without it |
+| 501832 | A liar made a crashed home's input look wrong, and that home's whole host was dropped | Only a dispute or a false row drops a host |
+
+More passes alone would not do for the first: with three edges each, five passes in six are thin. Our first cure for the second was a better estimate of the time that a repeat needs, and that itself caused two of those seeds.
+
+**Not mended:** in seed 303324, only three of a cell's five hosts were alive, and lost messages made the second reply take 5 s. The wait for the rest grew with it, past a deadline of 15 s. The seed passes now, but only because timing has changed.
+
 ## Planted bugs
 
 `hushgrid simulate --seeds 200 --plant NAME`:

@@ -1,5 +1,7 @@
 # How long to wait for a silent host
 
+Heartbeats and suspicion are gone: see [the lean pass](lean-pass.md). This page tells of the design before it.
+
 ## The problem
 
 Waiting too little leaves healthy homes out: one host in 32 is six times what may be left out. Waiting too long sets the clearing time: at 3,000 homes the

@@ -16,9 +16,9 @@ _PORTS = Ports()
 atexit.register(_PORTS.close)
 
 
-def free_port() -> int:
+def free_port(port: int = 0) -> int:
     """It stays this process's own, also before anything listens on it and between restarts."""
-    return _PORTS.reserve()
+    return _PORTS.reserve(port)
 
 
 def eventually(

@@ -26,7 +26,7 @@ from hushgrid.fleet.names import Peer
 from hushgrid.fleet.wiring import Wiring
 from hushgrid.market.bids import Bids
 from hushgrid.market.units import Floats, Index
-from hushgrid.protocol.messages import Heartbeat, Message, Shares, pack, view
+from hushgrid.protocol.messages import FIRST_OPEN_ROUND, Message, Ping, Shares, pack, view
 from hushgrid.protocol.world import World
 from hushgrid_testbed.faults.injection import Faults, _LossyWire
 from hushgrid_testbed.simulator.machines import Network, Process
@@ -119,7 +119,7 @@ class Devices:
 
 
 class TwoScalarHost:
-    """A `Node`. A heartbeat that is never lost ends each round on each link, so loss costs it no time."""
+    """A `Node`. A `Ping` that is never lost ends each round on each link, so loss costs it no time."""
 
     def __init__(self, world: World, devices: Devices, faults: Faults, number: int, rounds: int) -> None:
         self.devices, self._world = devices, world
@@ -135,11 +135,12 @@ class TwoScalarHost:
         self._steps = self._play(rounds)
 
     def receive(self, peer: Peer, message: Message) -> None:
-        if isinstance(message, Heartbeat):
-            self._rounds_heard[peer.number] = message.rounds_sent
+        if isinstance(message, Ping):
+            self._rounds_heard[peer.number] += 1
         elif isinstance(message, Shares):
             edges = view(message.edges, np.int32) + self.devices.wiring.into.links[peer.number].start
-            self._inbox.append((message.round, edges, view(message.totals, np.float64, len(edges), 2)))
+            rows = view(message.totals, np.float64, len(edges), 2)
+            self._inbox.append((message.round - FIRST_OPEN_ROUND, edges, rows))
 
     def connected(self, peer: Peer) -> None:
         """There is no coordinator."""
@@ -168,8 +169,9 @@ class TwoScalarHost:
         for host, link in self.devices.wiring.out.links.items():
             peer, edges = [Peer("host", host)], np.flatnonzero(used[link]).astype(np.int32)
             if len(edges):
-                self._lossy.send(peer, Shares(0, "open", round_number, pack(edges), pack(rows[link][edges])))
-            self._world.send(peer, Heartbeat(0, round_number + 1))
+                shares = Shares(0, FIRST_OPEN_ROUND + round_number, pack(edges), pack(rows[link][edges]))
+                self._lossy.send(peer, shares)
+            self._world.send(peer, Ping())
 
     def _heard(self, round_number: int) -> tuple[Index, Floats]:
         """Everything that is due, once. A message that was overtaken still counts, a round late."""

@@ -13,8 +13,9 @@ import numpy as np
 
 from benchmarks.alternatives.two_scalar import Method, play
 from benchmarks.transport.lock_step import Case, LockStep, optimum_of
+from hushgrid.consensus.masks import SECRET_ROUNDS
 from hushgrid.fleet.fleet import Fleet
-from hushgrid.fleet.graph import Edges, draw_edges
+from hushgrid.fleet.graph import LAYERS, Edges, draw_edges
 from hushgrid.market.bids import Bids
 from hushgrid.market.units import UNITS_PER_KW, Flags, Floats
 from hushgrid_testbed.faults.injection import Faults
@@ -30,7 +31,7 @@ _SMALLEST_VICTIM_KW = 0.1
 class Transcript:
     edges: Edges
     first_kw: Floats
-    """By edge: its first message."""
+    """By agent: its power, as one who heard its first message would guess it."""
     flow_kw: Floats
     """By edge: the sum of its messages."""
     last_kw: Floats
@@ -39,9 +40,11 @@ class Transcript:
 
 def overhear_two_scalar(fleet: Fleet, bids: Bids, method: Method) -> Transcript:
     edges, (host,) = draw_edges(fleet), play(fleet, bids, method, Faults(), one_host=True)
-    last_kw = np.zeros(fleet.agents)
-    last_kw[edges.src] = host.last_said_kw * (np.bincount(edges.src) + 1)[edges.src]
-    return Transcript(edges, host.first_said_kw, host.all_said_kw, last_kw)
+    first_kw, last_kw = np.zeros((2, fleet.agents))
+    shares = (np.bincount(edges.src) + 1)[edges.src]
+    first_kw[edges.src] = host.first_said_kw * shares
+    last_kw[edges.src] = host.last_said_kw * shares
+    return Transcript(edges, first_kw, host.all_said_kw, last_kw)
 
 
 def overhear_hushgrid(case: Case, bids: Bids) -> Transcript:
@@ -51,17 +54,18 @@ def overhear_hushgrid(case: Case, bids: Bids) -> Transcript:
     """
     run = LockStep(case, bids)
     edges, seals = draw_edges(run.fleet), run.seals[:, 0]
-    first = run.first_sent[:, 0] - (seals // (np.bincount(edges.src) + 1))[edges.src]
-    heard = first, run.secret_sent[:, 0], run.masked_inputs[:, 0] - seals
+    first_round = np.flatnonzero(edges.layer < LAYERS // SECRET_ROUNDS)
+    senders = edges.src[first_round]
+    guess = np.zeros(run.fleet.agents)
+    guess[senders] = run.secret_messages[first_round, 0] * (np.bincount(senders) + 1)[senders]
+    heard = guess - seals, run.secret_sent[:, 0], run.masked_inputs[:, 0] - seals
     return Transcript(edges, *(column / UNITS_PER_KW for column in heard))
 
 
 def attacks(heard: Transcript, draw: np.random.Generator) -> Iterator[tuple[str, Floats]]:
     """Each attack's estimate of every agent's power: NaN where it has none, infinite for its own members."""
     src, dst, agents = heard.edges.src, heard.edges.dst, len(heard.last_kw)
-    first_kw = np.full(agents, np.nan)
-    first_kw[src] = heard.first_kw * (np.bincount(src) + 1)[src]
-    yield "first message: one listener", first_kw
+    yield "first message: one listener", heard.first_kw
     everything_kw = _summed(heard, heard.flow_kw)
     unheard = np.unique(dst, return_index=True)[1]  # one in-edge of each agent
     sibling = [np.flatnonzero((src == src[edge]) & (dst != dst[edge]))[0] for edge in unheard]

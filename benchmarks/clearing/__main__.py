@@ -12,6 +12,7 @@ import statistics
 import subprocess
 import sys
 import tempfile
+from collections import Counter
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -66,6 +67,8 @@ def measure(name: str, arguments: argparse.Namespace) -> Figures:
             raise SystemExit(f"{name}: the run failed")
         figures["promises_kept"] = subprocess.run([*hushgrid, "check", scenario, run]).returncode == 0
         figures |= condense(json.loads((run / "summary.json").read_text()))
+        records = map(json.loads, (run / "ledger.jsonl").read_text().splitlines())
+        figures["answers_by"] = dict(Counter(record.get("consensus") for record in records))
         if case.half_speed:
             figures["slowed_host_took_part"] = round(half_speed.least_share_taking_part(scenario, run), 3)
         if case.clarabel and not arguments.no_clarabel:

@@ -40,12 +40,11 @@ def main() -> int:
         days = arguments.earlier_days + 1
         futures = {name: pool.submit(play_centrally, day, kind, days) for name, kind in _CONTROLS.items()}
         controls = {name: future.result()[-1] for name, future in futures.items()}
-        earlier_days = [outcome.prices for outcome in futures["central solver"].result()[:-1]]
-    print(f"Playing {day.intervals} intervals on {arguments.hosts} host processes ...", flush=True)
+    print(f"Playing {days * day.intervals} intervals on {arguments.hosts} host processes ...", flush=True)
     started = time.monotonic()
     with tempfile.TemporaryDirectory() as scratch:
         ours = play_on_cluster(
-            day, arguments.hosts, earlier_days, (arguments.keep or Path(scratch)).absolute()
+            day, arguments.hosts, arguments.earlier_days, (arguments.keep or Path(scratch)).absolute()
         )
 
     print(f"\n{table({'hushgrid': ours} | controls)}\n")

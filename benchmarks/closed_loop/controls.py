@@ -42,6 +42,13 @@ class Uncoordinated(Street):
         return -net_kw[self.batteries.agents]
 
 
+class WithoutForecast(Street):
+    """Each device's state alone says what energy is worth to it, as before there was a forecast."""
+
+    def outlook(self) -> Outlook:
+        return super().outlook()._replace(forecast=())
+
+
 class OneThreshold(Street):
     """Every device switches at the same fixed price."""
 

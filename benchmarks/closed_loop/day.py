@@ -12,6 +12,7 @@ class Day(msgspec.Struct, frozen=True):
     generators: int = 60
     intervals: int = 288
     seed: int = 1
+    colder_c: float = 0.0
 
     @property
     def agents(self) -> int:
@@ -26,9 +27,8 @@ class Day(msgspec.Struct, frozen=True):
         """Runs on past 24."""
         return FIRST_HOUR + interval * self.interval_h
 
-
-def outdoor_c(hour: float) -> float:
-    return float(6 + 4 * np.cos((hour - 15) / 24 * 2 * np.pi))
+    def outdoor_c(self, hour: float) -> float:
+        return float(6 - self.colder_c + 4 * np.cos((hour - 15) / 24 * 2 * np.pi))
 
 
 def sunshine(hour: float) -> float:

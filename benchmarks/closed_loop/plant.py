@@ -11,7 +11,7 @@ from typing import Protocol
 
 import numpy as np
 
-from benchmarks.closed_loop.day import Day, outdoor_c, sunshine, usual_load_kw
+from benchmarks.closed_loop.day import Day, sunshine, usual_load_kw
 from hushgrid.devices.models.base_load import BaseLoad
 from hushgrid.devices.models.battery import Battery
 from hushgrid.devices.models.car import Car
@@ -121,13 +121,15 @@ class Houses:
         self.indoor_c = min_c + owners.uniform(0.3, 0.7) * (self.model.max_c - min_c)
 
     def reading(self, interval: int) -> Reading:
-        return {"indoor_c": self.indoor_c, "outdoor_c": outdoor_c(self._day.hour(interval))}
+        return {"indoor_c": self.indoor_c, "outdoor_c": self._day.outdoor_c(self._day.hour(interval))}
 
     def step(self, interval: int, power_kw: Floats) -> Breaches:
         model, substeps = self.model, max(1, round(self._day.interval_h / _SUBSTEP_H))
         step_h, course_c = self._day.interval_h / substeps, []
         for hour in self._day.hour(interval) + step_h * np.arange(substeps):
-            gain_kw = model.cop * power_kw - self.true_loss_kw_per_c * (self.indoor_c - outdoor_c(hour))
+            gain_kw = model.cop * power_kw - self.true_loss_kw_per_c * (
+                self.indoor_c - self._day.outdoor_c(hour)
+            )
             self.indoor_c = self.indoor_c + gain_kw * step_h / model.mass_kwh_per_c
             course_c.append(self.indoor_c)
         return {
@@ -177,7 +179,7 @@ class Stations:
     def __init__(self, day: Day, agents: Index, banded: bool) -> None:
         self.agents, self._day = agents[(agents >= day.homes) & (agents % 2 == banded)], day
         rank = (self.agents - day.homes + 0.5) / day.generators
-        max_kw = np.full(len(rank), _CAPACITY_KW_A_HOME * day.homes / day.generators)
+        max_kw = np.full(len(rank), _CAPACITY_KW_A_HOME * day.homes / max(day.generators, 1))
         low = 20 + 110 * rank + 300 * rank**3
         high = 1.25 * low
         bands = Band(0.5 * max_kw, low), Band(0.8 * max_kw, (low + high) / 2), Band(max_kw, high)

@@ -1,6 +1,7 @@
 """Some agents' simulated devices, as the equipment of a host. It keeps a trace of their totals."""
 
 from collections import defaultdict
+from collections.abc import Callable
 
 import msgspec
 import numpy as np
@@ -8,9 +9,18 @@ import numpy as np
 from benchmarks.closed_loop.day import Day
 from benchmarks.closed_loop.plant import Appliances, Batteries, Cars, Houses, Plant, Roofs, Stations
 from hushgrid.devices.models.model import Outlook, Segment, limits_kw, to_bids
-from hushgrid.devices.models.prices import PriceMemory
 from hushgrid.market.bids import Bids
+from hushgrid.market.outlook import (
+    FIRST_OUTLOOK,
+    HOUR,
+    NO_DAYS,
+    DayAhead,
+    SignedOutlook,
+    outlook_from,
+    with_price,
+)
 from hushgrid.market.setpoints import Setpoints
+from hushgrid.market.terms import NO_TERMS
 from hushgrid.market.units import Floats, Index
 
 HOME_DEVICES = ("base", "solar", "battery", "heat_pump", "car")
@@ -25,9 +35,27 @@ class Trace(msgspec.Struct):
     owners: dict[str, int]
 
 
+class Outlooks:
+    """Stands in for the auditor, where a day is played without one."""
+
+    def __init__(self) -> None:
+        self.current = self._next = FIRST_OUTLOOK
+        self._prices: list[float] = []
+        self._usual_day = NO_DAYS
+
+    def note(self, price: float, day_ahead: Callable[[], DayAhead]) -> None:
+        """Of each interval, in order."""
+        if len(self._prices) % HOUR == 0:
+            self._next = outlook_from(self._prices, len(self._prices) + HOUR, self._usual_day, day_ahead())
+        self._usual_day = with_price(self._usual_day, len(self._prices), price)
+        self._prices.append(price)
+        if self._next.first_interval <= len(self._prices):
+            self.current = self._next
+
+
 class Street:
     def __init__(self, day: Day, agents: Index) -> None:
-        self.day, self.prices = day, PriceMemory()
+        self.day, self._outlooks = day, Outlooks()
         self.batteries, self.houses, self.cars = (
             Batteries(day, agents),
             Houses(day, agents),
@@ -40,21 +68,17 @@ class Street:
         )
         owners = {name: len(plant.agents) for name, plant in self.plants.items()}
         self.trace = Trace(defaultdict(list), {}, owners)
-        self.next_interval = 0
+        self.next_interval = self.earlier_intervals = 0
         self._agents = agents
+        self.terms = NO_TERMS
+        self.setpoints_kw: dict[str, Floats] = {}
+        """That each plant ran on in the last interval."""
 
     def start_next_day(self) -> None:
-        """Batteries, houses and the memory of prices carry over. The cars have been driven again."""
+        """Batteries, houses and the outlook carry over. The cars have been driven again."""
         self.plants["car"] = self.cars = Cars(self.day, self._agents)
+        self.earlier_intervals += self.next_interval
         self.trace, self.next_interval = Trace(defaultdict(list), {}, self.trace.owners), 0
-
-    def live_through(self, days: list[list[float]]) -> None:
-        """Take these earlier days' prices as given, to start where those days left off."""
-        for prices in days:
-            for interval, price in enumerate(prices):
-                bids = self.bids(interval, self._agents)
-                self.act(fresh_setpoints(interval, price, bids, bids.power_kw(price)))
-            self.start_next_day()
 
     def bids(self, interval: int, agents: Index) -> Bids:
         self._run_until(interval)
@@ -63,14 +87,32 @@ class Street:
     def act(self, setpoints: Setpoints) -> None:
         self._run_until(setpoints.interval)
         self._step(setpoints)
-        self.prices.note(setpoints)
+        self._outlooks.note(setpoints.price or 0.0, self.day_ahead)
+
+    def day_ahead(self) -> DayAhead:
+        return {}
 
     def outlook(self) -> Outlook:
-        return self.prices.outlook(self.day.interval_h)
+        return Outlook.of(
+            self.signed_outlook(), self.earlier_intervals + self.next_interval, self.day.interval_h
+        )
+
+    def signed_outlook(self) -> SignedOutlook:
+        return self._outlooks.current
 
     def bid(self, name: str) -> list[Segment]:
         plant = self.plants[name]
-        return plant.model.bid(plant.reading(self.next_interval), self.outlook())
+        outlook = self.outlook()._replace(
+            fee=self.terms.fee, import_kw=self.terms.envelopes_of(plant.agents)[0]
+        )
+        return plant.model.bid(plant.reading(self.next_interval), outlook)
+
+    def limits_kw(self, name: str) -> tuple[Floats, Floats]:
+        """They need no plan, which is most of the work of a bid."""
+        plant = self.plants[name]
+        return limits_kw(
+            plant.model.bid(plant.reading(self.next_interval), self.outlook()._replace(forecast=()))
+        )
 
     def _run_until(self, interval: int) -> None:
         assert interval >= self.next_interval, "time can't run backwards"
@@ -79,25 +121,27 @@ class Street:
 
     def _step(self, setpoints: Setpoints | None) -> None:
         """Setpoints are followed as they come. A device without one runs on its own default."""
-        sums, stored_kwh = self.trace.sums, self._stored_kwh()
+        sums, stored_kwh = self.trace.sums, self.stored_kwh().sum()
         for name, plant in self.plants.items():
-            power_kw = np.clip(np.zeros(len(plant.agents)), *limits_kw(self.bid(name)))
+            power_kw = np.clip(np.zeros(len(plant.agents)), *self.limits_kw(name))
             if setpoints is not None and name in setpoints.names:
                 own = setpoints.select((setpoints.device == setpoints.names.index(name)) & ~setpoints.expired)
                 power_kw[np.searchsorted(plant.agents, own.agent)] = own.setpoint_kw
+            self.setpoints_kw[name] = power_kw
             sums[name].append(float(power_kw.sum()))
             for limit, beyond in plant.step(self.next_interval, power_kw).items():
                 self.trace.worst[limit] = float(np.max(beyond, initial=self.trace.worst.get(limit, 0.0)))
         sums["cost"].append(sum(stations.cost_an_hour() for stations in self._stations) * self.day.interval_h)
         sums["soc_percent"].append(float(np.sum(self.batteries.reading(0)["soc_percent"])))
         sums["indoor_c"].append(float(self.houses.indoor_c.sum()))
-        sums["stored_kwh"].append(self._stored_kwh() - stored_kwh)
+        sums["stored_kwh"].append(float(self.stored_kwh().sum() - stored_kwh))
         self.next_interval += 1
 
-    def _stored_kwh(self) -> float:
-        """In batteries, and as warmth at the electricity that it takes."""
+    def stored_kwh(self) -> Floats:
+        """By agent: in batteries, and as warmth at the electricity that it takes."""
         heat_kwh = self.houses.indoor_c * self.houses.model.mass_kwh_per_c / self.houses.model.cop
-        return float(self.batteries.stored_kwh.sum() + heat_kwh.sum())
+        owners = np.concatenate([self.batteries.agents, self.houses.agents])
+        return np.bincount(owners, np.concatenate([self.batteries.stored_kwh, heat_kwh]), self.day.agents)
 
 
 def fresh_setpoints(interval: int, price: float, bids: Bids, row_kw: Floats) -> Setpoints:

@@ -26,17 +26,16 @@ TRIES = 5
 
 
 def requests(interval: int) -> list[list[Entry]]:
-    """Two passes of twelve openings, with 2% of homes missing."""
+    """Two passes with 2% of homes missing: twelve blurred openings, and then twelve exact ones."""
     draw = np.random.default_rng(interval)
     present = draw.random(HOMES) > 0.02
     left_out = pack_flags(~present)
-    sets = pack_flags(present), left_out, int(present.sum()), pack_flags(draw.random(HOMES) < 0.0005)
+    sets = pack_flags(present), left_out, int(present.sum()), HOMES
     batches: list[list[Entry]] = [[Begun(interval, draw.bytes(16), time.time())]]
     for number in (1, 2):
-        batches.append(
-            [SetFixed(interval, number, number, draw.bytes(32), *sets), Opened(interval, number, 0.0)]
-        )
-        batches += [[Opened(interval, number, float(price))] for price in range(1, 12)]
+        first, *others = (Opened(interval, number, float(price), exact=number == 2) for price in range(12))
+        batches.append([SetFixed(interval, number, number, draw.bytes(32), *sets), first])
+        batches += [[opened] for opened in others]
     return [*batches, [Countersigned(interval, left_out + draw.bytes(1500))]]
 
 

@@ -6,6 +6,8 @@ empty, old: one member misses 40 of 50 records. The other two go down, and one o
 empty or an old disk. The ledger is read, then the complete member returns and it is read again.
 all killed: all three die just after the 50th record. Plain etcd is brought back from its most complete disk
 with `--force-new-cluster`, its documented way to do without the other disks.
+snapshot: the same, but brought back by `etcdctl snapshot restore` of its database. This needs etcd-client.
+written on: as all killed, but one more record is written after the 50th. The ledger is read up to the 50th.
 """
 
 import os
@@ -26,6 +28,7 @@ from hushgrid_etcd.raft_log import read_log
 from tests.ledger.support import ALL, Cluster, chain, commit, fill
 
 RECORDS = chain(50)
+FAULTS = ("empty", "old", "all killed", "snapshot", "written on")
 
 
 class PlainCluster(Cluster):
@@ -54,7 +57,7 @@ def served(cluster: Cluster, within_s: float) -> str:
     with closing(open_reader(cluster.ledger)) as reader:
         while time.monotonic() < until:
             with suppress(Unavailable):
-                return f"{len(reader.read(0, 99))} of {len(RECORDS)}"
+                return f"{len(reader.read(0, len(RECORDS)))} of {len(RECORDS)}"
             time.sleep(0.1)
     return "no answer"
 
@@ -78,13 +81,27 @@ def bad_disk(cluster: Cluster, disk: str) -> str:
     return f"{without}, then {served(cluster, 30)}"
 
 
-def all_killed(cluster: Cluster) -> str:
+def restore_snapshot(cluster: Cluster, number: int) -> None:
+    peer = load_table(cluster.etcd.member_files[0], MemberConfig).peer_urls[number]
+    restored = cluster.folder / "restored"
+    command = [
+        *("etcdctl", "snapshot", "restore", cluster.disks[number] / "member/snap/db", "--skip-hash-check"),
+        *(f"--data-dir={restored}", f"--name=m{number}"),
+        *(f"--initial-cluster=m{number}={peer}", f"--initial-advertise-peer-urls={peer}"),
+    ]
+    subprocess.run(command, check=True, capture_output=True)
+    cluster.swap_disk(number, restored)
+
+
+def all_killed(cluster: Cluster, fault: str) -> str:
     with closing(open_ledger(cluster.ledger, 0)) as ledger:
-        for record in RECORDS:
+        for record in RECORDS + chain(int(fault == "written on"), RECORDS[-1]):
             commit(ledger, record)
         cluster.kill(*ALL)
     if isinstance(cluster, PlainCluster):
         best = max(ALL, key=lambda number: read_log(cluster.disks[number]).last)
+        if fault == "snapshot":
+            restore_snapshot(cluster, best)
         cluster.start(best, flags=("--force-new-cluster",))
     else:
         cluster.start(*ALL)
@@ -94,12 +111,12 @@ def all_killed(cluster: Cluster) -> str:
 def once(kind: type[Cluster], fault: str) -> str:
     with closing(kind(Path(tempfile.mkdtemp()), tls=False)) as cluster:
         cluster.heal()
-        return all_killed(cluster) if fault == "all killed" else bad_disk(cluster, fault)
+        return bad_disk(cluster, fault) if fault in ("empty", "old") else all_killed(cluster, fault)
 
 
 if __name__ == "__main__":
     tries = int(sys.argv[1]) if sys.argv[1:] else 6
-    for fault in ("empty", "old", "all killed"):
+    for fault in FAULTS:
         for name, kind in (("plain etcd", PlainCluster), ("supervised", Cluster)):
             for outcome, count in Counter(once(kind, fault) for _ in range(tries)).items():
                 print(f"{fault:10}  {name}  {count} of {tries} tries: {outcome}", flush=True)

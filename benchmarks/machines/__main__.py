@@ -9,12 +9,16 @@ import statistics
 import subprocess
 import sys
 import tomllib
+from dataclasses import replace
 from pathlib import Path
 
 import msgspec
 
-from benchmarks.machines.layout import Kills, Layout, place
+from benchmarks.machines.layout import Kills, Layout, place, place_field, read_layout
+from hushgrid.fleet.directory import CELL_HOSTS
 from hushgrid.system.errors import BadInput
+
+_FIELD_LINES = {"delay_ms": 30.0, "jitter_ms": 10.0}
 
 
 def provision(given: argparse.Namespace) -> int:
@@ -23,8 +27,18 @@ def provision(given: argparse.Namespace) -> int:
     from hushgrid_testbed.cluster.prepare import Options
     from hushgrid_testbed.scenario.generate import STANDARD_FAULTS, Recipe
 
-    machines = place(given.addresses.read_text().split(), given.ledger_apart)
-    hosts, kills = sum(machine.host is not None for machine in machines), None
+    tuning = msgspec.convert(tomllib.loads("\n".join(given.tuning)), Tuning)
+    options = Options(None, 3, "etcd", given.deadline_s, given.period_s, tuning=tuning, auditors=3)
+    addresses = given.addresses.read_text().split()
+    machines = place(addresses, given.ledger_apart)
+    if given.field:
+        if given.period_s or given.ledger_apart:
+            raise BadInput("--field goes with neither --period-s nor --ledger-apart")
+        options = replace(options, field=True, cell_hosts=given.cell_hosts)
+        cells = options.cells_of_homes(given.homes)
+        machines = place_field(addresses, cells, given.emulators)
+        options = replace(options, concentrators=cells)
+    hosts, kills = sum(each.host is not None or bool(each.concentrators) for each in machines), None
     if not 0 <= given.kill_hosts < hosts:
         raise BadInput(f"{given.addresses} leaves {hosts} machines for hosts, which is too few")
     if given.kill_in is not None:
@@ -32,11 +46,15 @@ def provision(given: argparse.Namespace) -> int:
             raise BadInput(f"--kill-in must be from 0 to {given.intervals - 1}")
         victims = random.Random(given.seed).sample(range(hosts), given.kill_hosts)
         kills = Kills(given.kill_in, victims, given.down_s)
-    fleet = {"seed": given.seed, "hosts": hosts, "price_jumps": True, "faults": STANDARD_FAULTS}
+    faults = msgspec.structs.replace(STANDARD_FAULTS, **(_FIELD_LINES if given.field else {}))
+    fleet = {
+        "seed": given.seed,
+        "hosts": None if given.field else hosts,
+        "price_jumps": True,
+        "faults": faults,
+    }
     recipe = Recipe(given.homes, given.generators, given.intervals, **fleet)
-    tuning = msgspec.convert(tomllib.loads("\n".join(given.tuning)), Tuning)
-    options = Options(None, 3, "etcd", given.deadline_s, given.period_s, tuning=tuning, auditors=3)
-    layout = Layout(machines, given.port, recipe, given.period_s is not None, kills)
+    layout = Layout(machines, given.port, recipe, given.period_s is not None, kills, given.machines_a_cell)
     provision(given.folder, given.kits / f"{given.folder.name}.kit", layout, options, given.first_gate_in_s)
     return 0
 
@@ -68,8 +86,12 @@ def assemble(given: argparse.Namespace) -> int:
     from benchmarks.machines.assemble import assemble
     from hushgrid_testbed.cluster.supervisor import Pause
 
+    machines = read_layout(given.folder / "prepared" / "setup").machines
     cuts = [
-        Pause(name, float(at), float(until)) for names, at, until in given.cut for name in names.split(",")
+        Pause(name, float(at), float(until))
+        for names, at, until in given.cut
+        for each in names.split(",")
+        for name in (machines[int(each)].names if each.isdigit() else [each])
     ]
     run, figures = assemble(given.folder, given.parcels, cuts)
     check = [
@@ -88,7 +110,7 @@ def assemble(given: argparse.Namespace) -> int:
     if missing := figures["machines_missing"]:
         verdict += f", BUT {len(missing)} MACHINES SENT NO PARCEL"
     print(
-        f"{given.folder.name}: {run.homes:,} homes on {run.hosts} hosts, {run.intervals} intervals: "
+        f"{given.folder.name}: {run.homes:,} homes in {run.hosts} processes, {run.intervals} intervals: "
         f"median {run.clearing_s_median:.2f} s, p99 {run.clearing_s_p99:.2f} s, "
         f"worst {run.clearing_s_worst:.2f} s, {run.stale} stale, "
         f"passes {statistics.mean(run.passes):.2f} (most {max(run.passes)}), "
@@ -119,15 +141,24 @@ def _parser() -> argparse.ArgumentParser:
         "--port",
         type=int,
         default=7400,
-        help="the first of twelve; give runs that follow each other their own",
+        help="the first of 14, and one for each concentrator; give runs that follow each other their own",
     )
     add("--ledger-apart", action="store_true", help="etcd on machines 3 to 5, not beside the coordinators")
+    add("--field", action="store_true", help="every home on its own line, with 60 ms round trips and jitter")
+    add("--emulators", type=int, default=4, help="in the field: for each machine, best one a core")
+    add("--machines-a-cell", type=int, default=4, help="over which its homes are spread")
+    add("--cell-hosts", type=int, default=CELL_HOSTS)
     add("--tuning", action="append", default=[], metavar="KEY=VALUE", help="of the coordinators")
     add("--deadline-s", type=float, default=240.0)
     add("--period-s", type=float, help="by default, intervals are played back to back")
     add("--first-gate-in-s", type=float, default=120.0, help="with a period: from now")
     add("--kill-in", type=int, metavar="INTERVAL", help="kill the leader's machine in mid-clearing")
-    add("--kill-hosts", type=int, default=0, help="and, before it, so many hosts' machines")
+    add(
+        "--kill-hosts",
+        type=int,
+        default=0,
+        help="and, before it, so many hosts, or brokers and concentrators",
+    )
     add("--down-s", type=float, default=30.0, help="how long the killed stay down")
     for action, summary in ((play, "run this machine's nodes, then pack"), (pack, "pack the results so far")):
         add = command(action, summary)
@@ -142,7 +173,7 @@ def _parser() -> argparse.ArgumentParser:
     add = command(assemble, "build FOLDER/run from the parcels, check it, and print its figures")
     add("folder", type=Path)
     add("parcels", type=Path, nargs="+", help="folders to search for them")
-    cut = "hosts that were cut off, such as host-1,host-4, and between which Unix times"
+    cut = "what was cut off, such as host-1,host-4 or machines 7,9, and between which Unix times"
     add("--cut", nargs=3, action="append", default=[], metavar=("HOSTS", "FROM", "UNTIL"), help=cut)
     return parser
 

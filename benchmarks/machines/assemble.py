@@ -5,21 +5,27 @@ way must agree with the ledger as it was read at the end: every record that anyo
 no host went back to an older record, and each journal still gives the setpoints that were acted on.
 """
 
+import math
 import shutil
-from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
 import msgspec
 import numpy as np
 
-from benchmarks.machines.layout import Layout, read_layout
+from benchmarks.machines.layout import AUTHORITY_KEY_FILE, Layout, read_layout
 from benchmarks.machines.parcel import SUFFIX, Parcel, unpack
+from hushgrid.fleet.directory import Directory, open_directory
+from hushgrid.fleet.identity import read_key
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.protocol.record import Record, parse_record
 from hushgrid.services.host.journal import FileJournal
 from hushgrid.system.errors import BadInput
+from hushgrid.transport.config import DIRECTORY_FILE
+from hushgrid_testbed.cluster.brokers import stays_of
+from hushgrid_testbed.cluster.disks import Groups, journalled_rows
 from hushgrid_testbed.cluster.gather import gather
 from hushgrid_testbed.cluster.outages import Outages
 from hushgrid_testbed.cluster.run_folder import RunFolder
@@ -29,7 +35,7 @@ from hushgrid_testbed.scenario.scenario import load_scenario
 
 
 def assemble(folder: Path, sources: Sequence[Path], cuts: Sequence[Pause]) -> tuple[Summary, dict[str, Any]]:
-    """Writes `folder/run`. `cuts` are hosts that were cut off from outside, which only the cutter knows."""
+    """Writes `folder/run`. `cuts` are nodes that were cut off from outside, which only the cutter knows."""
     prepared, run = RunFolder(folder / "prepared"), RunFolder(folder / "run")
     layout = read_layout(prepared.setup)
     paths = [path for source in sources for path in source.rglob(folder.name + "-*" + SUFFIX)]
@@ -48,16 +54,25 @@ def assemble(folder: Path, sources: Sequence[Path], cuts: Sequence[Pause]) -> tu
     if not bodies:
         raise BadInput(f"none of {len(parcels)} parcels holds a record; see {run.logs}")
     records = [parse_record(body) for body in bodies]
-    outages, host = Outages(run, records, deaths, cuts), load_scenario(folder / "scenario").host
+    outages, field = Outages(run, records, deaths, cuts), run.read_plan().field
+    host = np.array(field.emulator) if field else load_scenario(folder / "scenario").host
+    kept = [parcel for own in lives.values() for parcel in own]
     programs = [Program("host", n, [], np.flatnonzero(host == n).tolist()) for n in range(layout.hosts)]
     missing = [n for n in range(len(layout.machines)) if n not in lives]
     faults = [fault for program in programs for fault in outages.faults(program)]
-    for number in (layout.machines[n].host for n in missing if layout.machines[n].host is not None):
+    faults += outages.server_faults({})
+    if field:
+        started_at = {
+            name: at for one in kept if one.processes for name, at in one.processes["started_at"].items()
+        }
+        present = [program for program in programs if run.log(program.name).exists()]
+        faults += outages.broker_faults(layout.brokers(), present, started_at, field=True)
+        faults += outages.concentrator_faults(_directory(prepared), started_at)
+    for number in (number for n in missing for number in layout.machines[n].hosts):
         whole_run = {"interval": 0, "until": len(records) - 1, "at": records[0].gate_closed_at}
         faults.append(whole_run | {"kind": "disk_wipe", "agents": programs[number].agents})
     openings = max((ending["openings"] for ending in endings), key=len, default=[])
-    clearing_s = gather(run, records, openings, faults)
-    kept = [parcel for own in lives.values() for parcel in own]
+    clearing_s = gather(run, records, openings, faults, _emulated_rows(kept) if field else journalled_rows)
     figures = {
         "machines_missing": missing,
         "ledgers_read_back": len(endings),
@@ -75,8 +90,44 @@ def assemble(folder: Path, sources: Sequence[Path], cuts: Sequence[Pause]) -> tu
         "killed_after_gate_s": _kills(layout, kept, records),
         "largest_parcel_bytes": max(path.stat().st_size for path in paths),
     }
+    if field:
+        figures |= _field_figures(run, kept, records)
     (run.root / "machines.json").write_bytes(msgspec.json.format(msgspec.json.encode(figures)))
     return write_summary(run, records, clearing_s, None), figures
+
+
+def _directory(prepared: RunFolder) -> Directory:
+    authority = read_key(prepared.setup / AUTHORITY_KEY_FILE).public_key()
+    return open_directory((prepared.setup / DIRECTORY_FILE).read_bytes(), authority)
+
+
+def _emulated_rows(parcels: Sequence[Parcel]) -> Callable[[RunFolder, int, list[int]], Groups]:
+    packed = {emulator: rows for parcel in parcels for emulator, rows in parcel.emulated.items()}
+
+    def rows_of(_run: RunFolder, emulator: int, _agents: list[int]) -> Groups:
+        if rows := packed.get(emulator):
+            yield [(Setpoints.from_bytes(setpoints), np.frombuffer(price)) for setpoints, price in rows]
+
+    return rows_of
+
+
+def _field_figures(run: RunFolder, parcels: Sequence[Parcel], records: Sequence[Record]) -> dict[str, Any]:
+    """Times count from the start of the first emulator on any machine."""
+    used = [parcel.processes for parcel in parcels if parcel.processes]
+    starts = (at for each in used for name, at in each["started_at"].items() if name.startswith("host"))
+    began_at = min((at[0] for at in starts), default=math.nan)
+    stays = (stay for log in run.logs.glob("host-*.log") for stay in reversed(stays_of(log)))
+    connected_at = {stay.node: stay.at for stay in stays}
+    cpu_s = sum((Counter(each["cpu_s"]) for each in used), Counter())
+    return {
+        "agents_connected": len(connected_at),
+        "all_connected_after_s": round(max(connected_at.values(), default=math.nan) - began_at, 1),
+        "first_gate_after_s": round(records[0].gate_closed_at - began_at, 1),
+        "left_out": [len(record.left_out) for record in records],
+        "commit_s": [round(record.committed_at - record.gate_closed_at, 1) for record in records],
+        "cpu_s_with_the_start": {role: round(s) for role, s in cpu_s.items()},
+        "peak_memory_bytes": sum(each["memory_bytes"] for each in used),
+    }
 
 
 def _lives(parcels: Sequence[Parcel]) -> dict[int, list[Parcel]]:
@@ -129,6 +180,6 @@ def _kills(layout: Layout, parcels: Sequence[Parcel], records: Sequence[Record])
     after_s: defaultdict[str, list[float]] = defaultdict(list)
     for parcel in parcels:
         if layout.kills and parcel.struck_at and layout.kills.interval < len(records):
-            role = "leader" if layout.machines[parcel.machine].host is None else "hosts"
+            role = "leader" if layout.machines[parcel.machine].coordinator is not None else "hosts"
             after_s[role].append(round(parcel.struck_at - records[layout.kills.interval].gate_closed_at, 2))
     return {role: [len(times), min(times), max(times)] for role, times in after_s.items()}

@@ -3,6 +3,7 @@
 #   FOLDER/code   the commit, installed, and the command `machines`
 #   FOLDER/lib    only the libraries that nodes import; rebuilt when their versions change
 #   FOLDER/etcd   for the machines that keep the ledger
+#   FOLDER/nats   for those that have a broker
 set -eu
 repo=$(git rev-parse --show-toplevel)
 commit=$(git rev-parse "${2:-HEAD}")
@@ -26,13 +27,13 @@ cat > "$bundle/code/machines" <<'END'
 #!/bin/sh
 bundle=$(dirname "$(dirname "$(realpath "$0")")")
 export PYTHONPATH="$bundle/code:$bundle/lib" HUSHGRID_ETCD="$bundle/etcd/etcd"
-export PYTHONDONTWRITEBYTECODE=1 OPENBLAS_NUM_THREADS=1
+export PATH="$bundle/nats:$PATH" PYTHONDONTWRITEBYTECODE=1 OPENBLAS_NUM_THREADS=1
 exec "${PYTHON:-python3}" -P -m benchmarks.machines "$@"
 END
 chmod +x "$bundle/code/machines"
 compile "$bundle/code"
 
-grep -E '^(cryptography|google-crc32c|httpx|msgspec|numpy|tomli-w|uvloop)==' "$source/requirements.txt" > "$source/wanted"
+grep -E '^(aiomqtt|cryptography|google-crc32c|greenlet|httpx|msgspec|numpy|tomli-w|uvloop)==' "$source/requirements.txt" > "$source/wanted"
 if ! cmp -s "$source/wanted" "$bundle/lib/wanted"; then
     rm -rf "$bundle/lib"
     install "$bundle/lib" -r "$source/wanted" -c "$source/requirements.txt"
@@ -45,5 +46,7 @@ fi
 
 mkdir -p "$bundle/etcd"
 cp -up "$(command -v "${HUSHGRID_ETCD:-etcd}")" "$bundle/etcd/etcd"
+mkdir -p "$bundle/nats"
+cp -up "$repo/.venv/bin/nats-server" "$bundle/nats/"
 echo "Bundled $commit"
 du -sh "$bundle"/*

@@ -16,6 +16,8 @@ class Logbook:
         """Each record, when this machine first read it from the ledger."""
         self.ending = work / "ending"
         """The ledger as read afresh after the last interval, and what the coordinator measured."""
+        self.processes = work / "processes"
+        """When each was started, and what they used."""
         self.alive, self.doomed, self.struck = work / "alive", work / "doomed", work / "struck"
         """Only their times count."""
 

@@ -21,7 +21,7 @@ from hushgrid.transport.config import load_config
 from hushgrid_testbed.cluster.feed import Feed
 from hushgrid_testbed.cluster.run_folder import RunFolder
 from hushgrid_testbed.cluster.stage import ProcessStage, note_start
-from hushgrid_testbed.faults.injection import FaultyHost, Relay
+from hushgrid_testbed.faults.injection import FaultyCoordinator, FaultyHost, Relay
 
 
 class _WitnessedFeed(Feed):
@@ -67,11 +67,13 @@ def _serve_host(run: RunFolder, name: str) -> None:
 
 def _serve_coordinator(run: RunFolder, name: str) -> None:
     kills, mark = read_layout(run.setup).kills, Logbook(run.root).doomed
+    plan, config = run.read_plan(), load_config(run.config(name), CoordinatorConfig)
 
     def wrap(world: World, build: Callable[[World], Node]) -> Node:
-        return build(world if kills is None or mark.exists() else _Doomed(world, kills.interval, mark))
+        world = world if kills is None or mark.exists() else _Doomed(world, kills.interval, mark)
+        return FaultyCoordinator(world, plan.faults, config.number, build) if plan.field else build(world)
 
-    coordinator_service.serve(load_config(run.config(name), CoordinatorConfig), wrap)
+    coordinator_service.serve(config, wrap)
 
 
 if __name__ == "__main__":

@@ -5,6 +5,7 @@ A host's times of acting are put on the clock of the coordinator that signed eac
 
 import lzma
 import time
+from contextlib import closing
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
@@ -12,12 +13,14 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from benchmarks.machines.clocks import ahead_s
+from benchmarks.machines.clocks import Reading, ahead_s
 from benchmarks.machines.layout import read_layout
 from benchmarks.machines.logbook import Logbook, entries
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.protocol.messages import SignedRecord
 from hushgrid.services.host.journal import FileJournal
+from hushgrid.transport.broker_links import CONNECTED
+from hushgrid_testbed.cluster.disks import HostDisk, journalled_rows
 from hushgrid_testbed.cluster.run_folder import RunFolder
 from hushgrid_testbed.cluster.supervisor import Death
 
@@ -28,6 +31,8 @@ _LOG_TAIL_BYTES = {
     "ledger": 30_000,
     "auditor": 30_000,
     "auditor_store": 30_000,
+    "broker": 4000,
+    "concentrator": 30_000,
 }
 
 
@@ -53,28 +58,36 @@ class Parcel(msgspec.Struct, kw_only=True):
     clock_doubt_s: float = 0.0
     seen: list[tuple[float, bytes]] = []
     ending: dict[str, Any] | None = None
+    processes: dict[str, Any] | None = None
+    emulated: dict[int, list[tuple[bytes, bytes]]] = {}
+    """By emulator: its homes' setpoints, joined for each record, and each row's own price."""
 
 
 def pack(work: Path, index: int, path: Path) -> None:
     run, book = RunFolder(work), Logbook(work)
     machine = read_layout(run.setup).machines[index]
     logs = {run.log(name): _LOG_TAIL_BYTES[name.split("-")[0]] for name in machine.names}
-    notes = [] if machine.host is None else [of(machine.host) for of in (run.notes, run.starts, run.counts)]
+    notes = [of(host) for host in machine.hosts for of in (run.notes, run.starts, run.counts)]
     parcel = Parcel(
         machine=index,
         packed_at=time.time(),
         deaths=entries(book.deaths),
         struck_at=book.struck.stat().st_mtime if book.struck.exists() else None,
         files={
-            str(file.relative_to(work)): file.read_bytes()[-logs.get(file, 0) :]
+            str(file.relative_to(work)): _tail(file, logs[file]) if file in logs else file.read_bytes()
             for file in [*logs, *notes]
             if file.exists()
         },
         seen=entries(book.seen),
         ending=next(reversed(entries(book.ending)), None),
+        processes=next(reversed(entries(book.processes)), None),
     )
     if machine.host is not None:
         _add_journal(parcel, FileJournal(run.journal(machine.host), None), book)
+    for emulator in machine.emulators:
+        _add_homes(parcel, run, emulator, book)
+    if parcel.struck_at and machine.hosts:
+        parcel.struck_at += ahead_s(entries(book.clock), 0, parcel.struck_at)[0]
     path.parent.mkdir(parents=True, exist_ok=True)
     path.write_bytes(lzma.compress(msgspec.msgpack.encode(parcel)))
 
@@ -85,19 +98,45 @@ def unpack(path: Path) -> Parcel:
 
 def _add_journal(parcel: Parcel, journal: FileJournal, book: Logbook) -> None:
     readings, saved = entries(book.clock), {}
-    if parcel.struck_at:
-        parcel.struck_at += ahead_s(readings, 0, parcel.struck_at)[0]
     for interval in journal.intervals("setpoints"):
         setpoints = saved[interval] = Setpoints.from_bytes(journal.load("setpoints", interval) or b"")
-        if (at := np.fmax.reduce(setpoints.acted_at, initial=0.0)) > 0:
-            signer = msgspec.msgpack.decode(journal.load("record", interval) or b"", type=SignedRecord).signer
-            offset_s, doubt_s = ahead_s(readings, signer, float(at))
-            parcel.clock_offset_s = max(parcel.clock_offset_s, abs(offset_s))
-            parcel.clock_doubt_s = max(parcel.clock_doubt_s, doubt_s)
-            setpoints = replace(setpoints, acted_at=setpoints.acted_at + offset_s)
-        parcel.setpoints.append(setpoints.to_bytes())
+        record = journal.load("record", interval)
+        parcel.setpoints.append(_on_signers_clock(parcel, setpoints, record, readings).to_bytes())
     for act in map(Setpoints.from_bytes, entries(book.acts)):
         parcel.acts.append(Act(act.interval, act.hash, _agrees(act, saved.get(act.interval))))
+
+
+def _add_homes(parcel: Parcel, run: RunFolder, emulator: int, book: Logbook) -> None:
+    field, readings = run.read_plan().field, entries(book.clock)
+    assert field
+    joined = parcel.emulated[emulator] = []
+    with closing(HostDisk(run, emulator)) as disk:
+        disk.look()
+        for group in journalled_rows(run, emulator, field.agents_of(emulator)):
+            for setpoints, own_price in group:
+                acted = setpoints.agent[setpoints.acted_at > 0]
+                record = disk.load(int(acted[0]), "record", setpoints.interval) if len(acted) else None
+                moved = _on_signers_clock(parcel, setpoints, record, readings)
+                joined.append((moved.to_bytes(), own_price.tobytes()))
+
+
+def _on_signers_clock(
+    parcel: Parcel, setpoints: Setpoints, record: bytes | None, readings: list[Reading]
+) -> Setpoints:
+    if not record or (at := np.fmax.reduce(setpoints.acted_at, initial=0.0)) <= 0:
+        return setpoints
+    offset_s, doubt_s = ahead_s(readings, msgspec.msgpack.decode(record, type=SignedRecord).signer, float(at))
+    parcel.clock_offset_s = max(parcel.clock_offset_s, abs(offset_s))
+    parcel.clock_doubt_s = max(parcel.clock_doubt_s, doubt_s)
+    return replace(setpoints, acted_at=setpoints.acted_at + offset_s)
+
+
+def _tail(log: Path, size: int) -> bytes:
+    """Whole lines, and before them all that say which broker a node was on."""
+    data = log.read_bytes()
+    cut = data.rfind(b"\n", 0, max(0, len(data) - size)) + 1
+    stays = [line for line in data[:cut].splitlines(keepends=True) if CONNECTED.encode() in line]
+    return b"".join(stays) + data[cut:]
 
 
 def _agrees(act: Setpoints, saved: Setpoints | None) -> bool:

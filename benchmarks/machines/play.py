@@ -1,8 +1,9 @@
 """One machine's part in a run, from unpacking the kit until the last interval has been dealt with.
 
 Machines need no orders beyond the same command, given to each at roughly the same time. A coordinator starts
-only when every host has been up for a while, so that no link is first dialled inside a clearing. Nodes that
-die are restarted. After a power cut, or on an empty machine, give the same command again.
+only when every host has been up for a while, so that no link is first dialled inside a clearing. In the
+field it starts at once, since homes leave a broker that brings no beacon, and its first gate waits for them.
+Nodes that die are restarted. After a power cut, or on an empty machine, give the same command again.
 """
 
 import os
@@ -18,28 +19,39 @@ import msgspec
 import numpy as np
 
 from benchmarks.machines import clocks
-from benchmarks.machines.layout import FILE, STORE_PORTS, Layout, read_layout
+from benchmarks.machines.layout import AUTHORITY_KEY_FILE, FILE, STORE_PORTS, Layout, Machine, read_layout
 from benchmarks.machines.logbook import Logbook, append, entries
+from hushgrid.fleet.authority import Authority
+from hushgrid.fleet.broker_servers import SERVER_CONFIG_FILE
+from hushgrid.fleet.directory import open_directory
+from hushgrid.fleet.identity import read_key
 from hushgrid.ledger.audit.location import open_audit_reader
 from hushgrid.ledger.location import LedgerConfig, LedgerFile, open_reader
+from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.ledger import LedgerReader, Unavailable
 from hushgrid.protocol.record import Record
 from hushgrid.services.coordinator.config import HEALTH_FILE
 from hushgrid.services.host.config import HostConfig
 from hushgrid.services.host.journal import FileJournal
 from hushgrid.system.config import load_table
-from hushgrid.transport.config import load_config
+from hushgrid.system.process import allow_open_files
+from hushgrid.transport.config import DIRECTORY_FILE, load_config
 from hushgrid.transport.membership import FileMembership
+from hushgrid_testbed.cluster.brokers import FEW_THREADS, broker_argv
+from hushgrid_testbed.cluster.disks import HostDisk
 from hushgrid_testbed.cluster.feed import write_feeds
+from hushgrid_testbed.cluster.node import HUGE_PAGES, node_argv
 from hushgrid_testbed.cluster.openings import Line, Openings
+from hushgrid_testbed.cluster.provision import write_nodes
 from hushgrid_testbed.cluster.run_folder import RunFolder
 from hushgrid_testbed.cluster.supervisor import Program, Supervisor
 from hushgrid_testbed.scenario.recipe import sample_bids
 
 _TICK_S, _VICTIM_TICK_S, _LEDGER_EVERY_S = 0.2, 0.01, 0.5
 _LAST_HOST_S = 30.0
-_DESERTED_S = 30.0
+_DESERTED_S = 30.0  # so a cut must be shorter, or its machine goes home
 _LINGER_S, _LONGEST_LINGER_S = 1.5, 15.0
+_FIELD_LINGER_S_A_HOME, _LONGEST_FIELD_LINGER_S = 2e-3, 30.0
 
 
 class GaveUp(Exception):
@@ -55,7 +67,10 @@ def unpack(kit: Path, index: int, work: Path, disks: Path) -> Layout:
         archive.extract(f"setup/{FILE}", work, filter="data")
         layout = read_layout(run.setup)
         machine = layout.machines[index]
-        own = [*machine.names, *(STORE_PORTS if machine.host is None else [])]
+        own = [
+            *machine.names,
+            *(STORE_PORTS if machine.coordinator is not None or machine.ledger is not None else []),
+        ]
         wanted = [one for one in archive if one.name.count("/") < 2 or one.name.split("/")[1] in own]
         archive.extractall(work, [one for one in wanted if one.isfile()], filter="data")
     disks.mkdir(parents=True, exist_ok=True)
@@ -66,8 +81,35 @@ def unpack(kit: Path, index: int, work: Path, disks: Path) -> Layout:
         host = FileMembership(load_config(run.config(f"host-{machine.host}"), HostConfig)).fleet.host
         own_bids = (bids.select(host[bids.agent] == machine.host) for bids in sample_bids(layout.recipe))
         write_feeds([run.feed(machine.host)], np.zeros_like(host), layout.recipe.intervals, own_bids)
+    if machine.emulators:
+        _make_homes(run, layout, machine)
     ready.touch()
     return layout
+
+
+def _make_homes(run: RunFolder, layout: Layout, machine: Machine) -> None:
+    plan, authority = run.read_plan(), Authority.of(read_key(run.setup / AUTHORITY_KEY_FILE))
+    assert plan.field and plan.deadline_s
+    directory = open_directory((run.setup / DIRECTORY_FILE).read_bytes(), authority.key.public_key())
+    emulator = np.array(plan.field.emulator, np.int32)
+    is_here = np.isin(emulator, machine.emulators)
+    timetable = Timetable(None, deadline_s=plan.deadline_s, intervals=plan.intervals)
+    disks = {number: RunFolder(Path("../..")).disk(f"host-{number}") for number in machine.emulators}
+    configs = [
+        HostConfig(
+            number=home,
+            keep_intervals=None,
+            timetable=timetable,
+            data_dir=disks[emulator[home]] / f"host-{home}",
+        )
+        for home in np.flatnonzero(is_here).tolist()
+    ]
+    write_nodes(run.setup, authority, directory, configs)
+    feeds = [run.feed(number) for number in machine.emulators]
+    for feed in feeds:
+        feed.parent.mkdir(exist_ok=True)
+    own_bids = (bids.select(is_here[bids.agent]) for bids in sample_bids(layout.recipe))
+    write_feeds(feeds, np.where(is_here, emulator - machine.emulators[0], 0), plan.intervals, own_bids)
 
 
 class Player:
@@ -85,12 +127,26 @@ class Player:
             self._note_deaths_at(self._book.alive.stat().st_mtime)
         if self._machine.coordinator is not None:
             self._nodes.kill(f"coordinator-{self._machine.coordinator}", hold=True)
+        allow_open_files()
         self._nodes.start()
-        with closing(self._nodes):
-            if self._machine.host is None:
-                self._serve()
-            else:
+        try:
+            if self._machine.host is not None:
                 self._host(self._machine.host)
+            elif self._machine.broker is not None:
+                self._field()
+            else:
+                self._serve()
+        finally:
+            self._nodes.close()
+            meter = self._nodes.meter
+            used = {"cpu_s": meter.cpu_s(0, time.time()), "memory_bytes": meter.peak_memory_bytes()}
+            append(self._book.processes, {"started_at": self._nodes.started_at, **used})
+
+    def _field(self) -> None:
+        """Its broker and concentrators serve other machines' homes, so it stays while the coordinators do."""
+        self._wait(lambda: all(self._run.starts(number).exists() for number in self._machine.emulators))
+        clocks.ask_time(self._layout, self._index, self._book.clock)
+        self._wait(self._deserted)
 
     def _host(self, number: int) -> None:
         self._wait(self._run.starts(number).exists)
@@ -112,14 +168,14 @@ class Player:
         number, layout = self._machine.coordinator, self._layout
         if number is not None:
             askers = clocks.tell_time(layout, self._index)
-            if not layout.timetabled and not self._book.seen.exists():
+            if not (layout.timetabled or layout.field or self._book.seen.exists()):
                 self._await_hosts(askers)
             self._nodes.revive(f"coordinator-{number}")
         with closing(open_reader(self._store("ledger"))) as reader:
             seen = len(entries(self._book.seen))
             self._read(reader, seen, lambda record: append(self._book.seen, (time.time(), record.body)))
             records = self._read(reader, 0, lambda _: None)
-        self._wait(lambda: False, _LINGER_S)
+        self._wait(lambda: False, _LINGER_S + self._field_linger_s())
         ending = {
             "records": [record.body for record in records],
             "openings": self._openings(),
@@ -127,7 +183,7 @@ class Player:
             "clearing_s": self._health().get("clearing_s", {}),
         }
         append(self._book.ending, ending)
-        self._wait(self._hosts_gone, _LONGEST_LINGER_S + self._vigil_s())
+        self._wait(lambda: layout.field or self._hosts_gone(), _LONGEST_LINGER_S + self._vigil_s())
         self._wait(lambda: False, _LINGER_S)  # the other machines need a quorum to read the ledger back
 
     def _openings(self) -> list[Line]:
@@ -143,6 +199,11 @@ class Player:
         """The living stay until the dead are back and have caught up."""
         kills = self._layout.kills
         return kills.down_s if kills and not self._book.struck.exists() else 0.0
+
+    def _field_linger_s(self) -> float:
+        """For the last record to reach every home, and those that crashed to catch up."""
+        linger_s = _LONGEST_LINGER_S / 2 + _FIELD_LINGER_S_A_HOME * self._layout.recipe.homes
+        return min(linger_s, _LONGEST_FIELD_LINGER_S) if self._layout.field else 0.0
 
     def _hosts_gone(self) -> bool:
         return all(host["state"] == "gone" for host in self._health().get("hosts", []))
@@ -183,7 +244,11 @@ class Player:
         kills, host = self._layout.kills, self._machine.host
         if kills is None or self._book.struck.exists():
             return None
-        if host in kills.hosts:
+        if self._layout.is_victim(self._machine) and (field := self._run.read_plan().field):
+            emulator = self._machine.emulators[0]
+            disk, homes = HostDisk(self._run, emulator), field.agents_of(emulator)
+            return lambda: any(disk.all_hold([home], "passes", kills.interval) for home in homes[:3])
+        if self._layout.is_victim(self._machine):
             return lambda: (
                 FileJournal(self._run.journal(host), None).load("passes", kills.interval) is not None
             )
@@ -195,7 +260,8 @@ class Player:
             self._book.struck.touch()
             self._omen, self._back_at = None, time.monotonic() + self._layout.kills.down_s
             for name in reversed(self._nodes.names):
-                self._nodes.kill(name, hold=True)
+                if not (self._layout.field and name.startswith("host")):
+                    self._nodes.kill(name, hold=True)
         if self._back_at is not None and time.monotonic() > self._back_at:
             self._back_at = None
             for name in self._nodes.names:
@@ -207,11 +273,17 @@ class Player:
 
     def _program(self, name: str) -> Program:
         role, number = name.split("-")
+        path = {"PYTHONPATH": os.pathsep.join(sys.path)}
+        if role == "broker":
+            argv = broker_argv(self._run.setup / name / SERVER_CONFIG_FILE)
+            return Program(role, int(number), argv, env=path | FEW_THREADS)
+        if self._layout.field and role in ("host", "concentrator"):
+            env = path | HUGE_PAGES if role == "host" else path
+            return Program(role, int(number), node_argv(self._run, name), env=env)
         argv = ["benchmarks.machines.node", str(self._run.root), name]
         if role in STORE_PORTS:
             config = self._run.setup / role / f"member-{number}" / "member.toml"
             argv = ["hushgrid.cli", "ledger", "member", str(config)]
         elif role == "auditor":
             argv = ["hushgrid.cli", "auditor", str(self._run.config(name))]
-        path = {"PYTHONPATH": os.pathsep.join(sys.path)}
         return Program(role, int(number), [sys.executable, "-P", "-m", *argv], env=path)

@@ -64,6 +64,17 @@ STUDIES = {
         ),
         fleets=36,
     ),
+    "repair": Study(
+        "The same, in passes that need a repair",
+        Rehearsal(
+            6000,
+            2,
+            faults=LOSSY,
+            plot=plots.crashes_and_a_repair,
+            effort=Effort(unions=5, classes=(CRASHED,)),
+        ),
+        fleets=36,
+    ),
     "late": Study(
         "A host stalls for 4 s in mid-pass, and wakes late",
         Rehearsal(

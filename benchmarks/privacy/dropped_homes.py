@@ -1,7 +1,7 @@
 """How often the auditor warns of a home that is dropped often, with and without cause, and what that costs.
 
-Each interval has three sets, with a bench between them. Homes crash at random: half of them before the first
-set, and half between sets. A tenth of a percent are switched off for days. Cheats begin after a day.
+Each interval has a blurred set and then an exact one. Homes crash at random: half of them before the first
+set, and half between the two. A tenth of a percent are switched off for days. Cheats begin after a day.
 """
 
 import argparse
@@ -9,41 +9,36 @@ import time
 
 import numpy as np
 
-from hushgrid.protocol.auditor.log import Begun, IntervalLog, SetFixed
-from hushgrid.protocol.auditor.rules import bench_size
+from hushgrid.protocol.auditor.log import Begun, IntervalLog, Opened, SetFixed
 from hushgrid.protocol.auditor.warnings import WINDOW, Lookout
-from hushgrid.protocol.record import pack_agents, pack_flags
+from hushgrid.protocol.record import pack_flags
 
 VICTIMS = 20
 CHEATS = {
-    "from a later set of each interval": (1, 1),
-    "from every 2nd interval": (2, 0),
-    "from every 5th": (5, 0),
-    "from every 10th": (10, 0),
-    "from every 12th": (12, 0),
-    "from every 20th": (20, 0),
+    "from the blurred set of each interval": (1, {0}),
+    "from every 2nd interval": (2, {0, 1}),
+    "from every 5th": (5, {0, 1}),
+    "from every 10th": (10, {0, 1}),
+    "from every 12th": (12, {0, 1}),
+    "from every 20th": (20, {0, 1}),
 }
-"""Every how many intervals, and from which set on."""
+"""Every how many intervals, and from which sets."""
 
 
 def interval_log(interval: int, homes: int, churn: float, draw: np.random.Generator) -> IntervalLog:
     """The victims come first, cheat by cheat."""
-    gone_from = np.where(draw.random(homes) < churn, draw.choice([0, 0, 1, 2], homes), 3)
+    gone_from = np.where(draw.random(homes) < churn, draw.integers(2, size=homes), 2)
     if interval // (2 * WINDOW) % 2:
         gone_from[-homes // 1000 :] = 0
-    for cheat, (every, first_set) in enumerate(CHEATS.values()):
-        if interval >= WINDOW and interval % every == 0:
-            victims = gone_from[cheat * VICTIMS : (cheat + 1) * VICTIMS]
-            np.minimum(victims, first_set, out=victims)
     entries = [Begun(interval, b"", 0.0)]
-    for number in range(3):
+    for number in range(2):
         present = gone_from > number
-        bench = draw.choice(np.flatnonzero(present), bench_size(homes), replace=False)
+        for cheat, (every, sets) in enumerate(CHEATS.values()):
+            if interval >= WINDOW and interval % every == 0 and number in sets:
+                present[cheat * VICTIMS : (cheat + 1) * VICTIMS] = False
         packed = pack_flags(present), pack_flags(~present)
-        entries.append(
-            SetFixed(interval, number + 1, 0, b"", *packed, int(present.sum()), pack_agents(bench))
-        )
-        gone_from[bench] = 0
+        entries.append(SetFixed(interval, number + 1, 0, b"", *packed, int(present.sum()), homes))
+        entries.append(Opened(interval, number + 1, 0.0, exact=number == 1))
     return IntervalLog(tuple(entries))
 
 

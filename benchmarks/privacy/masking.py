@@ -8,18 +8,16 @@ of one core, and the others a few minutes each.
 
 import argparse
 import itertools
-import logging
 import math
 from collections.abc import Iterator
 from dataclasses import replace
-from logging.handlers import BufferingHandler
 
 import numpy as np
 from msgspec import structs
 from scipy import stats
 
 from benchmarks.transport.lock_step import Case, LockStep, sample_market
-from hushgrid.consensus.certificate import _FACTORS, GOSSIP_CANARIES
+from hushgrid.consensus.certificate import BOUND_FACTORS, GOSSIP_CANARIES
 from hushgrid.consensus.open_rounds import gossip_rounds
 from hushgrid.fleet.graph import LAYERS
 from hushgrid.market.timetable import Timetable
@@ -31,7 +29,7 @@ from hushgrid_testbed.simulator.cluster import Cluster, Setup
 
 SMALL, LARGE = 940, 50_000  # homes, beside 60 generators
 FANOUTS = (1, 2, 4, 6)
-FACTOR = _FACTORS[GOSSIP_CANARIES]
+FACTOR = BOUND_FACTORS[GOSSIP_CANARIES]
 Table = Iterator[tuple[object, ...]]
 
 
@@ -68,6 +66,15 @@ def certified_after(case: Case) -> int:
         run.step()
         bounds_kw.append(run.totals()[0].bound_kw)
     return int(np.flatnonzero(np.array(bounds_kw) > allowed_kw)[-1]) + 1
+
+
+def bound_falls_by(case: Case, first: int = 10, last: int = 30) -> float:
+    """Bits a round, of the certificate's bound. A device that has lost all its in-edges never converges."""
+    run, bits = LockStep(case), []
+    while run.rounds < last:
+        run.step()
+        bits.append(math.log2(run.totals()[0].bound_kw))
+    return float(-np.polyfit(range(first, last), bits[first:], 1)[0])
 
 
 def rates() -> Table:
@@ -119,27 +126,25 @@ def bad_day() -> Table:
     yield "fanout", "bits a round: median", "least"
     for fanout in range(1, LAYERS + 1):
         cases = (Case(SMALL, 8, fanout, loss=0.01, stalled_hosts=1, seed=seed) for seed in range(10))
-        bits = [descend(case, every=1)[0] for case in cases]
+        bits = [bound_falls_by(case) for case in cases]
         yield fanout, f"{np.median(bits):.2f}", f"{min(bits):.2f}"
 
 
 def passes() -> Table:
     """Gossip in the simulator, under the standard faults, at night, at noon and in the evening."""
-    yield "homes", "hosts", "intervals", "with a failed certificate", "rounds: median", "worst"
-    logger, failures = logging.getLogger("hushgrid.protocol.coordinator.clearing"), BufferingHandler(10_000)
-    logger.addHandler(failures)
+    yield "homes", "hosts", "intervals", "not answered by gossip", "rounds: median", "worst"
     for homes, hosts in itertools.product([SMALL], (8, 12, 32)):
         taken, failed = [], 0
         for seed in range(12):
             bids = list(sample_bids(Recipe(homes, intervals=2, start_hour=(3, 13, 18)[seed % 3], seed=seed)))
             fleet, faults = sample_market(homes, hosts, seed)[0], structs.replace(STANDARD_FAULTS, seed=seed)
             cluster = Cluster(
-                Setup(fleet, bids.__getitem__, Timetable(None, intervals=2), faults, Tuning(4)), seed
+                Setup(fleet, bids.__getitem__, Timetable(None, intervals=2), faults, Tuning("gossip", 4)),
+                seed,
             )
             cluster.run()
             taken += [record.rounds for record in cluster.ledger.records]
-            failed += len({entry.args[1] for entry in failures.buffer if "certificate" in entry.msg})
-            failures.flush()
+            failed += sum(record.consensus != "gossip" for record in cluster.ledger.records)
         yield homes, hosts, len(taken), failed, f"{np.median(taken):.0f}", max(taken)
 
 

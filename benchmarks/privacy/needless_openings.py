@@ -1,7 +1,7 @@
 """How often the auditor warns of the honest search, and how soon of one that opens more.
 
-The honest search is the real one, on plain sums, for a day of each kind of market. A careless cheat opens
-one more price after the answer is found. A careful one closes in from above first, so that all is nested.
+The honest search is the real one, on plain sums, for a day of each kind of market. A careless cheat opens one
+more price exactly after the answer is found. A careful one closes in from above first, so that all is nested.
 """
 
 import argparse
@@ -11,8 +11,8 @@ import numpy as np
 
 from hushgrid.market.bracket import Bracket
 from hushgrid.market.price_grid import price_grid
-from hushgrid.protocol.auditor.log import Begun, Countersigned, IntervalLog, Opened, SetFixed
-from hushgrid.protocol.auditor.rules import MAX_OPENINGS
+from hushgrid.protocol.auditor.log import Countersigned, IntervalLog, Opened
+from hushgrid.protocol.auditor.rules import MAX_EXACT
 from hushgrid.protocol.auditor.warnings import WINDOW, Lookout
 from hushgrid.protocol.record import Record
 from hushgrid_testbed.scenario.plain_sums import Cleared, plain_fleet, play
@@ -20,7 +20,7 @@ from hushgrid_testbed.scenario.recipe import PRICE_CAP, PRICE_FLOOR, Recipe, sam
 
 GRID = price_grid((PRICE_FLOOR, PRICE_CAP))
 MARKETS = {"calm": {}, "jumps": {"price_jumps": True}, "inelastic": {"inelastic": True}}
-OPERATORS = {"honest": {}, "careless": {"after": 1}} | {f"careful +{n}": {"before": n} for n in (1, 2, 4, 20)}
+OPERATORS = {"honest": {}, "careless": {"after": 1}} | {f"careful +{n}": {"before": n} for n in (1, 2, 4, 16)}
 
 
 def honest_day(recipe: Recipe) -> Iterator[Cleared]:
@@ -28,15 +28,11 @@ def honest_day(recipe: Recipe) -> Iterator[Cleared]:
 
 
 def as_logged(interval: int, cleared: Cleared, before: int = 0, after: int = 0) -> IntervalLog:
-    """With so many more openings in the last pass, if the rules allow. It does not say who was absent."""
-    passes = [list(each.totals_kw) for each in cleared.sets]
-    spare = MAX_OPENINGS - sum(map(len, passes))
-    higher = GRID[np.searchsorted(GRID, max(passes[-1]), "right") :][::-1].tolist()
-    passes[-1] = higher[: min(before, spare)] + passes[-1] + higher[: min(after, spare)]
-    entries = [Begun(interval, b"", 0.0)]
-    for number, prices in enumerate(passes, 1):
-        entries.append(SetFixed(interval, number, 0, b"", b"", b"", 0, b""))
-        entries += [Opened(interval, number, price) for price in prices]
+    """With so many more exact openings, if the rules allow."""
+    needed = [each for each in cleared.log.openings if each.exact]
+    higher = GRID[np.searchsorted(GRID, max(each.price for each in needed), "right") :][::-1].tolist()
+    spare = [Opened(interval, needed[0].pass_number, price) for price in higher[: MAX_EXACT - len(needed)]]
+    entries = [*cleared.log.entries[: -len(needed)], *spare[:before], *needed, *spare[:after]]
     if isinstance(found := cleared.finding, Bracket):
         bracket = {"price": found.price, "price_lo": found.price_lo, "price_hi": found.price_hi}
         times = {"gate_closed_at": 0.0, "committed_at": 0.0}

@@ -2,8 +2,8 @@
 
     .venv/bin/python -m benchmarks.privacy.real_day FOLDER      half an hour; FOLDER keeps the run
 
-A day's transcripts would be too large. But so small a fleet has one set an interval, so the ledger and the
-auditor's log say what was opened, and each record carries two of the totals.
+A day's transcripts would be too large. But the ledger and the auditor's log say what was opened exactly, and
+each record carries two of the totals.
 """
 
 import argparse
@@ -52,7 +52,7 @@ def read(run: Path, plain: list[Shown], errors_kw: list[float]) -> Iterator[Show
     fleet, grid = STUDY.fleet, price_grid(STUDY.fleet.limits)
     opened = defaultdict(list)
     for line in read_lines(run / "openings.jsonl"):
-        opened[line["interval"]] += [line["price"]] * (line["price"] is not None)
+        opened[line["interval"]] += [line["price"]] * (line["exact"] and line["price"] is not None)
     for record, (_, _, bids) in zip(read_lines(run / "ledger.jsonl"), plain, strict=True):
         if record["status"] != "fresh":
             yield Shown([], None, bids)

@@ -3,7 +3,8 @@
     .venv/bin/python -m benchmarks.privacy.week
     .venv/bin/python -m benchmarks.privacy.week --homes 3000 --towns frozen --operators "whole ladders"
 
-Totals are plain sums of bids, opened by the real search under the auditor's real rules.
+Totals are plain sums of bids, opened by the real search under the auditor's real rules. The attacks use the
+exact ones. `benchmarks.privacy.chosen` measures what blurred ones can tell.
 """
 
 import argparse
@@ -27,7 +28,7 @@ from hushgrid.market.bids import Bids
 from hushgrid.market.bracket import Bracket
 from hushgrid.market.price_grid import price_grid
 from hushgrid.market.units import Floats
-from hushgrid.protocol.auditor.rules import MAX_OPENINGS
+from hushgrid.protocol.auditor.rules import MAX_EXACT
 from hushgrid_testbed.attack import markdown
 from hushgrid_testbed.attack.slow import judge
 from hushgrid_testbed.attack.slow.regression import INTERVALS_A_DAY
@@ -40,10 +41,10 @@ HOSTS = 12
 HEADING = ["operator", "town", "homes", "span", "target", "victims", "constant", "ledger alone"]
 HEADING += [judge.REGRESSION, judge.KINKS, "both", "bound", "whole ledger", "beyond it", "bound"]
 _LADDER = 128  # cells: about what an exact pass of fec1eb0 showed, at 3,000 homes
-_LIKED_PRICES = np.geomspace(20, 300, MAX_OPENINGS)
+_LIKED_PRICES = np.geomspace(20, 300, MAX_EXACT)
 
 Operator = Callable[[Floats, Cleared], Iterable[float]]
-"""From the grid and the honest search's interval, to the prices that are opened for its last set."""
+"""From the grid and the honest search's interval, to the prices that are opened exactly."""
 
 
 def honest(grid: Floats, cleared: Cleared) -> Iterable[float]:
@@ -58,8 +59,8 @@ def clairvoyant(grid: Floats, cleared: Cleared) -> Iterable[float]:
 
 def greedy(grid: Floats, cleared: Cleared) -> Iterable[float]:
     """It spends the openings that the search leaves on the same prices each time, across the usual range."""
-    spare = MAX_OPENINGS - sum(len(opened.totals_kw) for opened in cleared.sets)
-    liked = _LIKED_PRICES[np.linspace(0, MAX_OPENINGS - 1, spare).astype(int)]
+    spare = MAX_EXACT - len(cleared.sets[-1].totals_kw)
+    liked = _LIKED_PRICES[np.linspace(0, MAX_EXACT - 1, spare).astype(int)]
     return [*honest(grid, cleared), *grid[np.searchsorted(grid, liked)]]
 
 
@@ -72,7 +73,7 @@ def whole_ladders(grid: Floats, cleared: Cleared) -> Iterable[float]:
 OPERATORS: dict[str, Operator] = {
     "honest": honest,
     "2 columns": clairvoyant,
-    "24 columns": greedy,
+    "16 columns": greedy,
     "whole ladders": whole_ladders,
 }
 
@@ -133,7 +134,7 @@ class Study:
             opened = {price: totals_kw[price] for price in OPERATORS[self.operator](grid, cleared)}
             if committed := _committed(cleared):
                 town.act(interval, towns_bids, committed)
-            yield Shown([*cleared.sets[:-1], OpenedSet(participants, opened)], committed, bids)
+            yield Shown([OpenedSet(participants, opened)], committed, bids)
 
     @property
     def _town_homes(self) -> int:

@@ -61,7 +61,7 @@ def bare(configs, counter):
         pem, token = ((config.keys / name).read_text() for name in (BROKER_AUTHORITY_FILE, TOKEN_FILE))
         context, to = trusting(pem), subject(me, following).encode()
         client = NatsClient(asyncio.get_running_loop(), config.broker, 0, lambda: (context, token), counter)
-        client.subscribe_to({subject("*", me).encode()})
+        client.subscribe_to({subject("*", me).encode() + b" 0"})
         return client, lambda: client.publish(to, MESSAGE)
 
     return start
@@ -74,7 +74,7 @@ def with_sessions(configs, counter):
 
     def start(config):
         member = SimpleNamespace(
-            directory=directory, fleet=directory.fleet, identity=identities[config.number]
+            directory=directory, signed=signed, fleet=directory.fleet, identity=identities[config.number]
         )
         links = BrokerLinks(asyncio.get_running_loop(), config, member, counter)
         following = Peer("host", (config.number + 1) % len(configs))
@@ -138,9 +138,9 @@ def main(count=5000):
     allow_open_files()
     ports, each = Ports(), np.arange(count)
     with tempfile.TemporaryDirectory() as folder:
-        nodes = [("", HostConfig(number=number)) for number in range(count)]
         server = Server.at(f"127.0.0.1:{ports.reserve()}")
-        provision(Path(folder), make_fleet(each < 1, each, 0, 100), nodes, [server])
+        nodes = [("", HostConfig(number=number, broker=(server.address,))) for number in range(count)]
+        provision(Path(folder), make_fleet(each < 1, each, 0, 100), nodes, [server], cell_hosts=count)
         for kind in (bare, with_sessions):
             process = multiprocessing.get_context("spawn").Process(
                 target=run, args=(kind, Path(folder), count)

@@ -21,6 +21,7 @@ from msgspec import inspect
 
 from hushgrid.fleet.directory import BadDirectory, Directory, RecordKey, decode_directory, encode_directory
 from hushgrid.fleet.fleet import Fleet
+from hushgrid.market.connection import Terms
 from hushgrid.protocol import messages
 from hushgrid.protocol.record import FIELDS, BadRecord, Record, pack_agents, parse_record
 from hushgrid.transport import framing
@@ -45,7 +46,10 @@ def example(kind, rng):
         case inspect.StructType() if kind.cls is Record:
             fields = {field.name: example(field.type, rng) for field in kind.fields}
             return Record(**fields | {"version": rng.choice([*FIELDS]), "packed_not_acted": b""})
-        case inspect.StructType() | inspect.NamedTupleType():
+        case inspect.StructType() if kind.cls is Terms:
+            rising_numbers = sorted(rng.random() for _ in range(6))
+            return rng.choice([Terms(*rising_numbers), Terms(island=True)])
+        case inspect.StructType() | inspect.NamedTupleType() | inspect.DataclassType():
             return kind.cls(**{field.name: example(field.type, rng) for field in kind.fields})
         case inspect.UnionType():
             return example(rng.choice(kind.types), rng)
@@ -53,6 +57,8 @@ def example(kind, rng):
             return rng.choice(kind.values)
         case inspect.ListType() | inspect.VarTupleType():
             return [example(kind.item_type, rng) for _ in range(rng.randint(1, 4))]
+        case inspect.TupleType():
+            return tuple(example(item, rng) for item in kind.item_types)
         case inspect.DictType():
             return {example(kind.key_type, rng): example(kind.value_type, rng)}
         case inspect.BytesType() | inspect.MemoryViewType():
@@ -100,6 +106,9 @@ def mutate_value(value, rng):
     if isinstance(value, list) and value and rng.random() < 0.9:
         at = rng.randrange(len(value))
         return value[:at] + [mutate_value(value[at], rng)] * rng.choice([0, 1, 1, 1, 1, 2]) + value[at + 1 :]
+    if isinstance(value, dict) and value and rng.random() < 0.9:
+        key = rng.choice([*value])
+        return value | {key: mutate_value(value[key], rng)}
     if isinstance(value, bytes) and rng.random() < 0.7:
         return mutate_bytes(value, rng)
     return rng.choice(ODD_VALUES)

@@ -38,7 +38,7 @@ class Rally:
 
     def __init__(self, world, other, size, frames, pipe):
         self.world, self.other, self.left, self.pipe = world, other, frames, pipe
-        self.message = Shares(1, "open", 0, memoryview(b""), pack(np.ones(size, np.uint8)))
+        self.message = Shares(1, 0, memoryview(b""), pack(np.ones(size, np.uint8)))
         self.before = None
         world.prepare([other])
         self.serve_at = world.now() + 1.0

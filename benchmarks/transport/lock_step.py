@@ -17,13 +17,14 @@ from hushgrid.consensus.masks import DECAY_BITS, FIRST_MASK_BITS, KEY_BYTES, SEC
 from hushgrid.consensus.open_rounds import Gossip, OpenRounds, Tree
 from hushgrid.consensus.recovery import Fact, Recovery, Reports
 from hushgrid.consensus.roll_call import call_roll
+from hushgrid.consensus.rows import Rows
 from hushgrid.consensus.seals import Seals
 from hushgrid.consensus.secret_rounds import SecretRounds
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.graph import draw_edges
 from hushgrid.fleet.wiring import Graph, Wiring
 from hushgrid.market.bids import Bids
-from hushgrid.market.units import UNITS_PER_KW, Flags, Floats, Index, Ints
+from hushgrid.market.units import UNITS_PER_KW, Floats, Index, Ints
 from hushgrid_testbed.check.central import Curves, Optimum, solve
 from hushgrid_testbed.scenario.generate import PRICE_CAP, PRICE_FLOOR, Recipe, ring_of_layers, sample_bids
 from hushgrid_testbed.scenario.placement import spread
@@ -70,9 +71,9 @@ class _SizedMasks(Masks):
         super().__init__(key)
         self._case = case
 
-    def for_round(self, round_number: int, edges: slice, columns: int) -> Ints:
+    def for_round(self, round_number: int, edges: int, columns: int) -> Ints:
         bits = max(0, self._case.mask_bits - self._case.decay_bits * round_number)
-        return self._uniform(edges.stop - edges.start, columns) >> (63 - bits)
+        return self._uniform(edges, columns) >> (63 - bits)
 
 
 class _SizedSeals(Seals):
@@ -106,40 +107,40 @@ class LockStep:
         self.powers = self.inputs[:, : case.probes] - self.seals[:, : case.probes]
         """By agent and probe."""
         self.alive = self.fleet.host >= case.stalled_hosts
-        secret = SecretRounds(wiring, self.inputs.copy(), masks)
+        secret = SecretRounds(wiring, self._columns.secret, masks)
+        secret.start(self.inputs)
         for round_number in range(SECRET_ROUNDS):
-            arriving = self._arriving(self.alive[edges.src])
-            secret.begin()
-            totals = secret.push(slice(0, len(wiring.out)))
-            secret.hear(round_number, arriving, totals[arriving])
-            if not round_number:
-                self.first_sent = totals
+            secret.push(secret.begin(round_number))
+        arriving = self._arriving(np.arange(len(self._graph)))
+        secret.hear(arriving, secret.sent[arriving])
+        self.secret_messages = secret.sent[:].copy()
         needed = home_edges_needed(seated, seated.generator, self._graph.home_degree)
-        self.roll = roll = call_roll(self._graph, self.alive, secret.heard.round, needed, self._pass_id)
-        self.masked_inputs, self.secret_sent = secret.close(roll.counted, roll.counted)
-        self._secret_running_sums = {
+        self.roll = roll = call_roll(self._graph, self.alive, secret.heard.round >= 0, needed, self._pass_id)
+        self.masked_inputs = secret.close(roll.counted, roll.counted)
+        self.secret_sent = secret.sent[:]
+        self._secret_running_sums: dict[Fact, Rows] = {
             Fact.SECRET_SENT: self.secret_sent,
             Fact.SECRET_HEARD: secret.heard.total,
         }
         self.alive = roll.present.copy()
-        self._masked_input_held = np.zeros(len(self._graph), np.bool_)
-        self._masked_input_held[self._arriving(roll.counted >= 0)] = True
-        weights: Gossip | Tree = Gossip(case.fanout, roll.counted >= 0)
+        weighting: Gossip | Tree = Gossip(wiring, case.fanout, roll.counted, roll.counted)
         if not case.fanout:
-            weights = Tree(roll.route, roll.depth.max() - roll.depth)
-        mass = np.column_stack(
-            [self.masked_inputs, np.full(len(self.masked_inputs), self._columns.weight_unit)]
-        )
-        self.open = OpenRounds(wiring, mass, weights)
+            turns, routed = np.full(len(self._graph), -1), roll.route >= 0
+            turns[roll.route[routed]] = roll.depth.max() - roll.depth[routed]
+            weighting = Tree(wiring, turns, turns)
+        self.open = OpenRounds(wiring, self._columns.open)
+        self.open.start(self.masked_inputs, self._columns.weight_unit, weighting)
+        arriving = self._arriving(weighting.witnesses)
+        self.open.hear_copies(arriving, self.masked_inputs[edges.src[arriving]])
 
     def step(self) -> None:
-        arriving = self._arriving(self.open.push(self.rounds, self.alive))
-        self.open.hear(self.rounds, arriving, self.open.sent.take(arriving, axis=0))
+        arriving = self._arriving(self.open.push(self.rounds))
+        self.open.hear(self.rounds, arriving, self.open.sent[arriving])
         self.rounds += 1
 
     def crash(self, agents: Sequence[int] | Ints, leaving_masked_inputs: bool = True) -> None:
         self.alive[agents] = False
-        self._masked_input_held[self._graph.out_of.of_all(np.asarray(agents))] &= leaving_masked_inputs
+        self.open.has_copy[self._graph.out_of.of_all(np.asarray(agents))] &= leaving_masked_inputs
 
     def device_errors_kw(self) -> Floats:
         """By live device and column: its own ratio times the head count, less the truth, unsettled."""
@@ -150,7 +151,7 @@ class LockStep:
     def totals(self, settled: bool = True) -> tuple[Totals, Floats]:
         """What the coordinator would certify now, and the true error at each probe."""
         recovery = self._settle()
-        read, correction = recovery.sums()
+        read, correction = self._ratio(recovery)
         counted = np.flatnonzero(recovery.participants if settled else self.roll.present).astype(np.int32)
         totals = self._certify(counted, read, correction * settled)
         truth = self.powers[counted].sum(axis=0)
@@ -159,11 +160,16 @@ class LockStep:
     def own_bounds_kw(self) -> Floats:
         """By live device: the bound that its own canaries put on its own totals, given the correction."""
         recovery = self._settle()
-        correction = recovery.sums()[1]
+        correction = self._ratio(recovery)[1]
         counted = np.flatnonzero(recovery.participants).astype(np.int32)
         rows = self.open.mass[self.alive]
         own = [self._certify(counted, row, correction) for row in rows]
         return np.array([totals.bound_kw for totals in own])
+
+    def _ratio(self, recovery: Recovery) -> tuple[Ints, Ints]:
+        ratio = recovery.ratio(self.roll.depth >= 0 if self.case.fanout else self.roll.depth == 0)
+        assert ratio
+        return ratio
 
     def _certify(self, counted: Index, read: Ints, correction: Ints) -> Totals:
         """As if the auditor had opened every column."""
@@ -175,26 +181,21 @@ class LockStep:
         graph, rounds = self._graph, self.open
         sending, hearing = self.alive[graph.src], self.alive[graph.dst]
         sent, heard = np.where(sending, rounds.changed, -1), np.where(hearing, rounds.heard.round, -1)
-        weight = rounds.mass[:, -1].astype(np.float32)
-        reports = Reports(self.alive, weight, sent, heard, self._masked_input_held & hearing)
-        recovery = Recovery(graph, self.roll, reports, self._columns, one_ratio=self.case.fanout > 0)
-        running_sums = {
+        holding = (rounds.mass[:, -1] != 0) & self.alive
+        reports = Reports(self.alive, holding, sent, heard, rounds.has_copy & hearing)
+        recovery = Recovery(graph, self.roll, reports, self._columns)
+        running_sums: dict[Fact, Rows] = {
             Fact.MASS: rounds.mass,
             Fact.OPEN_SENT: rounds.sent,
             Fact.OPEN_HEARD: rounds.heard.total,
+            Fact.MASKED_INPUT: rounds.copies,
+            Fact.OWN_INPUT: self.masked_inputs,
         }
         running_sums |= self._secret_running_sums
         for fact, about in recovery.questions().items():
-            rows = (
-                self.masked_inputs[graph.src[about]]
-                if fact is Fact.MASKED_INPUT
-                else running_sums[fact][about]
-            )
-            recovery.hand_in(fact, about, rows)
+            recovery.hand_in(fact, about, running_sums[fact][about])
         return recovery
 
-    def _arriving(self, sending: Flags) -> Index:
-        if not self.alive.all():
-            sending = sending & self.alive[self._graph.src] & self.alive[self._graph.dst]
-        edges = np.flatnonzero(sending)
+    def _arriving(self, sent: Index | Ints) -> Index:
+        edges = sent[self.alive[self._graph.src[sent]] & self.alive[self._graph.dst[sent]]].astype(np.int32)
         return edges[self.draw.random(len(edges)) >= self.case.loss] if self.case.loss else edges

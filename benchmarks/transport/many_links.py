@@ -22,7 +22,7 @@ import uvloop
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.identity import Identity
 from hushgrid.fleet.names import Peer
-from hushgrid.protocol.messages import Heartbeat
+from hushgrid.protocol.messages import Ping
 from hushgrid.services.host.config import HostConfig
 from hushgrid.system.process import tune_process
 from hushgrid.transport.config import NodeConfig, load_config
@@ -56,13 +56,13 @@ class Hub:
             self.report("a message each way", ROUNDS)
             os.kill(os.getpid(), signal.SIGTERM)
         elif self.heard % self.hosts == 0:
-            self.world.send(self.up, Heartbeat(1, 1))
+            self.world.send(self.up, Ping())
 
     def poll(self):
         if self.heard is None and len(self.up) == self.hosts:
             self.report("connecting", 1)
             self.heard = 0
-            self.world.send(self.up, Heartbeat(1, 1))
+            self.world.send(self.up, Ping())
         return 1.0
 
     def report(self, what, repeats):
@@ -76,12 +76,9 @@ class Hub:
 class Echo:
     """A host, and the membership that its links need. The directory is shared."""
 
-    def __init__(self, loop, config, directory, listener):
-        self.identity, self.directory, self.fleet = (
-            Identity(config.keys, config.peer),
-            directory,
-            directory.fleet,
-        )
+    def __init__(self, loop, config, shared, listener):
+        self.identity = Identity(config.keys, config.peer)
+        self.directory, self.signed, self.fleet = shared.directory, shared.signed, shared.fleet
         self.links = Links(loop, config, self, listener, self)
 
     def frame(self, peer, frame):
@@ -98,9 +95,9 @@ def run_hosts(made, numbers, ready):
     loop, listener = uvloop.new_event_loop(), socket.create_server(("127.0.0.1", 0))
     configs = [load_config(made.config_path(Peer("host", number)), HostConfig) for number in numbers]
     configs[0].data_dir.mkdir(exist_ok=True)
-    directory = FileMembership(configs[0]).directory
+    shared = FileMembership(configs[0])
     for config in configs:
-        Echo(loop, config, directory, listener)
+        Echo(loop, config, shared, listener)
     ready.wait()
     loop.run_forever()
 

@@ -14,6 +14,27 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: An interval's deadline has passed without any record.
+      - alert: HushgridOverLimit
+        expr: max by (job) (hushgrid_problem{code="over_limit"}) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The schedule is beyond the grid connection's limit, or an island must shed load. The console says by how much.
+      - alert: HushgridMeterStale
+        expr: max by (job) (hushgrid_problem{code="meter_stale"}) == 1
+        for: 6m
+        labels: {severity: warning}
+        annotations:
+          summary: The grid connection's meter is silent or absurd, so the residual is held.
+      - alert: HushgridPricesMissing
+        expr: max by (job) (hushgrid_problem{code="prices_missing"}) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: The posted wholesale prices have run out or been lost, so the config's price is in use.
+      - alert: HushgridControlFailed
+        expr: max by (job) (hushgrid_problem{code="control_failed"}) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: An operator's change was accepted, but lost or refused before a record applied it. The console says which.
       - alert: HushgridClearingNearDeadline
         expr: >-
           max by (job) (hushgrid_clearing_seconds or hushgrid_commit_seconds)
@@ -35,6 +56,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The ledger has lost or changed a record that was committed.
+      - alert: HushgridDirectoryConflict
+        expr: max by (job) (hushgrid_problem{code="directory_conflict"}) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The authority has signed directories that conflict, so a revocation may not be in force. It must recover.
       - alert: HushgridLedgerDamaged
         expr: max by (job) (hushgrid_problem{code="ledger_damaged"}) == 1
         labels: {severity: critical}
@@ -79,6 +105,24 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A coordinator can't reach a replica of the auditor. The console says which.
+      - alert: HushgridBrokerDown
+        expr: min by (job, address) (hushgrid_broker_up) == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The broker at {{ $labels.address }} is down, or cut off from the leader's. The console says which.
+      - alert: HushgridConcentratorDown
+        expr: max by (job) (hushgrid_concentrators{state="gone"}) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A coordinator can't reach a concentrator. The console says which.
+      - alert: HushgridCellMissing
+        expr: min by (job, cell) (hushgrid_cell_up_ratio) <= 0.5
+        for: 6m
+        labels: {severity: critical}
+        annotations:
+          summary: Half or more of the hosts of cell {{ $labels.cell }} are missing. Look at its pair of brokers and its concentrator.
       - alert: HushgridNoLeader
         expr: count by (job) (up{job=~"hushgrid.*"}) unless on (job) (hushgrid_leading == 1)
         for: 1m

@@ -19,6 +19,36 @@ tests:
             exp_annotations:
               summary: The newest interval is stale, and devices hold their previous setpoints. The console says why.
 
+  - name: any excess over the grid's limit fires at once
+    interval: 1m
+    input_series:
+      - series: 'hushgrid_problem{job="hushgrid", instance="a", code="over_limit"}'
+        values: 0 0 1
+    alert_rule_test:
+      - {eval_time: 1m, alertname: HushgridOverLimit}
+      - eval_time: 2m
+        alertname: HushgridOverLimit
+        exp_alerts:
+          - exp_labels: {severity: critical, job: hushgrid}
+            exp_annotations:
+              summary: The schedule is beyond the grid connection's limit, or an island must shed load. The console says by how much.
+
+  - name: one coordinator that meets conflicting directories is enough
+    interval: 1m
+    input_series:
+      - series: 'hushgrid_problem{job="hushgrid", instance="a", code="directory_conflict"}'
+        values: 0 0 1
+      - series: 'hushgrid_problem{job="hushgrid", instance="b", code="directory_conflict"}'
+        values: 0 0 0
+    alert_rule_test:
+      - {eval_time: 1m, alertname: HushgridDirectoryConflict}
+      - eval_time: 2m
+        alertname: HushgridDirectoryConflict
+        exp_alerts:
+          - exp_labels: {severity: critical, job: hushgrid}
+            exp_annotations:
+              summary: The authority has signed directories that conflict, so a revocation may not be in force. It must recover.
+
   - name: a record is overdue only when no coordinator has it
     interval: 1m
     input_series:
@@ -226,3 +256,44 @@ tests:
           - exp_labels: {severity: warning, job: hushgrid}
             exp_annotations:
               summary: A coordinator can't reach a replica of the auditor. The console says which.
+
+  - name: a concentrator may restart, and a cell may miss one interval
+    interval: 1m
+    input_series:
+      - series: 'hushgrid_concentrators{job="hushgrid", instance="a", state="gone"}'
+        values: 1x7
+      - series: 'hushgrid_cell_up_ratio{job="hushgrid", instance="a", cell="1"}'
+        values: 0.98x7
+      - series: 'hushgrid_cell_up_ratio{job="hushgrid", instance="a", cell="2"}'
+        values: 0x7
+    alert_rule_test:
+      - {eval_time: 1m, alertname: HushgridConcentratorDown}
+      - {eval_time: 5m, alertname: HushgridCellMissing}
+      - eval_time: 2m
+        alertname: HushgridConcentratorDown
+        exp_alerts:
+          - exp_labels: {severity: warning, job: hushgrid}
+            exp_annotations:
+              summary: A coordinator can't reach a concentrator. The console says which.
+      - eval_time: 6m
+        alertname: HushgridCellMissing
+        exp_alerts:
+          - exp_labels: {severity: critical, job: hushgrid, cell: "2"}
+            exp_annotations:
+              summary: Half or more of the hosts of cell 2 are missing. Look at its pair of brokers and its concentrator.
+
+  - name: a broker may restart, but not stay away from any coordinator
+    interval: 1m
+    input_series:
+      - series: 'hushgrid_broker_up{job="hushgrid", instance="a", address="south:7200"}'
+        values: 0x3
+      - series: 'hushgrid_broker_up{job="hushgrid", instance="b", address="south:7200"}'
+        values: 1x3
+    alert_rule_test:
+      - {eval_time: 1m, alertname: HushgridBrokerDown}
+      - eval_time: 2m
+        alertname: HushgridBrokerDown
+        exp_alerts:
+          - exp_labels: {severity: warning, job: hushgrid, address: "south:7200"}
+            exp_annotations:
+              summary: The broker at south:7200 is down, or cut off from the leader's. The console says which.

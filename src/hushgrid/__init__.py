@@ -1,3 +1,22 @@
-"""Clear an electricity market across many homes without seeing any home's usage."""
+"""Economic dispatch across many homes, by masked ratio consensus on a directed graph."""
+
+from typing import TYPE_CHECKING
 
 __version__ = "0.2.0"
+
+if TYPE_CHECKING:
+    from hushgrid_testbed.clearing import Clearing as Clearing
+    from hushgrid_testbed.clearing import NotCleared as NotCleared
+    from hushgrid_testbed.clearing import clear as clear
+else:
+
+    def __getattr__(name):
+        """Imports the simulator only when it is asked for, since no node needs it."""
+        if name not in ("clear", "Clearing", "NotCleared"):
+            raise AttributeError(f"module 'hushgrid' has no attribute {name!r}")
+        try:
+            from hushgrid_testbed import clearing
+        except ModuleNotFoundError as error:
+            how = "in hushgrid's folder, run pip install '.[testbed]'"
+            raise ImportError(f"hushgrid.{name} needs the testbed extra: {how}") from error
+        return getattr(clearing, name)

@@ -17,10 +17,10 @@ PROGRAM_VARIABLE = "HUSHGRID_ETCD"
 CRASHED = 2
 """The exit code of a Go program after a panic or a fault, which is how etcd meets a broken database."""
 _HANDOVER_S = 2.0
-_KNOWN_SERIES = "3.4"
-"""`raft_log` reads and writes this series' files. With any other, a misreading could lose records."""
+_KNOWN_SERIES = ("3.4.", "3.5.")
+"""`raft_log` reads and writes the log of these. With any other, a misreading could lose records."""
 _REMEDY = (
-    f"install etcd {_KNOWN_SERIES} (on Debian 12, `apt-get install etcd-server`),"
+    "install etcd 3.4 or 3.5 (on Debian 12 or 13, `apt-get install etcd-server`),"
     f" or set {PROGRAM_VARIABLE} to its path"
 )
 
@@ -33,10 +33,8 @@ def find_etcd() -> str:
         raise BadInput(f"can't find the program {wanted!r}: {_REMEDY}")
     program = str(Path(found).absolute())
     version = _version(program)
-    if not version.startswith(f"{_KNOWN_SERIES}."):
-        raise BadInput(
-            f"{program} is etcd {version}, and hushgrid knows only the files of {_KNOWN_SERIES}: {_REMEDY}"
-        )
+    if not version.startswith(_KNOWN_SERIES):
+        raise BadInput(f"{program} is etcd {version}, whose files hushgrid does not know: {_REMEDY}")
     return program
 
 
@@ -100,6 +98,7 @@ def _flags(config: MemberConfig, client_port: int) -> list[str]:
         "pre-vote": "true",  # a member that returns does not unseat a healthy leader
         "strict-reconfig-check": "false",  # it holds up each join by 5 s, and only guards availability
         "quota-backend-bytes": int(config.quota_gib * 2**30),
+        "max-request-bytes": 10 << 20,  # sealed totals: 15 kB for each generator, if the ladder is the grid
         "auto-compaction-mode": "revision",
         "auto-compaction-retention": 1000,
         "snapshot-count": 2000,  # the default would hold 100,000 records in memory

@@ -13,7 +13,6 @@ import pytest
 from benchmarks.machines.clocks import ahead_s
 from benchmarks.machines.parcel import unpack
 
-MACHINES = 9
 COMMAND = [sys.executable, "-m", "benchmarks.machines"]
 REPOSITORY = Path(__file__).parents[2]
 
@@ -29,10 +28,9 @@ def assemble(folder: Path) -> tuple[int, dict]:
     return process.returncode, json.loads((folder / "trial" / "run" / "machines.json").read_text())
 
 
-def test_a_run_outlives_its_leader_and_a_lost_record_would_show(tmp_path: Path) -> None:
+def play(tmp_path: Path, count: int, *fleet: object) -> None:
     network = f"127.{random.SystemRandom().randrange(1, 255)}.{random.SystemRandom().randrange(255)}"
-    (tmp_path / "addresses").write_text("\n".join(f"{network}.{n + 1}" for n in range(MACHINES)))
-    fleet = ["--homes", 300, "--intervals", 2, "--kill-in", 1, "--down-s", 2]
+    (tmp_path / "addresses").write_text("\n".join(f"{network}.{n + 1}" for n in range(count)))
     places = ["--addresses", tmp_path / "addresses", "--kits", tmp_path]
     assert machines("provision", tmp_path / "trial", *places, *fleet).wait() == 0
     players = [
@@ -41,10 +39,20 @@ def test_a_run_outlives_its_leader_and_a_lost_record_would_show(tmp_path: Path) 
             *("--work", tmp_path / f"work-{n}", "--disks", tmp_path / f"disks-{n}"),
             *("--results", tmp_path / "results"),
         )
-        for n in range(MACHINES)
+        for n in range(count)
     ]
-    assert [player.wait() for player in players] == [0] * MACHINES
+    assert [player.wait() for player in players] == [0] * count
 
+
+def test_homes_in_cells_make_their_own_keys_and_all_connect(tmp_path: Path) -> None:
+    cells = ["--field", "--cell-hosts", 100, "--emulators", 1, "--tuning", "silence_s=4.0"]
+    play(tmp_path, 7, "--homes", 200, "--intervals", 1, *cells)
+    code, figures = assemble(tmp_path)
+    assert (code, figures["agents_connected"]) == (0, 260)
+
+
+def test_a_run_outlives_its_leader_and_a_lost_record_would_show(tmp_path: Path) -> None:
+    play(tmp_path, 9, "--homes", 300, "--intervals", 2, "--kill-in", 1, "--down-s", 2)
     code, figures = assemble(tmp_path)
     assert (code, figures["contradictions"]) == (0, [])
     assert figures["killed_after_gate_s"]["leader"][0] == 1

@@ -10,7 +10,7 @@ from benchmarks.privacy.week import HEADING, Study, rows
     [
         ("honest", "sample"),
         ("2 columns", "closed loop"),
-        ("24 columns", "frozen"),
+        ("16 columns", "frozen"),
         ("whole ladders", "steady"),
     ],
 )

@@ -81,19 +81,78 @@ def test_each_enrolment_is_a_cohort_and_numbers_are_never_reused(grid, hushgrid,
     assert timetable.first_gate_at % 300 == 0 and abs(timetable.first_gate_at - time.time()) < 400
 
 
-def test_a_deployment_with_direct_links_can_move_to_brokers(hushgrid, tmp_path):
+def test_a_deployment_with_direct_links_can_move_to_brokers(hushgrid, node, tmp_path):
     hushgrid("init grid --direct")
     assert "--address" in hushgrid("enroll grid host --homes 1", code=2)
     hushgrid("enroll grid host --address a:1 --homes 1")
-    assert 'broker = ["b:1", "c:1"]' in hushgrid("enroll grid brokers b:1 c:1")
+    assert "broker.jwt" in hushgrid("enroll grid brokers b:1 c:1")
     hushgrid("enroll grid host --homes 1")
     nodes = tmp_path / "grid/nodes"
     tokens = {path.parent.name: path.read_text() for path in nodes.glob("*/broker.jwt")}
     assert tokens.keys() == {"coordinator-0", "host-0", "host-1"}
-    assert load_config(nodes / "host-1/node.toml", HostConfig).broker == ("b:1", "c:1")
+    assert node("host-1").directory.brokers == (("b:1", "c:1"),)
+    assert "broker" not in (nodes / "host-1/node.toml").read_text()
     assert "nats://b:2" in (nodes / "broker-1/nats.conf").read_text()
     assert "broker.jwt" in hushgrid("enroll grid renew host-0")
     assert (nodes / "host-0/broker.jwt").read_text() != tokens["host-0"]
+
+
+@pytest.fixture
+def cells(hushgrid):
+    """Host 0 has the generator, and the others are in three cells."""
+    hushgrid("init grid --cell-hosts 40")
+    hushgrid("enroll grid host --generators 1")
+    return hushgrid("enroll grid hosts --count 120")
+
+
+def test_hosts_in_bulk_get_their_cells_directory_and_a_change_is_news_to_one_cell(cells, hushgrid, node):
+    assert "now has 4 cells" in cells and "with no concentrator" in cells
+    before, host = node("coordinator-0").directory, node("host-7")
+    assert host.signed == before.signed_cells[host.fleet.cell_number] and host.fleet.hosts == 40
+    assert host.key_problem is None
+    for line, number in (("revoke host-7", 7), ("host --homes 1", 121)):
+        hushgrid(f"enroll grid {line}")
+        after = node("coordinator-0").directory
+        changed = [cell for cell in range(4) if after.signed_cells[cell] != before.signed_cells[cell]]
+        assert changed == [after.fleet.cell_of(number)]
+        before = after
+    host.adopt(after.signed_cells[host.fleet.cell_number])
+    assert "revoked" in host.key_problem
+
+
+def test_a_pair_that_is_too_full_is_named_until_another_is_added(cells, hushgrid, node):
+    assert "too many hosts: 0." in hushgrid("enroll grid hosts --count 160")
+    hushgrid("enroll grid brokers a:1 b:1")
+    assert "too many" not in hushgrid("enroll grid brokers --pair 1 a:1 c:1")
+    assert re.search(r"broker-2 +c:1 +pair 1, for cells: \d", hushgrid("enroll grid list"))
+    assert ("a:1", "c:1") in node("coordinator-0").directory.brokers
+
+
+def test_hosts_in_bulk_can_keep_their_own_keys(grid, hushgrid, node, auditor, tmp_path):
+    for name in "ab":
+        hushgrid(f"enroll {name} request")
+        shutil.copy(tmp_path / name / "node.csr", tmp_path / f"{name}.csr")
+    shutil.copy(tmp_path / "a.csr", tmp_path / "twice.csr")
+    assert "is host-2's" in hushgrid("enroll grid hosts --requests .", code=2)
+    (tmp_path / "twice.csr").unlink()
+    assert "host-3 is b.csr" in hushgrid("enroll grid hosts --requests .")
+    shutil.copy(tmp_path / "b/node.key", tmp_path / "grid/nodes/host-3")
+    assert node("host-3").seal_key == auditor().secrets().seal_key(3)
+
+
+def test_a_restored_authority_gets_above_a_directory_that_only_a_host_holds(cells, hushgrid, node, tmp_path):
+    shutil.copytree(tmp_path / "grid/authority", tmp_path / "backup")
+    shutil.copy(tmp_path / "grid/directory.signed", tmp_path / "whole")
+    host = node("host-7")
+    hushgrid("enroll grid revoke host-7")
+    host.adopt((tmp_path / "grid/directory.signed").read_bytes())
+    (tmp_path / "part").write_bytes(host.signed)
+    shutil.copytree(tmp_path / "backup", tmp_path / "grid/authority", dirs_exist_ok=True)
+    assert "only its own cell's" in hushgrid("enroll grid recover --directory part", code=2)
+    held = host.fleet.version
+    hushgrid("enroll grid recover --directory part whole")
+    host.adopt((tmp_path / "grid/directory.signed").read_bytes())
+    assert host.fleet.version > held and "revoked" in host.key_problem
 
 
 def test_the_authoritys_key_is_on_no_node(grid, tmp_path):
@@ -112,12 +171,12 @@ def test_only_replicas_have_the_auditors_key_and_the_authority_can_restore_it(gr
 
 
 def test_replicas_share_a_key_and_a_log_of_their_own(hushgrid, node, auditor, tmp_path):
-    hushgrid("init grid --auditor a:1 --auditor b:1 --auditor-etcd http://board:1")
-    hushgrid("enroll grid auditor --address c:1")
-    hushgrid("enroll grid move auditor-1 --address d:1")
+    hushgrid("init grid --auditor 127.0.0.1:1 --auditor 127.0.0.1:2 --auditor-etcd http://board:1")
+    hushgrid("enroll grid auditor --address 127.0.0.1:3")
+    hushgrid("enroll grid move auditor-1 --address 127.0.0.1:4")
     assert "replace-auditor-key" in hushgrid("enroll grid revoke auditor-0")
-    assert node("coordinator-0").directory.auditor.replicas == ("a:1", "d:1", "c:1")
-    assert re.search(r"auditor-0 .* revoked\nauditor-1 +d:1 .* valid", hushgrid("enroll grid list"))
+    assert node("coordinator-0").directory.auditor.replicas == ("127.0.0.1:1", "127.0.0.1:4", "127.0.0.1:3")
+    assert re.search(r"auditor-0 .* revoked\nauditor-1 +127.0.0.1:4 .* valid", hushgrid("enroll grid list"))
     assert auditor(1).countersign(b"record") == auditor(2).countersign(b"record")
     log = load_config(tmp_path / "grid/nodes/auditor-2/node.toml", AuditorConfig).log
     assert log.endpoints == ("http://board:1",)
@@ -138,11 +197,11 @@ def test_a_replaced_auditors_key_countersigns_only_the_intervals_that_had_closed
 
 def test_the_thief_of_a_revoked_hosts_key_does_not_know_its_seals(grid, hushgrid, node, auditor):
     stolen = node("host-0").seal_key
-    assert auditor().seal_key(0) == stolen
+    assert auditor().secrets().seal_key(0) == stolen
     hushgrid("enroll grid revoke host-0")
-    assert auditor().seal_key(0) != stolen
+    assert auditor().secrets().seal_key(0) != stolen
     assert "To do" not in hushgrid("enroll grid renew host-0 --new-key")
-    assert auditor().seal_key(0) == node("host-0").seal_key != stolen
+    assert auditor().secrets().seal_key(0) == node("host-0").seal_key != stolen
 
 
 def test_a_node_can_keep_its_own_key(grid, hushgrid, node, auditor, tmp_path):
@@ -151,7 +210,7 @@ def test_a_node_can_keep_its_own_key(grid, hushgrid, node, auditor, tmp_path):
     assert not (tmp_path / "grid/nodes/host-2/node.key").exists()
     shutil.copy(tmp_path / "mine/node.key", tmp_path / "grid/nodes/host-2")
     assert node("host-2").fleet.agents_of(2).tolist() == [6]
-    assert node("host-2").seal_key == auditor().seal_key(2)
+    assert node("host-2").seal_key == auditor().secrets().seal_key(2)
     assert "is host-2's" in hushgrid("enroll grid renew coordinator-0 --csr mine/node.csr", code=2)
 
 
@@ -206,12 +265,12 @@ def test_ratings_and_the_least_share_reach_the_nodes(hushgrid, node):
     hushgrid("init grid --rating-kw 40 --min-homes 1")
     hushgrid("enroll grid host --address a.example:7401 --homes 2 --generators 1")
     hushgrid("enroll grid agents host-0 --homes 2 --generators 1 --rating-kw 9 --generator-rating-kw 5000")
-    assert node("coordinator-0").fleet.min_share == 0.5
+    assert node("coordinator-0").fleet.min_share == 0.75
     hushgrid("enroll grid rate 1 --rating-kw 250")
     hushgrid("enroll grid rate 4 --rating-kw none")
-    assert "needs 3 homes" in hushgrid("enroll grid rules --min-share 0.75")
+    assert "needs 2 homes" in hushgrid("enroll grid rules --min-share 0.5")
     fleet = node("coordinator-0").fleet
-    assert fleet.rating_kw.tolist() == [40, 250, math.inf, 9, math.inf, 5000] and fleet.min_share == 0.75
+    assert fleet.rating_kw.tolist() == [40, 250, math.inf, 9, math.inf, 5000] and fleet.min_share == 0.5
 
 
 @pytest.fixture
@@ -257,15 +316,15 @@ def test_a_deployment_in_format_2_is_told_what_it_lacks(hushgrid, node, auditor,
     assert "now at version 6" in printed and "auditor --address" in printed and "left out: host-1." in printed
     assert "request again" in hushgrid("enroll grid renew host-1 --csr own/node.csr", code=2)
 
-    hushgrid("enroll grid auditor --address a:1 --auditor-etcd http://board:1")
-    hushgrid("enroll grid auditor --address b:1")
+    hushgrid("enroll grid auditor --address 127.0.0.1:1 --auditor-etcd http://board:1")
+    hushgrid("enroll grid auditor --address 127.0.0.1:2")
     hushgrid("enroll own request")
     assert "To do" not in hushgrid("enroll grid renew host-1 --csr own/node.csr")
     shutil.copy(tmp_path / "own/node.key", tmp_path / "grid/nodes/host-1")
     for number in range(2):
         host = node(f"host-{number}")
         host.adopt((tmp_path / "grid/directory.signed").read_bytes())
-        assert host.seal_key == auditor(1).seal_key(number)
+        assert host.seal_key == auditor(1).secrets().seal_key(number)
     assert [key.last_interval for key in host.directory.record_keys[0]] == [4, None]
 
 
@@ -275,6 +334,9 @@ def test_a_deployment_in_format_2_is_told_what_it_lacks(hushgrid, node, auditor,
         ("init grid", "holds a deployment already"),
         ("init other --price-floor 5 --price-cap 5", "floor must be below the cap"),
         ("init other --ledger etcd", "--etcd"),
+        ("init other --limit-kw 5 --target-kw 6", "can't be above `limit_kw`"),
+        ("init other --island --limit-kw 5", "has no --limit-kw"),
+        ("init other --shed-load", "is for an --island"),
         ("init other --coordinator a:1 --coordinator b:1", "--ledger etcd"),
         ("init other --auditor a:1 --auditor b:1", "--auditor-etcd"),
         ("init other --ledger etcd --etcd http://a:1 --auditor-etcd http://a:1", "an etcd of its own"),
@@ -285,6 +347,14 @@ def test_a_deployment_in_format_2_is_told_what_it_lacks(hushgrid, node, auditor,
         ("init other --period-s 60 --deadline-s 61", "--deadline-s"),
         ("init other --broker a:1 --broker a:2", "would share one"),
         ("enroll grid brokers nowhere", "not an address"),
+        ("enroll grid brokers 127.0.0.1:7201", "would share one"),
+        ("enroll grid brokers a.example:7401", "another node is at"),
+        ("enroll grid brokers --pair 0 a:1 b:1", "keep one"),
+        ("enroll grid brokers --pair 1 a:1 b:1", "no pair 1"),
+        ("enroll grid hosts --count 0", "at least one host"),
+        ("enroll grid hosts --requests nowhere", "at least one host"),
+        ("enroll grid retire concentrator-0", "not enrolled"),
+        ("init other --cell-hosts 1", "from 2 to"),
         ("enroll other list", "hushgrid init"),
         ("enroll grid host --address a.example:7401 --homes 1", "another node is at"),
         ("enroll grid host --address nowhere --homes 1", "not an address"),
@@ -330,7 +400,7 @@ def test_a_deployment_clears_takes_in_a_host_and_cuts_one_off(hushgrid, start, t
     addresses, nodes = free_addresses(9), tmp_path / "grid/nodes"
     servers = f"--coordinator {addresses.pop()} --auditor {addresses.pop()}"
     servers += " --direct" if direct else f" --broker {addresses.pop()}"
-    hushgrid(f"init grid {servers} --min-homes 5 --period-s 4")
+    hushgrid(f"init grid --island {servers} --min-homes 5 --period-s 4")
 
     def enrol(number, generators):
         address = f"--address {addresses.pop()}" if direct else ""
@@ -428,3 +498,34 @@ def test_a_real_broker_refuses_the_token_of_a_revoked_certificate_and_takes_its_
             assert b"Authorization Violation" in answer_to(stolen)
         finally:
             server.kill()
+
+
+def test_the_operator_proposes_envelopes_and_the_board_signs_them_from_midnight(
+    grid, hushgrid, node, tmp_path, monkeypatch
+):
+    import pandapower
+
+    network = pandapower.create_empty_network()
+    upstream, *streets = pandapower.create_buses(network, 4, [20.0, 0.4, 0.4, 0.4])
+    for street in streets[:2]:
+        pandapower.create_transformer(network, upstream, street, "0.25 MVA 20/0.4 kV")
+    pandapower.create_line(network, streets[0], streets[2], 0.1, "NAYY 4x50 SE")
+    pandapower.create_loads(network, streets[1:], [0.236, 0.2])
+    pandapower.to_json(network, tmp_path / "net.json")
+    (tmp_path / "homes.csv").write_text("agent,bus,draws_kw,gives_kw\n0,1,7.5,0\n1,3,,5\n4,2,11,\n")
+    assert "transformer 1 has room for 1.5 kW" in hushgrid("envelopes net.json homes.csv --out e.csv")
+    monkeypatch.setattr(time, "time", lambda now=time.time: now() + 600)  # so that a gate has closed
+    hushgrid("enroll grid terms --envelopes e.csv")
+    hushgrid("enroll grid terms --fee 150")
+
+    fleet = node("coordinator-0").fleet
+    terms = fleet.terms[-1]
+    assert (terms.fee, terms.agent.tolist(), terms.import_kw.tolist()) == (150, [0, 1, 4], [30, 30, 2])
+    assert terms.version == fleet.version and fleet.terms_at(terms.first_interval - 1).version == 0
+    timetable = load_config(tmp_path / "grid/nodes/host-0/node.toml", HostConfig).timetable
+    starts_at = timetable.gate_at(terms.first_interval)
+    assert time.localtime(starts_at)[3:5] < (0, 5) and starts_at > time.time()
+    for row, said in ("0,0,5", "at least 2 kW"), ("3,5,5", "not an enrolled home"), ("0,x,5", "line 2"):
+        (tmp_path / "e.csv").write_text(f"agent,import_kw,export_kw\n{row}\n")
+        assert said in hushgrid("enroll grid terms --envelopes e.csv", code=2)
+    assert "the fee must be" in hushgrid("enroll grid terms --fee -1", code=2)

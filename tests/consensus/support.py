@@ -9,12 +9,13 @@ import numpy as np
 from hypothesis import settings
 from hypothesis import strategies as st
 
-from hushgrid.consensus.certificate import Columns, Totals, canaries, certify
+from hushgrid.consensus.certificate import Columns, Totals, canaries, certify, is_exact
 from hushgrid.consensus.cover import home_edges_needed
 from hushgrid.consensus.masks import SECRET_ROUNDS, Masks
 from hushgrid.consensus.open_rounds import Gossip, OpenRounds, Tree, gossip_rounds
 from hushgrid.consensus.recovery import Fact, Recovery, Reports
 from hushgrid.consensus.recovery_reply import RecoveryReplies
+from hushgrid.consensus.repair import Repair
 from hushgrid.consensus.roll_call import Roll, call_roll
 from hushgrid.consensus.seals import Seals
 from hushgrid.consensus.secret_rounds import SecretRounds
@@ -67,8 +68,9 @@ class Pass:
         self.seals = Seals(seed.to_bytes(32), b"").of(self.wiring.agents, range(self.columns.sealed))
         self.inputs = np.hstack([self._power, canaries(PASS_ID, self.wiring.agents, self.columns.canaries)])
         self.inputs[:, : self.columns.sealed] += self.seals
-        self.secret = SecretRounds(self.wiring, self.inputs.copy(), masks_for(seed))
-        self.secret_messages: list[Ints] = []
+        self.secret = SecretRounds(self.wiring, self.columns.secret, masks_for(seed))
+        self.spoiled = np.zeros((len(self.graph), self.columns.secret), np.int64)
+        """By edge: what is added to its secret message on the way."""
         self.alive = np.ones(agents, bool)
         self.handed_in: dict[Fact, set[int]] = {fact: set() for fact in Fact}
 
@@ -78,57 +80,57 @@ class Pass:
     def crash(self, agents: Collection[int]) -> None:
         self.alive[list(agents)] = False
 
-    def secret_rounds(self, lost: Mapping[int, Collection[int]] = {}) -> None:
-        """`lost` names edges that lose their message, by round."""
+    def secret_rounds(self, lost: Collection[int] = ()) -> None:
+        """`lost` names edges that lose their message."""
+        self.secret.start(self.inputs)
+        self.secret_messages = np.zeros_like(self.spoiled)
         for round_number in range(SECRET_ROUNDS):
-            self.secret.begin()
-            self.secret_messages.append(self.secret.push(slice(0, len(self.graph))))
-            edges = self._arriving(lost.get(round_number, ()))
-            self.secret.hear(round_number, edges, self.secret_messages[-1][edges])
+            edges = self.secret.begin(round_number)
+            self.secret_messages[edges] = self.secret.push(edges)
+            edges = self._arriving(np.setdiff1d(edges, list(lost)))
+            self.secret.hear(edges, self.secret_messages[edges] + self.spoiled[edges])
 
     def roll_call(self) -> Roll:
-        graph, heard = self.graph, self.secret.heard.round.astype(np.int8)
+        graph, heard = self.graph, self.secret.heard.round >= 0
         needed = home_edges_needed(graph.fleet, graph.fleet.generator, graph.home_degree)
         self.roll = call_roll(graph, self.alive.copy(), heard, needed, PASS_ID)
-        self.counted = self.roll.counted >= 0
+        self.counted = self.roll.counted.copy()
         self.alive &= self.roll.present
-        self.masked_inputs, self.secret_sent = self.secret.close(self.roll.counted, self.roll.counted)
+        self.masked_inputs = self.secret.close(self.counted, self.counted)
         return self.roll
 
     def send_masked_inputs(self, lost: Collection[int] = ()) -> None:
-        self._held = np.zeros(len(self.graph), bool)
-        self._held[self._arriving(lost)] = True
-        self._held &= self.counted
+        if self._fanout:
+            weighting = Gossip(self.wiring, self._fanout, self.counted, self.counted)
+        else:
+            turns, routed = np.full(len(self.graph), -1), self.roll.route >= 0
+            turns[self.roll.route[routed]] = self.roll.depth.max() - self.roll.depth[routed]
+            weighting = Tree(self.wiring, turns, turns)
+        self.open = OpenRounds(self.wiring, self.columns.open)
+        self.open.start(self.masked_inputs, self.columns.weight_unit, weighting)
+        edges = self._arriving(np.setdiff1d(weighting.witnesses, list(lost)))
+        self.open.hear_copies(edges, self.masked_inputs[self.graph.src[edges]])
 
     def open_rounds(self, crashes: Mapping[int, int] = {}, rounds: int | None = None) -> None:
         """`crashes` gives the round before which an agent crashes."""
-        deepest = int(self.roll.depth.max())
-        if self._fanout:
-            weights, enough = Gossip(self._fanout, self.counted), gossip_rounds(self._fanout)
-        else:
-            weights, enough = Tree(self.roll.route, deepest - self.roll.depth), deepest
-        weight = np.full(len(self.alive), self.columns.weight_unit)
-        self.open = OpenRounds(self.wiring, np.column_stack([self.masked_inputs, weight]), weights)
+        enough = gossip_rounds(self._fanout) if self._fanout else int(self.roll.depth.max())
         for round_number in range(enough if rounds is None else rounds):
             self.crash([agent for agent, when in crashes.items() if when == round_number])
-            sending = self.open.push(round_number, self.alive)
-            edges = self._arriving(lost=np.flatnonzero(~(sending & self._held)))
+            edges = self._arriving(self.open.push(round_number))
             self.open.hear(round_number, edges, self.open.sent[edges])
         self.crash(crashes)
 
-    def recover(self, crashes: Mapping[int, int] = {}, read_all: bool = False) -> Recovery:
+    def recover(self, crashes: Mapping[int, int] = {}) -> Recovery:
         """`crashes` gives the step before which an agent crashes."""
-        recovery = self.coordinator(read_all)
-        devices = self.devices()
+        recovery = self.coordinator()
+        self._devices = self.devices()
         self.requests: list[dict[Fact, Index]] = []
         while any(map(len, (wanted := recovery.questions()).values())):
             step = len(self.requests)
             self.requests.append(wanted)
             self.crash([agent for agent, when in crashes.items() if when == step])
-            evicted = np.flatnonzero(recovery.evicted)
-            for fact, given, rows in zip(
-                Fact, *devices.answer(step, evicted, wanted, self.alive), strict=True
-            ):
+            answers = self._devices.answer(np.flatnonzero(recovery.evicted), wanted, self.alive)
+            for fact, given, rows in zip(Fact, *answers, strict=True):
                 recovery.hand_in(fact, wanted[fact][given], rows)
                 recovery.unanswered(fact, wanted[fact])
                 self.handed_in[fact].update(wanted[fact][given].tolist())
@@ -136,50 +138,83 @@ class Pass:
         self.recovery = recovery
         return recovery
 
-    def coordinator(self, read_all: bool = False) -> Recovery:
+    def repair(self, crashes: Mapping[int, int] = {}) -> Repair:
+        """`crashes` gives the step before which an agent crashes."""
+        first_canary, devices = self.columns.first_canary, self._devices
+        seals = self.seals[:, first_canary]
+        repair = Repair(self.graph, self.roll, self.recovery, self.columns, PASS_ID, seals)
+        for step in range(len(self.graph)):
+            self.crash([agent for agent, when in crashes.items() if when == step])
+            giving, row = devices.restate(repair.counted, repair.counted, repair.live & self.alive)
+            sent = devices.canaries(Fact.SECRET_SENT, first_canary, giving)
+            heard = devices.canaries(Fact.SECRET_HEARD, first_canary, giving)
+            repair.hand_in(0, giving, row, sent, heard)
+            edges = repair.copies_to_ask()
+            self.recovery.hand_in(Fact.MASKED_INPUT, edges, self.open.copies[edges])
+            repair.settle()
+            if not repair.hosts_to_ask():
+                return repair
+        raise AssertionError("the repair does not end")
+
+    def coordinator(self) -> Recovery:
         """The coordinator's side of the recovery."""
-        one_ratio = self._fanout > 0 and not read_all
-        return Recovery(self.graph, self.roll, self._reports(), self.columns, one_ratio)
+        return Recovery(self.graph, self.roll, self._reports(), self.columns)
 
     def devices(self) -> RecoveryReplies:
         """The devices' side of the recovery."""
         facts = {
             Fact.MASS: self.open.mass,
             Fact.OPEN_SENT: self.open.sent,
-            Fact.SECRET_SENT: self.secret_sent,
+            Fact.SECRET_SENT: self.secret.sent,
             Fact.OPEN_HEARD: self.open.heard.total,
             Fact.SECRET_HEARD: self.secret.heard.total,
-            Fact.MASKED_INPUT: self.masked_inputs[self.graph.src] * self._held[:, None],
+            Fact.MASKED_INPUT: self.open.copies,
+            Fact.OWN_INPUT: self.masked_inputs,
         }
         return RecoveryReplies(self.wiring, facts, (self.counted, self.counted), self.roll.home_edges_needed)
 
-    def unsealed_sums(self) -> tuple[Ints, Ints]:
+    def unsealed(self, row: Ints, participants: Flags) -> Ints:
         """As if the auditor had opened every column."""
-        read, correction = self.recovery.sums()
-        correction[: self.columns.sealed] -= self.seals[self.recovery.participants].sum(axis=0)
-        return read, correction
+        row = row.copy()
+        row[: self.columns.sealed] -= self.seals[participants].sum(axis=0)
+        return row
+
+    def unsealed_sums(self) -> tuple[Ints, Ints]:
+        """One device's mass, and its correction."""
+        ratio = self.recovery.ratio(self.roll.depth >= 0 if self._fanout else self.roll.depth == 0)
+        assert ratio
+        return ratio[0], self.unsealed(ratio[1], self.recovery.participants)
 
     def certify(self) -> Totals:
+        """From one device's ratio."""
         participants = np.flatnonzero(self.recovery.participants)
         return certify(self.columns, PASS_ID, participants, *self.unsealed_sums())
+
+    def passes_the_certificate(self, summed: Recovery | Repair) -> bool:
+        total = self.unsealed(summed.total(), summed.participants)
+        return is_exact(self.columns, PASS_ID, np.flatnonzero(summed.participants), total)
+
+    def assert_exact(self, summed: Recovery | Repair) -> None:
+        total = self.unsealed(summed.total(), summed.participants)
+        assert self.passes_the_certificate(summed)
+        assert np.array_equal(total[:PROBES], self._power[summed.participants].sum(axis=0))
 
     def true_totals_kw(self, agents: Flags) -> Floats:
         return self._power[agents].sum(axis=0) / UNITS_PER_KW
 
-    def _arriving(self, lost: Collection[int]) -> Index:
-        arriving = self.alive[self.graph.src] & self.alive[self.graph.dst]
-        arriving &= self._draw.random(len(self.graph)) >= self.loss
-        arriving[list(lost)] = False
-        return np.flatnonzero(arriving).astype(np.int32)
+    def _arriving(self, edges: Index) -> Index:
+        edges = edges.astype(np.int32)
+        alive = self.alive[self.graph.src[edges]] & self.alive[self.graph.dst[edges]]
+        return edges[alive & (self._draw.random(len(edges)) >= self.loss)]
 
     def _reports(self) -> Reports:
         sender_alive, receiver_alive = self.alive[self.graph.src], self.alive[self.graph.dst]
         return Reports(
             alive=self.alive.copy(),
-            weight=(self.open.mass[:, -1] * self.alive).astype(np.float32),
+            holding=(self.open.mass[:, -1] != 0) & self.alive,
             sent=np.where(sender_alive, self.open.changed, -1),
             heard=np.where(receiver_alive, self.open.heard.round, -1),
-            masked_inputs=self._held & receiver_alive,
+            masked_inputs=self.open.has_copy & receiver_alive,
         )
 
 

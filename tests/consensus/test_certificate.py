@@ -6,7 +6,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 from scipy import stats
 
-from hushgrid.consensus.certificate import Columns, canaries, certify
+from hushgrid.consensus.certificate import Columns, canaries, certify, is_exact
 from hushgrid.consensus.recovery import Fact
 from hushgrid.consensus.seals import Seals
 from hushgrid.market.units import MAX_AGENT_KW, MAX_FLEET_KW, UNITS_PER_KW, balance_tolerance_kw
@@ -27,11 +27,11 @@ EVERYONE = np.arange(AGENTS, dtype=np.int32)
 USELESS_KW = 1000  # a bound this wide certifies nothing in a fleet of this size
 
 
-def finished(seed=0, rounds=None, crashes=(), read_all=False, **options):
+def finished(seed=0, rounds=None, crashes=(), **options):
     run = after_the_roll_call(seed, **options)
     run.send_masked_inputs()
     run.open_rounds(dict.fromkeys(crashes, 1), rounds)
-    run.recover(read_all=read_all)
+    run.recover()
     return run
 
 
@@ -67,7 +67,9 @@ def test_canaries_are_as_large_as_seals():
 
 @pytest.mark.parametrize("agents", [1, 24, 400_000, 2**25])
 def test_the_whole_fleets_weight_fits_a_column(agents):
-    assert 2**59 < agents * Columns.of(PROBES, TREE, agents).weight_unit < 2**62
+    assert 2**59 < agents * Columns.of(PROBES, 4, agents).weight_unit < 2**62  # gossip needs them fine
+    assert Columns.of(PROBES, TREE, agents) == Columns.of(PROBES, TREE, 1)  # so that cells' weights add
+    assert agents * Columns.of(PROBES, TREE, agents).weight_unit < 2**62
 
 
 @examples
@@ -118,9 +120,8 @@ def test_gossip_that_runs_to_its_end_is_certified(crashes):
 @examples
 @given(seeds, st.integers(1, 40), losses, some_agents)
 def test_gossip_is_exact_however_early_it_is_stopped_if_every_device_is_read(seed, rounds, loss, crashes):
-    run = finished(seed, rounds, crashes, read_all=True, fanout=GOSSIP, loss=loss)
-    totals = run.certify()
-    assert error_kw(run, totals) == totals.bound_kw == 0
+    run = finished(seed, rounds, crashes, fanout=GOSSIP, loss=loss)
+    run.assert_exact(run.recovery)
 
 
 @pytest.mark.parametrize("fanout", [TREE, GOSSIP])
@@ -129,16 +130,18 @@ def test_one_agent_with_a_wrong_seal_key_fails_the_certificate(fanout):
     run.seals[3] = Seals(b"another key", b"").of(EVERYONE[3:4], range(run.columns.sealed))
     totals = run.certify()
     assert USELESS_KW < error_kw(run, totals) <= totals.bound_kw
+    assert not run.passes_the_certificate(run.recovery)
 
 
 @pytest.mark.parametrize("fact", [Fact.OPEN_SENT, Fact.OPEN_HEARD, Fact.MASKED_INPUT])
 def test_a_running_sum_that_is_counted_twice_fails_the_certificate(fact):
     run = finished(fanout=GOSSIP, crashes=[3])
     edge = np.array([min(run.handed_in[fact])], np.int32)
-    _, (rows,) = run.devices().answer(0, np.empty(0, np.int32), {fact: edge}, run.alive)
+    _, (rows,) = run.devices().answer(np.empty(0, np.int32), {fact: edge}, run.alive)
     run.recovery.hand_in(fact, edge, rows)
     totals = run.certify()
     assert USELESS_KW < error_kw(run, totals) <= totals.bound_kw
+    assert not run.passes_the_certificate(run.recovery)
 
 
 def test_the_certificate_proves_who_is_in_the_total():
@@ -149,16 +152,29 @@ def test_the_certificate_proves_who_is_in_the_total():
     run.recover()
     sums = run.unsealed_sums()
     assert certify(run.columns, PASS_ID, np.delete(EVERYONE, 3), *sums).bound_kw == 0
+    assert is_exact(run.columns, PASS_ID, np.delete(EVERYONE, 3), sum(sums))
     for claimed in (EVERYONE, np.delete(EVERYONE, 4), np.delete(EVERYONE, [3, 4])):
         assert certify(run.columns, PASS_ID, claimed, *sums).bound_kw > USELESS_KW
+        assert not is_exact(run.columns, PASS_ID, claimed, sum(sums))
 
 
 def test_the_mass_of_another_pass_fails_the_certificate():
     run = finished()
     assert certify(run.columns, PASS_ID + 1, EVERYONE, *run.unsealed_sums()).bound_kw > USELESS_KW
+    assert not is_exact(run.columns, PASS_ID + 1, EVERYONE, sum(run.unsealed_sums()))
 
 
 def test_a_pass_in_which_nothing_was_read_fails_the_certificate():
     columns = Columns.of(PROBES, TREE, AGENTS)
     nothing = np.zeros(columns.open, np.int64)
     assert certify(columns, PASS_ID, EVERYONE, nothing, nothing).bound_kw > USELESS_KW
+    assert not is_exact(columns, PASS_ID, EVERYONE, nothing)
+
+
+@pytest.mark.parametrize("fanout", [TREE, GOSSIP])
+def test_one_unit_too_many_in_any_canary_or_in_the_weight_fails_the_certificate(fanout):
+    columns = Columns.of(PROBES, fanout, AGENTS)
+    total = whole_mass(columns, 0)
+    assert is_exact(columns, PASS_ID, EVERYONE, total)
+    for one_unit in np.eye(columns.open, dtype=np.int64)[columns.first_canary :]:
+        assert not is_exact(columns, PASS_ID, EVERYONE, total + one_unit)

@@ -8,6 +8,7 @@ from hypothesis import strategies as st
 from hushgrid.consensus.certificate import Columns
 from hushgrid.consensus.cover import covered, home_edges_needed
 from hushgrid.consensus.masks import SECRET_ROUNDS
+from hushgrid.consensus.open_rounds import OpenRounds
 from hushgrid.consensus.roll_call import call_roll
 from hushgrid.consensus.secret_rounds import SecretRounds
 from hushgrid.fleet.graph import draw_edges
@@ -42,12 +43,13 @@ def test_only_a_small_fleet_that_allows_a_total_of_one_home_does_without(homes, 
 
 
 def test_only_the_directory_can_say_that_a_device_is_the_whole_fleet():
-    none = np.zeros(1, np.int64)
-    assert covered(fleet_of(1, 0), none, none, none)
-    assert not covered(fleet_of(2, 0), none, none, none)
+    none, home = np.zeros(1, np.int64), np.zeros(1, bool)
+    assert covered(fleet_of(1, 0), home, none, none, none)
+    assert not covered(fleet_of(2, 0), home, none, none, none)
+    assert covered(fleet_of(2, 1), ~home, none, none, none)  # a generator needs no cover
     graph = Graph(fleet := fleet_of(50, 0), draw_edges(fleet))
     alone = np.arange(50) == 7
-    assert not call_roll(graph, alone, np.zeros(len(graph), np.int8), np.zeros(50, np.int64), 0).present.any()
+    assert not call_roll(graph, alone, np.ones(len(graph), bool), np.zeros(50, np.int64), 0).present.any()
 
 
 def go_on_if_told_to(graph, standing_in_for, counted):
@@ -58,14 +60,16 @@ def go_on_if_told_to(graph, standing_in_for, counted):
     going_on = np.zeros(fleet.agents, bool)
     for host in fleet.carrying - set(standing_in_for):
         wiring = Wiring(fleet, edges, host)
-        secret = SecretRounds(wiring, np.zeros((len(wiring.agents), columns.secret), np.int64), masks_for(0))
-        for _ in range(SECRET_ROUNDS):
-            secret.begin()
-            secret.push(slice(0, len(wiring.out)))
-        sides = (m.pack(counted[side.of(host)]) for side in (graph.into_host, graph.out_of_host))
-        call = m.RollCall(0, 0, m.pack(np.ones(len(wiring.agents), bool)), *sides, 0, 0, b"", b"")
+        secret = SecretRounds(wiring, columns.secret, masks_for(0))
+        secret.start(np.zeros((len(wiring.agents), columns.secret), np.int64))
+        for round_number in range(SECRET_ROUNDS):
+            secret.push(secret.begin(round_number))
+        turns = np.where(counted, m.COUNTED, m.VOID).astype(np.int16)
+        sides = (m.pack(turns[side.of(host)]) for side in (graph.into_host, graph.out_of_host))
+        call = m.RollCall(0, 0, m.pack(np.ones(len(wiring.agents), bool)), *sides, 0, 1.0, 0)
+        rounds = OpenRounds(wiring, columns.open)
         due = home_edges_needed(fleet, wiring.generator, Wiring(fleet, usual, host).home_degree)
-        going_on[wiring.agents] = OpenPhase(wiring, columns, 1, secret, call, due).taking_part(fleet)
+        going_on[wiring.agents] = OpenPhase(wiring, columns, 1, secret, rounds, call, due).taking_part(fleet)
     return going_on
 
 
@@ -76,13 +80,19 @@ def test_the_leader_and_the_devices_agree_on_who_has_cover(seed, generators, awa
     graph = Graph(fleet, draw_edges(fleet, standing_in_for))
     answered = ~np.isin(fleet.host, list(away))
     arrived = np.random.default_rng(seed).random(len(graph)) >= loss
-    heard = np.where(arrived & answered[graph.src] & answered[graph.dst], 0, -1).astype(np.int8)
+    heard = arrived & answered[graph.src] & answered[graph.dst]
     usual = Graph(fleet, draw_edges(fleet))
     roll = call_roll(graph, answered, heard, home_edges_needed(fleet, fleet.generator, usual.home_degree), 0)
-    assert np.array_equal(go_on_if_told_to(graph, standing_in_for, roll.counted), roll.present)
+    going_on = go_on_if_told_to(graph, standing_in_for, roll.counted)
+    assert np.array_equal(going_on[fleet.homes], roll.present[fleet.homes])
+    assert np.array_equal(roll.present[fleet.generator], answered[fleet.generator])
 
     # Nor is the leader stricter: left to themselves, the devices would keep no more, but for islands.
-    while not np.array_equal(going_on := go_on_if_told_to(graph, standing_in_for, heard), answered):
+    while not np.array_equal(
+        going_on := answered & go_on_if_told_to(graph, standing_in_for, heard), answered
+    ):
         answered = going_on
-        heard[~(answered[graph.src] & answered[graph.dst])] = -1
-    assert not (heard[roll.present[graph.src] != roll.present[graph.dst]] >= 0).any()
+        heard[~(answered[graph.src] & answered[graph.dst])] = False
+    may_be_on_an_island = fleet.generator & (roll.depth < 0)  # such a generator stays, and its homes do not
+    heard &= ~may_be_on_an_island[graph.src] & ~may_be_on_an_island[graph.dst]
+    assert not heard[roll.present[graph.src] != roll.present[graph.dst]].any()

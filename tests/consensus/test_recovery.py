@@ -6,11 +6,10 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from hushgrid.consensus.recovery import Fact
-from hushgrid.consensus.recovery_reply import Improper
+from hushgrid.system.errors import Rejected
 from tests.consensus.support import (
     AGENTS,
     after_the_roll_call,
-    at_probes_kw,
     examples,
     losses,
     ring,
@@ -20,7 +19,7 @@ from tests.consensus.support import (
 
 SECRET = Fact.SECRET_SENT, Fact.SECRET_HEARD
 crashes = st.dictionaries(st.integers(0, AGENTS - 1), st.integers(0, 3), max_size=AGENTS // 3)
-stories = st.tuples(seeds, losses, some_agents, crashes, crashes)
+stories = st.tuples(seeds, st.sampled_from([0, 2]), losses, some_agents, crashes, crashes)
 
 
 def ready_to_recover(*, crash_before=(), crash_after=(), **options):
@@ -33,13 +32,13 @@ def ready_to_recover(*, crash_before=(), crash_after=(), **options):
 
 
 def in_a_ring(**crashing):
-    """Each agent sends only to the next, so its masked input is in one agent's hands."""
+    """Each agent sends only to the next, so its masked input is in one agent's hands. The reader is 7."""
     return ready_to_recover(agents=8, pairs=ring(*range(8)), **crashing)
 
 
 def told(story):
-    seed, loss, before_masked_inputs, in_open_rounds, in_recovery = story
-    run = after_the_roll_call(seed, loss=loss)
+    seed, fanout, loss, before_masked_inputs, in_open_rounds, in_recovery = story
+    run = after_the_roll_call(seed, loss=loss, fanout=fanout)
     run.crash(before_masked_inputs)
     run.send_masked_inputs()
     run.open_rounds(in_open_rounds)
@@ -56,15 +55,16 @@ def secrets_shown(run):
 
 
 def assert_exact(run):
-    totals = run.certify()
-    assert totals.bound_kw == 0
-    assert np.array_equal(at_probes_kw(totals), run.true_totals_kw(run.recovery.participants))
+    run.assert_exact(run.recovery)
 
 
-def test_when_nothing_goes_wrong_only_the_readers_mass_is_asked_for():
+def test_when_nothing_goes_wrong_only_the_reader_is_asked():
     run = ready_to_recover()
     run.recover()
-    assert {fact: len(about) for fact, about in run.handed_in.items() if about} == {Fact.MASS: 1}
+    assert {fact: len(about) for fact, about in run.handed_in.items() if about} == {
+        Fact.MASS: 1,
+        Fact.OWN_INPUT: 1,
+    }
     assert_exact(run)
 
 
@@ -79,9 +79,9 @@ def test_mass_that_lost_messages_left_on_edges_is_collected():
     assert_exact(run)
 
 
-@pytest.mark.parametrize("agent", range(8))  # the reader too
-def test_a_silent_agent_is_recovered_from_its_masked_input_and_stays_in(agent):
-    run = ready_to_recover(agents=8, crash_after=[agent])
+@pytest.mark.parametrize(("fanout", "agent"), [*((0, n) for n in range(7)), *((2, n) for n in range(8))])
+def test_a_silent_agent_is_recovered_from_its_masked_input_and_stays_in(fanout, agent):
+    run = ready_to_recover(agents=8, fanout=fanout, crash_after=[agent])
     assert run.recover().participants.all()
     assert run.graph.src[list(run.handed_in[Fact.MASKED_INPUT])].tolist() == [agent]
     assert not secrets_shown(run)
@@ -115,12 +115,31 @@ def test_a_silent_neighbour_is_evicted_with_it_and_the_edge_between_them_stays_s
     assert_exact(run)
 
 
+def test_a_trees_reader_has_no_parent_to_hold_its_masked_input_so_it_is_evicted_if_it_falls_silent():
+    run = ready_to_recover(agents=8, crash_after=[7])
+    run.recover()
+    assert evicted(run) == [run.roll.reader] == [7]
+    assert_exact(run)
+
+
 def test_an_agent_that_dies_before_it_answers_extends_the_recovery():
-    run = ready_to_recover()
-    (reader,) = np.flatnonzero(run.roll.depth == 0)
-    assert run.recover(crashes={reader: 0}).participants.all()
+    run = ready_to_recover(fanout=2)
+    assert run.recover(crashes={3: 0}).participants.all()
     assert len(run.requests) == 2
     assert_exact(run)
+
+
+def test_an_agent_whose_copy_was_lost_hands_in_its_own_and_stays_in_if_it_then_dies():
+    run = after_the_roll_call(agents=8, pairs=ring(*range(8)))
+    run.send_masked_inputs(lost=[3])
+    run.open_rounds({5: 0})  # so 4 is asked for what it sent, as 3 is
+    recovery = run.coordinator()
+    assert recovery.questions()[Fact.OWN_INPUT].tolist() == [3, 4, 7]
+    recovery.hand_in(Fact.OWN_INPUT, np.array([3], np.int32), run.masked_inputs[[3]])
+    recovery.unanswered(Fact.OPEN_SENT, np.array([3], np.int32))
+    recovery.questions()
+    assert recovery.participants.all()
+    assert not recovery.live[3]
 
 
 def test_a_masked_input_that_was_handed_in_still_counts_when_its_holder_falls_silent():
@@ -156,18 +175,19 @@ def test_the_coordinator_counts_exactly_those_that_then_refuse(seed, generators,
     run = ready_to_recover(seed=seed, generators=generators, loss=loss, crash_before=crashed)
     recovery = run.coordinator()
     wanted = recovery.questions()
-    given, _ = run.devices().answer(0, np.flatnonzero(recovery.evicted), wanted, run.alive)
+    given, _ = run.devices().answer(np.flatnonzero(recovery.evicted), wanted, run.alive)
     refusing = np.union1d(*(recovery.holders(fact, wanted[fact][~given[fact]]) for fact in SECRET))
     assert recovery.stripped() == len(refusing)
 
 
-def test_the_coordinator_knows_that_whoever_handed_in_an_evicted_agents_masked_input_will_refuse():
+def test_an_agent_whose_masked_input_was_handed_in_is_evicted_with_its_neighbour_and_keeps_their_edge():
     run = in_a_ring(crash_after=[3])
     recovery = run.coordinator()
     recovery.hand_in(Fact.MASKED_INPUT, recovery.questions()[Fact.MASKED_INPUT], run.masked_inputs[[3]])
     recovery.unanswered(Fact.OPEN_SENT, np.array([2], np.int32))  # so 2 is evicted, and 3 with it
-    assert 3 in recovery.questions()[Fact.SECRET_HEARD]
-    assert recovery.stripped() == 1
+    questions = recovery.questions()
+    assert (questions[Fact.SECRET_SENT].tolist(), questions[Fact.SECRET_HEARD].tolist()) == ([1], [3])
+    assert recovery.stripped() == 0
 
 
 @examples
@@ -190,6 +210,7 @@ def test_no_agent_has_both_its_masked_input_and_all_its_secret_running_sums_show
     run = told(story)
     masked_input_shown = run.recovery.participants
     masked_input_shown[run.graph.src[list(run.handed_in[Fact.MASKED_INPUT])]] = True
+    masked_input_shown[list(run.handed_in[Fact.OWN_INPUT] | run.handed_in[Fact.MASS])] = True
     for agent in np.flatnonzero(masked_input_shown):
         edges = run.edges_of(agent)
         assert set(edges[run.counted[edges]]) - secrets_shown(run)
@@ -202,9 +223,9 @@ class TestDevices:
         self.run = in_a_ring()
         self.devices = self.run.devices()
 
-    def gives(self, fact, about, evicted=(), step=0):
+    def gives(self, fact, about, evicted=()):
         wanted = {fact: np.array([about], np.int32)}
-        (given,), (rows,) = self.devices.answer(step, np.array(evicted, np.int32), wanted, self.run.alive)
+        (given,), (rows,) = self.devices.answer(np.array(evicted, np.int32), wanted, self.run.alive)
         assert len(rows) == given.sum()
         return given.all()
 
@@ -212,38 +233,24 @@ class TestDevices:
     def test_what_is_open_is_handed_in_by_the_living(self, fact):
         assert self.gives(fact, 3)
         self.run.crash([3, 4])
-        assert not self.gives(fact, 3, step=1)
+        assert not self.gives(fact, 3)
 
     @pytest.mark.parametrize(("fact", "neighbour"), [(Fact.SECRET_SENT, 4), (Fact.SECRET_HEARD, 3)])
     def test_a_secret_running_sum_is_shown_only_for_an_evicted_neighbour(self, fact, neighbour):
-        with pytest.raises(Improper, match="secret_running_sums_of_a_live_neighbour"):
+        with pytest.raises(Rejected, match="secret_running_sums_of_a_live_neighbour"):
             self.gives(fact, 3, evicted=[7])
-        assert self.gives(fact, 3, evicted=[neighbour], step=1)
+        assert self.gives(fact, 3, evicted=[neighbour])
 
     def test_the_last_secret_running_sum_is_kept_even_if_the_others_went_in_earlier_steps(self):
         assert self.gives(Fact.SECRET_HEARD, 2, evicted=[2])
-        assert not self.gives(Fact.SECRET_SENT, 3, evicted=[4], step=1)
+        assert not self.gives(Fact.SECRET_SENT, 3, evicted=[4])
 
     def test_a_void_edge_is_no_cover(self):
         self.run.counted[2] = False
         self.devices = self.run.devices()
         assert not self.gives(Fact.SECRET_SENT, 3, evicted=[4])
 
-    def test_the_masked_input_of_an_evicted_neighbour_is_withheld(self):
-        with pytest.raises(Improper, match="masked_input_of_an_evicted_neighbour"):
-            self.gives(Fact.MASKED_INPUT, 3, evicted=[3])
-
-    def test_the_secret_running_sum_is_kept_of_an_edge_whose_masked_input_was_handed_in(self):
-        assert self.gives(Fact.MASKED_INPUT, 3)
-        assert not self.gives(Fact.SECRET_HEARD, 3, evicted=[3], step=1)
-        assert self.gives(Fact.SECRET_HEARD, 6, evicted=[6], step=2)
-
-    def test_a_recovery_does_not_start_again(self):
-        assert self.gives(Fact.MASS, 3, step=1)
-        with pytest.raises(Improper, match="restarted_recovery"):
-            self.gives(Fact.MASS, 4, step=0)
-
     @pytest.mark.parametrize("edge", [-1, 8])
     def test_an_edge_that_does_not_exist_is_refused(self, edge):
-        with pytest.raises(Improper, match="unknown_edge"):
+        with pytest.raises(Rejected, match="unknown_edge"):
             self.gives(Fact.OPEN_SENT, edge)

@@ -6,7 +6,6 @@ from hypothesis import given
 from scipy.sparse import coo_array
 from scipy.sparse.csgraph import connected_components, shortest_path
 
-from hushgrid.consensus.masks import SECRET_ROUNDS
 from tests.consensus.support import Pass, after_the_roll_call, examples, losses, ring, seeds, some_agents
 
 
@@ -20,19 +19,17 @@ def counted_graph(run):
     return coo_array((np.ones(run.counted.sum()), ends), shape=(len(run.alive),) * 2).tocsr()
 
 
-def test_when_nothing_is_lost_everyone_is_present_and_the_last_round_counts():
+def test_when_nothing_is_lost_everyone_is_present_and_every_edge_counts():
     roll = after_the_roll_call().roll
     assert roll.present.all()
-    assert (roll.counted == SECRET_ROUNDS - 1).all()
+    assert roll.counted.all()
 
 
-@pytest.mark.parametrize(("lost_rounds", "counted"), [([0, 1], 2), ([2], 1), ([1, 2], 0), ([0, 1, 2], -1)])
-def test_an_edge_counts_the_newest_round_that_was_heard_or_is_void(lost_rounds, counted):
+def test_an_edge_whose_message_is_lost_is_void():
     run = Pass()
-    run.secret_rounds(lost={round_number: [5] for round_number in lost_rounds})
+    run.secret_rounds(lost=[5])
     roll = run.roll_call()
-    assert roll.counted[5] == counted
-    assert roll.unheard.tolist() == ([5] if counted < 0 else [])
+    assert np.flatnonzero(~roll.counted).tolist() == roll.unheard.tolist() == [5]
 
 
 def test_the_edges_of_an_absent_agent_are_void_and_are_not_blamed_on_the_network():

@@ -2,6 +2,9 @@ import numpy as np
 import pytest
 
 from hushgrid.consensus import rows
+from hushgrid.consensus.inputs import responses
+from hushgrid.market.bids import Bids
+from hushgrid.market.price_grid import price_grid
 
 
 def table(draw, count):
@@ -27,14 +30,60 @@ def test_enter_is_the_same_in_c_even_off_the_wire(monkeypatch):
     both_ways(monkeypatch, call)
 
 
-@pytest.mark.parametrize("first", [True, False])
-def test_charge_is_the_same_in_c(monkeypatch, first):
+def test_charge_is_the_same_in_c(monkeypatch):
     def call(draw):
-        masks, debt, before = table(draw, 50), table(draw, 9), None if first else table(draw, 50)
-        rows.charge(masks, draw.integers(0, 9, 50, np.int32), debt, table(draw, 9), before)
+        masks, debt = table(draw, 50), table(draw, 9)
+        rows.charge(masks, draw.integers(0, 9, 50, np.int32), debt, table(draw, 9))
         return masks, debt
 
     both_ways(monkeypatch, call)
+
+
+def test_add_rows_is_the_same_in_c(monkeypatch):
+    def call(draw):
+        target = table(draw, 9)
+        rows.add_rows(target, draw.integers(0, 9, 50, np.int32), table(draw, 50))
+        return (target,)
+
+    both_ways(monkeypatch, call)
+
+
+def test_deal_is_the_same_in_c_at_every_degree(monkeypatch):
+    def call(draw):
+        mass, debt, each = table(draw, 9), table(draw, 9), table(draw, 9)
+        mass[:, :3] = debt[:, 1:4] = -(2**63), 2**63 - 1, -6
+        rows.deal(mass, debt, np.arange(9, dtype=np.int32), each)
+        return mass, debt, each
+
+    both_ways(monkeypatch, call)
+
+
+@pytest.mark.parametrize("agents", [1, 300])
+def test_responses_are_the_same_in_c_for_slopes_steps_and_fixed_loads(monkeypatch, agents):
+    limits = -500.0, 4000.0
+    grid = price_grid(limits)
+
+    def call(draw):
+        count = 5 * agents
+        prices = np.sort(draw.choice([*limits, *grid[1:-1:200], 0.3, 61.7], (2, count)), axis=0)
+        powers = np.sort(draw.choice(draw.normal(0, 1e4, 8), (2, count)), axis=0)
+        agent = 3 * draw.integers(0, agents, count, np.int32)
+        bids = Bids(("load",), agent, 0 * agent, *powers[::-1], *prices)
+        return (responses(bids, 3 * np.arange(agents + 1, dtype=np.int32), grid, limits, len(grid) + 2),)
+
+    both_ways(monkeypatch, call)
+
+
+def test_edge_rows_are_an_array_that_stores_only_what_is_written():
+    draw = np.random.default_rng(1)
+    sparse, dense = rows.EdgeRows(600, 7), np.zeros((600, 7), np.int64)
+    for count in (1, 0, 5, 20, 3, 40):
+        edges = draw.permutation(100)[:count]
+        sparse[edges] = dense[edges] = table(draw, count)
+        sparse.expect(10)
+        assert np.array_equal(sparse[:], dense)
+        assert np.array_equal(sparse[edges, -2:], dense[edges, -2:])
+    assert sparse.stored.nbytes < dense.nbytes / 4
 
 
 def test_split_is_the_same_in_c_at_every_degree(monkeypatch):

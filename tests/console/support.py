@@ -20,18 +20,22 @@ from hushgrid.cli.main import main
 from hushgrid.console.access import Keyring
 from hushgrid.console.app import build_app
 from hushgrid.console.board import Board
+from hushgrid.console.diagnosis import Report
 from hushgrid.console.settings import HttpConfig, Role, mint_token
 from hushgrid.ledger.location import LedgerConfig, open_ledger
+from hushgrid.market.connection import GridBid, Terms
 from hushgrid.market.timetable import Timetable
-from hushgrid.protocol.coordinator.health import Health, HostHealth
+from hushgrid.protocol.coordinator.health import CellHealth, Health
+from hushgrid.protocol.messages import HostHealth
 from hushgrid.protocol.record import Record, pack_agents
-from hushgrid.services.coordinator.config import HEALTH_FILE, CoordinatorConfig
+from hushgrid.services.coordinator.config import HEALTH_FILE, CoordinatorConfig, GridConfig
 from hushgrid.system.files import replace_file
 from hushgrid.transport.config import load_config, write_config
 from tests.support import eventually, free_port
 
 HOMES, LEFT_OUT, GENERATORS = 5000, 100, 60
 BACK_TO_BACK = Timetable(period_s=None)
+GRID = GridConfig(target_kw=6000, limit_kw=8000, export_limit_kw=2000, meter_range_kw=1e5)
 
 
 def answers(url: str, **options: Any) -> bool:
@@ -44,6 +48,11 @@ def answers(url: str, **options: Any) -> bool:
 def command(*argv: object) -> int:
     with mock.patch("sys.argv", ["hushgrid", *map(str, argv)]):
         return main()
+
+
+def importing(import_kw: float, terms: Terms = GRID.terms, meter_stale: bool = False) -> dict[str, Any]:
+    """A record's fields."""
+    return GridBid(terms, 60.0, 1500.0, meter_stale).figures(None, (0.0, 0.0), float(import_kw))
 
 
 def bearer(secret: str) -> dict[str, str]:
@@ -65,7 +74,9 @@ class _Direct(httpx.BaseTransport):
 
 
 class Site:
-    def __init__(self, folder: Path, timetable: Timetable = BACK_TO_BACK, **http: Any) -> None:
+    def __init__(
+        self, folder: Path, timetable: Timetable = BACK_TO_BACK, grid: GridConfig | None = GRID, **http: Any
+    ) -> None:
         minted = {role: mint_token(f"the-{role}", role) for role in get_args(Role)}
         self.secrets = {role: secret for role, (secret, _) in minted.items()}
         tokens = tuple(token for _, token in minted.values())
@@ -73,7 +84,9 @@ class Site:
         self.config_file, self.ledger_file = folder / "coordinator.toml", folder / "ledger.db"
         self.timetable = timetable
         table = msgspec.to_builtins(self.http)
-        config = CoordinatorConfig(number=0, ledger=LedgerConfig(), timetable=timetable, http=table)
+        config = CoordinatorConfig(
+            number=0, ledger=LedgerConfig(), timetable=timetable, grid=grid, http=table
+        )
         write_config(self.config_file, config, durable=False)
         (folder / "data").mkdir()
         self.ledger = open_ledger(LedgerConfig(path=self.ledger_file), 0)
@@ -92,10 +105,29 @@ class Site:
         listed = [HostHealth(host, 625, (states or {}).get(host, "up")) for host in range(hosts)]
         listed = fields.pop("listed", listed)
         usual = {"leading": True, "phase": "waiting", "problem": None, "next_interval": 0, "clearing_s": {}}
+        brokers = fields.pop("brokers", {"north:7200": "up", "south:7200": "up"})
+        beside = {"generators": list(range(HOMES, HOMES + GENERATORS)), "homes_needed": HOMES * 3 // 4}
+        beside |= {key: fields.pop(key) for key in Report.__struct_fields__ if key in fields}
         health = Health(coordinator=0, hosts=listed, **usual | fields)
-        self._report = {"health": health, "dropped": {"malformed": 3}}
+        self._report = {"health": health, "dropped": {"malformed": 3}, "brokers": brokers} | beside
         self._age_s = age_s
         self._write_report()
+
+    def report_cells(self, **fields: Any) -> None:
+        """Eight hosts in cell 0 and 2,000 in each of two more. Of the 1,505 missing, one is named."""
+        usual = {
+            "listed": [*(HostHealth(host, 625, "up") for host in range(8)), HostHealth(77, 1, "gone")],
+            "cells": [
+                CellHealth(0, None, 8, 8, 0),
+                CellHealth(1, 0, 2000, 1995, 5),
+                CellHealth(2, 1, 2000, 500, 0),
+            ],
+            "concentrators": {0: True, 1: True},
+            "brokers": dict.fromkeys(("a:1", "b:1", "c:1", "d:1"), "up"),
+            "pairs": [["a:1", "b:1"], ["c:1", "d:1"]],
+            "cell_pairs": [0, 1, 1],
+        }
+        self.report(**usual | fields)
 
     def _write_report(self) -> None:
         with self._writing:
@@ -115,6 +147,7 @@ class Site:
     def refresh(self, board: Board) -> None:
         self._write_report()
         board.records.poll()
+        board.poll_notices()
         board.poll_health()
 
     @contextmanager
@@ -149,8 +182,9 @@ class Site:
         shares = np.linspace(0, 2 / GENERATORS, GENERATORS).tolist()
         made |= {
             "price": 80 + 30 * math.sin(interval / 40),
+            "homes": HOMES - LEFT_OUT,
             "homes_kw": homes_kw,
             "generators": {HOMES + number: -homes_kw * share for number, share in enumerate(shares)},
             "packed_left_out": pack_agents(np.arange(LEFT_OUT, dtype=np.int32)),
         }
-        return Record(status="fresh", homes=HOMES - LEFT_OUT, passes=2, rounds=90, **made | fields)
+        return Record(status="fresh", passes=2, rounds=90, **made | fields)

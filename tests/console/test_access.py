@@ -1,9 +1,14 @@
 """Nothing is served without the right token."""
 
+import re
+
+import numpy as np
 import pytest
 
 from hushgrid.console import access
-from tests.console.support import Site, bearer
+from hushgrid.protocol.messages import HostHealth, PriceChecks
+from hushgrid.protocol.record import pack_agents
+from tests.console.support import HOMES, Site, bearer
 
 PEOPLE = {"operator", "viewer"}
 ALLOWED = {
@@ -16,14 +21,24 @@ ALLOWED = {
     "/api/history": PEOPLE,
     "/api/health": PEOPLE,
     "/api/stream": PEOPLE,
+    "/api/forecast": PEOPLE,
+    "/api/names": PEOPLE,
+    "/api/controls": PEOPLE,
+    "/api/alarms": PEOPLE,
     "/api/verify": {"operator"},
     "/api/export": {"operator"},
     "/metrics": {"operator", "metrics"},
-    "/openadr3/auth/server": {"operator", "openadr"},
     "/openadr3/programs": {"operator", "openadr"},
     "/openadr3/programs/{program_id}": {"operator", "openadr"},
     "/openadr3/events": {"operator", "openadr"},
     "/openadr3/events/{event_id}": {"operator", "openadr"},
+}
+CHANGES = {
+    "/api/meter": ({"operator", "meter"}, {"import_kw": 1}),
+    "/api/prices": ({"operator", "meter"}, {"first_interval": 1, "prices": [1]}),
+    "/api/controls/terms": ({"operator"}, {"target_kw": 1}),
+    "/api/controls/generators/{agent}": ({"operator"}, {"out": True}),
+    "/api/alarms/{code}/acknowledge": ({"operator"}, {}),
 }
 
 
@@ -31,7 +46,11 @@ def test_every_route_serves_its_roles_and_no_others(site: Site) -> None:
     site.commit()
     client = site.client(site.board(), role=None)
     described = client.get("/openapi.json", headers=bearer(site.secrets["viewer"])).json()["paths"]
-    assert set(described) - set(ALLOWED) == {"/healthz", "/openadr3/auth/token"}
+    assert set(described) - {*ALLOWED, *CHANGES} == {
+        "/healthz",
+        "/openadr3/auth/server",
+        "/openadr3/auth/token",
+    }
     assert client.get("/healthz").json() == {"alive": True}
     for template, roles in ALLOWED.items():
         path = template.format(interval=0, program_id="clearing-price", event_id="interval-0")
@@ -47,6 +66,45 @@ def test_every_route_serves_its_roles_and_no_others(site: Site) -> None:
             if role not in roles or path != "/api/stream":  # a stream has no end; test_server reads one
                 status = client.get(path, headers=bearer(secret)).status_code
                 assert status == (200 if role in roles else 403), (path, role)
+
+
+@pytest.mark.parametrize("template", CHANGES)
+def test_only_its_roles_can_make_a_change(site: Site, template: str) -> None:
+    site.commit(reason="deadline")
+    client = site.client(site.board(), role=None)
+    path, (roles, body) = template.format(agent=HOMES, code="stale"), CHANGES[template]
+    for method in "POST", "DELETE":
+        assert client.request(method, path, json=body).status_code == 401
+        for role in site.secrets.keys() - roles:
+            assert (
+                client.request(method, path, json=body, headers=bearer(site.secrets[role])).status_code == 403
+            )
+    assert site.ledger.notice("grid") == site.ledger.notice("acknowledged") == b""
+    for role in roles:
+        status = client.post(path, json=body, headers=bearer(site.secrets[role])).status_code
+        assert status == (202 if path.startswith("/api/controls") else 200)
+
+
+def test_a_viewer_is_not_told_which_homes_are_away(site: Site) -> None:
+    away = pack_agents(np.arange(4321, 4700, dtype=np.int32))
+    site.commit(packed_left_out=away, packed_not_acted=away)
+    listed = [HostHealth(4321, 1, "gone", "nonsense", damaged=1), HostHealth(43210, 1, "slow", "silent")]
+    checks = PriceChecks(0, holding={4321: "wrong_price"})
+    site.report(listed=listed, guilty=[4321], cut_off={4321: "flood"}, price_checks=checks)
+    board = site.board()
+    board.names = {"host-4321": "Mrs Rao"}
+    client = site.client(board, role=None)
+
+    def tells(path: str) -> list[bool]:
+        texts = [client.get(path, headers=bearer(site.secrets[role])).text for role in ("operator", "viewer")]
+        return [bool(re.search(r'[ \[,"-]4321', text)) for text in texts]
+
+    for path in "/api/schedule", "/api/schedule/0", "/api/health", "/api/names":
+        assert tells(path) == [True, False], path
+    site.commit()
+    site.report()
+    site.refresh(board)
+    assert tells("/api/alarms") == [True, False]
 
 
 @pytest.mark.parametrize(

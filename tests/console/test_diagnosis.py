@@ -11,11 +11,12 @@ import pytest
 
 from hushgrid.console.board import Board
 from hushgrid.ledger import scrub
+from hushgrid.market.connection import Terms
 from hushgrid.market.timetable import Timetable
-from hushgrid.protocol.coordinator.health import AuditorHealth, Complaint, HostHealth, PriceChecks
-from hushgrid.protocol.messages import Contradiction
+from hushgrid.protocol.coordinator.health import AuditorHealth, CellHealth
+from hushgrid.protocol.messages import Complaint, Contradiction, HostHealth, PriceChecks
 from hushgrid.protocol.record import pack_agents
-from tests.console.support import Site
+from tests.console.support import Site, importing
 
 
 def problems(site: Site, board: Board) -> list[str]:
@@ -35,6 +36,37 @@ def test_only_the_leader_reports_slow_hosts(site: Site) -> None:
     assert problems(site, board) == ["hosts_gone"]
     assert board.health.coordinator.hosts.slow is board.health.newest.clearing_s is None
     assert board.health.newest.commit_s == pytest.approx(2)
+
+
+def test_with_several_cells_the_counts_come_from_the_cells(site: Site) -> None:
+    site.commit()
+    board = site.board()
+    site.report_cells(gossip_unused=True)
+    assert problems(site, board) == ["gossip_unused", "hosts_gone", "hosts_slow"]
+    assert board.health.problems[1].message == "Not connected: 1,500 of 4,008 hosts, in cells 2."
+    hosts = board.health.coordinator.hosts
+    assert (hosts.counts, hosts.agents_missing) == ({"up": 2503, "slow": 5, "gone": 1500}, None)
+
+
+@pytest.mark.parametrize(
+    ("fields", "code", "severity"),
+    [
+        ({"concentrators": {0: True, 1: False}}, "concentrator_down", "warning"),
+        ({"concentrators": {0: False}}, "concentrator_down", "warning"),
+        (
+            {"concentrators": {0: False}, "cells": [CellHealth(n, None, 8, 8 - 8 * n, 0) for n in (0, 1)]},
+            "concentrator_down",
+            "critical",
+        ),
+        ({"brokers": {"a:1": "down", "b:1": "up", "c:1": "down", "d:1": "up"}}, "broker_down", "warning"),
+        ({"brokers": {"a:1": "up", "b:1": "up", "c:1": "down", "d:1": "down"}}, "broker_down", "critical"),
+    ],
+)
+def test_a_lost_concentrator_or_broker_is_critical_once_a_cell_has_none(site: Site, fields, code, severity):
+    site.commit()
+    board = site.board()
+    site.report_cells(**fields)
+    assert problems(site, board)[0] == code and board.health.problems[0].severity == severity
 
 
 def test_a_silent_or_blocked_coordinator(site: Site) -> None:
@@ -190,12 +222,29 @@ def test_an_auditor_that_is_away_or_refuses(site: Site, replicas, problem, leadi
         assert problem in board.health.problems[0].message
 
 
-@pytest.mark.parametrize("reason", ["no_auditor", "auditor_refused", "out_of_sets"])
+@pytest.mark.parametrize("reason", ["no_auditor", "auditor_refused"])
 def test_an_interval_that_the_auditor_made_stale_is_explained(site: Site, reason: str) -> None:
     site.commit(reason=reason)
     board = site.board()
     assert problems(site, board) == ["stale"]
     assert reason not in board.health.newest.explanation
+
+
+@pytest.mark.parametrize(
+    ("north", "south", "expected"),
+    [
+        ("up", "down", ("broker_down", "warning")),
+        ("up", "cut_off", ("broker_cut_off", "warning")),
+        ("down", "down", ("broker_down", "critical")),
+    ],
+)
+def test_a_broker_at_fault_is_named_before_the_hosts_that_it_cost(site: Site, north, south, expected) -> None:
+    board = site.board()
+    site.report(brokers={"north:7200": north, "south:7200": south}, states={5: "gone"})
+    assert problems(site, board)[1:] == ["hosts_gone"]
+    first = board.health.problems[0]
+    assert (first.code, first.severity) == expected
+    assert "south:7200" in first.message and ("north:7200" in first.message) == (north != "up")
 
 
 def test_every_complaint_and_contradiction_is_put_in_words(site: Site) -> None:
@@ -207,3 +256,42 @@ def test_every_complaint_and_contradiction_is_put_in_words(site: Site) -> None:
     site.report(price_checks=PriceChecks(holding=dict(enumerate(get_args(Contradiction)))))
     assert problems(site, board) == ["record_refused"]
     assert "countersigned" in board.health.problems[0].message
+
+
+@pytest.mark.parametrize(
+    ("fields", "code", "severity", "words"),
+    [
+        (importing(8000.5), "over_limit", "critical", "Import is 0.5 kW over its limit of 8.0 MW"),
+        (importing(-2300), "over_limit", "critical", "Export is 300.0 kW over its limit of 2.0 MW"),
+        (importing(40, Terms(island=True)), "over_limit", "critical", "Shed 40.0 kW"),
+        (importing(0, meter_stale=True), "meter_stale", "warning", "held at 1.5 MW"),
+        ({"homes": 4749}, "participation_low", "warning", "Only 4,749 of 5,000 homes"),
+        ({"homes": 4375}, "participation_low", "critical", "fewer than 3,750"),
+    ],
+)
+def test_the_grids_limits_its_meter_and_low_participation_raise_alarms(
+    site: Site, fields, code, severity, words
+):
+    site.commit(**importing(8000), homes=4750)
+    board = site.board()
+    assert problems(site, board) == []
+    site.commit(**fields)
+    assert problems(site, board) == [code]
+    assert board.health.problems[0].severity == severity and words in board.health.problems[0].message
+
+
+@pytest.mark.parametrize(
+    ("fields", "words"),
+    [
+        ({"brokers": {"north:7200": "down", "south:7200": "up"}}, "down or cut off: north:7200"),
+        ({"dropped": {"other_version": 12}}, "12 messages have come from nodes of another release"),
+        ({"states": dict.fromkeys(range(3), "gone")}, "3 of 8 hosts, with 1,875 agents"),
+        ({"listed": [HostHealth(0, 5000, "up", "wrong_clock")]}, "its clock is wrong"),
+    ],
+)
+def test_too_few_homes_says_how_many_were_needed_and_what_keeps_them_away(site: Site, fields, words):
+    site.commit(reason="too_few_homes")
+    board = site.board()
+    site.report(**fields)
+    assert problems(site, board)[0] == "stale"
+    assert all(part in board.health.problems[0].message for part in ("needed 3,750 of the 5,000", words))

@@ -24,7 +24,7 @@ PRICES = 80.0, 80.5
 
 
 class Folder:
-    """Of an auditor. Agent 7 is left out of every odd interval, and in the last, agent 9 is benched."""
+    """Of an auditor. Agent 7 is left out of every odd interval, and 8 and 9 of the last one's second pass."""
 
     def __init__(self, folder: Path) -> None:
         self.config, self.store = folder / "auditor.toml", LedgerConfig(path=folder / "log.db")
@@ -34,7 +34,7 @@ class Folder:
         self.log = open_audit_log(self.store)
         for n in range(40):
             self.add(log_of(n, without(EVERYONE, 7) if n % 2 else EVERYONE, prices=PRICES, bracket=PRICES))
-        self.add(log_of(40, EVERYONE, without(EVERYONE, 8, 9), bench=[9], prices=PRICES))
+        self.add(log_of(40, EVERYONE, without(EVERYONE, 8, 9), prices=PRICES, blurred=(70.0, 90.0)))
 
     def add(self, log) -> None:
         self.log.append(self.log.newest(), list(log.entries))
@@ -63,21 +63,21 @@ def intervals(json_lines: str) -> list[int]:
 def test_it_shows_each_set_and_its_prices_and_the_interval_in_progress(shown):
     assert shown("--first", 40).splitlines() == [
         "interval 40, 2001-09-09 05:06:40 UTC: no record countersigned",
-        "  pass 1: 100 homes, 0 agents left out, 0 benched; opened 80",
-        "  pass 2: 98 homes, 1 agents left out, 1 benched; opened 80, 80.5",
+        "  pass 1: 100 homes, 0 agents left out; opened blurred at 80",
+        "  pass 2: 98 homes, 2 agents left out; opened blurred at 70, 90; opened exactly at 80, 80.5",
     ]
-    last = {"pass": 2, "homes": 98, "prices": [80, 80.5], "left_out": [8], "benched": [9]}
+    last = {"pass": 2, "homes": 98, "blurred": [70, 90], "prices": [80, 80.5], "left_out": [8, 9]}
     assert json.loads(shown("--first", 40, "--json"))["sets"][1] == last
     assert intervals(shown("--json")) == list(range(41))
     assert intervals(shown("--json", "--last", 2)) == [0, 1, 2]
     assert "none of these" in shown("--first", 10**20)
 
 
-def test_a_member_sees_when_a_home_was_left_out_or_benched(shown):
+def test_a_member_sees_when_a_home_was_left_out(shown):
     assert intervals(shown("--agent", 7, "--json")) == list(range(1, 40, 2))
     assert shown("--agent", 9).splitlines()[1:] == [
         "  pass 1: agent 9 took part",
-        "  pass 2: agent 9 was benched",
+        "  pass 2: agent 9 was left out",
     ]
     assert "pass 2: agent 8 was left out" in shown("--agent", 8)
     assert "Agent 5 was not left out" in shown("--agent", 5)

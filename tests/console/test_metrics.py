@@ -25,12 +25,14 @@ def promtool(*arguments: str, text: str = "") -> None:
 def test_the_leader_has_every_metric_that_the_alerts_use(site: Site) -> None:
     site.commit(reason="deadline")
     head = site.commit(2)
-    site.report(states={1: "slow"}, clearing_s={0: 240.0, 1: 7.0, 2: 3.0})
+    site.report_cells(brokers={"a:1": "up", "b:1": "cut_off"}, clearing_s={0: 240.0, 1: 7.0, 2: 3.0})
     text, values = scrape(site)
     assert values["hushgrid_price_per_mwh",] == head.price
-    assert values["hushgrid_recent_intervals", "deadline"] == values["hushgrid_hosts", "slow"] == 1
+    assert values["hushgrid_recent_intervals", "deadline"] == values["hushgrid_pair_brokers_up", "0"] == 1
+    assert (values["hushgrid_hosts", "slow"], values["hushgrid_cell_up_ratio", "2"]) == (5, 0.25)
     assert values["hushgrid_recent_clearing_seconds", "0.99"] == 7
     assert values["hushgrid_dropped_messages_total", "malformed"] == 3
+    assert (values["hushgrid_broker_up", "a:1"], values["hushgrid_broker_up", "b:1"]) == (1, 0)
     assert values["hushgrid_http_refused_total", "403"] == 1
     rules = (RULES / "alerts.yml").read_text()
     assert set(re.findall(r"hushgrid_\w+", rules)) <= {name for name, *_ in values}

@@ -8,6 +8,7 @@ import pytest
 from openadr3 import OpenADRClient
 from openadr3.auth import fetch_token
 
+from hushgrid.market.outlook import SignedOutlook
 from hushgrid.market.timetable import Timetable
 from tests.console.support import Site
 from tests.support import eventually
@@ -44,6 +45,31 @@ def test_the_openadr3_client_reads_the_committed_prices(tmp_path: Path) -> None:
     assert (payloads(fresh), fresh.payload_descriptors[0].units) == ({"PRICE": "0.085"}, "KWH")
     assert payloads(events[0]) == {"PRICE": "0.085", "HUSHGRID_STALE": "shortage"}
     assert payloads(events[-1]) == {"HUSHGRID_STALE": "too_few_homes"}
+
+
+def test_the_forecast_is_a_program_of_its_own_and_never_hides_the_price_in_force(tmp_path: Path) -> None:
+    first_gate_at = int(time.time()) - 14 * 300
+    site = Site(tmp_path, Timetable(first_gate_at=first_gate_at))
+    site.commit(15, outlooks=[SignedOutlook(0, 50.0, 20.0, "", tuple(range(-30, 210, 10)))])
+    base = f"{site.http.url}/openadr3"
+    with site.served():
+        token_url = httpx.get(f"{base}/auth/server").json()["tokenURL"]
+        client = OpenADRClient(
+            base, fetch_token(base, "the-openadr", site.secrets["openadr"], token_url=token_url)
+        )
+        eventually(lambda: client.get_events().is_success)
+        assert [program.id for program in client.programs()] == ["clearing-price", "price-forecast"]
+        (forecast,) = client.events(programID="price-forecast")
+        every = ["interval-14", "forecast", *(f"interval-{n}" for n in range(13, -1, -1))]
+        for limit in 1, 2, 5:
+            pages = [client.events(skip=skip, limit=limit) for skip in range(0, 20, limit)]
+            assert [event.id for page in pages for event in page] == every
+        assert [event.id for event in client.events(active=True)] == every[:2]
+        assert [event.id for event in client.events(programID="clearing-price", active=True)] == every[:1]
+    start, end = forecast.intervals[0].interval_period.period
+    assert (start.timestamp(), end.timestamp()) == (first_gate_at + 3600, first_gate_at + 7200)
+    prices = [float(hour.payloads[0].values[0]) for hour in forecast.intervals]
+    assert prices == pytest.approx([price / 1000 for price in range(-20, 210, 10)])
 
 
 def test_an_event_that_has_ended_is_not_active(tmp_path: Path) -> None:

@@ -1,11 +1,22 @@
 """The web page, in a real browser."""
 
+import time
+from pathlib import Path
+
+from selenium.webdriver import ActionChains
 from selenium.webdriver.common.by import By
 
-from hushgrid.protocol.coordinator.health import PriceChecks
+from hushgrid.market.controls import Controls, Posted
+from hushgrid.market.outlook import SignedOutlook
+from hushgrid.market.timetable import Timetable
+from hushgrid.protocol.messages import PriceChecks
 from tests.console.browser import open_browser
-from tests.console.support import Site
+from tests.console.support import GRID, HOMES, Site, importing
 from tests.support import eventually
+
+
+def posted_controls(site: Site) -> Controls:
+    return Posted.from_bytes(site.ledger.notice("grid")).controls_after(None, GRID.terms)
 
 
 def test_an_operator_signs_in_and_watches_things_go_wrong(site: Site) -> None:
@@ -46,6 +57,11 @@ def test_an_operator_signs_in_and_watches_things_go_wrong(site: Site) -> None:
             site.report(leading=False, phase="following", problem="<img src=x>")
             eventually(lambda: "to commit" in text("#clearing") and "<img src=x>" in text("#alarms"))
             assert "Only the leader" in text("#hosts-in-trouble")
+            site.report_cells(concentrators={0: True, 1: False})
+            eventually(lambda: (count("#hosts i"), count("#hosts .gone")) == (3, 1))
+            assert "2,503 of 4,008 up, in 3 cells" in text("#hosts-note")
+            assert "1,500 gone: 77 and 1,499 more" in text("#hosts-in-trouble")
+            assert "CONCENTRATOR DOWN" in text("#alarms") and "1 of 2 up" in text("#coordinator")
             site.report(age_s=60)
             eventually(lambda: "COORDINATOR SILENT" in text("#alarms") and not count("#hosts i"))
 
@@ -59,3 +75,73 @@ def test_an_operator_signs_in_and_watches_things_go_wrong(site: Site) -> None:
         site.report()
         with site.served():
             eventually(lambda: not text("#alarms") and count("#hosts i") == 8)
+
+
+def test_an_operator_meets_a_spike_acknowledges_it_acts_and_looks_back(tmp_path: Path) -> None:
+    names = {"market": "Valley", f"generator-{HOMES}": "Mill <b>Lane", "north:7200": "North"}
+    site = Site(tmp_path, Timetable(first_gate_at=time.time() - 599 * 300, intervals=600), names=names)
+    site.commit(599, **importing(5000))
+    site.commit(price=17500.0, outlooks=[SignedOutlook(600, 50.0, 20.0, "", (40,) * 24)], **importing(8250))
+    with open_browser() as browser, site.served():
+
+        def text(selector: str) -> str:
+            return browser.execute_script(
+                "return document.querySelector(arguments[0])?.innerText ?? ''", selector
+            )
+
+        def click(selector: str) -> None:
+            element = browser.find_element(By.CSS_SELECTOR, selector)
+            browser.execute_script("arguments[0].scrollIntoView({block: 'center'})", element)
+            element.click()
+
+        def top_price() -> float:
+            return browser.execute_script(
+                "return document.getElementById('price-chart').layout.yaxis.range[1]"
+            )
+
+        browser.get(site.http.link(site.secrets["operator"]))
+        eventually(lambda: "intervals 312 to 599" in text("#shown") and "Mill <b>Lane" in text("#generators"))
+        assert text("#market") == "Valley" and "North" in text("#services")
+        assert "250.0 kW over the limit" in text("#import") and "target" in text("#import-chart")
+        assert len(browser.find_elements(By.CSS_SELECTOR, "#forecast-chart .point")) == 24
+        assert top_price() < 150 and "17,500" in text("#price-chart")
+        click("#whole-range")
+        eventually(lambda: top_price() >= 17500)
+
+        assert "OVER LIMIT" in browser.title
+        click("#alarms button")
+        eventually(lambda: not text("#alarms") and "the-operator" in text("#alarm-list"))
+        assert "over limit" in text("#acknowledged")
+
+        click("#generators button")
+        browser.switch_to.alert.dismiss()
+        target = browser.find_element(By.NAME, "target_kw")
+        for target_kw, outcome, said in (
+            ("9000", "#outcome", "can't be above"),
+            ("5500", "#changes", "to 5500"),
+        ):
+            target.clear()
+            target.send_keys(target_kw)
+            click("#apply")
+            browser.switch_to.alert.accept()
+            eventually(lambda outcome=outcome, said=said: said in text(outcome))
+        assert not posted_controls(site).generators_out
+        click("#generators button")
+        browser.switch_to.alert.accept()
+        eventually(lambda: "Mill <b>Lane out" in text("#changes"))
+        controls = posted_controls(site)
+        assert (controls.terms.target_kw, controls.generators_out) == (5500, (HOMES,))
+
+        click("#earlier")
+        eventually(lambda: "intervals 24 to 311" in text("#shown"))
+        drag = ActionChains(browser).click_and_hold(browser.find_element(By.ID, "price-chart"))
+        drag.move_by_offset(20, 0).move_by_offset(20, 0).release().perform()
+        eventually(lambda: "intervals 1" in text("#shown"))
+        click("#live")
+        eventually(lambda: text("#shown").endswith("to 599"))
+
+        browser.get(site.http.link(site.secrets["viewer"]))
+        eventually(lambda: "Mill <b>Lane out" in text("#changes"))
+        buttons = [each.text for each in browser.find_elements(By.TAG_NAME, "button") if each.is_displayed()]
+        assert not {"Apply", "Take out", "Bring back", "Acknowledge"} & {*buttons}
+        assert [line["message"] for line in browser.get_log("browser") if "400" not in line["message"]] == []

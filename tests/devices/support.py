@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import datetime
 import json
+import selectors
 import shutil
 import socket
 import subprocess
@@ -11,6 +12,7 @@ import threading
 import time
 from collections.abc import Iterator
 from pathlib import Path
+from types import SimpleNamespace
 
 import paho.mqtt.client as paho
 from ocpp.routing import after, on
@@ -39,6 +41,20 @@ def mosquitto(folder: Path, port: int) -> Iterator[subprocess.Popen]:
             yield broker
         finally:
             broker.kill()
+
+
+def _select(readers: list, writers: list, _: list, timeout_s: float) -> tuple[list, list, list]:
+    """In place of paho's `select`, which fails in a process that has over 1,024 files open."""
+    with selectors.PollSelector() as selector:
+        for each in {*readers, *writers}:
+            events = selectors.EVENT_READ * (each in readers) | selectors.EVENT_WRITE * (each in writers)
+            selector.register(each, events)
+        ready = selector.select(timeout_s)
+    readable = [key.fileobj for key, events in ready if events & selectors.EVENT_READ]
+    return readable, [key.fileobj for key, events in ready if events & selectors.EVENT_WRITE], []
+
+
+paho.select = SimpleNamespace(select=_select)
 
 
 class MqttPeer:

@@ -233,7 +233,7 @@ def test_a_session_counts_from_plugging_in_until_the_next_departure(car):
     phases = [{"value": "1200", "measurand": "Power.Active.Import", "phase": f"L{n}"} for n in (1, 2, 3)]
     session.set_status("Charging", evening)
     session.read_register(100.0)
-    session.read_meter([{"value": "105.0", "unit": "kWh"}, *phases])
+    session.read_meter([{"value": "105.0", "unit": "kWh"}, *phases], evening)
     session.report(evening)
     assert reading(car) == pytest.approx({"power_kw": 3.6, "needed_kwh": 15, "leaves_in_h": 9})
     session.report(evening + 10 * 3600)

@@ -18,8 +18,8 @@ def test_a_day_on_real_processes_keeps_every_limit_and_matches_the_central_solve
     Two separate days can't be compared device by device: a price that is off by a permitted 0.1% switches a
     car on the margin, and that changes every later bid.
     """
-    day = Day(homes=200, generators=12, intervals=24)
-    ours, (central,) = play_on_cluster(day, 3, [], tmp_path), play_centrally(day, Street, 1)
+    day = Day(homes=200, generators=12, intervals=36)
+    ours, (central,) = play_on_cluster(day, 3, 0, tmp_path), play_centrally(day, Street, 1)
     assert ours.stale_intervals == 0 and ours.broken_limits() == {}
     assert ours.worst_imbalance_percent() < 0.1
     assert ours.total("cost").sum() == pytest.approx(central.total("cost").sum(), rel=0.01)

@@ -7,7 +7,6 @@ import pytest
 
 from hushgrid.devices.adapters.settings import parse_device
 from hushgrid.devices.household import Household
-from hushgrid.devices.models.prices import PriceMemory
 from hushgrid.market.bids import NO_LIMITS
 from hushgrid.market.dispatch import Schedule, dispatch
 from hushgrid.market.setpoints import Setpoints
@@ -34,16 +33,16 @@ class Home:
 
     def restart(self):
         self.port = parse_device(self.kind, self.settings, "test").port
-        self.household = Household({self.kind: self.port}, 300, PriceMemory())
+        self.household = Household({self.kind: self.port}, 300)
 
     def report(self):
         self.port.fault = None
         for name, value in self.readings.items():
             self.port.report(name, value)
 
-    def clear(self, fresh):
+    def clear(self, fresh, switched_off=()):
         interval = self.saved.interval + 1 if self.saved else 0
-        schedule = Schedule(interval, "hash", PRICE, (PRICE, PRICE) if fresh else None)
+        schedule = Schedule(interval, "hash", PRICE, (PRICE, PRICE) if fresh else None, 0.0, switched_off)
         bids = self.household.bids(interval, AGENT)
         setpoints = dispatch(bids, schedule, AGENT[:0], self.saved, NO_LIMITS, 12)
         self.saved = Setpoints.from_bytes(replace(setpoints, acted_at=np.ones(1)).to_bytes())
@@ -130,3 +129,26 @@ def test_a_home_that_is_given_no_setpoint_is_not_shown_as_fresh(home):
     home.clear(fresh=True)
     home.household.act(home.saved.select(np.zeros(1, np.bool_)))
     assert home.household.status().stale_for
+
+
+def test_a_generator_that_is_out_stays_at_zero_below_its_minimum_and_through_a_restart_or_a_fault():
+    home = Home("generator")
+    home.settings = home.settings | {"min_kw": 3}
+    home.restart()
+    home.report()
+    home.clear(fresh=True)
+    assert home.port.command.setpoint_kw == -9
+    for _ in range(15):
+        home.clear(fresh=False, switched_off=(0,))
+        assert home.port.command.setpoint_kw == 0
+    home.restart()
+    home.household.resume(home.saved, 100)
+    home.report()
+    home.household.tick()
+    assert home.port.command.setpoint_kw == 0
+    home.port.fault = "it does not answer"
+    home.clear(fresh=False, switched_off=(0,))
+    assert home.port.command.setpoint_kw == 0
+    home.report()
+    home.clear(fresh=True, switched_off=(1,))
+    assert home.port.command.setpoint_kw == -9

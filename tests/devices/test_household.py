@@ -7,9 +7,12 @@ from hushgrid.devices.adapters.port import Port
 from hushgrid.devices.household import GRACE_S, Household
 from hushgrid.devices.models.base_load import BaseLoad
 from hushgrid.devices.models.battery import Battery
+from hushgrid.devices.models.car import Car
 from hushgrid.devices.models.model import Segment
-from hushgrid.devices.models.prices import PriceMemory
+from hushgrid.market.outlook import FIRST_OUTLOOK
+from hushgrid.market.rewriting import is_base
 from hushgrid.market.setpoints import Setpoints
+from hushgrid.market.terms import HomeTerms
 
 AGENT = np.array([7], np.int32)
 
@@ -21,7 +24,7 @@ class Home:
         self.base = Port(BaseLoad(), 1e9, now=lambda: self.now)
         self.base.report("power_kw", 0.8)
         ports = {"battery": self.battery, "base": self.base}
-        self.household = Household(ports, 300, PriceMemory(), lambda: self.now, lambda: self.now)
+        self.household = Household(ports, 300, lambda: self.now, lambda: self.now)
 
     def report(self, soc_percent, power_kw=1.0):
         self.battery.report("soc_percent", soc_percent)
@@ -189,3 +192,38 @@ def test_a_broken_model_spoils_only_its_own_device(bid):
     home.report(50)
     assert home.limits_kw() == (1.0, 1.0) and home.limits_kw("base") == (0.8, 0.8)
     assert "its model" in home.problem
+
+
+def fused_home(main_fuse_kw):
+    ports = {"battery": Port(Battery(10, 5), 600), "car": Port(Car(), 600), "meter": Port(BaseLoad(), 600)}
+    readings = {"power_kw": 0, "soc_percent": 50, "needed_kwh": 10, "leaves_in_h": 9}
+    for port in ports.values():
+        for name in port.ranges:
+            port.report(name, readings[name])
+    ports["meter"].report("power_kw", 2.0)
+    return Household(ports, 300, main_fuse_kw=main_fuse_kw), ports
+
+
+@pytest.mark.parametrize(
+    ("main_fuse_kw", "envelope_kw", "most_kw"), [(9, 20, 7), (9, 4, 4), (math.inf, 4, 4)]
+)
+def test_a_bid_keeps_to_the_main_fuse_and_the_envelope(main_fuse_kw, envelope_kw, most_kw):
+    household, _ = fused_home(main_fuse_kw)
+    terms = HomeTerms(agent=AGENT, import_kw=np.array([envelope_kw]), export_kw=np.array([3.0]))
+    household.take_outlook(FIRST_OUTLOOK, terms)
+    bids = household.bids(0, AGENT)
+    assert (bids.p_max_kw.sum(), bids.p_min_kw.sum()) == pytest.approx((2 + most_kw, 2 - 3))
+    assert is_base(bids).sum() == 1
+
+
+def test_held_setpoints_give_way_when_the_rest_of_the_house_draws_more():
+    household, ports = fused_home(9)
+    household.bids(0, AGENT)
+    columns = [7, 7], [0, 1], [1.0, 6.0], [0, 0], [False, False], [0.0, 0.0]
+    household.act(Setpoints(0, "hash", 80.0, ("battery", "car"), *map(np.array, columns)))
+    for base_kw in 2.0, 6.0:
+        ports["meter"].report("power_kw", base_kw)
+        household.bids(1, AGENT)
+        assert ports["battery"].command.setpoint_kw + ports["car"].command.setpoint_kw == pytest.approx(
+            9 - base_kw
+        )

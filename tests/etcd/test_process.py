@@ -22,15 +22,16 @@ def test_a_missing_etcd_says_what_to_install(monkeypatch):
         find_etcd()
 
 
-def test_any_patch_of_the_known_series_will_do(program):
-    program.write_text("#!/bin/sh\necho etcd Version: 3.4.37")
+@pytest.mark.parametrize("version", ["3.4.23", "3.4.37", "3.5.16"])
+def test_any_patch_of_the_known_series_will_do(program, version):
+    program.write_text(f"#!/bin/sh\necho etcd Version: {version}")
     assert find_etcd() == str(program)
 
 
 @pytest.mark.parametrize(
     ("script", "complaint"),
     [
-        ("#!/bin/sh\necho etcd Version: 3.5.16", "is etcd 3.5.16"),
+        ("#!/bin/sh\necho etcd Version: 3.6.4", "is etcd 3.6.4"),
         ("#!/bin/sh\necho etcd Version: 3.3.25", "is etcd 3.3.25"),
         ("#!/bin/sh\necho etcd Version: 3.40.0", "is etcd 3.40.0"),
         ("#!/bin/sh\necho etcdctl version: 3.4.23", "does not say that it is etcd"),

@@ -44,22 +44,32 @@ def _rows(path: Path) -> list[dict[str, str]]:
 class Enrolled(contextlib.AbstractContextManager):
     """Five homes a host, each drawing 2 kW. Agent 5, on host 0, is the generator."""
 
-    def __init__(self, folder: Path, hosts: int, *options: object, broker: bool = False) -> None:
+    def __init__(
+        self, folder: Path, hosts: int, *options: object, broker: bool = False, island: bool = True
+    ) -> None:
         self.grid = folder / "grid"
         self._machines = folder / "machines"
         self._running: dict[str, subprocess.Popen] = {}
         servers = "--coordinator", f"127.0.0.1:{free_port()}", "--auditor", f"127.0.0.1:{free_port()}"
         links = ["--broker", f"127.0.0.1:{free_port()}"] if broker else ["--direct"]
-        hushgrid("init", self.grid, *servers, *links, "--min-homes", 5, *options)
+        hushgrid("init", self.grid, *["--island"] * island, *servers, *links, "--min-homes", 5, *options)
         for number in range(hosts):
             self.enroll(f"host --address 127.0.0.1:{free_port()} --homes 5 --generators {int(number == 0)}")
-        shutil.copytree(self.grid / "nodes", self._machines)
-        for machine in self._machines.iterdir():
+        self.hand_out()
+
+    def hand_out(self) -> list[str]:
+        """Gives each node that has no machine yet a copy of its folder. Returns their names."""
+        names = [
+            path.name for path in (self.grid / "nodes").iterdir() if not self.machine(path.name).exists()
+        ]
+        for name in names:
+            machine = shutil.copytree(self.grid / "nodes" / name, self.machine(name))
             (machine / "data").mkdir()
-        for host in self._machines.glob("host-*"):
-            bids = [f"{agent['agent']},{_BIDS[agent['role']]}" for agent in _rows(host / "agents.csv")]
-            (host / "bids").mkdir()
-            (host / "bids/bids.csv").write_text("\n".join([BID_HEADER, *bids, ""]))
+            if agents := _rows(machine / "agents.csv"):
+                bids = [f"{agent['agent']},{_BIDS[agent['role']]}" for agent in agents]
+                (machine / "bids").mkdir()
+                (machine / "bids/bids.csv").write_text("\n".join([BID_HEADER, *bids, ""]))
+        return names
 
     def __exit__(self, *_: object) -> None:
         for name in list(self._running):

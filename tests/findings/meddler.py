@@ -31,6 +31,8 @@ class Meddler(Relay):
         self.disconnected = self.node.disconnected
 
     def send(self, peers: Iterable[Peer], message: m.Message) -> None:
+        if isinstance(message, m.Hurry) and isinstance(message.request, m.RollCall):
+            message = message.request  # so that it is meddled with too
         for peer in peers:
             self.forward(peer, message)
             if isinstance(message, m.AskOpening):
@@ -73,8 +75,6 @@ class LateRollCall(Meddler):
             super().forward(peer, message)
 
     def receive(self, peer: Peer, message: m.Message) -> None:
-        if peer == VICTIM and isinstance(message, m.Recheck):
-            super().forward(peer, message)
         if peer == VICTIM and isinstance(message, m.Report):
             self._held = None
         super().receive(peer, message)

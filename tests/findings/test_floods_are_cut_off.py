@@ -8,6 +8,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from hushgrid.fleet.broker_servers import GUARD_KEY_FILE
 from hushgrid_testbed.cluster.launcher import Launcher
 from hushgrid_testbed.cluster.prepare import Options
 from hushgrid_testbed.scenario.generate import Recipe, generate
@@ -44,6 +45,8 @@ def test_only_the_flooder_is_left_out_and_it_is_named(
 ) -> None:
     scenario = with_one_home_on_its_own_host(tmp_path / "scenario")
     with Launcher(scenario, tmp_path / "run", Options(period_s=2, brokers=brokers)) as launcher:
+        for key in launcher.run.setup.glob(f"broker-*/{GUARD_KEY_FILE}"):
+            key.unlink()  # each node must be able to defend itself
         launcher.start()
         launcher.wait_for(0)
         launcher.nodes.kill(NAME, hold=True)

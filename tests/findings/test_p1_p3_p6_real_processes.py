@@ -1,4 +1,4 @@
-"""P1, P3 and P6 on real processes. benchmarks/privacy/before_seals.py shows that they once read homes."""
+"""P1, P3 and P6 on real processes. They read homes before there were seals: see journal/attacks.md."""
 
 import sys
 from pathlib import Path
@@ -38,7 +38,7 @@ def play(folder: Path, attack: type[meddler.Meddler], deadline_s: float) -> tupl
         launcher.deliver()
     config = load_config(run.config("auditor-0"), AuditorConfig)
     membership = FileMembership(config)
-    truth = Truth(membership.fleet, scenario.bids(0), FileAuditorKeys(config, membership).seal_key)
+    truth = Truth(membership.fleet, scenario.bids(0), FileAuditorKeys(config, membership).secrets().seal_key)
     entries = [entry for path in run.message_logs.glob("*/*") for entry in read_log(path)]
     return launcher.records[0], truth, sorted(entries, key=lambda entry: entry.at)
 

@@ -47,7 +47,7 @@ def test_a_host_shares_a_key_with_the_auditor_at_every_step_of_any_order(tmp_pat
             if restarts:
                 host = enrolled.membership("host-0")
             auditor.adopt(host.signed)
-            assert host.seal_key == keys.seal_key(0)
+            assert host.seal_key == keys.secrets().seal_key(0)
             assert auditor.verify_host(0, host.certificate, b"ratio", host.sign(b"ratio"))
     assert host.seal_key != first
 
@@ -64,7 +64,7 @@ def test_the_auditor_uses_its_old_key_until_the_directory_lists_the_new(tmp_path
         if restarts:
             keys = FileAuditorKeys(enrolled.config(AUDITOR), auditor)
         host.adopt(auditor.signed)
-        assert host.seal_key == keys.seal_key(0)
+        assert host.seal_key == keys.secrets().seal_key(0)
         assert host.verify_auditor(10**6, b"record", keys.countersign(b"record"))
     assert host.seal_key != first
 

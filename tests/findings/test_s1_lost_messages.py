@@ -12,8 +12,8 @@ from tests.findings.simulated import LEADER, outcomes, sending_through, steady
 from tests.protocol.simulated.support import cluster_for
 
 HOST = Peer("host", 0)
-TO_THE_HOST = ["Summon", "Announce", "RollCall", "RecoveryRequest", "Propose", "Commit"]
-TO_THE_LEADER = ["Hello", "Present", "Report", "RecoveryReply", "Dispatch", "Acted"]
+TO_THE_HOST = ["Summon", "Announce", "RollCall", "RecoveryRequest", "Commit"]
+TO_THE_LEADER = ["Hello", "Present", "Report", "RecoveryReply", "Acted"]
 
 
 @pytest.mark.parametrize("times", [1, 3])

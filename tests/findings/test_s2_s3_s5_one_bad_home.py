@@ -10,13 +10,17 @@ from hushgrid.fleet.names import Peer
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.device.jobs import FreezeBids
+from hushgrid.protocol.timeouts import ONE_HOME_EXTRA_S
 from hushgrid_testbed.faults.injection import Relay
+from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.machines import EPOCH
-from tests.findings.simulated import LEADER, clearing_s, health, outcomes, sending_through, steady
+from tests.findings.simulated import clearing_s, health, outcomes, sending_through, steady
 from tests.protocol.simulated.support import cluster_for
 
 BAD = Peer("host", 9)
 INTERVALS = 3
+ONE_STEP_S = 1.6
+"""Virtual seconds: a patience, the rounds before it begins, and the rest of the interval."""
 
 
 def play(wrap, playing: list, left_out=frozenset({BAD.number})):
@@ -25,6 +29,7 @@ def play(wrap, playing: list, left_out=frozenset({BAD.number})):
     playing.append(cluster := cluster_for(market, hosts=len(market.roles), timetable=timetable, wrap=wrap))
     cluster.run(limit_s=90)
     assert outcomes(cluster) == [("fresh", left_out)] * INTERVALS
+    assert [record.passes for record in cluster.ledger.records] == [1] * INTERVALS
     return cluster
 
 
@@ -33,27 +38,16 @@ def named(cluster) -> dict[int, str]:
 
 
 @pytest.mark.parametrize("withheld", [m.Present, m.Report])
-def test_a_home_that_sends_heartbeats_and_never_answers(withheld):
-    playing, heartbeats = [], []
-
-    def beat(world, pass_id):
-        if heartbeats[-1].pass_id == pass_id:
-            world.send([LEADER], heartbeats[-1])
-            playing[0].network.after(0.05, lambda: beat(world, pass_id))
-
+def test_a_home_that_keeps_talking_and_never_answers(withheld):
     def send(world, peer, message):
         if isinstance(message, withheld):
-            return
+            message = m.Refusal(message.pass_id, "not_caught_up", 0)  # the leader expects that to pass
         world.send([peer], message)
-        if peer == LEADER and type(message).__name__ in ("Heartbeat", "Progress"):
-            heartbeats.append(message)
-            if len(heartbeats) == 1 or heartbeats[-2].pass_id != message.pass_id:
-                beat(world, message.pass_id)
 
     # Once it has sent its masked input it is recovered from that, and the interval needs no other pass.
-    cluster = play(sending_through(BAD, send), playing, {BAD.number} if withheld is m.Present else set())
-    assert named(cluster) == {BAD.number: "overdue"}
-    assert max(clearing_s(cluster)[1:]) < 1
+    cluster = play(sending_through(BAD, send), [], {BAD.number} if withheld is m.Present else set())
+    assert named(cluster) == {BAD.number: "refused"}
+    assert max(clearing_s(cluster)) < ONE_STEP_S + ONE_HOME_EXTRA_S * (withheld is m.Present)
 
 
 def test_a_home_that_spoils_a_canary():
@@ -64,9 +58,9 @@ def test_a_home_that_spoils_a_canary():
             message = replace(message, totals=m.pack(totals))
         world.send([peer], message)
 
-    cluster = play(sending_through(BAD, send), [])
-    assert named(cluster) == {BAD.number: "spoiled_the_total"}
-    assert health(cluster).guilty == [BAD.number]
+    cluster = play(sending_through(BAD, send), [], set())  # the spoiled edges come off, and it has others
+    assert named(cluster) == {BAD.number: "disputed_a_sum"}
+    assert audit(cluster) == []
 
 
 def test_a_host_whose_bid_read_hangs():
@@ -78,12 +72,12 @@ def test_a_host_whose_bid_read_hangs():
             return Future() if self.hung else super().submit(work)
 
     cluster = play(lambda peer, world, build: build(Hanging(world) if peer == BAD else world), [])
-    assert clearing_s(cluster)[0] < 3 and max(clearing_s(cluster)[1:]) < 1
-    assert named(cluster) == {BAD.number: "bids_or_disk_hang"}
+    assert max(clearing_s(cluster)) < ONE_STEP_S + ONE_HOME_EXTRA_S
+    assert named(cluster) == {BAD.number: "silent"}
 
 
 def test_a_host_with_a_thin_uplink():
-    """Its frames to each neighbour get through one at a time, each just before it would be thought dead."""
+    """Its frames to each neighbour get through one at a time, a second and a half apart."""
     playing, free_at = [], {}
 
     def send(world, peer, message):
@@ -92,6 +86,6 @@ def test_a_host_with_a_thin_uplink():
         free_at[peer] = max(free_at.get(peer, 0), world.now()) + 1.5 * isinstance(message, m.Shares) + 1e-6
         playing[0].network.after(free_at[peer] - world.now(), lambda: world.send([peer], message))
 
-    cluster = play(sending_through(BAD, send), playing)
-    assert clearing_s(cluster)[0] < 3 and max(clearing_s(cluster)[1:]) < 1
-    assert named(cluster) == {BAD.number: "slow_to_send"}
+    cluster = play(sending_through(BAD, send), playing, set())  # it has no route, and is asked for its mass
+    assert max(clearing_s(cluster)) < ONE_STEP_S
+    assert named(cluster) == {}

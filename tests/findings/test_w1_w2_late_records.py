@@ -67,6 +67,7 @@ def test_a_record_in_flight_when_quorum_is_lost_is_not_acted_on_when_it_returns(
 
     def lose_quorum():
         cluster.ledger.down_until = cluster.ledger.unsure_until = cluster.network.now + 18 * PERIOD_S
+        cluster.notes.append({"interval": 1, "kind": "no_quorum"})
 
     once_at(cluster, "after appending", 2, lose_quorum)
     cluster.run()

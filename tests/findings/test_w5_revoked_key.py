@@ -12,6 +12,7 @@ import pytest
 from hushgrid.fleet.names import Peer
 from hushgrid.ledger.location import open_ledger
 from hushgrid.market.bids import Bids
+from hushgrid.protocol import timeouts
 from hushgrid.protocol.record import Record, parse_record
 from hushgrid.protocol.signing import sign_record
 from hushgrid.services.coordinator.coordinator import Coordinator
@@ -75,6 +76,7 @@ def _after_meeting(enrolled, in_the_ledger, in_the_journal, folder):
         }
         leader.connected(_HOST)
         for _ in range(30):
+            time.sleep(timeouts.LEADER_TICK_S)  # it looks at its cells no more often
             for node in nodes.values():
                 node.poll()
             while post:

@@ -3,7 +3,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from hushgrid.fleet.graph import BACKUPS, LAYERS, draw_edges
+from hushgrid.fleet.graph import BACKUPS, LAYERS, draw_edges, to_bitmap
 from hushgrid.fleet.wiring import Graph, Wiring
 from hushgrid_testbed.simulator.cluster import make_fleet
 
@@ -48,6 +48,14 @@ def test_backup_neighbours_replace_only_the_absent():
     assert pairs(usual.take((usual.src >= 90) & (usual.dst >= 90))) <= pairs(standing_in)
     assert set(np.bincount(standing_in.dst)[90:]) == {LAYERS}
     assert standing_in.src.min() == standing_in.dst.min() == 90
+
+
+def test_backup_neighbours_step_over_the_crashed_homes_of_live_hosts():
+    fleet, crashed = fleet_of([30] * 9), np.arange(270) % 5 == 0
+    usual, standing_in = draw_edges(fleet), draw_edges(fleet, [], to_bitmap(crashed))
+    assert pairs(usual.take(~crashed[usual.src] & ~crashed[usual.dst])) <= pairs(standing_in)
+    for end in (standing_in.src, standing_in.dst):
+        assert (np.bincount(end, minlength=270) == LAYERS * ~crashed).all()
 
 
 @pytest.mark.parametrize("sizes", [[30] * 3, [30] * (BACKUPS + 1), [6, 6], [9, 3]])

@@ -25,7 +25,7 @@ from tests.support import free_port
 
 
 def entries_of(interval):
-    fixed = SetFixed(interval, 0, 7, b"digest", b"participants", b"left out", 200, b"bench")
+    fixed = SetFixed(interval, 0, 7, b"digest", b"participants", b"left out", 200, 210)
     return [Begun(interval, b"token", 1.5), fixed, Opened(interval, 0, 40.0), Countersigned(interval, b"r")]
 
 

@@ -92,3 +92,16 @@ def test_a_killed_leader_is_replaced_and_what_it_confirmed_is_there(config, tmp_
         kept = contents(config)
         assert kept == chain(len(kept)) and len(kept) - confirmed in (0, 1)
         commit(successor, chain(1, kept[-1])[0])
+
+
+def test_the_sealed_rows_of_200_generators_on_the_whole_grid_reach_a_successor(config):
+    """That is twice what etcd takes in one request by default."""
+    sealed_totals = bytes(range(256)) * (200 * 1924 * 8 // 256)
+    with closing(open_ledger(config, 0)) as leader, closing(open_ledger(config, 1)) as successor:
+        eventually(leader.lead)
+        eventually(
+            lambda: (
+                leader.post(sealed_totals, "sealed_totals")
+                or successor.notice("sealed_totals") == sealed_totals
+            )
+        )

@@ -9,6 +9,7 @@ from hushgrid.market.bracket import Bracket
 from hushgrid.market.crossing import Crossing, Imbalance
 from hushgrid.market.price_grid import price_grid
 from hushgrid.market.units import Floats
+from hushgrid.protocol.auditor.rules import MAX_EXACT
 
 LIMITS = (-1000.0, 17_500.0)
 GRID = price_grid(LIMITS)
@@ -34,10 +35,11 @@ def ladders(draw, near_cells: int = 0) -> tuple[Crossing, Floats]:
     return crossing, curve_kw[probed]
 
 
-def open_all(crossing: Crossing, totals_kw: Floats, openings: int = 24) -> None:
-    while (rung := crossing.next_rung(openings - len(crossing.totals_kw))) is not None:
+def open_all(crossing: Crossing, totals_kw: Floats, openings: int = MAX_EXACT) -> None:
+    while (price := crossing.next_price(openings - len(crossing.totals_kw))) is not None:
+        rung = crossing.probes.tolist().index(price)
         assert crossing.short < rung < crossing.long
-        crossing.opened(rung, float(totals_kw[rung]))
+        crossing.opened(price, float(totals_kw[rung]))
 
 
 @given(ladders(), st.integers(0, 24))
@@ -80,13 +82,13 @@ def test_with_too_few_openings_it_stops_and_finds_nothing_false(ladder, openings
         assert found.imbalance_kw == totals_kw[-1 if found.reason == "shortage" else 0]
 
 
-@given(ladders(), st.integers(0, 6), cells)
+@given(ladders(), st.integers(0, MAX_EXACT), cells)
 def test_a_new_leader_goes_on_from_what_was_opened(ladder, before, its_guess):
     crossing, totals_kw = ladder
     open_all(crossing, totals_kw)
     successor = Crossing(crossing.probes, LIMITS, its_guess, 1.0, 0.0, ROUNDING_KW)
     for rung in list(crossing.totals_kw)[:before]:
-        successor.opened(rung, float(totals_kw[rung]))
+        successor.opened(float(crossing.probes[rung]), float(totals_kw[rung]))
     open_all(successor, totals_kw)
     assert successor.finding() == crossing.finding()
 

@@ -10,93 +10,116 @@ import pytest
 from hushgrid.market.bracket import Bracket
 from hushgrid.market.crossing import Imbalance
 from hushgrid.market.price_grid import price_grid
-from hushgrid.market.search import Search, Turnout
+from hushgrid.market.search import Search, blur_kw
 from hushgrid.market.units import Floats, price_tolerance
-from hushgrid.protocol.auditor.rules import MAX_OPENINGS
+from hushgrid.protocol.auditor.rules import MAX_BLURRED, MAX_EXACT
 from hushgrid_testbed.scenario.markets import GENERATORS, HARD_MARKETS, nasty_market
 from hushgrid_testbed.scenario.plain_sums import Cleared, Outage, curve_kw, plain_fleet, play
 from hushgrid_testbed.scenario.recipe import Recipe, sample_bids
 
 LIMITS = (-1000.0, 17_500.0)
+GRID = price_grid(LIMITS)
 PRICES = (-1000.0, -900.0, -42.0, 0.0, 68.0, 11_000.0, 17_500.0)
-SETS = {3_000: 1, 5_000: 2, 10_000: 3, 50_000: 3, 100_000: 3, 150_000: 4, 400_000: 9, 2_000_000: 41}
-TEN = frozenset(range(10))
+FLEETS = (200, 3_000, 10_000, 50_000, 400_000, 2_000_000)
+
+at_the_blurs_extremes = pytest.mark.parametrize("blur", [-1, 0, 1])
 
 
-def one_pass(
-    search: Search, turnout: Turnout, sets_left: int, total_kw: Callable[[Floats], Floats], left: int
-):
-    probes = search.ladder(turnout, sets_left, left)
-    assert np.isin(probes, price_grid(LIMITS)).all()
-    assert not search.would_miss(probes, turnout)
-    crossing = search.crossing(probes, turnout, 0.0)
-    while (rung := crossing.next_rung(left - len(crossing.totals_kw))) is not None:
-        crossing.opened(rung, float(total_kw(probes)[rung]))
-    return crossing
+def find(homes, last_price, total_kw: Callable[[float], float], blur, left=MAX_BLURRED, swing=1, fall_kw=0.0):
+    """The answer, and each ladder's length. Blurs are `blur` times the largest, times `swing` each pass."""
+    search, lengths = Search(LIMITS, homes, last_price, fall_kw), []
+    while True:
+        probes = search.ladder(left)
+        assert np.isin(probes, GRID).all()
+        lengths.append(len(probes))
+        search.begin(search.window, probes)
+        while (price := search.next_blurred(left)) is not None:
+            assert left and price in probes
+            left -= 1
+            search.opened_blurred(price, total_kw(price) + blur * swing ** len(lengths) * blur_kw(homes))
+        if search.is_proven:
+            break
+        search.move_window()
+    crossing = search.crossing(homes)
+    while (price := crossing.next_price(MAX_EXACT - len(crossing.totals_kw))) is not None:
+        assert price in probes
+        crossing.opened(price, total_kw(price))
+    return crossing.finding(), lengths
 
 
-def find(homes: int, last_price: float | None, total_kw: Callable[[Floats], Floats]):
-    """The answer, and each ladder's length."""
-    search = Search(LIMITS, homes, last_price, 1.5)
-    lengths, left = [], MAX_OPENINGS
-    for sets_left in range(SETS[homes], 0, -1):
-        crossing = one_pass(search, Turnout(homes, TEN), sets_left, total_kw, left)
-        lengths.append(len(crossing.probes))
-        left -= len(crossing.totals_kw)
-        if found := crossing.finding():
-            return found, lengths
-    return None, lengths
-
-
+@at_the_blurs_extremes
 @pytest.mark.parametrize("shape", [np.positive, np.sign], ids=["ramp", "step"])
-@pytest.mark.parametrize("homes", SETS)
-def test_a_jump_is_found_in_few_and_short_passes(homes, shape):
+@pytest.mark.parametrize("homes", FLEETS)
+def test_a_jump_is_found_in_two_short_passes(homes, shape, blur):
     for last_price, price in itertools.product((None, *PRICES), PRICES):
-        found, lengths = find(homes, last_price, lambda probes, price=price: 1e6 * shape(price - probes))
+        found, lengths = find(homes, last_price, lambda at, price=price: 1e6 * shape(price - at), blur)
         assert abs(found.price - price) <= price_tolerance(price)
-        assert len(lengths) <= (3 if SETS[homes] > 3 else 2)
-        if SETS[homes] > 2:
-            assert lengths[-1] <= (75 if homes == 100_000 else 64)
-        if homes >= 400_000:
-            assert sum(lengths) <= 50
+        assert len(lengths) <= 2
+        assert max(lengths) <= (len(GRID) if homes < 1000 else 220)
 
 
-@pytest.mark.parametrize("homes", SETS)
+@at_the_blurs_extremes
+@pytest.mark.parametrize("homes", FLEETS)
 @pytest.mark.parametrize(("low", "high"), [(-100.0, 100.0), (5.0, 17_000.0), (40.0, 3_000.0), (-900.0, 30.0)])
-def test_it_ends_on_a_wide_range_of_optimal_prices(homes, low, high):
-    found, _ = find(homes, 50.0, lambda probes: 1e6 * (probes.clip(low, high) - probes))
+def test_it_ends_on_a_wide_range_of_optimal_prices(homes, low, high, blur):
+    found, lengths = find(homes, 50.0, lambda at: 1e6 * (np.clip(at, low, high) - at), blur)
     assert low <= found.price <= high
+    assert len(lengths) <= 2
 
 
-@pytest.mark.parametrize("homes", SETS)
-@pytest.mark.parametrize("expected", [Imbalance("shortage", 7.0), Imbalance("surplus", -7.0)])
-def test_an_imbalance_takes_one_pass(homes, expected):
-    found, lengths = find(homes, 50.0, lambda probes: np.full(len(probes), expected.imbalance_kw))
-    assert found == expected
-    assert len(lengths) == 1
+@at_the_blurs_extremes
+@pytest.mark.parametrize("homes", FLEETS)
+@pytest.mark.parametrize("size_kw", [7.0, 1e6])
+@pytest.mark.parametrize(("reason", "sign"), [("shortage", 1), ("surplus", -1)])
+def test_an_imbalance_takes_two_passes_at_most(homes, reason, sign, size_kw, blur):
+    found, lengths = find(homes, 50.0, lambda _: sign * size_kw, blur)
+    assert found == Imbalance(reason, sign * size_kw)
+    assert len(lengths) <= 2
 
 
-@pytest.mark.parametrize(
-    "actual", [Turnout(90_000, TEN), Turnout(100_000, TEN - {0})], ids=["homes", "generator"]
-)
-def test_the_last_set_is_not_spent_on_a_fleet_that_has_changed(actual):
-    search = Search(LIMITS, 100_000, 50.0, 1.5)
-    expected = Turnout(100_000, TEN)
-    one_pass(search, expected, 3, lambda probes: 2500 * np.log(200 / probes.clip(1e-3)), MAX_OPENINGS)
-    assert not search.would_miss(search.ladder(expected, 2, 16), actual)
-    assert search.would_miss(search.ladder(expected, 1, 16), actual)
+@at_the_blurs_extremes
+@pytest.mark.parametrize("left", range(MAX_BLURRED))
+def test_a_successor_finds_the_price_with_however_few_blurred_openings_are_left(left, blur):
+    for price, kw_a_unit in itertools.product(PRICES, (0.01, 10.0, 1e6)):
+        found, lengths = find(50_000, 50.0, lambda at, p=price, kw=kw_a_unit: kw * (p - at), blur, left)
+        assert abs(found.price - price) <= price_tolerance(price)
+        assert len(lengths) <= 2
+
+
+@pytest.mark.parametrize("blur", [-1, 1])
+def test_blurs_that_go_from_one_extreme_to_the_other_cost_one_more_pass(blur):
+    for price, kw_a_unit in itertools.product(PRICES, (0.01, 10.0, 1e6)):
+        found, lengths = find(50_000, 50.0, lambda at, p=price, kw=kw_a_unit: kw * (p - at), blur, swing=-1)
+        assert abs(found.price - price) <= price_tolerance(price)
+        assert len(lengths) <= 3
 
 
 @pytest.mark.parametrize("move", [-5, -2, 0, 3, 6])
 @pytest.mark.parametrize("steeper", [0.5, 1.0, 3.0])
 def test_a_small_fleet_opens_only_near_a_price_that_has_moved_a_little(move, steeper):
-    grid, last_cell = price_grid(LIMITS), 1300
-    search = Search(LIMITS, 200, grid[last_cell], 1.5, fall_kw=10.0)
-    beyond = np.arange(len(grid)) - (last_cell + move - 0.4)
-    total_kw = -10.0 * steeper * np.sign(beyond) * np.abs(beyond) ** 0.8
-    crossing = one_pass(search, Turnout(200, TEN), 1, lambda _: total_kw, MAX_OPENINGS)
-    assert crossing.finding().price_hi == grid[last_cell + move]
+    last_cell = 1300
+    crossing = Search(LIMITS, 200, GRID[last_cell], fall_kw=10.0).crossing(200)
+    beyond = np.arange(len(GRID)) - (last_cell + move - 0.4)
+    total_kw: Floats = -10.0 * steeper * np.sign(beyond) * np.abs(beyond) ** 0.8
+    while (price := crossing.next_price(MAX_EXACT - len(crossing.totals_kw))) is not None:
+        crossing.opened(price, float(total_kw[np.searchsorted(GRID, price)]))
+    assert crossing.finding().price_hi == GRID[last_cell + move]
     assert all(abs(rung - last_cell) < 16 for rung in crossing.totals_kw)
+
+
+@pytest.mark.parametrize("blur", [0, 1])
+def test_a_miss_on_a_flat_curve_does_not_send_exact_openings_far_from_a_price_that_has_hardly_moved(blur):
+    last_cell, opened = 1300, []
+
+    def total_kw(price):
+        opened.append(int(np.searchsorted(GRID, price)))
+        beyond = opened[-1] - (last_cell + 1.6)
+        return -beyond * (20.0 if beyond < 0 else 0.5)
+
+    found, lengths = find(3000, GRID[last_cell], total_kw, blur, fall_kw=20.0)
+    exact = opened[opened.index(last_cell) :]
+    assert (found.price_hi, len(lengths)) == (GRID[last_cell + 2], 2)
+    assert len(exact) <= 4 and all(abs(cell - last_cell) < 16 for cell in exact)
 
 
 def assert_right(cleared: Cleared, limits: tuple[float, float]) -> None:
@@ -139,3 +162,10 @@ def test_the_plain_curve_is_the_sum_of_the_bids(seed):
     bids, limits = market.bids(0), (market.price_floor, market.price_cap)
     summed_kw = [bids.power_kw(price, limits).sum() for price in price_grid(limits)]
     assert curve_kw(bids, limits) == pytest.approx(summed_kw, abs=1e-3 * np.abs(summed_kw).max())
+
+
+@at_the_blurs_extremes
+def test_no_ladder_of_a_full_fleet_is_long_wherever_the_price_jumps(blur):
+    for cell in range(0, len(GRID), 7):
+        _, lengths = find(400_000, 50.0, lambda at, c=cell: 2800.0 * (c - np.searchsorted(GRID, at)), blur)
+        assert max(lengths) <= 95

@@ -8,15 +8,13 @@ import pytest
 
 from hushgrid.protocol import phases
 from hushgrid.protocol.coordinator.clearing import Clearing
-from hushgrid.protocol.coordinator.health import SHOWN_AS
 from hushgrid.protocol.coordinator.leader import Leader
-from hushgrid.protocol.coordinator.summing import Summing
 
 PROTOCOL = Path(phases.__file__).parent
 
 
 @pytest.mark.parametrize(
-    "moves", [phases.DEVICE_MOVES, phases.SUMMING_MOVES, phases.CLEARING_MOVES, phases.LEADER_MOVES]
+    "moves", [phases.DEVICE_MOVES, phases.CELL_MOVES, phases.CLEARING_MOVES, phases.LEADER_MOVES]
 )
 def test_every_phase_is_listed_and_can_be_reached_from_the_first(moves):
     first: Enum = phases.Phases(moves).now
@@ -36,9 +34,8 @@ def test_a_move_that_is_not_in_the_table_is_a_bug():
 
 
 def test_every_phase_of_a_coordinator_has_its_method():
-    assert set(Leader._WORK) == set(SHOWN_AS) == set(phases.LeaderPhase)
+    assert set(Leader._WORK) == set(phases.LeaderPhase)
     assert set(Clearing._WORK) == set(phases.ClearingPhase) - {phases.ClearingPhase.DECIDED}
-    assert set(Summing._WORK) == set(phases.SummingPhase) - {phases.SummingPhase.IDLE}
 
 
 def test_no_other_module_of_the_protocol_sets_a_timeout():

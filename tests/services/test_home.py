@@ -13,9 +13,8 @@ import pytest
 from hushgrid.devices.adapters.discovery import announcements
 from hushgrid.devices.adapters.settings import MqttConfig
 from hushgrid.devices.household import Household
-from hushgrid.devices.models.prices import PriceMemory
 from hushgrid.fleet.names import Peer
-from hushgrid.protocol.messages import Heartbeat, Shares, encode
+from hushgrid.protocol.messages import Ping, Shares, encode
 from hushgrid.services.home.config import load_home
 from hushgrid.services.home.status import HomeStatus, describe
 from hushgrid.services.home.traffic import CountingWorld
@@ -23,7 +22,7 @@ from hushgrid.system.errors import BadInput
 
 ROOT = Path(__file__).parents[2]
 PAGE = (ROOT / "docs/home.md").read_text()
-FULL_HOME, GENERATORS, WITH_BOILER = re.findall(r"```toml\n(.*?)```", PAGE, re.DOTALL)
+FULL_HOME, GENERATORS, OTHER_TOPICS, WITH_BOILER = re.findall(r"```toml\n(.*?)```", PAGE, re.DOTALL)
 AGENT = np.zeros(1, np.int32)
 
 
@@ -38,10 +37,10 @@ def load(tmp_path):
 
 
 def household(config):
-    return Household({device.name: device.port for device in config.devices}, 300, PriceMemory())
+    return Household({device.name: device.port for device in config.devices}, 300)
 
 
-@pytest.mark.parametrize("text", [FULL_HOME, GENERATORS], ids=["home", "generators"])
+@pytest.mark.parametrize("text", [FULL_HOME, GENERATORS, OTHER_TOPICS], ids=["home", "generators", "topics"])
 def test_the_examples_load_and_every_device_bids(load, text):
     config = load(text)
     for device in config.devices:
@@ -98,10 +97,8 @@ def test_the_owner_and_home_assistant_see_problems_and_what_left(load):
 
     own, outside, home = Peer("host", 4), Outside(), household(load(FULL_HOME))
     world = CountingWorld(outside, own)
-    world.send(
-        iter([Peer("host", 1), Peer("host", 2), own]), Shares(1, "open", 1, memoryview(b""), memoryview(b"1"))
-    )
-    world.send([Peer("coordinator", 0)], Heartbeat(1, 1))
+    world.send(iter([Peer("host", 1), Peer("host", 2), own]), Shares(1, 1, memoryview(b""), memoryview(b"1")))
+    world.send([Peer("coordinator", 0)], Ping())
     world.close_interval()
     home.bids(0, AGENT)
     status = HomeStatus(home.status(), world.traffic, None)
@@ -127,4 +124,4 @@ def test_systemd_accepts_the_units(tmp_path):
         (tmp_path / unit.name).write_text(text)
     command = ["systemd-analyze", "verify", "--man=no", *(tmp_path / unit.name for unit in units)]
     verified = subprocess.run(command, capture_output=True, text=True)
-    assert len(units) == 7 and verified.returncode == 0 and "hushgrid" not in verified.stderr, verified.stderr
+    assert len(units) == 9 and verified.returncode == 0 and "hushgrid" not in verified.stderr, verified.stderr

@@ -14,6 +14,11 @@ def test_a_bounded_journal_keeps_the_newest(tmp_path):
 def test_a_half_written_entry_is_not_seen(tmp_path):
     journal = FileJournal(tmp_path, keep=None)
     journal.save("record", 0, b"whole")
-    (tmp_path / "record" / "draft").write_bytes(b"ha")
+    journal.save("record", 1, b"half")
+    (tmp_path / "record" / "1").unlink()
+    draft = tmp_path / "drafts" / "1"
+    draft.write_bytes(draft.read_bytes()[:-2])
+    journal = FileJournal(tmp_path, keep=None)
+    journal.prepare()
     assert journal.intervals("record") == [0]
     assert journal.load("record", 0) == b"whole"

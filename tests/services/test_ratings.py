@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from hushgrid.market.bids import Bids, Row
+from hushgrid.market.terms import NO_TERMS
 from hushgrid.services.host.journal import FileJournal
 from hushgrid.services.host.store import Store
 
@@ -24,15 +25,15 @@ def bids_of(*rows_kw):
     ],
 )
 def test_a_rating_limits_net_power_either_way(rows_kw, unsound):
-    assert bids_of(*rows_kw).unsound_agents(np.array([9, 0.3])).tolist() == unsound
-    assert not len(bids_of(*rows_kw).unsound_agents(np.array([0.01, np.inf])))
+    assert bids_of(*rows_kw).unsound_agents(np.array([9, 0.3]).take).tolist() == unsound
+    assert not len(bids_of(*rows_kw).unsound_agents(np.array([0.01, np.inf]).take))
 
 
 @pytest.mark.parametrize(("first_kw", "later_kw", "unsound"), [(10, 1, []), (1, 10, [1])])
 def test_the_verdict_is_fixed_when_the_bid_is_frozen(tmp_path, first_kw, later_kw, unsound):
     equipment = mock.Mock(**{"bids.return_value": bids_of((5, 0))})
-    membership = mock.Mock(**{"fleet.limits": (-10, 100)})
+    membership = mock.Mock(**{"fleet.limits": (-10, 100), "fleet.terms_at.return_value": NO_TERMS})
     store = Store(FileJournal(tmp_path, None), equipment, mock.Mock(now=float), membership, 12)
     for rating_kw in (first_kw, later_kw):
-        membership.fleet.rating_kw = np.full(2, rating_kw)
+        membership.fleet.rating_of = np.full(2, rating_kw).take
         assert store.freeze(0, np.array([1], np.int32))[1].tolist() == unsound

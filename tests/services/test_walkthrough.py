@@ -14,8 +14,8 @@ from pathlib import Path
 import pytest
 
 from hushgrid.market.bids import Bids
+from hushgrid.services.host.frozen import Frozen
 from hushgrid.services.host.journal import FileJournal
-from hushgrid.services.host.store import Frozen
 
 ROOT = Path(__file__).parents[2]
 HOME_AGENT = 201

@@ -49,10 +49,12 @@ def small_fleet(hosts=3, agents=12):
     )
 
 
-def provision_small(folder, brokers=()):
-    configs = [HostConfig(number=number) for number in range(3)]
-    configs += [BareCoordinatorConfig(number=0), BareAuditorConfig(number=0)]
-    return provision(folder, small_fleet(), list(zip(free_addresses(5), configs, strict=True)), brokers)
+def provision_small(folder, brokers=(), hosts=3, agents=12, coordinators=1):
+    configs = [HostConfig(number=number) for number in range(hosts)]
+    configs += [BareCoordinatorConfig(number=number) for number in range(coordinators)]
+    configs += [BareAuditorConfig(number=0)]
+    nodes = list(zip(free_addresses(len(configs)), configs, strict=True))
+    return provision(folder, small_fleet(hosts, agents), nodes, brokers)
 
 
 def config_of(made, peer, **changes):
@@ -85,8 +87,8 @@ class End:
         self.used_s, self.cut_off = Counter(), set()
         self.membership = FileMembership(config)
         self.address = parse_address(config.listen or self.membership.directory.address(config.peer))
-        self._listener = None if config.broker else tcp.listen(*self.address)
-        if config.broker:
+        self._listener = None if self.membership.directory.brokers else tcp.listen(*self.address)
+        if self._listener is None:
             self.links = BrokerLinks(loop, config, self.membership, self)
         else:
             self.links = Links(loop, config, self.membership, self._listener, self)
@@ -124,8 +126,8 @@ class End:
 
 
 class Network:
-    def __init__(self, folder, brokers=()):
-        self.made = provision_small(folder, brokers)
+    def __init__(self, folder, brokers=(), **sizes):
+        self.made = provision_small(folder, brokers, **sizes)
         self.loop, self._ends, self.closing, self._errors = uvloop.new_event_loop(), [], [], []
         self.loop.set_exception_handler(lambda _, context: self._errors.append(context))
 

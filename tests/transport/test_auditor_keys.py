@@ -5,6 +5,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from hushgrid.fleet.exchange import NO_KEY
 from hushgrid.fleet.key_files import write_auditor_key
+from hushgrid.protocol.auditor.auditor import OLDER_DIRECTORIES
 from hushgrid.system.errors import BadInput
 from hushgrid.transport.auditor_keys import FileAuditorKeys
 from hushgrid.transport.membership import FileMembership
@@ -31,7 +32,7 @@ def auditor_keys(made):
 
 def test_each_host_shares_a_key_of_its_own_with_the_auditor(made):
     first, second = (FileMembership(config_of(made, host)).seal_key for host in (HOST_0, HOST_1))
-    keys = auditor_keys(made)
+    keys = auditor_keys(made).secrets()
     assert first == keys.seal_key(0) != keys.seal_key(1) == second
 
 
@@ -50,7 +51,38 @@ def test_a_host_with_no_usable_key_gets_seals_that_only_the_auditor_knows(made, 
     for deployment in (made, other):
         deployment.publish(dataclasses.replace(deployment.directory, exchange_keys=listed))
     assert FileMembership(config_of(made, HOST_0)).seal_key is None
-    assert auditor_keys(made).seal_key(0) == auditor_keys(made).seal_key(0) != auditor_keys(other).seal_key(0)
+    first, again, another = (auditor_keys(each).secrets().seal_key(0) for each in (made, made, other))
+    assert first == again != another
+
+
+def test_the_blur_key_is_the_same_at_every_replica_and_known_to_no_host(made, tmp_path):
+    other = provision_small(tmp_path / "another-grid")
+    first, again, another = (auditor_keys(each).secrets() for each in (made, made, other))
+    assert first.blur_key == again.blur_key != another.blur_key
+    assert first.blur_key not in (first.seal_key(0), first.seal_key(1))
+
+
+def test_secrets_stay_as_they_are_when_a_newer_directory_comes(made):
+    config = config_of(made, AUDITOR)
+    membership = FileMembership(config)
+    keys, shared = FileAuditorKeys(config, membership), FileMembership(config_of(made, HOST_0)).seal_key
+    older = keys.secrets()
+    made.publish(next_version(made.directory, exchange_keys=b""))
+    membership.refresh()
+    assert older.seal_key(0) == shared != keys.secrets().seal_key(0)
+
+
+def test_the_last_few_directories_outlast_a_restart(made):
+    """Or a pass that has been opened exactly could not be ended, and no other may take its place."""
+    shared, first = FileMembership(config_of(made, HOST_0)).seal_key, made.directory.fleet.version
+    directory = made.directory
+    for _ in range(OLDER_DIRECTORIES + 1):
+        (keys := auditor_keys(made)).secrets()
+        fleet, secrets = keys.kept(first)
+        assert (fleet.version, secrets.seal_key(0)) == (first, shared)
+        made.publish(directory := next_version(directory, exchange_keys=b""))
+    (keys := auditor_keys(made)).secrets()
+    assert keys.kept(first) is None
 
 
 def test_a_key_that_the_directory_does_not_list_is_named_at_start_and_never_used(made, caplog):
@@ -75,4 +107,4 @@ def test_a_replica_that_lacks_a_newly_listed_key_gives_no_seals(made):
     made.publish(next_version(made.directory, auditor=listing))
     membership.refresh()
     with pytest.raises(BadInput, match=r"copy the newest auditor\.key"):
-        keys.seal_key(0)
+        keys.secrets().seal_key(0)

@@ -1,5 +1,7 @@
 """Real nodes' links, on one event loop, through real NATS servers."""
 
+import itertools
+import json
 import os
 import signal
 import socket
@@ -10,10 +12,17 @@ import time
 import psutil
 import pytest
 
-from hushgrid.fleet.broker_access import BROKER_AUTHORITY_FILE, TOKEN_FILE, BrokerAccess
+from hushgrid.fleet.broker_access import (
+    BROKER_AUTHORITY_FILE,
+    ENROLMENT,
+    TOKEN_FILE,
+    BrokerAccess,
+    beacon_subject,
+)
 from hushgrid.fleet.broker_servers import Server
 from hushgrid.system.addresses import parse_address
 from hushgrid.system.errors import BadInput
+from hushgrid.transport import beacon
 from hushgrid.transport.config import Limits
 from hushgrid.transport.nats import NatsClient, trusting
 from hushgrid_testbed.cluster.brokers import broker_argv
@@ -30,9 +39,9 @@ from tests.transport.support import (
 
 
 class Brokered(Network):
-    def __init__(self, folder):
+    def __init__(self, folder, **sizes):
         self.servers = [Server(*free_addresses(2)) for _ in range(2)]
-        super().__init__(folder, self.servers)
+        super().__init__(folder, self.servers, **sizes)
         self.brokers = [self.start_broker(number) for number in range(2)]
 
     def start_broker(self, number):
@@ -55,12 +64,12 @@ class Brokered(Network):
 
 
 class Client:
-    """Says whatever it likes to the first server."""
+    """Says whatever it likes to one server, by default the first."""
 
-    def __init__(self, net, keys, *subjects):
+    def __init__(self, net, keys, *subjects, server=None):
         self.got, self.errors = [], []
         credentials = trusting((keys / BROKER_AUTHORITY_FILE).read_text()), (keys / TOKEN_FILE).read_text()
-        self.nats = NatsClient(net.loop, [net.servers[0].address], 0, lambda: credentials, self)
+        self.nats = NatsClient(net.loop, [(server or net.servers[0]).address], 0, lambda: credentials, self)
         self.nats.subscribe_to(set(subjects))
         net.closing.append(self.nats)
 
@@ -87,7 +96,8 @@ def net(tmp_path):
 
 
 def test_frames_of_any_size_arrive_in_order_and_a_small_one_overtakes_for_another_peer(net):
-    sender, receiver, coordinator = net.start(HOST_0), net.start(HOST_2), net.start(COORDINATOR)
+    sender, receiver = (net.start(host, limits=Limits(frame_bytes=64 << 20)) for host in (HOST_0, HOST_2))
+    coordinator = net.start(COORDINATOR)
     for other in (receiver, coordinator):
         net.reaches(sender, other)
     frames = [os.urandom(size) for size in (40 << 20, 1, 1 << 17, 300_000)]
@@ -152,16 +162,94 @@ def test_revoked_and_expired_certificates_are_refused(net, tmp_path):
 
 
 def test_a_node_cannot_publish_as_another_or_read_anothers_inbox(net):
-    victim = Client(net, net.keys(HOST_1), b"hushgrid.host-1.*")
-    spies = [
-        Client(net, net.keys(HOST_0), each) for each in (b"hushgrid.host-1.*", b"hushgrid.*.host-0", b">")
-    ]
+    victim = Client(net, net.keys(HOST_1), b"hushgrid.host-1.* 0")
+    subjects = b"hushgrid.host-1.*", b"hushgrid.*.host-0", b">"
+    spies = [Client(net, net.keys(HOST_0), each + group) for each in subjects for group in (b"", b" 0")]
     liar, honest = Client(net, net.keys(HOST_0)), Client(net, net.keys(HOST_0))
     net.until(lambda: liar.nats.publish(b"hushgrid.host-1.host-2", b"lie") or liar.was_told("for Publish"))
     net.until(lambda: all(spy.was_told("for Subscription") for spy in spies))
     net.until(lambda: honest.nats.publish(b"hushgrid.host-1.host-0", b"truth") or victim.got)
     assert set(victim.got) == {(b"hushgrid.host-1.host-0", b"truth")}
     assert not any(spy.got for spy in spies)
+
+
+def test_no_reply_subject_makes_a_reader_lose_its_connection(net):
+    victim, sender = Client(net, net.keys(HOST_1), b"hushgrid.host-1.* 0"), Client(net, net.keys(HOST_0))
+    net.until(lambda: sender.nats.publish(b"hushgrid.host-1.host-0 a\x0cb", b"") or victim.got)
+    assert not victim.was_told("MSG")
+
+
+def test_a_host_that_draws_answers_overspends_long_before_a_guard_would_blame_them(net):
+    victim = net.start(HOST_1)
+    sender = Client(net, net.keys(HOST_0), b"hushgrid.host-0.host-1 0")
+    net.until(
+        lambda: sender.nats.publish(b"hushgrid.host-1.host-0", b"P" + bytes(40)) or len(sender.got) > 100
+    )
+    assert victim.used_s[HOST_0] / len(sender.got) > 0.4 / 10_000
+
+
+def test_a_host_gets_one_copy_for_each_queue_group_and_none_from_itself(net):
+    subjects = b"hushgrid.host-1.* 0", b"hushgrid.host-1.host-0 0"
+    copies = [Client(net, net.keys(HOST_1), *subjects) for _ in range(4)]
+    greedy = [Client(net, net.keys(HOST_1), b"hushgrid.host-1.*" + group) for group in (b"", b" 99")]
+    echo, sender = Client(net, net.keys(HOST_1)), Client(net, net.keys(HOST_0))
+    net.until(lambda: all(each.was_told("for Subscription") for each in greedy))
+    net.until(lambda: echo.nats.publish(b"hushgrid.host-1.host-1", b"") or echo.was_told("for Publish"))
+    numbers = itertools.count()
+    publish = sender.nats.publish
+    net.until(lambda: publish(b"hushgrid.host-1.host-0", b"%d" % next(numbers)) or all(c.got for c in copies))
+    got = [message for each in copies + greedy for message in each.got]
+    assert len(got) == len(set(got))
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_connection_that_died_in_silence_takes_nothing_from_the_next(net, restarts):
+    only = {"broker": (net.servers[0].address,)}
+    sender, receiver = net.start(HOST_0, **only), net.start(HOST_1, **only)
+    net.reaches(sender, receiver)
+    connection = receiver.links._client._connection
+    net.closing.append(connection.tcp.dup())
+    if restarts:
+        receiver.vanish()
+        receiver = net.start(HOST_1, **only)
+    else:
+        receiver.links._client._lose(connection, "a router forgot it")
+    net.reaches(sender, receiver)
+    frames = [b"frame %d" % number for number in range(100, 140)]
+    for frame in frames:
+        sender.links.send(HOST_1, frame)
+    net.reaches(sender, receiver)
+    assert [frame for _, frame in receiver.frames if len(frame) != 8] == frames
+
+
+@pytest.mark.parametrize(
+    ("sender", "name"), [(HOST_0, "coordinator-0"), (HOST_0, "host-0"), (COORDINATOR, "concentrator-0")]
+)
+def test_no_host_can_send_a_beacon_and_nobody_can_send_anothers(net, sender, name):
+    anyones, leaders, forged = (beacon_subject(0, each).encode() for each in ("*", "coordinator-0", name))
+    home, liar = Client(net, net.keys(HOST_1), anyones), Client(net, net.keys(sender))
+    leader = Client(net, net.keys(COORDINATOR))
+    net.until(lambda: liar.nats.publish(forged, b"lie") or liar.was_told("for Publish"))
+    net.until(lambda: leader.nats.publish(leaders, b"") or home.got)
+    assert set(home.got) == {(leaders, b"")}
+
+
+def test_a_leader_leaves_a_broker_that_the_hosts_cannot_reach(net, monkeypatch):
+    monkeypatch.setattr(beacon, "_FIRST_WAIT_S", 0.2)
+    config = net.made.folder / "broker-0/nats.conf"
+    config.write_text(json.dumps({k: v for k, v in json.loads(config.read_text()).items() if k != "cluster"}))
+    net.brokers[0].kill()
+    net.brokers[0].wait()
+    net.brokers[0] = net.start_broker(0)
+    for server in net.servers:
+        waiting = Client(net, net.keys(HOST_0), server=server)
+        net.until(lambda: waiting.nats.up)  # noqa: B023
+    leader = net.start(COORDINATOR)
+    leader.links.leads = lambda: True
+    hosts = [net.start(host, broker=(net.servers[1].address,)) for host in (HOST_0, HOST_1, HOST_2)]
+    for host in hosts:
+        net.reaches(leader, host)
+    assert leader.dropped["no_broker"]
 
 
 def test_an_expired_token_is_refused_and_a_new_one_needs_no_restart(net):
@@ -206,3 +294,11 @@ def test_missing_credentials_are_named(net):
     (net.keys(HOST_0) / TOKEN_FILE).unlink()
     with pytest.raises(BadInput, match=TOKEN_FILE):
         net.start(HOST_0)
+
+
+def test_a_coordinator_that_has_cut_off_a_host_still_listens_to_the_enrolment_service(net):
+    coordinator = net.start(COORDINATOR)
+    net.reaches(net.start(HOST_1), coordinator)
+    coordinator.cut_off.add(HOST_2)
+    coordinator.links.hang_up(HOST_2)
+    assert any(ENROLMENT.encode() in each for each in coordinator.links._client._subscriptions)

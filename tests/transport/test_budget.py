@@ -2,6 +2,7 @@ import numpy as np
 import pytest
 
 from hushgrid.fleet.fleet import Fleet
+from hushgrid.protocol.timeouts import SILENCE_S
 from hushgrid.transport.budget import RUBBISH_FINE_S, Budgets
 
 HOME, STAND_IN = 0, 1
@@ -26,6 +27,10 @@ def test_a_small_share_is_free_and_a_flood_is_cut_off_within_seconds():
     assert budgets.cut_off(1003) == {HOME: "flooding"}
     assert not budgets.is_cut_off(STAND_IN, 1003)
     assert budgets.cut_off(1040) == {}
+
+
+def test_a_burst_is_cut_off_well_before_it_can_make_its_victim_late():
+    assert take(Budgets(), HOME, 1.0, 0, SILENCE_S / 2)
 
 
 def test_a_long_silence_saves_nothing_up():

@@ -37,7 +37,7 @@ def still_serves(net, end):
 
 
 def test_frames_sent_while_dialling_arrive_whole_and_in_order(net):
-    sender, receiver = net.start(HOST_0), net.start(HOST_1)
+    sender, receiver = (net.start(host, limits=Limits(frame_bytes=64 << 20)) for host in (HOST_0, HOST_1))
     frames = [os.urandom(size) for size in (1, 0, 16_380, 16_381, 30_000_000, 7, 262_144)] + [b"x"] * 10_000
     for frame in frames:
         sender.links.send(HOST_1, frame)

@@ -24,7 +24,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("config", type=Path, metavar="CONFIG", help="an auditor's TOML file")
     add("--first", type=int, metavar="INTERVAL", help=f"default: show {WINDOW} intervals")
     add("--last", type=int, metavar="INTERVAL", help="default: the newest")
-    add("--agent", type=int, metavar="N", help="only when this agent was left out or benched")
+    add("--agent", type=int, metavar="N", help="only when this agent was left out")
     add("--warnings", action="store_true", help="only intervals with warnings")
     add("--json", action="store_true", help="a line of JSON for each interval, which names who was absent")
 

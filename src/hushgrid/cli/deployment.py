@@ -1,8 +1,8 @@
 """The folder that `hushgrid init` makes and `hushgrid enroll` adds to.
 
     DIR/authority/          the authority's private key, its register and the shared settings; never on a node
-    DIR/directory.signed    the newest directory
-    DIR/nodes/host-0/       all that one node needs, ready to be copied to it
+    DIR/directory.signed    the newest directory, whole
+    DIR/nodes/host-0/       all that one node needs, ready to be copied to it, with its cell's directory
     DIR/nodes/auditor-0/    likewise, with the auditor's key; never on a machine of the operator's
     DIR/nodes/broker-0/     all that one NATS server needs
 
@@ -12,8 +12,9 @@ A node's config is written once, so that edits to it survive.
 import argparse
 import contextlib
 import math
+import os
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 
 import msgspec
@@ -23,7 +24,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from hushgrid.fleet.authority import PublicKeys
 from hushgrid.fleet.broker_access import BrokerAccess
 from hushgrid.fleet.broker_servers import Server, server_name, write_configs, write_servers
-from hushgrid.fleet.directory import FORMAT, NO_INTERVAL
+from hushgrid.fleet.directory import FORMAT, NO_INTERVAL, Directory
 from hushgrid.fleet.identity import CERTIFICATE_FILE, KEY_FILE, read_issued, read_key
 from hushgrid.fleet.key_files import write_auditor_key, write_keys
 from hushgrid.fleet.names import Peer, Role, parse_peer, peer_name
@@ -31,20 +32,26 @@ from hushgrid.fleet.register import REGISTER_FILE, Register
 from hushgrid.ledger.location import LedgerConfig
 from hushgrid.market.timetable import Timetable
 from hushgrid.services.auditor.config import AuditorConfig
-from hushgrid.services.coordinator.config import CoordinatorConfig
+from hushgrid.services.concentrator.config import ConcentratorConfig
+from hushgrid.services.coordinator.config import CoordinatorConfig, GridConfig
 from hushgrid.services.host.config import HostConfig
 from hushgrid.system.config import load_table, write_table
 from hushgrid.system.errors import BadInput
 from hushgrid.system.files import replace_file
+from hushgrid.system.forks import map_in_forks
 from hushgrid.system.process import locked
 from hushgrid.transport.config import CONFIG_FILE, DIRECTORY_FILE, NodeConfig, write_config
+from hushgrid.transport.enquiry import ask_for_directories
 
 HOME_RATING_KW = 100.0
 
 _AUTHORITY_FOLDER = "authority"
+_SERVICE_FOLDER = "service"
 _NODES_FOLDER = "nodes"
 _SETTINGS_FILE = "settings.toml"
 _AGENTS_FILE = "agents.csv"
+_WHOLE_DIRECTORY_ROLES: tuple[Role, ...] = ("coordinator", "auditor", "concentrator")
+_MOST_SYNCED_ONE_BY_ONE = 100  # folders
 _SQLITE_LEDGER = LedgerConfig(path=Path("data", "ledger.db"))
 _SQLITE_LOG = LedgerConfig(path=Path("data", "log.db"))
 
@@ -56,8 +63,7 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     etcd: LedgerConfig | None = None
     home_rating_kw: float = HOME_RATING_KW
     auditor_etcd: LedgerConfig | None = None
-    brokers: tuple[str, ...] = ()
-    """With none, nodes use direct links."""
+    grid: GridConfig | None = None
 
 
 def parse_rating(text: str) -> float:
@@ -79,10 +85,26 @@ class Deployment:
         self._saved_settings = settings
         self._new_keys: dict[Peer, tuple[x509.Certificate, Ed25519PrivateKey | None]] = {}
         self._touched: set[Peer] = set()
-        self._new_servers: list[Server] = []
+        self._placed_pair: int | None = None
+        self._had_brokers = self.has_brokers
+
+    @property
+    def has_brokers(self) -> bool:
+        """With none, nodes use direct links."""
+        return bool(self.register.directory.brokers)
+
+    @property
+    def authority_folder(self) -> Path:
+        return self.folder / _AUTHORITY_FOLDER
 
     def nodes(self, role: Role) -> list[Peer]:
-        return [Peer(role, number) for number in range(len(self.register.directory.addresses(role)))]
+        return self.register.nodes(role)
+
+    def brokers_of(self, pair: int) -> range:
+        """Their numbers, which run on through all the pairs."""
+        pairs = self.register.directory.brokers
+        first = sum(map(len, pairs[:pair]))
+        return range(first, first + len(pairs[pair]))
 
     def node_folder(self, peer: Peer) -> Path:
         return self.folder / _NODES_FOLDER / peer_name(peer)
@@ -90,21 +112,69 @@ class Deployment:
     def broker_folder(self, number: int) -> Path:
         return self.folder / _NODES_FOLDER / server_name(number)
 
-    def place_brokers(self, addresses: list[str]) -> None:
-        """Each server gets a new folder, and every node a new token."""
+    def ask_nodes(self) -> dict[Peer, Directory]:
+        """The directories of those that answer. With a broker, only the auditor listens."""
+        listening = self.nodes("auditor") + ([] if self.has_brokers else self.nodes("coordinator"))
+        return ask_for_directories(self.authority_folder, self.register, listening)
+
+    def check_against_nodes(self) -> bool:
+        """An authority that was restored from a backup must sign nothing. Returns whether a node answered."""
+        own, answers = self.register.signed_last, self.ask_nodes()
+        for peer, held in answers.items():
+            problem = own.conflict_with(held)
+            if held.fleet.version > own.fleet.version:
+                problem = (
+                    f"its directory is at version {held.fleet.version}, and this one at {own.fleet.version}"
+                )
+            if problem:
+                raise BadInput(
+                    f"nothing was signed, because this authority lacks a change that {peer_name(peer)} has: "
+                    f"{problem}. Restore a newer backup, or run: hushgrid enroll {self.folder} recover"
+                )
+        return bool(answers)
+
+    def tell_auditor(self) -> list[Peer]:
+        """Offers its replicas the directory that was saved last. Returns those that have not taken it."""
+        replicas, signed = self.nodes("auditor"), (self.folder / DIRECTORY_FILE).read_bytes()
+        held = ask_for_directories(self.authority_folder, self.register, replicas, signed)
+        return [each for each in replicas if each not in held]
+
+    def handed_out(self) -> list[Path]:
+        """The certificates in the nodes' folders."""
+        return sorted((self.folder / _NODES_FOLDER).glob(f"*/{CERTIFICATE_FILE}"))
+
+    def place_brokers(self, addresses: list[str], pair: int | None = None) -> int:
+        """A new pair, unless one is named. Each of its servers gets a new folder. Returns its number."""
+        pairs = self.register.directory.brokers
+        if pair is None:
+            pair = len(pairs)
+        else:
+            _check_replacement(pairs, pair, addresses)
+        others = [address for each in pairs[:pair] + pairs[pair + 1 :] for address in each]
         try:
-            self._new_servers = [Server.at(address) for address in addresses]
+            taken = [port for address in others + addresses for port in Server.at(address)]
         except ValueError as error:
             raise BadInput(str(error)) from error
-        taken = [address for server in self._new_servers for address in server]
         if len(set(taken)) < len(taken):
             raise BadInput("a broker takes its own port and the next, and two of these would share one")
-        self.settings = msgspec.structs.replace(self.settings, brokers=tuple(addresses))
+        self.register.place_pair(pair, addresses)
+        self._placed_pair = pair
+        return pair
 
     def add_host(self, address: str | None) -> Peer:
-        if address is None and not self.settings.brokers:
+        if address is None and not self.has_brokers:
             raise BadInput("with no broker, a host needs --address, where its neighbours reach it")
         return self.register.add_node("host", address)
+
+    def add_hosts(self, count: int, homes: int, rating_kw: float) -> list[Peer]:
+        if not self.has_brokers:
+            raise BadInput("with no broker, each host needs an address, so enrol them one by one")
+        return self.register.add_hosts(count, homes, rating_kw)
+
+    def add_concentrator(self, address: str) -> Peer:
+        if not self.has_brokers:
+            raise BadInput("a concentrator reaches hosts only through brokers, so add those first")
+        return self.register.add_node("concentrator", address)
 
     def add_coordinator(self, address: str) -> Peer:
         if self.settings.etcd is None and self.register.directory.coordinators:
@@ -125,14 +195,15 @@ class Deployment:
             raise BadInput("a SQLite log serves one replica; for more, enrol the first with --auditor-etcd")
         return self.register.add_node("auditor", address)
 
-    def certify(self, peer: Peer, keys: PublicKeys | None, days: float) -> None:
-        """Without `keys`, a new key is made for the node."""
-        private = None
-        if keys is None:
-            private = Ed25519PrivateKey.generate()
-            keys = PublicKeys.of(private)
-        self._new_keys[peer] = self.register.issue(peer, keys, days), private
-        self.touch(peer)
+    def certify(
+        self, nodes: Mapping[Peer, PublicKeys | None], days: float, serials: Mapping[Peer, int] | None = None
+    ) -> None:
+        """A new key is made for each node that is given none, and likewise a serial number."""
+        made = {peer: Ed25519PrivateKey.generate() for peer, keys in nodes.items() if keys is None}
+        requests = {peer: keys or PublicKeys.of(made[peer]) for peer, keys in nodes.items()}
+        for peer, certificate in zip(requests, self.register.issue_all(requests, days, serials), strict=True):
+            self._new_keys[peer] = certificate, made.get(peer)
+            self.touch(peer)
 
     def last_closed_interval(self) -> int:
         """With no period there is no telling, so it is taken that no gate has closed."""
@@ -140,63 +211,108 @@ class Deployment:
         return NO_INTERVAL if interval is None else max(interval, NO_INTERVAL)
 
     def touch(self, peer: Peer) -> None:
-        """Have `save` update this node's folder. Coordinators and auditors always get a directory."""
+        """Have `save` update this node's folder. All but hosts always get a directory."""
         self._touched.add(peer)
 
     def save(self) -> None:
         """In the order that nodes need things: the auditor's key, the directory, and then their own keys."""
-        authority = self.folder / _AUTHORITY_FOLDER
+        authority = self.authority_folder
         if self.settings != self._saved_settings:
             write_table(authority / _SETTINGS_FILE, self.settings)
         signed = self.register.save(authority)
         for peer in self._touched.intersection(self.nodes("auditor")):
             write_auditor_key(self.node_folder(peer), self.register.auditor_key)
         replace_file(self.folder / DIRECTORY_FILE, signed)
-        for peer in self._touched.union(self.nodes("coordinator"), self.nodes("auditor")):
-            self.node_folder(peer).mkdir(parents=True, exist_ok=True)
-            replace_file(self.node_folder(peer) / DIRECTORY_FILE, signed)
-            if peer.role == "host":
-                self._write_agents(peer)
-        for peer, (certificate, key) in self._new_keys.items():
-            write_keys(self.node_folder(peer), self.register.authority, certificate, key)
-            if not (path := self.node_folder(peer) / CONFIG_FILE).exists():
-                write_config(path, self._config(peer))
-        if self.settings.brokers:
-            self._write_broker_files()
-
-    def _write_broker_files(self) -> None:
-        """A token expires with its node's newest certificate."""
         revoked = self.register.revoked_before_expiry(time.time())
         access = BrokerAccess(self.register.authority, revoked)
-        write_servers(self.folder / _NODES_FOLDER, access, self._new_servers)
-        if revoked:
-            write_configs(self.folder / _NODES_FOLDER, access, [*map(Server.at, self.settings.brokers)])
+        peers = sorted(self._touched.union(*map(self.nodes, _WHOLE_DIRECTORY_ROLES)))
+        durable = len(peers) < _MOST_SYNCED_ONE_BY_ONE
+        written: dict[bytes, Path] = {}
+        map_in_forks(lambda peer: self._write_node(peer, signed, access, written, durable), peers)
+        if not durable:
+            os.sync()
+        self._write_brokers(access, anew=bool(revoked))
+        if self.has_brokers and not self._had_brokers:
+            self._write_first_tokens(access)
+
+    def _write_node(
+        self, peer: Peer, signed: bytes, access: BrokerAccess, written: dict[bytes, Path], durable: bool
+    ) -> None:
+        """New hosts in bulk share their directory's file by hard links, as it is most of a folder."""
+        folder, directory = self.node_folder(peer), self.register.directory
+        path, in_bulk = folder / DIRECTORY_FILE, not (durable or folder.exists())
+        folder.mkdir(parents=True, exist_ok=True)
+        if peer.role == "host":
+            self._write_agents(peer, durable)
+            if directory.signed_cells:
+                signed = directory.signed_cells[directory.fleet.cell_of(peer.number)]
+        if in_bulk and written.setdefault(signed, path) != path:
+            path.hardlink_to(written[signed])
+        else:
+            replace_file(path, signed, durable=durable)
+        if peer not in self._new_keys:
+            return
+        certificate, key = self._new_keys[peer]
+        write_keys(folder, self.register.authority, certificate, key, durable=durable)
+        if not (folder / CONFIG_FILE).exists():
+            write_config(folder / CONFIG_FILE, self._config(peer), durable=durable)
+        if self.has_brokers and peer.role != "auditor":
+            expires_at = certificate.not_valid_after_utc.timestamp()
+            access.write_token(
+                folder, peer, certificate.serial_number, expires_at, self._size_of(peer), durable
+            )
+
+    def _write_brokers(self, access: BrokerAccess, anew: bool) -> None:
+        """`anew`, every server's config is written again."""
+        for pair, addresses in enumerate(self.register.directory.brokers):
+            if pair == self._placed_pair or anew:
+                write = write_servers if pair == self._placed_pair else write_configs
+                servers = [*map(Server.at, addresses)]
+                write(self.folder / _NODES_FOLDER, access, servers, self.brokers_of(pair)[0])
+
+    def _write_first_tokens(self, access: BrokerAccess) -> None:
+        """For nodes that had direct links. A token expires with its node's newest certificate."""
         for name, issued in self.register.newest_certificates().items():
             peer = parse_peer(name)
-            due = self._new_servers or peer in self._new_keys
-            if due and peer.role != "auditor" and issued.serial not in self.register.directory.revoked:
+            if peer.role != "auditor" and issued.serial not in self.register.directory.revoked:
                 self.node_folder(peer).mkdir(exist_ok=True)
-                access.write_token(self.node_folder(peer), peer, issued.serial, issued.expires_at)
+                access.write_token(
+                    self.node_folder(peer), peer, issued.serial, issued.expires_at, self._size_of(peer)
+                )
+
+    def _size_of(self, peer: Peer) -> int:
+        return self.register.directory.fleet.size_of(peer.number) if peer.role == "host" else 0
 
     def _config(self, peer: Peer) -> NodeConfig:
-        timetable, broker = self.settings.timetable, self.settings.brokers
+        timetable = self.settings.timetable
         match peer.role:
             case "host":
-                return HostConfig(number=peer.number, broker=broker, timetable=timetable, bids=Path("bids"))
+                return HostConfig(number=peer.number, timetable=timetable, bids=Path("bids"))
             case "coordinator":
                 ledger = self.settings.etcd or _SQLITE_LEDGER
                 return CoordinatorConfig(
-                    number=peer.number, broker=broker, timetable=timetable, ledger=ledger
+                    number=peer.number, timetable=timetable, ledger=ledger, grid=self.settings.grid
                 )
             case "auditor":
                 log = self.settings.auditor_etcd or _SQLITE_LOG
                 return AuditorConfig(number=peer.number, timetable=timetable, log=log)
+            case "concentrator":
+                return ConcentratorConfig(number=peer.number)
 
-    def _write_agents(self, host: Peer) -> None:
+    def _write_agents(self, host: Peer, durable: bool) -> None:
         agents = self.register.agents_of(host)
         roles = zip(agents.tolist(), self.register.directory.fleet.generator[agents].tolist(), strict=True)
         lines = "".join(f"{agent},{'generator' if generator else 'home'}\n" for agent, generator in roles)
-        replace_file(self.node_folder(host) / _AGENTS_FILE, f"agent,role\n{lines}".encode())
+        replace_file(self.node_folder(host) / _AGENTS_FILE, f"agent,role\n{lines}".encode(), durable=durable)
+
+
+def _check_replacement(pairs: tuple[tuple[str, ...], ...], pair: int, addresses: list[str]) -> None:
+    if not 0 <= pair < len(pairs):
+        raise BadInput(f"there is no pair {pair}; `hushgrid enroll DIR list` shows those that there are")
+    if not set(addresses) & set(pairs[pair]):
+        raise BadInput("keep one of the pair's addresses, through which its hosts hear of the change")
+    if len(addresses) != len(pairs[pair]) and pair < len(pairs) - 1:
+        raise BadInput("only the last pair can gain or lose a server, since servers are numbered in order")
 
 
 @contextlib.contextmanager
@@ -221,6 +337,21 @@ def opened(folder: Path) -> Iterator[Deployment]:
         if register.directory.format < FORMAT:
             _upgrade(register, folder / _NODES_FOLDER)
         yield Deployment(folder, register, load_table(authority / _SETTINGS_FILE, Settings))
+
+
+@contextlib.contextmanager
+def serving(folder: Path, otherwise: str) -> Iterator[None]:
+    """The lock that the enrolment service holds while it runs."""
+    with contextlib.ExitStack() as stack:
+        try:
+            stack.enter_context(locked(folder / _AUTHORITY_FOLDER / _SERVICE_FOLDER))
+        except BadInput as error:
+            raise BadInput(otherwise) from error
+        yield
+
+
+def has_served(folder: Path) -> bool:
+    return (folder / _AUTHORITY_FOLDER / _SERVICE_FOLDER).exists()
 
 
 def _upgrade(register: Register, nodes: Path) -> None:

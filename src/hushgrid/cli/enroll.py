@@ -1,32 +1,41 @@
 """`hushgrid enroll`: everything that the enrolment authority does after `hushgrid init`."""
 
 import argparse
-import json
 import math
 import re
+import sys
 import time
 from collections.abc import Callable, Iterable, Iterator
 from datetime import UTC, datetime
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
-from hushgrid.cli.deployment import Deployment, opened, parse_rating
+from hushgrid.cli import terms
+from hushgrid.cli.deployment import Deployment, has_served, opened, parse_rating, serving
 from hushgrid.cli.etcd_options import AUDITOR_ETCD
+from hushgrid.cli.joining import invite, service
 from hushgrid.fleet.authority import CERTIFICATE_DAYS, PublicKeys, key_pem, request_pem, requested_keys
 from hushgrid.fleet.broker_access import BROKER_AUTHORITY_FILE, TOKEN_FILE
-from hushgrid.fleet.broker_servers import SERVER_CONFIG_FILE
-from hushgrid.fleet.directory import RecordKey
-from hushgrid.fleet.identity import AUDITOR_KEY_FILE, CERTIFICATE_FILE, KEY_FILE, read_key
+from hushgrid.fleet.broker_servers import SERVER_CONFIG_FILE, server_name
+from hushgrid.fleet.cells import overfull_pairs
+from hushgrid.fleet.directory import BadDirectory, Directory, RecordKey, open_directory
+from hushgrid.fleet.identity import AUDITOR_KEY_FILE, CERTIFICATE_FILE, KEY_FILE, read_issued, read_key
+from hushgrid.fleet.invitations import is_an_invitations
 from hushgrid.fleet.names import Peer, parse_peer, peer_name
-from hushgrid.fleet.register import Register
+from hushgrid.fleet.register import Issued, Register
 from hushgrid.market.units import Index
 from hushgrid.system.errors import BadInput
 from hushgrid.system.files import replace_file
 from hushgrid.transport.config import CONFIG_FILE, DIRECTORY_FILE
+from hushgrid.transport.membership import KEPT_FILE
 
 _REQUEST_FILE = "node.csr"
+_MOST_NAMED = 1000
+_FOR_JOINING = {"invite": invite.invite, "withdraw": invite.withdraw, "serve": service.serve}
+_TAKE_OTHER_STEPS_FIRST = ("brokers", "concentrator", "hosts", "move", "replace-auditor-key")
 
 Change = Callable[[Deployment, argparse.Namespace], str]
 
@@ -41,35 +50,49 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         return added
 
     host = action("host", _add_host, "add a host with its agents")
+    hosts = action("hosts", _add_hosts, "add many hosts at once, such as homes on their own connections")
+    invite.add_invite_arguments(action("invite", None, "print invitations, for `hushgrid join`"))
+    invite.add_withdraw_arguments(action("withdraw", None, "end invitations that have not been used"))
+    service.add_arguments(action("serve", None, "answer invitations and renewals, through the brokers"))
     coordinator = action("coordinator", _add_coordinator, "add a coordinator")
+    concentrator = action("concentrator", _add_concentrator, "add a concentrator, to run cells")
     auditor = action("auditor", _add_auditor, "add a replica of the auditor")
     agents = action("agents", _add_agents, "add homes or generators to a host")
-    retire = action("retire", _retire, "take agents out of the market")
+    retire = action("retire", _retire, "take agents out of the market, or a concentrator out of service")
     rate = action("rate", _rate, "change the most that agents may bid, either way")
     rules = action("rules", _change_rules, "change the least share of homes that a fresh interval needs")
+    terms.add_arguments(action("terms", terms.change, "change the fee or the envelopes, from midnight"))
     renew = action("renew", _renew, "issue a node a new certificate")
     revoke = action("revoke", _revoke, "cut off everyone who holds a node's certificates")
     move = action("move", _move, "change a node's address")
-    brokers = action("brokers", _place_brokers, "say where the NATS servers are, and write their folders")
+    brokers = action("brokers", _place_brokers, "add a pair of NATS servers, or change a pair")
     action("replace-auditor-key", _replace_auditor_key, "make a new key for the auditor's replicas to share")
     revoke_keys = action("revoke-auditor-keys", _revoke_auditor_keys, "end all of those keys but the newest")
+    recover = action("recover", _recover, "after restoring a backup: catch up with the nodes' directory")
     action("list", None, "show every node")
     action("request", None, "on a node: make a key in DIR, and a request to send to the authority")
     for command in (agents, renew, revoke, move):
         command.add_argument("node", metavar="NODE", help="such as host-3")
-    brokers.add_argument("addresses", nargs="+", metavar="HOST:PORT", help="of every server")
+    brokers.add_argument("addresses", nargs="+", metavar="HOST:PORT", help="of every server of the pair")
+    brokers.add_argument("--pair", type=int, help="the one to change; default: add one")
+    how_many = hosts.add_mutually_exclusive_group(required=True).add_argument
+    how_many("--count", type=int, help="their keys are made here")
+    how_many("--requests", type=Path, metavar="FOLDER", help="a host for each .csr file in it")
+    hosts.add_argument("--homes", type=int, default=1, help="on each (default %(default)s)")
     host.add_argument("--address", metavar="HOST:PORT", help="with no broker: where others reach it")
-    for command in (coordinator, auditor, move):
+    for command in (coordinator, concentrator, auditor, move):
         command.add_argument("--address", required=True, metavar="HOST:PORT", help="where others reach it")
+    for command in (host, hosts, agents):
+        command.add_argument("--rating-kw", type=parse_rating, help="each home's; default: as given to init")
     for command in (host, agents):
         command.add_argument("--homes", type=int, default=0)
         command.add_argument("--generators", type=int, default=0)
-        command.add_argument("--rating-kw", type=parse_rating, help="each home's; default: as given to init")
         command.add_argument(
             "--generator-rating-kw", type=parse_rating, default=math.inf, help="default: none"
         )
-    for command in (host, coordinator, auditor, renew):
+    for command in (host, hosts, coordinator, concentrator, auditor, renew):
         command.add_argument("--days", type=float, default=CERTIFICATE_DAYS, help="default %(default)s")
+    for command in (host, coordinator, concentrator, auditor, renew):
         keys = command.add_mutually_exclusive_group()
         keys.add_argument("--csr", type=Path, metavar="FILE", help="the node's request; it keeps its own key")
         if command is renew:
@@ -87,32 +110,139 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
             help="the first whose record the key may not sign; default: the next to close",
         )
     AUDITOR_ETCD.add_to(auditor)
+    files: dict[str, Any] = {"type": Path, "nargs": "+", "default": [], "metavar": "FILE"}
+    recover.add_argument(
+        "--directory", **files, help="nodes' directories, besides those of nodes that answer"
+    )
+    recover.add_argument("--certificate", **files, help=f"the {CERTIFICATE_FILE} of nodes certified since")
+    recover.add_argument("--drop-unknown", action="store_true", help="end the keys that have no certificate")
 
 
 def main(arguments: argparse.Namespace) -> int:
     if arguments.action == "request":
         print(_request(arguments.folder))
         return 0
+    if arguments.action in _FOR_JOINING:
+        _FOR_JOINING[arguments.action](arguments)
+        return 0
+    if arguments.action in _TAKE_OTHER_STEPS_FIRST and has_served(arguments.folder):
+        why = "the enrolment service would hand this change out at once. Stop it until the nodes are ready"
+        with serving(arguments.folder, why):
+            return _change(arguments)
+    return _change(arguments)
+
+
+def _change(arguments: argparse.Namespace) -> int:
     with opened(arguments.folder) as deployment:
         register, listing = deployment.register, arguments.action == "list"
-        report = _listing(register) if listing else arguments.change(deployment, arguments)
+        if arguments.change is not _recover and (register.changed or not listing):
+            _check_against_nodes(deployment)
+        report = _listing(deployment) if listing else arguments.change(deployment, arguments)
         changed = register.changed  # even by `list`, if it was in an older format
+        cells_before = len(register.directory.fleet.cells)
         if changed or not listing:
             deployment.save()
+            _tell_auditor(deployment)
     if changed and arguments.change is not _replace_auditor_key:  # which needs the other order
         # Said first, because other nodes must know of a node or a key before they meet it.
         print(
             f"The directory is now at version {register.directory.fleet.version}. First copy "
             f"{arguments.folder / DIRECTORY_FILE} over the coordinators' copies, and they will pass it on."
         )
-    print(report, *_left_to_upgrade(deployment), sep="\n")
+    if (cells := len(register.directory.fleet.cells)) > cells_before:
+        print(f"The fleet now has {cells} cells. Hosts that have moved are told so by the nodes.")
+    print(report, *_left_to_upgrade(deployment), *_left_to_grow(deployment), sep="\n")
     return 0
+
+
+def _check_against_nodes(deployment: Deployment) -> None:
+    if not deployment.check_against_nodes():
+        version = deployment.register.signed_last.fleet.version
+        print(
+            f"Warning: no node answered, so nothing confirms that version {version} is the newest. "
+            "If this folder came from a backup, hand nothing out, and first run `recover`.",
+            file=sys.stderr,
+        )
+
+
+def _tell_auditor(deployment: Deployment) -> None:
+    """Or the operator could keep it on an old directory, whose homes are few, or have since been retired."""
+    if behind := deployment.tell_auditor():
+        print(
+            f"Warning: the directory did not reach {_names(behind)}. Copy "
+            f"{deployment.folder / DIRECTORY_FILE} there yourself, and don't leave that to the operator.",
+            file=sys.stderr,
+        )
+
+
+def _recover(deployment: Deployment, arguments: argparse.Namespace) -> str:
+    register, last_interval = deployment.register, deployment.last_closed_interval()
+    held = [
+        *deployment.ask_nodes().values(),
+        *(_read_directory(register, path) for path in arguments.directory),
+    ]
+    if all(directory.fleet.part for directory in held):
+        lacking = "a host holds only its own cell's directory" if held else "no node answered"
+        raise BadInput(f"{lacking}; copy a coordinator's {KEPT_FILE} here, and give it as --directory")
+    paths = [*deployment.handed_out(), *arguments.certificate]
+    found = [read_issued(path, register.authority.certificate) for path in paths]
+    unlisted = register.recover(held, found, last_interval)
+    if (unknown := register.without_certificate()) and not arguments.drop_unknown:
+        raise BadInput(
+            f"nothing was signed. These nodes were certified after the backup, and could never be revoked: "
+            f"{_names(unknown)}. Copy the {CERTIFICATE_FILE} of each here, and give them as --certificate. "
+            "For one that can't be had, add --drop-unknown"
+        )
+    register.drop_unknown_keys(last_interval)
+    lines = [
+        f"Recovered from version {max(directory.fleet.version for directory in held)}. Every revocation "
+        "stands. Any other change that the nodes never took is dropped: make it again."
+    ]
+    if holders := sorted({parse_peer(issued.node) for issued in unlisted}):
+        lines.append(f"Revoked the certificates for keys that the nodes do not list, of: {_names(holders)}.")
+    if cut_off := register.without_standing_certificate():
+        lines.append(f"These have no certificate until you renew them with --new-key: {_names(cut_off)}.")
+    return "\n".join(lines)
+
+
+def _read_directory(register: Register, path: Path) -> Directory:
+    try:
+        return open_directory(path.read_bytes(), register.authority.key.public_key())
+    except (OSError, BadDirectory) as error:
+        raise BadInput(f"{path}: can't use it as a directory: {error}") from error
+
+
+def _names(peers: Iterable[Peer]) -> str:
+    names = [*map(peer_name, peers)]
+    more = f" and {len(names) - _MOST_NAMED:,} more" if len(names) > _MOST_NAMED else ""
+    return ", ".join(names[:_MOST_NAMED]) + more
 
 
 def _add_host(deployment: Deployment, arguments: argparse.Namespace) -> str:
     peer = deployment.add_host(arguments.address)
     agents = _enrol_agents(deployment, peer, arguments)
     return f"{agents}\n{_certify_new(deployment, peer, arguments)}"
+
+
+def _add_hosts(deployment: Deployment, arguments: argparse.Namespace) -> str:
+    paths = sorted(arguments.requests.glob("*.csr")) if arguments.requests else []
+    requests = [*map(_requested_keys, paths)] or [None] * (arguments.count or 0)
+    rating_kw = arguments.rating_kw or deployment.settings.home_rating_kw
+    peers = deployment.add_hosts(len(requests), arguments.homes, rating_kw)
+    deployment.certify(dict(zip(peers, requests, strict=True)), arguments.days)
+    fewest_homes = deployment.register.directory.fleet.fewest_homes
+    return "\n".join(
+        [
+            *(f"{peer_name(peer)} is {path.name}" for peer, path in zip(peers, paths, strict=False)),
+            f"Enrolled {peer_name(peers[0])} to {peer_name(peers[-1])}. "
+            f"Copy {deployment.node_folder(peers[0])} and the like to the nodes.",
+            f"Their homes count at once: a fresh interval now needs {fewest_homes:,}.",
+        ]
+    )
+
+
+def _add_concentrator(deployment: Deployment, arguments: argparse.Namespace) -> str:
+    return _certify_new(deployment, deployment.add_concentrator(arguments.address), arguments)
 
 
 def _add_coordinator(deployment: Deployment, arguments: argparse.Namespace) -> str:
@@ -131,6 +261,10 @@ def _add_agents(deployment: Deployment, arguments: argparse.Namespace) -> str:
 
 def _retire(deployment: Deployment, arguments: argparse.Namespace) -> str:
     register, fleet = deployment.register, deployment.register.directory.fleet
+    if all(name.startswith("concentrator-") for name in arguments.agents):
+        for name in arguments.agents:
+            register.retire_concentrator(_peer(name))
+        return f"Retired {', '.join(arguments.agents)}. Other nodes take over its cells; then stop it."
     agents = _named_agents(register, arguments.agents)
     register.retire(agents)
     for host in np.unique(fleet.host[agents]).tolist():
@@ -145,18 +279,18 @@ def _rate(deployment: Deployment, arguments: argparse.Namespace) -> str:
 
 
 def _change_rules(deployment: Deployment, arguments: argparse.Namespace) -> str:
-    deployment.register.require_share(arguments.min_share)
+    deployment.register.change_fleet(min_share=arguments.min_share)
     return f"A fresh interval now needs {deployment.register.directory.fleet.fewest_homes} homes."
 
 
 def _renew(deployment: Deployment, arguments: argparse.Namespace) -> str:
     peer, keys = _peer(arguments.node), _requested_keys(arguments.csr)
     if keys is None and not arguments.new_key:
-        newest = deployment.register.certificates(peer)[-1]
+        newest = _certificates(deployment.register, peer)[-1]
         keys = PublicKeys(Ed25519PublicKey.from_public_bytes(newest.key), newest.exchange_key)
-    deployment.certify(peer, keys, arguments.days)
+    deployment.certify({peer: keys}, arguments.days)
     names = [KEY_FILE, CERTIFICATE_FILE] if arguments.new_key else [CERTIFICATE_FILE]
-    if deployment.settings.brokers and peer.role != "auditor":
+    if deployment.has_brokers and peer.role != "auditor":
         names.append(TOKEN_FILE)
     files = " and ".join(names)
     return (
@@ -168,7 +302,7 @@ def _renew(deployment: Deployment, arguments: argparse.Namespace) -> str:
 
 def _revoke(deployment: Deployment, arguments: argparse.Namespace) -> str:
     peer, register = _peer(arguments.node), deployment.register
-    certificates = register.certificates(peer)
+    certificates = _certificates(register, peer)
     chosen = certificates[:-1] if arguments.superseded else certificates
     if arguments.compromised_since is not None and peer.role != "coordinator":
         raise BadInput("--compromised-since is for a coordinator, or for revoke-auditor-keys")
@@ -176,11 +310,13 @@ def _revoke(deployment: Deployment, arguments: argparse.Namespace) -> str:
     lines = [f"Revoked {len(chosen)} of the {len(certificates)} certificates of {arguments.node}."]
     if peer.role == "coordinator":
         lines += _ended(register.directory.record_keys[peer.number])
-    if peer.role != "auditor" and deployment.settings.brokers:
+    if peer.role != "auditor" and deployment.has_brokers:
         lines.append(
             f"Its broker tokens work until you copy {deployment.broker_folder(0) / SERVER_CONFIG_FILE} "
             "and the like to the servers, and restart them one by one."
         )
+    if peer.role == "concentrator" and not arguments.superseded:
+        lines.append("Its cells go to the other concentrators. With none left, `retire` it or enrol another.")
     if peer.role == "auditor" and not arguments.superseded:
         lines.append(
             f"If its {AUDITOR_KEY_FILE} may be in other hands, "
@@ -232,22 +368,33 @@ def _move(deployment: Deployment, arguments: argparse.Namespace) -> str:
 
 
 def _place_brokers(deployment: Deployment, arguments: argparse.Namespace) -> str:
-    deployment.place_brokers(arguments.addresses)
+    had_brokers = deployment.has_brokers
+    pair = deployment.place_brokers(arguments.addresses, arguments.pair)
+    folders = " and ".join(str(deployment.broker_folder(number)) for number in deployment.brokers_of(pair))
+    if had_brokers:
+        return f"Before you do, copy {folders} to the servers of pair {pair}, and start those that are new."
     return (
-        f"1. Copy {deployment.broker_folder(0)} and the like to the servers, and restart them one by one.\n"
-        f"2. Copy {TOKEN_FILE} and {BROKER_AUTHORITY_FILE} to each host and coordinator that lacks them.\n"
-        f"3. In the {CONFIG_FILE} of each, put: broker = {json.dumps(arguments.addresses)}"
+        f"Then copy {folders} to the servers, and start them. Copy {TOKEN_FILE} and "
+        f"{BROKER_AUTHORITY_FILE} to each host and coordinator, and restart them all between two gates."
     )
 
 
-def _listing(register: Register) -> str:
-    directory, lines = register.directory, [f"{'node':16} {'address':28} {'agents':>8}  certificate"]
+def _listing(deployment: Deployment) -> str:
+    register, directory = deployment.register, deployment.register.directory
+    lines = [f"{'node':16} {'address':28} {'agents':>8} {'cell':>5}  certificate"]
+    invitations = {each.node: each.serial for each in register.issued if is_an_invitations(each.serial)}
     for name, issued in sorted(register.newest_certificates().items(), key=lambda item: parse_peer(item[0])):
         peer, date = parse_peer(name), f"{datetime.fromtimestamp(issued.expires_at, UTC):%Y-%m-%d}"
+        cell = directory.fleet.cell_of(peer.number) if peer.role == "host" else "-"
         agents = directory.fleet.host_sizes[peer.number] if peer.role == "host" else "-"
         state = f"valid until {date}" if issued.expires_at > time.time() else f"expired on {date}"
         state = "revoked" if issued.serial in directory.revoked else state
-        lines.append(f"{name:16} {directory.address(peer) or '-':28} {agents:>8}  {state}")
+        state += f", by invitation {invitations[name]}" if name in invitations else ""
+        lines.append(f"{name:16} {directory.address(peer) or '-':28} {agents:>8} {cell:>5}  {state}")
+    for pair, addresses in enumerate(directory.brokers):
+        cells = " ".join(str(cell) for cell, own in enumerate(directory.cell_pairs or [0]) if own == pair)
+        for number, address in zip(deployment.brokers_of(pair), addresses, strict=True):
+            lines.append(f"{server_name(number):16} {address:28} pair {pair}, for cells: {cells or 'none'}")
     return "\n".join(lines)
 
 
@@ -258,9 +405,24 @@ def _left_to_upgrade(deployment: Deployment) -> Iterator[str]:
         yield f"To do: with no auditor every interval is stale. Add one: {enroll} auditor --address HOST:PORT"
     if hosts := deployment.register.hosts_without_exchange_key():
         yield (
-            f"To do: with no exchange key, these hosts are left out: {', '.join(map(peer_name, hosts))}.\n"
+            f"To do: with no exchange key, these hosts are left out: {_names(hosts)}.\n"
             f"  On each, in the folder of its {KEY_FILE}: hushgrid enroll . request\n"
             f"  Then here: {enroll} renew NAME --csr {_REQUEST_FILE}"
+        )
+
+
+def _left_to_grow(deployment: Deployment) -> Iterator[str]:
+    enroll, directory = f"hushgrid enroll {deployment.folder}", deployment.register.directory
+    if deployment.has_brokers and (pairs := overfull_pairs(directory)):
+        yield (
+            f"To do: these pairs of brokers have too many hosts: {', '.join(map(str, pairs))}. "
+            f"Add another, and cells move to it: {enroll} brokers HOST:PORT HOST:PORT"
+        )
+    if len(directory.fleet.cells) > 1 and (count := len(deployment.nodes("concentrator"))) < 2:
+        risk = "every interval is stale while it is down" if count else "the leader runs every cell"
+        yield (
+            f"To do: with {'one' if count else 'no'} concentrator, {risk}. "
+            f"Have two or more: {enroll} concentrator --address HOST:PORT"
         )
 
 
@@ -286,9 +448,17 @@ def _enrol_agents(deployment: Deployment, peer: Peer, arguments: argparse.Namesp
 
 
 def _certify_new(deployment: Deployment, peer: Peer, arguments: argparse.Namespace) -> str:
-    deployment.certify(peer, _requested_keys(arguments.csr), arguments.days)
+    deployment.certify({peer: _requested_keys(arguments.csr)}, arguments.days)
     folder, beside = deployment.node_folder(peer), f", beside its {KEY_FILE}" if arguments.csr else ""
     return f"Copy {folder} to the node{beside}. Start it with: hushgrid {peer.role} {folder / CONFIG_FILE}"
+
+
+def _certificates(register: Register, peer: Peer) -> list[Issued]:
+    if certificates := register.certificates(peer):
+        return certificates
+    raise BadInput(
+        f"no certificate of {peer_name(peer)} is known; give it to `recover`, or renew it with --new-key"
+    )
 
 
 def _requested_keys(path: Path | None) -> PublicKeys | None:

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from hushgrid.protocol.world import Membership, Node, World
 from hushgrid.services.host.config import HostConfig
-from hushgrid.services.host.equipment import Equipment
+from hushgrid.services.host.equipment import Equipment, TakeOutlook
 from hushgrid.services.host.file_gateway import FileGateway
 from hushgrid.services.host.host import Host
 from hushgrid.services.host.journal import FileJournal
@@ -25,18 +25,36 @@ def main(arguments: argparse.Namespace) -> int:
 
     def build(world: World, membership: Membership) -> Node:
         journal = FileJournal(config.data_dir / "journal", config.keep_intervals)
-        equipment = TimedEquipment(_equipment(config, membership), config.timetable)
+        equipment = _equipment(config, membership)
+        timed = TimedEquipment(equipment, config.timetable)
+        take_outlook = _take_outlook(config, equipment)
         return Host(
-            world, config.number, membership, config.timetable, journal, equipment, config.expire_after
+            world,
+            config.number,
+            membership,
+            config.timetable,
+            journal,
+            timed,
+            config.expire_after,
+            take_outlook,
         )
 
     serve(config, build)
     return 0
 
 
+def _take_outlook(config: HostConfig, equipment: Equipment) -> TakeOutlook | None:
+    take_outlook: TakeOutlook | None = getattr(equipment, "take_outlook", None)
+    if config.uses_outlook != (take_outlook is not None):
+        raise BadInput(
+            f"{config.source}: set `uses_outlook` if, and only if, the equipment has a `take_outlook` method"
+        )
+    return take_outlook
+
+
 def _equipment(config: HostConfig, membership: Membership) -> Equipment:
     if config.bids is not None and config.equipment is None:
-        return FileGateway(config.bids, lambda: membership.fleet.rating_kw)
+        return FileGateway(config.bids, lambda agents: membership.fleet.rating_of(agents))
     if config.bids is not None or config.equipment is None:
         raise BadInput(f'{config.source}: set one of `bids` = "folder" and `equipment` = "module:factory"')
     try:

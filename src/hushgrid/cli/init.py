@@ -6,13 +6,18 @@ import time
 from datetime import UTC, datetime
 from pathlib import Path
 
+import msgspec
+
 from hushgrid.cli.deployment import HOME_RATING_KW, Settings, creating, parse_rating
 from hushgrid.cli.etcd_options import AUDITOR_ETCD, LEDGER_ETCD
 from hushgrid.fleet.authority import CERTIFICATE_DAYS
 from hushgrid.fleet.broker_servers import SERVER_CONFIG_FILE
+from hushgrid.fleet.directory import CELL_HOSTS
 from hushgrid.fleet.register import Register
 from hushgrid.ledger.location import LedgerConfig
 from hushgrid.market.timetable import Timetable, check_timetable
+from hushgrid.market.units import MAX_AGENT_KW
+from hushgrid.services.coordinator.config import GridConfig
 from hushgrid.system.errors import BadInput
 from hushgrid.transport.config import CONFIG_FILE
 
@@ -20,6 +25,16 @@ _COORDINATOR = "127.0.0.1:7400"
 _AUDITOR = "127.0.0.1:7300"
 _BROKER = "127.0.0.1:7200"
 _DEADLINE_SHARE = 0.8
+_NO_LIMIT_KW = 1e6
+_METER_RANGE = 20  # times the larger limit. A reading in watts is far beyond it
+_GRID_FLAGS = {
+    "limit_kw": "the most that may be imported (default: 1 GW, so in effect no limit)",
+    "target_kw": "import above this costs the peak price more (default: the limit)",
+    "export_limit_kw": "the most that may be exported (default: the limit)",
+    "peak_price": "per MWh (default 400)",
+    "export_spread": "export earns this much less than the wholesale price (default 5)",
+    "wholesale_price": "per MWh, wherever none has been posted (default 100)",
+}
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -29,8 +44,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--price-floor", type=float, default=-1000.0, help="per MWh (default -1000)")
     add("--price-cap", type=float, default=17500.0, help="per MWh (default 17500)")
     add("--min-homes", type=int, default=100, help="with fewer, an interval is refused (default 100)")
-    add("--min-share", type=float, default=0.5, help="likewise, as a share of all homes (default 0.5)")
+    add("--min-share", type=float, default=0.75, help="likewise, as a share of all homes (default 0.75)")
     add("--rating-kw", type=parse_rating, default=HOME_RATING_KW, help="a new home's (default %(default)g)")
+    add("--cell-hosts", type=int, default=CELL_HOSTS, help="smaller cells, for a trial (default %(default)s)")
     add("--period-s", type=float, default=300.0, help="from one gate closure to the next (default 300)")
     add("--deadline-s", type=float, help="from gate closure (default: four fifths of the period)")
     add("--first-gate-at", type=float, metavar="UNIX_S", help="default: the next whole period on the clock")
@@ -39,14 +55,25 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--auditor", action="append", metavar="HOST:PORT", help=f"once for each replica (default {_AUDITOR})")
     AUDITOR_ETCD.add_to(parser)
     links = parser.add_mutually_exclusive_group().add_argument
-    links("--broker", action="append", metavar="HOST:PORT", help=f"once for each server (default {_BROKER})")
+    links("--broker", action="append", metavar="HOST:PORT", help=f"twice, for a pair (default {_BROKER})")
     links("--direct", action="store_true", help="no broker: every host listens at an address of its own")
+    add = parser.add_argument_group("the grid connection").add_argument
+    for name, meaning in _GRID_FLAGS.items():
+        add(f"--{name.replace('_', '-')}", type=float, metavar="N", help=meaning)
+    add("--island", action="store_true", help="there is none, so a shortage is refused")
+    add("--shed-load", action="store_true", help="on an island, schedule a shortage as load to shed")
 
 
 def main(arguments: argparse.Namespace) -> int:
-    settings = Settings(_timetable(arguments), _ledger_etcd(arguments), arguments.rating_kw)
+    settings = Settings(
+        _timetable(arguments), _ledger_etcd(arguments), arguments.rating_kw, grid=_grid(arguments)
+    )
     register = Register.create(
-        arguments.price_floor, arguments.price_cap, arguments.min_homes, arguments.min_share
+        arguments.price_floor,
+        arguments.price_cap,
+        arguments.min_homes,
+        arguments.min_share,
+        arguments.cell_hosts,
     )
     with creating(arguments.folder, register, settings) as deployment:
         if not arguments.direct:
@@ -55,15 +82,17 @@ def main(arguments: argparse.Namespace) -> int:
             deployment.place_auditor_log(etcd)
         nodes = [deployment.add_auditor(address) for address in arguments.auditor or [_AUDITOR]]
         nodes += [deployment.add_coordinator(address) for address in arguments.coordinator or [_COORDINATOR]]
-        for peer in nodes:
-            deployment.certify(peer, None, CERTIFICATE_DAYS)
+        deployment.certify(dict.fromkeys(nodes), CERTIFICATE_DAYS)
     first_gate = datetime.fromtimestamp(settings.timetable.first_gate_at, UTC)
     print(f"Created {arguments.folder}. Its first gate closes at {first_gate:%Y-%m-%d %H:%M:%S} UTC.")
     print(f"Keep {arguments.folder / 'authority'} backed up, and away from the operator and from every node.")
     print("The auditor must not run on a machine of the operator's. It serves gates from its first start on.")
+    if settings.grid and not settings.grid.island:
+        limit = f"It may import {settings.grid.limit_kw:,.0f} kW."
+        print(f"{limit} Give it the meter's readings and the wholesale prices: see docs/grid.md.")
     address = "--address HOST:PORT " if arguments.direct else ""
     print(f"Add hosts:  hushgrid enroll {arguments.folder} host {address}--homes N")
-    for number in range(len(deployment.settings.brokers)):
+    for number in () if arguments.direct else deployment.brokers_of(0):
         print(f"Start:      hushgrid broker {deployment.broker_folder(number) / SERVER_CONFIG_FILE}")
     for peer in nodes:
         print(f"Start:      hushgrid {peer.role} {deployment.node_folder(peer) / CONFIG_FILE}")
@@ -86,6 +115,24 @@ def _timetable(arguments: argparse.Namespace) -> Timetable:
     except ValueError as error:
         raise BadInput(str(error)) from error
     return timetable
+
+
+def _grid(arguments: argparse.Namespace) -> GridConfig | None:
+    given = {name: value for name in _GRID_FLAGS if (value := getattr(arguments, name)) is not None}
+    if arguments.island and given:
+        raise BadInput(f"an --island has no --{next(iter(given)).replace('_', '-')}")
+    if arguments.island:
+        return GridConfig(island=True) if arguments.shed_load else None
+    if arguments.shed_load:
+        raise BadInput("--shed-load is for an --island. A grid connection states any excess over its limit")
+    limit_kw = given.get("limit_kw", _NO_LIMIT_KW)
+    usual = dict.fromkeys(("limit_kw", "target_kw", "export_limit_kw"), limit_kw)
+    terms = usual | {"peak_price": 400.0, "export_spread": 5.0} | given
+    range_kw = min(_METER_RANGE * max(limit_kw, terms["export_limit_kw"]) or MAX_AGENT_KW, MAX_AGENT_KW)
+    try:
+        return msgspec.convert(terms | {"meter_range_kw": range_kw}, GridConfig)
+    except msgspec.ValidationError as error:
+        raise BadInput(f"the grid connection: {error}") from error
 
 
 def _ledger_etcd(arguments: argparse.Namespace) -> LedgerConfig | None:

@@ -18,7 +18,7 @@ from hushgrid.system.errors import BadInput
 
 class Command(NamedTuple):
     summary: str
-    extra: Literal["operator", "testbed"] | None
+    extra: Literal["operator", "testbed", "network"] | None
     """What must be installed beyond what a home needs."""
 
 
@@ -31,7 +31,10 @@ COMMANDS = {
     "attack": Command("try to read homes' usage from a run's transcripts", "testbed"),
     "init": Command("create a deployment and its enrolment authority", "operator"),
     "enroll": Command("issue, renew or revoke a node's keys", None),
+    "join": Command("enrol this home, with an invitation from the board", None),
+    "envelopes": Command("propose homes' envelopes from a pandapower network", "network"),
     "coordinator": Command("run a coordinator", "operator"),
+    "concentrator": Command("run cells of a large fleet for the leader", "operator"),
     "auditor": Command("run the auditor, or one of its replicas", "operator"),
     "broker": Command("run one of the NATS servers that hosts dial", "operator"),
     "host": Command("run a host", None),
@@ -41,7 +44,7 @@ COMMANDS = {
     "auditor-log": Command("show what the auditor has opened, and its warnings", "operator"),
     "token": Command("make or revoke a token for a console", "operator"),
 }
-_SIGN_OF_EXTRA = {"operator": "httpx", "testbed": "scipy"}
+_SIGN_OF_EXTRA = {"operator": "httpx", "testbed": "scipy", "network": "pandapower"}
 """Of its extra, a ledger member needs only httpx, and benchmarks/machines ships it no more."""
 
 
@@ -65,7 +68,7 @@ def main() -> int:
 
 
 def _run() -> int:
-    parser = argparse.ArgumentParser(prog="hushgrid", description="Clear a market without seeing any home.")
+    parser = argparse.ArgumentParser(prog="hushgrid", description="Clear a market by masked consensus.")
     parser.add_argument("--version", action="version", version=f"hushgrid {hushgrid.__version__}")
     commands = parser.add_subparsers(dest="command", required=True, metavar="COMMAND")
     for name, (summary, _) in COMMANDS.items():

@@ -45,7 +45,7 @@ def _read(path: Path) -> ClusterHealth:
     board.records.poll()
     board.damage.look(_LOOK_FOR_DAMAGE_S)
     board.poll_health()
-    board.reader.close()
+    board.close()
     return board.health
 
 
@@ -75,7 +75,7 @@ def _lines(health: ClusterHealth) -> Iterator[str]:
     rows += [(problem.severity.upper(), problem.message) for problem in health.problems]
     if not health.problems:
         rows.append(("problems", "none" if health.newest else "none; no interval has been committed yet"))
-    return (f"{label:<12} {text}" for label, text in rows)
+    return (f"{label:<13} {text}" for label, text in rows)
 
 
 def _interval_rows(newest: Summary, deadline_s: float) -> Iterator[tuple[str, str]]:
@@ -85,6 +85,12 @@ def _interval_rows(newest: Summary, deadline_s: float) -> Iterator[tuple[str, st
     if newest.price is not None:
         yield "price", f"{newest.price:,.2f} per MWh{'' if fresh else ' (held)'}"
         yield "totals", f"homes {power_text(newest.homes_kw)}, generators {power_text(newest.generators_kw)}"
+    if newest.import_kw is not None and (newest.limit_kw or newest.export_limit_kw):
+        figures = newest.import_kw, newest.target_kw, newest.limit_kw, newest.residual_kw
+        yield (
+            "grid",
+            "import {}, target {}, limit {}, residual {}".format(*(power_text(kw or 0) for kw in figures)),
+        )
     if newest.unscheduled_kw is not None:
         left_out = f"{newest.homes_left_out:,} left out, about {power_text(newest.unscheduled_kw)}"
         yield "homes", f"{newest.homes:,} of {newest.homes_enrolled:,} took part; {left_out}"
@@ -95,9 +101,22 @@ def _interval_rows(newest: Summary, deadline_s: float) -> Iterator[tuple[str, st
 def _coordinator_rows(state: CoordinatorState) -> Iterator[tuple[str, str]]:
     yield "coordinator", f"{state.number}, {'leading, ' if state.leading else ''}{state.phase}"
     hosts = state.hosts
-    slow = "only the leader knows which are slow" if hosts.slow is None else _named(hosts.slow, "slow")
-    yield "hosts", f"{len(hosts.up):,} up, {_named(hosts.gone, 'gone')}, {slow}"
+    gone = _named(hosts.gone, "gone", hosts.counts["gone"])
+    slow = "only the leader knows which are slow"
+    if hosts.slow is not None:
+        slow = _named(hosts.slow, "slow", hosts.counts["slow"])
+    yield "hosts", f"{hosts.counts['up']:,} up, {gone}, {slow}"
+    if cells := [cell for cell in state.cells if cell.up or cell.slow or cell.gone]:
+        ailing = [cell.cell for cell in cells if cell.up <= cell.slow + cell.gone]
+        yield "cells", f"{len(cells):,} with hosts, {_named(ailing, 'with half or more of them missing')}"
+    if state.concentrators.up or state.concentrators.gone:
+        yield "concentrators", f"{len(state.concentrators.up)} up, {_named(state.concentrators.gone, 'gone')}"
     yield "auditor", f"{len(state.auditor.up)} up, {_named(state.auditor.gone, 'gone')}"
+    brokers = state.brokers
+    if brokers.up or brokers.down or brokers.cut_off:
+        pairs = f", in {len(brokers.pairs)} pairs" if len(brokers.pairs) > 1 else ""
+        troubles = f"{len(brokers.down)} down, {len(brokers.cut_off)} cut off"
+        yield "brokers", f"{len(brokers.up)} up, {troubles}{pairs}"
     if checks := state.device_checks:
         counts = f"{checks.agreeing:,} agree, {checks.differing:,} differ, {checks.unknown:,} can't tell"
         yield "own price", f"in interval {checks.interval}: {counts}"
@@ -105,6 +124,8 @@ def _coordinator_rows(state: CoordinatorState) -> Iterator[tuple[str, str]]:
         yield "dropped", ", ".join(f"{count:,} {reason}" for reason, count in sorted(state.dropped.items()))
 
 
-def _named(numbers: list[int], state: str) -> str:
-    some = " ".join(map(str, numbers[:_MOST_NAMED])) + (" ..." if len(numbers) > _MOST_NAMED else "")
-    return f"{len(numbers):,} {state}" + (f" ({some})" if numbers else "")
+def _named(numbers: list[int], state: str, count: int | None = None) -> str:
+    """Give a `count` if there may be more than are known by number."""
+    count, named = len(numbers) if count is None else count, numbers[:_MOST_NAMED]
+    some = " ".join(map(str, named)) + (" ..." if count > len(named) else "")
+    return f"{count:,} {state}" + (f" ({some})" if count and named else "")

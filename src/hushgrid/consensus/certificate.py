@@ -7,8 +7,8 @@ They also prove who is in the total, since each depends on its agent's number. T
 probes are, so a wrong seal key shows as well. All this is known before any real column is opened.
 
 The ratio of a real column's error to the canaries' root mean square is about Student's t. The factors
-below put a false pass under 1e-9, with room for a bracket's two probes. A tree is exact, so
-there the error is zero or the size of a mask, and two canaries are plenty.
+below put a false pass under 1e-9, with room for a bracket's two probes. That is for one
+gossiping device's ratio. The sum of all the mass is exact, so there any error at all is someone's lie.
 """
 
 import math
@@ -19,8 +19,10 @@ import numpy as np
 from hushgrid.market.units import UNITS_PER_KW, Index, Ints
 
 _CANARY_BITS = 52
+_TREE_WEIGHT_UNIT = 1 << 35
 TREE_CANARIES, GOSSIP_CANARIES = 2, 8
-_FACTORS = {TREE_CANARIES: 1e5, GOSSIP_CANARIES: 50.0}
+BOUND_FACTORS = {TREE_CANARIES: 1e5, GOSSIP_CANARIES: 50.0}
+"""By how many canaries there are: a column's error is at most so many times their root mean square error."""
 
 
 @dataclass(frozen=True)
@@ -31,7 +33,10 @@ class Columns:
 
     @classmethod
     def of(cls, probes: int, fanout: int, agents: int) -> "Columns":
-        return cls(probes, GOSSIP_CANARIES if fanout else TREE_CANARIES, 1 << (61 - agents.bit_length()))
+        """Gossip needs the finest weights that fit. A tree's are the same in every cell, so that they add."""
+        if fanout:
+            return cls(probes, GOSSIP_CANARIES, 1 << (61 - agents.bit_length()))
+        return cls(probes, TREE_CANARIES, _TREE_WEIGHT_UNIT)
 
     @property
     def first_canary(self) -> int:
@@ -69,27 +74,31 @@ def canaries(pass_id: int, agents: Index, count: int) -> Ints:
     return (state.view(np.int64) >> (63 - _CANARY_BITS)).T
 
 
+def public_terms(columns: Columns, pass_id: int, participants: Index, correction: Ints) -> list[int]:
+    """By column, the correction less what is known of the true total. The last is the weight in play."""
+    *terms, weight = correction.tolist()
+    truth = [0] * columns.probes + canaries(pass_id, participants, columns.canaries).sum(axis=0).tolist()
+    in_play = len(participants) * columns.weight_unit - weight
+    return [signed(term) for term in [*(term - due for term, due in zip(terms, truth, strict=True)), in_play]]
+
+
+def is_exact(columns: Columns, pass_id: int, participants: Index, total: Ints) -> bool:
+    """Whether a total's canaries and weight are just those of the participants. Its canary is unsealed."""
+    return not any(public_terms(columns, pass_id, participants, total)[columns.first_canary :])
+
+
 def certify(columns: Columns, pass_id: int, participants: Index, read: Ints, correction: Ints) -> Totals:
     """total = ratio x (participants - C.weight) + C, where the ratio is that of the mass `read`.
 
     The correction C includes taking the seals off the sealed canary.
     """
     *mass, weight = read.tolist()
-    *corrected, corrected_weight = correction.tolist()
-    in_play = len(participants) * columns.weight_unit - corrected_weight
-    scaled = mass  # if all the weight has been read, as it is in a tree
-    if signed(in_play - weight):
-        scaled = [(2 * value * in_play + weight) // (2 * weight) if weight > 0 else 0 for value in mass]
-    total = [signed(value + extra) for value, extra in zip(scaled, corrected, strict=True)]
-    truth = canaries(pass_id, participants, columns.canaries).sum(axis=0).tolist()
-    errors = [signed(got - due) for got, due in zip(total[columns.first_canary :], truth, strict=True)]
-    bound = bound_factor(columns.canaries) * math.sqrt(sum(error**2 for error in errors) / len(errors))
+    *terms, in_play = public_terms(columns, pass_id, participants, correction)
+    scaled = [(2 * value * in_play + weight) // (2 * weight) if weight > 0 else 0 for value in mass]
+    total = [signed(value + term) for value, term in zip(scaled, terms, strict=True)]
+    errors = total[columns.first_canary :]
+    bound = BOUND_FACTORS[columns.canaries] * math.sqrt(sum(error**2 for error in errors) / len(errors))
     return Totals(total[: columns.probes], bound / UNITS_PER_KW)
-
-
-def bound_factor(canaries: int) -> float:
-    """A column's error is at most so many times the canaries' root mean square error."""
-    return _FACTORS[canaries]
 
 
 def signed(value: int) -> int:

@@ -6,13 +6,15 @@ goes through the same code, so the last two stand for them all.
 
 import numpy as np
 
+from hushgrid.consensus.rows import Rows
 from hushgrid.market.units import Ints
 
 
-def checksum(rows: Ints) -> Ints:
-    """Sums wrap at 64 bits, as mass does."""
-    return np.array([rows[:, -2].sum(), rows[:, -1].sum()])  # nearly three times as quick as along an axis
+def checksum(rows: Rows) -> int:
+    """It counts only to 64 bits, as mass does."""
+    return int(np.add.reduce(rows[:, -2])) + 3 * int(np.add.reduce(rows[:, -1]))
 
 
-def assert_conserved(began_with: Ints, held: Ints, sent: Ints, heard: Ints) -> None:
-    assert (checksum(held) + checksum(sent) - checksum(heard) == began_with).all(), "mass was not conserved"
+def assert_conserved(began_with: int, held: Ints, sent: Rows, heard: Rows) -> None:
+    gained = checksum(held) + checksum(sent) - checksum(heard) - began_with
+    assert gained % 2**64 == 0, "mass was not conserved"

@@ -1,13 +1,15 @@
 """How many counted edges hide a device. Both it and the leader work that out from the directory alone.
 
-It needs two. For a home, generators are no cover, since they may well be the operator's: it also needs two
-edges to homes, or fewer where the usual graph gives it too few to count on. In the recovery it must keep one.
+A home needs two. Generators are no cover, since they may well be the operator's: it also needs two edges to
+homes, or fewer where the usual graph gives it too few to count on. In the recovery it must keep one.
+A generator needs none, since it hands in its own row under its seal alone.
 """
 
 import numpy as np
 
 from hushgrid.fleet.fleet import Fleet
-from hushgrid.market.units import Flags, Ints
+from hushgrid.fleet.wiring import Graph
+from hushgrid.market.units import Flags, Index, Ints
 
 _EDGES = 2
 _HOME_EDGES_TO_COUNT_ON_ONE = 3
@@ -17,7 +19,7 @@ _FEW_HOMES = 100
 def home_edges_needed(fleet: Fleet, generator: Flags, usual_home_edges: Ints) -> Ints:
     """For some agents. None in a small fleet whose rules let a total hold one home alone."""
     needed: Ints = np.minimum(_EDGES, usual_home_edges // _HOME_EDGES_TO_COUNT_ON_ONE) * ~generator
-    return needed * (fleet.fewest_homes > 1 or fleet.homes.sum() >= _FEW_HOMES)
+    return needed * (fleet.fewest_homes > 1 or fleet.part is not None or fleet.homes.sum() >= _FEW_HOMES)
 
 
 def gives_cover(to_home: Flags, needed: Ints) -> Flags:
@@ -26,6 +28,15 @@ def gives_cover(to_home: Flags, needed: Ints) -> Flags:
     return gives
 
 
-def covered(fleet: Fleet, edges: Ints, home_edges: Ints, needed: Ints) -> Flags:
+def stripped(graph: Graph, agents: Index, needed: Ints, kept: Flags) -> int:
+    """How many of these agents have no cover among the edges `kept`."""
+    leaving, entering = (side.of_all(agents) for side in (graph.out_of, graph.into))
+    near = np.concatenate([graph.src[leaving], graph.dst[entering]])
+    far = np.concatenate([graph.dst[leaving], graph.src[entering]])
+    hides = kept[np.concatenate([leaving, entering])] & gives_cover(~graph.fleet.generator[far], needed[near])
+    return len(np.setdiff1d(agents[~graph.fleet.generator[agents]], near[hides]))
+
+
+def covered(fleet: Fleet, generator: Flags, edges: Ints, home_edges: Ints, needed: Ints) -> Flags:
     """A fleet of one can't be hidden: its total is public."""
-    return ((edges >= _EDGES) & (home_edges >= needed)) | (int(fleet.host_sizes.sum()) == 1)
+    return generator | ((edges >= _EDGES) & (home_edges >= needed)) | (int(fleet.host_sizes.sum()) == 1)

@@ -2,17 +2,29 @@
 
 import numpy as np
 
+from hushgrid.consensus import rows
 from hushgrid.consensus.certificate import Columns, canaries
 from hushgrid.consensus.seals import Seals
 from hushgrid.market.bids import Bids
-from hushgrid.market.units import Floats, Index, Ints, Limits
+from hushgrid.market.units import UNITS_PER_KW, Floats, Index, Ints, Limits
 
 
 def inputs(
     bids: Bids, limits: Limits, agents: Index, probes: Floats, columns: Columns, pass_id: int, seals: Seals
 ) -> Ints:
-    mass = np.empty((len(agents), columns.secret), np.int64)
-    mass[:, : columns.probes] = bids.responses(agents, probes, limits)
+    mass = responses(bids, agents, probes, limits, columns.secret)
     mass[:, columns.first_canary :] = canaries(pass_id, agents, columns.canaries)
     mass[:, : columns.sealed] += seals.of(agents, range(columns.sealed))
+    return mass
+
+
+def responses(bids: Bids, agents: Index, probes: Floats, limits: Limits, columns: int) -> Ints:
+    """`Bids.responses`, in the first columns of wider rows."""
+    mass = np.zeros((len(agents), columns), np.int64)
+    if rows.native:
+        local_indices = np.searchsorted(agents, bids.agent).astype(np.int32)
+        curves = map(np.ascontiguousarray, (bids.p_max_kw, bids.p_min_kw, bids.price_lo, bids.price_hi))
+        rows.native.respond(columns, *limits, UNITS_PER_KW, mass, probes, local_indices, *curves)
+    else:
+        mass[:, : len(probes)] = bids.responses(agents, probes, limits)
     return mass

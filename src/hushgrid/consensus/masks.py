@@ -1,8 +1,8 @@
 """The noise that hides a home's messages.
 
-*Masks* go on each edge in each secret round. They shrink by a factor of four a round and the smallest is
+A *mask* goes on each edge's one secret message. They shrink by a factor of four a round and the smallest is
 still above the largest bid allowed. They come from AES in counter mode, under a key that is drawn for one
-pass and never stored.
+pass and never stored. So any of them can be drawn again, from its place in the stream.
 """
 
 import numpy as np
@@ -11,7 +11,7 @@ from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from hushgrid.market.units import Ints
 
 SECRET_ROUNDS = 3
-FIRST_MASK_BITS = 52  # 450 GW either way
+FIRST_MASK_BITS = 56  # 7 TW either way
 DECAY_BITS = 2
 KEY_BYTES = 16
 _ZEROS = bytes(1 << 16)
@@ -19,10 +19,22 @@ _ZEROS = bytes(1 << 16)
 
 class Masks:
     def __init__(self, key: bytes) -> None:
-        self._stream = Cipher(algorithms.AES(key), modes.CTR(bytes(16))).encryptor()
+        self._aes = algorithms.AES(key)
+        self._stream = Cipher(self._aes, modes.CTR(bytes(16))).encryptor()
 
-    def for_round(self, round_number: int, edges: slice, columns: int) -> Ints:
-        noise = self._uniform(edges.stop - edges.start, columns)
+    def for_round(self, round_number: int, edges: int, columns: int) -> Ints:
+        noise = self._uniform(edges, columns)
+        noise >>= 63 - FIRST_MASK_BITS + DECAY_BITS * round_number
+        return noise
+
+    def again(self, round_number: int, places: Ints, columns: int) -> Ints:
+        """Rows that `for_round` has given, by how many it had given before each."""
+        first_block, is_halfway = np.divmod(places[:, None] * columns, 2)
+        counters = np.zeros((len(places), columns // 2 + 1, 2), ">u8")
+        counters[..., 1] = first_block + np.arange(columns // 2 + 1)
+        drawn = Cipher(self._aes, modes.ECB()).encryptor().update(counters.reshape(-1).view(np.uint8).data)
+        words = np.frombuffer(drawn, np.int64).reshape(len(places), 2 * counters.shape[1])
+        noise: Ints = np.where(is_halfway, words[:, 1 : columns + 1], words[:, :columns])
         noise >>= 63 - FIRST_MASK_BITS + DECAY_BITS * round_number
         return noise
 

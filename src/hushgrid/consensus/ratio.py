@@ -12,8 +12,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hushgrid.consensus.certificate import Columns, bound_factor, canaries, signed
-from hushgrid.market.units import UNITS_PER_KW, Floats, Index, Ints
+from hushgrid.consensus.certificate import BOUND_FACTORS, Columns
+from hushgrid.market.units import UNITS_PER_KW, Floats, Ints
 
 _WRAP = 2.0**64
 _FLOAT_ERROR = 2.0**-50
@@ -36,14 +36,6 @@ def bracketing(columns: Columns, probes: Floats, price_lo: float, price_hi: floa
     return [int(found[0][0]), int(found[1][0]), *range(columns.first_canary, columns.open)]
 
 
-def public_terms(columns: Columns, pass_id: int, participants: Index, correction: Ints) -> list[int]:
-    """One for each column. The last is the weight in play."""
-    *terms, weight = correction.tolist()
-    truth = [0] * columns.probes + canaries(pass_id, participants, columns.canaries).sum(axis=0).tolist()
-    in_play = len(participants) * columns.weight_unit - weight
-    return [signed(term) for term in [*(term - due for term, due in zip(terms, truth, strict=True)), in_play]]
-
-
 def own_totals(ratios: Ints, terms: list[int]) -> OwnTotals:
     """`ratios` has the needed columns of each device's mass."""
     mass, weight = ratios[:, :-1], ratios[:, -1]
@@ -55,5 +47,5 @@ def own_totals(ratios: Ints, terms: list[int]) -> OwnTotals:
     totals = (mass + corrections + np.rint(wrapped).astype(np.int64)).astype(np.float64)
     errors = totals[:, 2:]
     rounding = np.abs(others) + _FLOAT_ERROR * np.abs(elsewhere).max(axis=1)
-    bound = bound_factor(errors.shape[1]) * np.sqrt((errors**2).mean(axis=1)) + rounding
+    bound = BOUND_FACTORS[errors.shape[1]] * np.sqrt((errors**2).mean(axis=1)) + rounding
     return OwnTotals(totals[:, :2] / UNITS_PER_KW, np.where(weight > 0, bound / UNITS_PER_KW, np.inf))

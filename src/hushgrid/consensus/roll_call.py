@@ -1,10 +1,11 @@
 """The roll call: who is present, which edges count, and the way to the reader.
 
-An edge counts if both ends are present and the receiver heard any secret round on it. A device sits out if
+An edge counts if both ends are present and the receiver heard its secret message. A device sits out if
 it has too little `cover`, or if it is in an island, whose sum the total would otherwise show. With twelve
 edges and a need for two, one device sitting out almost never makes another do so.
 
-Routes are the coordinator's to choose. That gives it nothing: masked inputs are safe to show to anyone.
+Routes are the coordinator's to choose. That gives it nothing: masked inputs are safe to show to anyone. A
+device with no path to the reader, such as one whose messages are slow, keeps its mass and is asked for it.
 """
 
 from dataclasses import dataclass
@@ -26,13 +27,14 @@ class Roll:
     present: Flags
     unheard: Index
     """Edges between devices that answered, on which nothing got through."""
-    counted: np.ndarray
-    """int8 by edge: the secret round that counts, or -1."""
+    counted: Flags
+    """By edge."""
     home_edges_needed: Ints
     """By agent: see `cover`."""
     route: Index
     """By agent: the edge towards the reader, or -1 if it keeps its mass."""
     depth: Index
+    """By agent: how many edges it is from the reader, or -1 if no path leads there."""
 
     @property
     def sitting_out(self) -> int:
@@ -43,33 +45,33 @@ class Roll:
         return int(np.argmax(self.depth == 0))
 
 
-def call_roll(graph: Graph, answered: Flags, heard: np.ndarray, home_edges_needed: Ints, draw: int) -> Roll:
-    """`heard` is by edge: the newest secret round that its receiver heard. `draw` picks the reader."""
+def call_roll(graph: Graph, answered: Flags, heard: Flags, home_edges_needed: Ints, draw: int) -> Roll:
+    """`heard` is by edge: whether its receiver heard its secret message. `draw` picks the reader."""
     counted, present = heard.copy(), answered.copy()
     _void(graph, counted, np.flatnonzero(~answered))
-    void = np.flatnonzero(counted < 0).astype(np.int32)
+    void = np.flatnonzero(~counted).astype(np.int32)
     unheard = void[answered[graph.src[void]] & answered[graph.dst[void]]]
     while True:
         ends = np.concatenate([graph.src[void], graph.dst[void]])
         edges = graph.degree - np.bincount(ends, minlength=len(present))
         to_homes = ~graph.fleet.generator[np.concatenate([graph.dst[void], graph.src[void]])]
         home_edges = graph.home_degree - np.bincount(ends[to_homes], minlength=len(present))
-        bare = np.flatnonzero(present & ~covered(graph.fleet, edges, home_edges, home_edges_needed))
+        is_covered = covered(graph.fleet, graph.fleet.generator, edges, home_edges, home_edges_needed)
+        bare = np.flatnonzero(present & ~is_covered)
         if not len(bare):
             break
         present[bare] = False
         _void(graph, counted, bare)
-        void = np.flatnonzero(counted < 0).astype(np.int32)
-    usable = counted >= 0
-    route, depth = _routes(graph, present, usable, draw)
-    islands = _islands(graph, present, usable, depth)
+        void = np.flatnonzero(~counted).astype(np.int32)
+    route, depth = _routes(graph, present & (edges > 0) if counted.any() else present, counted, draw)
+    islands = _islands(graph, present, counted, depth)
     present[islands] = False
     _void(graph, counted, islands)
     return Roll(answered, present, unheard, counted, home_edges_needed, route, depth)
 
 
-def _void(graph: Graph, counted: np.ndarray, agents: Ints) -> None:
-    counted[graph.out_of.of_all(agents)] = counted[graph.into.of_all(agents)] = -1
+def _void(graph: Graph, counted: Flags, agents: Ints) -> None:
+    counted[graph.out_of.of_all(agents)] = counted[graph.into.of_all(agents)] = False
 
 
 def _routes(graph: Graph, present: Flags, usable: Flags, draw: int) -> tuple[Index, Index]:
@@ -115,11 +117,11 @@ def _paths_to(graph: Graph, present: Flags, usable: Flags, reader: int) -> tuple
 
 
 def _islands(graph: Graph, present: Flags, usable: Flags, depth: Index) -> Ints:
-    """Present devices that no chain of counted edges, in either direction, joins to the reader."""
+    """Present homes that no chain of counted edges, in either direction, joins to the reader."""
     apart = present & (depth < 0)
     agents = np.flatnonzero(apart)
     edges = np.concatenate([graph.out_of.of_all(agents), graph.into.of_all(agents)])
     src, dst = graph.src[edges[usable[edges]]], graph.dst[edges[usable[edges]]]
     while (joining := apart[src] != apart[dst]).any():
         apart[src[joining]] = apart[dst[joining]] = False
-    return np.flatnonzero(apart)
+    return np.flatnonzero(apart & ~graph.fleet.generator)

@@ -5,7 +5,7 @@ the edge.
 
 import numpy as np
 
-from hushgrid.consensus.rows import enter
+from hushgrid.consensus.rows import EdgeRows, enter
 from hushgrid.fleet.wiring import Side
 from hushgrid.market.units import Index, Ints
 
@@ -13,13 +13,14 @@ from hushgrid.market.units import Index, Ints
 class HeardSums:
     def __init__(self, side: Side, columns: int) -> None:
         self._local_index = side.local_index
-        self.total = np.zeros((len(side), columns), np.int64)
+        self.total = EdgeRows(len(side), columns)
         self.round = np.full(len(side), -1, np.int16)
 
     def hear(self, round_number: int, edges: Index, totals: Ints, mass: Ints) -> None:
         """Enter what is new, and add it to the receivers' `mass`."""
         newer = self.round[edges] < round_number
-        if not newer.all():
+        if np.count_nonzero(newer) < len(edges):
             edges, totals = edges[newer], totals[newer]
-        enter(self.total, edges, totals, mass, self._local_index[edges])
+        places = self.total.places(edges)
+        enter(self.total.stored, places, totals, mass, self._local_index[edges])
         self.round[edges] = round_number

@@ -20,7 +20,7 @@ _PARENT_CHECK_S = 0.2
 def _end_with(parent: int) -> None:
     while os.getppid() == parent:
         time.sleep(_PARENT_CHECK_S)
-    os._exit(0)  # the console writes nothing, so has nothing to finish
+    os._exit(0)  # each of its writes is whole or not made, so it has nothing to finish
 
 
 def main() -> int:

@@ -1,7 +1,8 @@
 """Who may see what. One gate stands before every route, so a new route is closed until it is opened here.
 
-- Only /healthz needs nothing. OpenADR's token endpoint checks client credentials itself.
-- A token comes as `Authorization: Bearer`, or in the cookie that `/?token=...` sets.
+- Only /healthz and OpenADR's discovery need nothing. Its token endpoint checks client credentials itself.
+- A token comes as `Authorization: Bearer`, or in the cookie that `/?token=...` sets. Another site's page
+  can make a browser send that cookie, but no header of its choice. So a change by cookie needs `PAGE_HEADER`.
 - Access tokens issued to OpenADR clients live in memory, expire, and die with the secret that bought them.
 """
 
@@ -17,7 +18,8 @@ from hushgrid.console.connections import identify
 from hushgrid.console.replies import refusal
 from hushgrid.console.settings import Role, Token, find_token, mint_token
 
-OPEN_PATHS = ("/healthz", "/openadr3/auth/token")
+OPEN_PATHS = ("/healthz", "/openadr3/auth/server", "/openadr3/auth/token")
+PAGE_HEADER = "X-Hushgrid-Page"
 GRANT_S = 3600
 _GRANTS_A_CLIENT = 8
 _COOKIE_S = 30 * 86400
@@ -27,6 +29,14 @@ _ROLES_BY_PREFIX: dict[str, tuple[Role, ...]] = {
     "/api/history": _PEOPLE,
     "/api/stream": _PEOPLE,
     "/api/health": _PEOPLE,
+    "/api/forecast": _PEOPLE,
+    "/api/names": _PEOPLE,
+    "/api/controls/": ("operator",),
+    "/api/controls": _PEOPLE,
+    "/api/alarms/": ("operator",),
+    "/api/alarms": _PEOPLE,
+    "/api/meter": ("operator", "meter"),
+    "/api/prices": ("operator", "meter"),
     "/api/log": _PEOPLE,
     "/assets/": _PEOPLE,
     "/openapi.json": _PEOPLE,
@@ -116,7 +126,10 @@ class Gate:
 
     def _presented(self, request: Request) -> str:
         scheme, _, secret = request.headers.get("authorization", "").partition(" ")
-        return secret.strip() if scheme.lower() == "bearer" else request.cookies.get(self._cookie, "")
+        if scheme.lower() == "bearer":
+            return secret.strip()
+        is_own = request.method in ("GET", "HEAD") or PAGE_HEADER in request.headers
+        return request.cookies.get(self._cookie, "") if is_own else ""
 
     def _sign_in(self, request: Request, secret: str) -> Response:
         """The redirect takes the token out of the address bar."""

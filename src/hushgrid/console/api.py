@@ -1,14 +1,22 @@
-"""The routes that clients poll: the schedule, its history and the cluster's health."""
+"""The routes that clients poll: the schedule, its history, the forecast and the cluster's health."""
 
 import asyncio
 from typing import Annotated
 
-from fastapi import APIRouter, HTTPException, Path, Query, Response
+from fastapi import APIRouter, HTTPException, Path, Query, Request, Response
 
 from hushgrid.console.board import Board
 from hushgrid.console.records import RECENT_RECORDS, Recent
 from hushgrid.console.replies import Answers, Slots, refusals
-from hushgrid.console.views import ClusterHealth, HistoryPage, ProblemCode, Schedule, Summary
+from hushgrid.console.views import (
+    ClusterHealth,
+    ForecastHour,
+    HistoryPage,
+    ProblemCode,
+    Schedule,
+    Summary,
+    forecast_of,
+)
 from hushgrid.protocol.ledger import Unavailable
 from hushgrid.protocol.record import Record
 
@@ -27,6 +35,11 @@ class Archive:
     def __init__(self, board: Board) -> None:
         self._records = board.records
         self._slots = Slots(8, "requests for old records")
+
+    @property
+    def head(self) -> Record | None:
+        """As last read."""
+        return self._records.recent.head
 
     def recent(self) -> Recent:
         recent = self._records.recent
@@ -52,21 +65,26 @@ def routes(board: Board, archive: Archive) -> APIRouter:
     of_records, of_health = Answers(), Answers()
 
     @router.get("/schedule", response_model=Schedule, responses=refusals(404, 424))
-    async def current_schedule() -> Response:
+    async def current_schedule(
+        request: Request,
+        agents: Annotated[bool, Query(description="False leaves out the two long lists.")] = True,
+    ) -> Response:
         """The newest committed record. Read its `status` and `warnings` before relying on it."""
         recent, clearing_s = archive.recent(), board.clearing_s
         if (head := recent.head) is None:
             raise HTTPException(404, "No interval has been committed yet.")
         doubts = [problem.code for problem in board.health.problems if problem.code in _DOUBTS]
+        with_agents = agents and _is_operator(request)
         return of_records.get(
             (recent, clearing_s),
-            ("schedule", *doubts),
-            lambda: Schedule.in_full(head, clearing_s.get(head.interval), doubts),
+            ("schedule", with_agents, *doubts),
+            lambda: Schedule.in_full(head, clearing_s.get(head.interval), doubts, with_agents),
         )
 
     @router.get("/schedule/{interval}", responses=refusals(404, 424, 429))
-    async def past_schedule(interval: Annotated[int, Path(ge=0)]) -> Schedule:
-        return Schedule.in_full(await archive.one(interval), board.clearing_s.get(interval), [])
+    async def past_schedule(interval: Annotated[int, Path(ge=0)], request: Request) -> Schedule:
+        record = await archive.one(interval)
+        return Schedule.in_full(record, board.clearing_s.get(interval), [], _is_operator(request))
 
     @router.get("/history", response_model=HistoryPage, responses=refusals(424, 429))
     async def history(
@@ -85,10 +103,27 @@ def routes(board: Board, archive: Archive) -> APIRouter:
             ),
         )
 
+    @router.get("/forecast", responses=refusals(424))
+    async def forecast() -> list[ForecastHour]:
+        """The auditor's signed price forecast, on which homes plan. Empty until it has one."""
+        head = archive.recent().head
+        return forecast_of(head, board.timetable) if head else []
+
+    @router.get("/names")
+    async def names(request: Request) -> dict[str, str]:
+        """The config's `[http.names]`. A viewer gets no host's."""
+        everything = _is_operator(request)
+        return {key: name for key, name in board.names.items() if everything or not key.startswith("host-")}
+
     @router.get("/health", response_model=ClusterHealth)
-    async def cluster_health() -> Response:
+    async def cluster_health(request: Request) -> Response:
         """What is wrong, if anything, and how the hosts look from this coordinator."""
         health = board.health
-        return of_health.get((health,), None, lambda: health)
+        in_full = _is_operator(request)
+        return of_health.get((health,), in_full, lambda: health if in_full else health.for_a_viewer())
 
     return router
+
+
+def _is_operator(request: Request) -> bool:
+    return bool(request.state.token.role == "operator")

@@ -15,7 +15,7 @@ from starlette.exceptions import HTTPException
 from starlette.requests import ClientDisconnect
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
-from hushgrid.console import api, audit, openadr, page, stream
+from hushgrid.console import api, audit, controls, openadr, page, stream
 from hushgrid.console.access import OPEN_PATHS, Gate, Keyring, roles_for
 from hushgrid.console.board import Board
 from hushgrid.console.metrics import ClusterMetrics
@@ -37,14 +37,16 @@ _HEADERS = {
 def build_app(board: Board, keyring: Keyring, http: HttpConfig) -> ASGIApp:
     app = bare_app(
         "The ledger",
-        "Committed records and cluster health. Power is in kW with consumption positive, "
-        "prices are per MWh, and times are Unix seconds.",
+        "Committed records, cluster health and the operator's controls. Power is in kW with consumption "
+        "positive, prices are per MWh, and times are Unix seconds.",
     )
     archive, metrics = api.Archive(board), ClusterMetrics(board, keyring)
     app.include_router(api.routes(board, archive))
+    app.include_router(controls.routes(board))
     app.include_router(stream.routes(board, keyring))
     app.include_router(audit.routes(board))
-    app.include_router(openadr.feed_routes(openadr.Feed(board.timetable, http.currency), archive))
+    feed = openadr.Feed(board.timetable, http.currency, board.records.clock.now)
+    app.include_router(openadr.feed_routes(feed, archive))
     app.include_router(openadr.auth_routes(keyring))
     app.include_router(page.routes())
 

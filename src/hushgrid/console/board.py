@@ -1,7 +1,7 @@
-"""All that the console knows, kept current by three threads, so that a request only reads memory.
+"""All that the console knows, kept current by four threads, so that a request only reads memory.
 
-One follows the ledger, one scrubs it, and one follows the coordinator's report, because each can stall alone.
-Each replaces its attributes whole, so readers need no lock.
+One follows the ledger, one what is posted beside it, one scrubs it, and one follows the coordinator's report,
+because each can stall alone. Each replaces its attributes whole, so readers need no lock.
 """
 
 import logging
@@ -12,11 +12,17 @@ from contextlib import suppress
 
 import msgspec
 
+from hushgrid.console.alarms import Alarms, acknowledgements
 from hushgrid.console.damage import Damage
 from hushgrid.console.diagnosis import Report, diagnose
+from hushgrid.console.market_problems import control_problems, price_problems
+from hushgrid.console.orders import Orders
 from hushgrid.console.records import RECENT_RECORDS, Records
 from hushgrid.console.views import ClusterHealth
 from hushgrid.ledger.location import open_reader
+from hushgrid.ledger.notices import open_notices
+from hushgrid.market.controls import Posted
+from hushgrid.protocol.ledger import Unavailable
 from hushgrid.services.coordinator.config import HEALTH_FILE, CoordinatorConfig
 
 POLL_S = 0.5
@@ -27,7 +33,12 @@ _log = logging.getLogger(__name__)
 class Board:
     def __init__(self, config: CoordinatorConfig) -> None:
         self.reader = open_reader(config.ledger)
+        self.notices = open_notices(config.ledger)
         self.timetable = config.timetable
+        self.grid = config.grid
+        self.names: dict[str, str] = {}
+        self.posted = Posted()
+        self.orders = Orders()
         self.records = Records(self.reader)
         self.damage = Damage(self.reader)
         self.clearing_s: dict[int, float] = {}
@@ -35,11 +46,28 @@ class Board:
         self._report_file = config.data_dir / HEALTH_FILE
         self._report: Report | None = None
         self._started_at = time.time()
+        self.alarms = Alarms(self._started_at)
         self.health = self._diagnose(self._started_at)
 
+    @property
+    def generators(self) -> list[int]:
+        return self._report.generators if self._report else []
+
     def start(self) -> None:
-        for poll in (self.records.poll, self.damage.poll, self._poll_and_log):
+        for poll in (self.records.poll, self.poll_notices, self.damage.poll, self._poll_and_log):
             threading.Thread(target=_repeat, args=(poll,), daemon=True).start()
+
+    def close(self) -> None:
+        self.reader.close()
+        self.notices.close()
+
+    def poll_notices(self) -> None:
+        with suppress(Unavailable):  # `records` reports that
+            self.orders.expect_the_accepted()
+            self.posted = posted = Posted.from_bytes(self.notices.notice("grid"))
+            if (recent := self.records.recent).error is None:
+                self.orders.follow(posted, recent.records)
+            self.alarms.shared = acknowledgements(self.notices.notice("acknowledged"))
 
     def poll_health(self) -> None:
         now = time.time()  # taken first: a console that is starved of CPU must not blame the coordinator
@@ -50,10 +78,17 @@ class Board:
             clearing_s = dict(sorted(merged.items())[-RECENT_RECORDS:])
             if clearing_s != self.clearing_s:
                 self.clearing_s = clearing_s
-        self.health = self._diagnose(now)
+        health = self._diagnose(now)
+        self.health = health.model_copy(update={"problems": self.alarms.follow(health.problems, now)})
 
     def _diagnose(self, now: float) -> ClusterHealth:
-        return diagnose(self.records.recent, self.damage, self._report, self.timetable, now, self._started_at)
+        recent, report = self.records.recent, self._report
+        health = diagnose(recent, self.damage, report, self.timetable, self.names, now, self._started_at)
+        health.problems.extend(control_problems(recent.head, self.orders.lost))
+        if self.grid and not self.grid.island:
+            health.problems.extend(price_problems(recent.records, self.posted, self.grid.wholesale_price))
+        health.problems.sort(key=lambda problem: problem.severity != "critical")
+        return health
 
     def _poll_and_log(self) -> None:
         before = {problem.code for problem in self.health.problems}

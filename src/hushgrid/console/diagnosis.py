@@ -4,16 +4,21 @@ What is not known is reported as not known: a coordinator that has fallen silent
 and a follower can't tell which are slow.
 """
 
+from collections import Counter
 from collections.abc import Collection, Iterator
 from typing import Literal
 
 import msgspec
 
 from hushgrid.console.damage import Damage
+from hushgrid.console.market_problems import grid_problems, participation_problems
 from hushgrid.console.records import Recent
 from hushgrid.console.views import (
     AuditorReplicas,
+    Brokers,
+    Cell,
     ClusterHealth,
+    Concentrators,
     CoordinatorState,
     DeviceChecks,
     Hosts,
@@ -23,8 +28,10 @@ from hushgrid.console.views import (
     power_text,
 )
 from hushgrid.market.timetable import Timetable
-from hushgrid.protocol.coordinator.health import TOO_SLOW, Health, PriceChecks
+from hushgrid.protocol.coordinator.health import Health
+from hushgrid.protocol.messages import TOO_SLOW, PriceChecks
 from hushgrid.protocol.record import Record
+from hushgrid.transport.beacon import BrokerState
 
 SILENT_AFTER_S = 10.0
 """A coordinator reports a few times a second."""
@@ -33,15 +40,13 @@ GRACE_S = 10.0
 _MOST_NAMED = 8
 _MANY_IDLE = 0.05  # of the homes; a few always crash between the total and the record
 _COMPLAINTS = {
-    "silent": "fell silent",
-    "overdue": "kept sending heartbeats, but did not answer",
-    "kept_waiting": "was waiting for a neighbour, and had been too slow before",
-    "slow_to_send": "was too slow in sending to its neighbours",
-    "bids_or_disk_hang": "hangs while reading its bids or writing its journal",
+    "silent": "did not answer in time; check its link, its load and its disk",
     "isolated": "can't reach its neighbours",
     "refused": "refused to take part; its log says why",
     "missed_the_gate": "started after the gate had closed, and joins the next interval",
     "gate_not_closed": "says that the gate has not closed yet; check its clock and its timetable",
+    "other_outlook": "had not got this hour's outlook by the gate, and joins the next interval",
+    "wrong_clock": "sits out, because its clock is wrong; have it set",
     "second_token": "sits the interval out, because the auditor lost its log and began it again",
     "no_seal_key": "holds no key that the directory lists for its seals; renew it, and copy the directory",
     "nonsense": "sent a reply that makes no sense",
@@ -65,6 +70,15 @@ class Report(msgspec.Struct, frozen=True):
     health: Health
     dropped: dict[str, int]
     cut_off: dict[int, str] = {}
+    directory_conflict: str | None = None
+    brokers: dict[str, BrokerState] = {}
+    pairs: list[list[str]] = []
+    cell_pairs: list[int] = []
+    """By cell, if there are several."""
+    gossip_unused: bool = False
+    generators: list[int] = []
+    homes_needed: int | None = None
+    meter_problem: str | None = None
 
 
 def diagnose(
@@ -72,6 +86,7 @@ def diagnose(
     damage: Damage,
     report: Report | None,
     timetable: Timetable,
+    names: dict[str, str],
     now: float,
     watching_since: float,
 ) -> ClusterHealth:
@@ -81,8 +96,13 @@ def diagnose(
     finished = timetable.intervals is not None and recent.end >= timetable.intervals
     late_s = 0.0 if finished else now - _due_at(recent, timetable, watching_since)
     problems = [*_damage_problems(damage), *_ledger_problems(recent, late_s)]
+    problems += [_staleness(head, live)] if head and head.status == "stale" else []
+    problems += grid_problems(head, live.meter_problem if live else None) if head else []
+    problems += participation_problems(head, report.homes_needed if report else None) if head else []
     problems += _auditor_problems(live.health) if live else []
-    problems += _schedule_problems(recent, live.health if live else None)
+    problems += _broker_problems(live) if live else []
+    problems += _concentrator_problems(live) if live else []
+    problems += _schedule_problems(recent, live.health if live else None, names)
     problems += _device_objections(live.health.price_checks) if live else []
     problems += _coordinator_problems(live) if live else [_silence(report, now)]
     problems.sort(key=lambda problem: problem.severity != "critical")
@@ -132,10 +152,30 @@ def _ledger_problems(recent: Recent, late_s: float) -> Iterator[Problem]:
             "Devices that have none hold their last setpoint, and mark it stale themselves."
         )
         yield Problem(code="overdue", severity="critical", message=message)
-    if head and head.status == "stale":
-        effect = "There is no schedule yet." if head.price is None else "The previous schedule is held."
-        message = f"Interval {head.interval} is stale ({head.reason}). {explain(head)} {effect}"
-        yield Problem(code="stale", severity="critical", message=message)
+
+
+def _staleness(head: Record, report: Report | None) -> Problem:
+    sentences = [f"Interval {head.interval} is stale ({head.reason}).", explain(head) or ""]
+    if report and head.reason == "too_few_homes":
+        sentences += _why_too_few(head, report)
+    sentences += ["There is no schedule yet." if head.price is None else "The previous schedule is held."]
+    return Problem(code="stale", severity="critical", message=" ".join(sentences), about=[head.reason or ""])
+
+
+def _why_too_few(head: Record, report: Report) -> Iterator[str]:
+    if report.homes_needed is not None:
+        yield f"It needed {report.homes_needed:,} of the {head.homes_enrolled:,} enrolled."
+        if report.homes_needed > head.homes_enrolled:
+            yield "Enrol more."
+    if lost := [address for address, state in report.brokers.items() if state != "up"]:
+        yield f"Brokers are down or cut off: {', '.join(lost)}."
+    if gone := _hosts_that_are("gone", report):
+        yield f"Not connected: {gone}. Hosts that are enrolled but not yet started count too."
+    if dropped := report.dropped.get("other_version"):
+        yield f"{dropped:,} messages have come from nodes of another release: upgrade them."
+    if complaints := Counter(host.complaint for host in report.health.hosts if host.complaint):
+        complaint, hosts = complaints.most_common(1)[0]
+        yield f"The commonest cause, at {hosts:,} hosts: the host {_COMPLAINTS[complaint]}."
 
 
 def _auditor_problems(health: Health) -> Iterator[Problem]:
@@ -143,8 +183,9 @@ def _auditor_problems(health: Health) -> Iterator[Problem]:
     replicas = _replicas(health)
     if replicas.gone and not replicas.up:
         message = (
-            "This coordinator can't reach any auditor, and without one every interval is stale. "
-            "Ask whoever runs the auditor to start it, or mend the path to it."
+            f"Coordinator {health.coordinator} can't reach any auditor. The lead goes to one that can, "
+            "and if none can, every interval is stale. "
+            "Mend the path from this coordinator, or ask whoever runs the auditor to start it."
         )
         yield Problem(code="no_auditor", severity="critical", message=message)
         return
@@ -156,7 +197,9 @@ def _auditor_problems(health: Health) -> Iterator[Problem]:
             f"Replicas of the auditor are not connected: {_some(replicas.gone)}. "
             "Any other can serve in their place. Tell whoever runs the auditor."
         )
-        yield Problem(code="auditor_replica", severity="warning", message=message)
+        yield Problem(
+            code="auditor_replica", severity="warning", message=message, about=[*map(str, replicas.gone)]
+        )
 
 
 def _replicas(health: Health) -> AuditorReplicas:
@@ -167,23 +210,101 @@ def _replicas(health: Health) -> AuditorReplicas:
     )
 
 
-def _schedule_problems(recent: Recent, health: Health | None) -> Iterator[Problem]:
+def _broker_problems(report: Report) -> Iterator[Problem]:
+    brokers = _brokers(report)
+    if brokers.down:
+        dead = {pair for pair, addresses in enumerate(report.pairs) if {*addresses} <= {*brokers.down}}
+        cells = [cell for cell, pair in enumerate(report.cell_pairs or [0]) if pair in dead]
+        others = not cells and (brokers.up or brokers.cut_off)
+        effect = "Nodes move to the others of their pair." if others else "So it can't reach any host."
+        if cells and report.cell_pairs:
+            effect = f"So these cells have no broker: {_some(cells)}."
+        message = (
+            f"This coordinator can't reach these brokers: {', '.join(brokers.down)}. {effect} "
+            "Start them, or mend the path to them."
+        )
+        yield Problem(
+            code="broker_down",
+            severity="warning" if others else "critical",
+            message=message,
+            about=brokers.down,
+        )
+    if brokers.cut_off:
+        message = (
+            f"These brokers are up, but cut off from the leader's: {', '.join(brokers.cut_off)}. "
+            "Their hosts are left out until they have moved. Mend the route between the brokers."
+        )
+        yield Problem(code="broker_cut_off", severity="warning", message=message, about=brokers.cut_off)
+
+
+def _brokers(report: Report) -> Brokers:
+    found = report.brokers.items()
+    return Brokers(
+        up=[address for address, state in found if state == "up"],
+        down=[address for address, state in found if state == "down"],
+        cut_off=[address for address, state in found if state == "cut_off"],
+        pairs=report.pairs,
+    )
+
+
+def _concentrator_problems(report: Report) -> Iterator[Problem]:
+    concentrators = _concentrators(report.health)
+    if not concentrators.gone:
+        return
+    is_needed = not concentrators.up and any(cell.gone and not cell.up for cell in _cells(report)[1:])
+    effect = "No other is, so cells go unheard." if is_needed else "Cells go to any that is."
+    message = (
+        f"Concentrators are not connected: {_some(concentrators.gone)}. {effect} "
+        "Start them, mend the path to them, or retire them."
+    )
+    yield Problem(
+        code="concentrator_down",
+        severity="critical" if is_needed else "warning",
+        message=message,
+        about=[*map(str, concentrators.gone)],
+    )
+
+
+def _concentrators(health: Health) -> Concentrators:
+    links = health.concentrators.items()
+    return Concentrators(
+        up=[number for number, connected in links if connected],
+        gone=[number for number, connected in links if not connected],
+    )
+
+
+def _cells(report: Report) -> list[Cell]:
+    return [
+        Cell(
+            cell=each.cell,
+            concentrator=each.concentrator,
+            pair=pair,
+            up=each.up,
+            slow=each.slow,
+            gone=max(0, each.hosts - each.up - each.slow),
+        )
+        for each, pair in zip(report.health.cells, report.cell_pairs, strict=False)
+    ]
+
+
+def _schedule_problems(recent: Recent, health: Health | None, names: dict[str, str]) -> Iterator[Problem]:
     """Only the leader knows who has acted on the newest record. Everyone can read it of the one before."""
     head = recent.head
     if head is None:
         return
     if not head.balances:
+        off_kw = (head.net_kw or 0.0) + (head.residual_kw or 0.0) - (head.import_kw or 0.0)
         message = (
             f"By its own totals, the schedule of interval {head.interval} is out of balance by "
-            f"{power_text(head.net_kw or 0.0)}. The coordinator's software is faulty."
+            f"{power_text(off_kw)}. The coordinator's software is faulty."
         )
         yield Problem(code="out_of_balance", severity="critical", message=message)
     if health and health.next_interval == recent.end and health.idle_generators:
-        yield _not_acting(head, health.idle_generators, "critical")
+        yield _not_acting(head, health.idle_generators, names, "critical")
     elif len(recent.records) > 1:
         before = recent.records[-2]
         if idle := sorted(before.generators.keys() & set(head.not_acted.tolist())):
-            yield _not_acting(before, idle, "warning")
+            yield _not_acting(before, idle, names, "warning")
     if len(idle_agents := head.not_acted) > _MANY_IDLE * head.homes_enrolled:
         message = (
             f"{len(idle_agents):,} participants did not confirm acting in interval {head.interval - 1}: "
@@ -210,18 +331,21 @@ def _device_objections(checks: PriceChecks) -> Iterator[Problem]:
     if checks.unknown > checks.agreeing + checks.differing:
         message = (
             f"In interval {checks.interval}, most participants ({checks.unknown:,}) could not work out the "
-            "price, so nothing vouches for the record's totals. If this goes on, suspect the leader."
+            "price, so the record's totals went unchecked. If this goes on, suspect the leader."
         )
         yield Problem(code="price_unchecked", severity="warning", message=message)
 
 
-def _not_acting(record: Record, generators: list[int], severity: Literal["critical", "warning"]) -> Problem:
+def _not_acting(
+    record: Record, generators: list[int], names: dict[str, str], severity: Literal["critical", "warning"]
+) -> Problem:
     scheduled_kw = abs(sum(record.generators.get(agent, 0.0) for agent in generators))
+    called = [names.get(f"generator-{agent}", str(agent)) for agent in generators]
     message = (
-        f"Generators did not confirm their setpoints for interval {record.interval}: {_some(generators)}. "
+        f"Generators did not confirm their setpoints for interval {record.interval}: {_some(called)}. "
         f"They were scheduled for {power_text(scheduled_kw)} in all."
     )
-    return Problem(code="generators_not_acting", severity=severity, message=message)
+    return Problem(code="generators_not_acting", severity=severity, message=message, about=called)
 
 
 def _silence(report: Report | None, now: float) -> Problem:
@@ -234,6 +358,16 @@ def _coordinator_problems(report: Report) -> Iterator[Problem]:
     if report.health.problem:
         message = f"This coordinator can't work: {report.health.problem}"
         yield Problem(code="coordinator_blocked", severity="critical", message=message)
+    if report.directory_conflict:
+        message = (
+            f"The enrolment authority has forgotten a change: {report.directory_conflict}. Nodes keep the "
+            "one that they had, so its latest changes, revocations included, are not in force. "
+            "Whoever holds the authority must run `hushgrid enroll DIR recover`."
+        )
+        yield Problem(code="directory_conflict", severity="critical", message=message)
+    if report.gossip_unused:
+        message = "This coordinator is set to gossip, which needs a fleet of one cell. It uses the tree."
+        yield Problem(code="gossip_unused", severity="warning", message=message)
     if report.cut_off:
         yield Problem(code="hosts_cut_off", severity="warning", message=_name_the_cut_off(report.cut_off))
     if gone := _hosts_that_are("gone", report):
@@ -258,7 +392,7 @@ def _complaints(health: Health, kinds: Collection[str]) -> str:
     return "".join(f" Host {host} {_COMPLAINTS[complaint]}." for host, complaint in hosts[:_MOST_NAMED])
 
 
-def _some(numbers: list[int]) -> str:
+def _some(numbers: list[int] | list[str]) -> str:
     return ", ".join(map(str, numbers[:_MOST_NAMED])) + (" and more" if len(numbers) > _MOST_NAMED else "")
 
 
@@ -269,20 +403,36 @@ def _name_the_cut_off(cut_off: dict[int, str]) -> str:
     return f"Over budget: {'; '.join(named)}."
 
 
-def _hosts_that_are(state: str, report: Report) -> str | None:
-    hosts = [host for host in report.health.hosts if host.state == state]
-    agents = sum(host.agents for host in hosts)
-    return f"{len(hosts):,} of {len(report.health.hosts):,} hosts, with {agents:,} agents" if hosts else None
+def _hosts_that_are(state: Literal["slow", "gone"], report: Report) -> str | None:
+    counts = _host_counts(report)
+    if not counts.get(state):
+        return None
+    so_many = f"{counts[state]:,} of {sum(counts.values()):,} hosts"
+    if cells := sorted(_cells(report), key=lambda cell: -getattr(cell, state)):
+        return f"{so_many}, in cells {_some([c.cell for c in cells if getattr(c, state)])}"
+    agents = sum(host.agents for host in report.health.hosts if host.state == state)
+    return f"{so_many}{' of cell 0' if report.cell_pairs else ''}, with {agents:,} agents"
+
+
+def _host_counts(report: Report) -> dict[Literal["up", "slow", "gone"], int]:
+    if cells := _cells(report):
+        return {state: sum(getattr(cell, state) for cell in cells) for state in ("up", "slow", "gone")}
+    count = Counter(host.state for host in report.health.hosts)
+    if report.health.leading:
+        return {"up": count["up"], "slow": count["slow"], "gone": count["gone"]}
+    return {"up": count["up"] + count["slow"], "gone": count["gone"]}
 
 
 def _state(report: Report) -> CoordinatorState:
-    health = report.health
+    health, counts = report.health, _host_counts(report)
     missing = ("slow", "gone") if health.leading else ("gone",)
+    sizes = [host.agents for host in health.hosts if host.state in missing]
     hosts = Hosts(
+        counts=counts,
         up=[host.host for host in health.hosts if host.state not in missing],
         slow=[host.host for host in health.hosts if host.state == "slow"] if health.leading else None,
         gone=[host.host for host in health.hosts if host.state == "gone"],
-        agents_missing=sum(host.agents for host in health.hosts if host.state in missing),
+        agents_missing=sum(sizes) if len(sizes) == sum(counts.values()) - counts["up"] else None,
     )
     return CoordinatorState(
         number=health.coordinator,
@@ -290,6 +440,9 @@ def _state(report: Report) -> CoordinatorState:
         phase=health.phase,
         hosts=hosts,
         auditor=_replicas(health),
+        brokers=_brokers(report),
+        concentrators=_concentrators(health),
+        cells=_cells(report),
         dropped=report.dropped,
         cut_off=report.cut_off,
         device_checks=_device_checks(health.price_checks),

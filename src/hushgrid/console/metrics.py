@@ -61,6 +61,15 @@ def _newest(newest: Summary) -> Iterator[Metric]:
         "homes_net_kw": ("The homes' net consumption.", newest.homes_kw),
         "generators_net_kw": ("The generators' total; generation is negative.", newest.generators_kw),
         "imbalance_kw": ("The size of a shortage (positive) or surplus.", newest.imbalance_kw),
+        "import_kw": ("The scheduled import. Negative for export.", newest.import_kw),
+        "target_kw": ("The import's target.", newest.target_kw),
+        "limit_kw": ("The import's limit.", newest.limit_kw),
+        "over_limit_kw": (
+            "Import above its limit or, negative, export beyond its own.",
+            newest.over_limit_kw,
+        ),
+        "residual_kw": ("The metered load that nobody schedules.", newest.residual_kw),
+        "wholesale_price_per_mwh": ("The grid's price.", newest.wholesale_price),
         "homes_enrolled": ("Homes enrolled.", newest.homes_enrolled),
         "homes_left_out": ("Homes that did not take part.", newest.homes_left_out),
         "unscheduled_kw": ("Estimated net load of the homes left out.", newest.unscheduled_kw),
@@ -75,13 +84,21 @@ def _newest(newest: Summary) -> Iterator[Metric]:
 
 def _coordinator(state: CoordinatorState) -> Iterator[Metric]:
     yield from _gauge("leading", "1 if this coordinator leads.", state.leading)
-    hosts = {"up": state.hosts.up, "slow": state.hosts.slow, "gone": state.hosts.gone}
-    counts = {name: len(numbers) for name, numbers in hosts.items() if numbers is not None}
+    counts = {str(name): count for name, count in state.hosts.counts.items()}
     yield _gauges("hosts", "Hosts by state. Only the leader knows which are slow.", "state", counts)
+    shares = {str(c.cell): c.up / hosts for c in state.cells if (hosts := c.up + c.slow + c.gone)}
+    yield _gauges("cell_up_ratio", "Of a cell's hosts, the share that is up. Leader only.", "cell", shares)
+    concentrators = {"up": len(state.concentrators.up), "gone": len(state.concentrators.gone)}
+    yield _gauges("concentrators", "As this coordinator finds them.", "state", concentrators)
     replicas = {"up": len(state.auditor.up), "gone": len(state.auditor.gone)}
     yield _gauges(
         "auditor_replicas", "The auditor's replicas, as this coordinator finds them.", "state", replicas
     )
+    brokers = state.brokers
+    usable = {address: address in brokers.up for address in (*brokers.up, *brokers.down, *brokers.cut_off)}
+    yield _gauges("broker_up", "0 if the broker is down, or cut off from the leader's.", "address", usable)
+    serving = {str(number): sum(at in brokers.up for at in pair) for number, pair in enumerate(brokers.pairs)}
+    yield _gauges("pair_brokers_up", "How many of a pair's brokers are up.", "pair", serving)
     if state.device_checks:
         outcomes = state.device_checks.model_dump(exclude={"interval"})
         yield _gauges(

@@ -1,12 +1,13 @@
-"""The committed prices as a read-only OpenADR 3.1 server: one program, and one event for each interval.
+"""The committed prices as a read-only OpenADR 3.1 server: a program with one event for each interval.
+While there is a forecast, a second program has it as one event.
 
-Events are listed newest first, so the first page holds the price in force. OpenADR prices are per kWh. A
+Events are listed newest first, so the first is the price in force. OpenADR prices are per kWh. A
 stale interval's event repeats the held price, if there is one, and gives the reason in a payload of our own.
 """
 
 import base64
 import re
-import time
+from collections.abc import Callable
 from datetime import UTC, datetime
 from typing import Annotated, Any
 from urllib.parse import parse_qsl
@@ -17,13 +18,15 @@ from fastapi.responses import JSONResponse
 from hushgrid.console.access import GRANT_S, Keyring
 from hushgrid.console.api import Archive
 from hushgrid.console.replies import refusals
-from hushgrid.market.timetable import Timetable
+from hushgrid.console.views import forecast_of
+from hushgrid.market.timetable import NOMINAL_PERIOD_S, Timetable
 from hushgrid.protocol.record import Record
 
 PROGRAM_ID = "clearing-price"
+FORECAST_PROGRAM_ID = "price-forecast"
+_FORECAST_EVENT_ID = "forecast"
 STALE_PAYLOAD = "HUSHGRID_STALE"
 _EVENT_ID = re.compile(r"interval-(0|[1-9][0-9]{0,11})")
-_NOMINAL_PERIOD_S = 300.0
 _KWH_PER_MWH = 1000
 
 Json = dict[str, Any]
@@ -45,17 +48,42 @@ _CREDENTIALS_FORM = {
 class Feed:
     """Records as OpenADR objects."""
 
-    def __init__(self, timetable: Timetable, currency: str | None) -> None:
+    def __init__(self, timetable: Timetable, currency: str | None, now: Callable[[], float]) -> None:
+        self._now = now
         self._timetable = timetable
-        self._period_s = timetable.period_s or _NOMINAL_PERIOD_S
+        self._period_s = timetable.period_s or NOMINAL_PERIOD_S
         price = {"objectType": "EVENT_PAYLOAD_DESCRIPTOR", "payloadType": "PRICE", "units": "KWH"}
         self._descriptors = [price | {"currency": currency}]
 
-    def program(self) -> Json:
-        return _metadata(PROGRAM_ID, "PROGRAM", self._timetable.first_gate_at) | {
-            "programName": "hushgrid clearing price",
+    def programs(self, head: Record | None) -> list[Json]:
+        ids = [PROGRAM_ID, FORECAST_PROGRAM_ID] if self.forecast(head) else [PROGRAM_ID]
+        return [
+            _metadata(each, "PROGRAM", self._timetable.first_gate_at)
+            | {"programName": f"hushgrid {each.replace('-', ' ')}", "payloadDescriptors": self._descriptors}
+            for each in ids
+        ]
+
+    def forecast(self, head: Record | None) -> list[Json]:
+        """One event, with an interval for each hour. Or none."""
+        hours = forecast_of(head, self._timetable) if head else []
+        if head is None or not hours or hours[-1].ends_at <= self._now():
+            return []
+        intervals = [
+            {
+                "id": hour.first_interval,
+                "intervalPeriod": _period(hour.starts_at, hour.ends_at - hour.starts_at),
+                "payloads": [{"type": "PRICE", "values": [hour.price / _KWH_PER_MWH]}],
+            }
+            for hour in hours
+        ]
+        event = _metadata(_FORECAST_EVENT_ID, "EVENT", head.committed_at) | {
+            "programID": FORECAST_PROGRAM_ID,
+            "eventName": "forecast, not a committed price",
             "payloadDescriptors": self._descriptors,
+            "intervalPeriod": intervals[0]["intervalPeriod"],
+            "intervals": intervals,
         }
+        return [event]
 
     def event(self, record: Record) -> Json:
         payloads: list[Json] = []
@@ -63,7 +91,7 @@ class Feed:
             payloads.append({"type": "PRICE", "values": [record.price / _KWH_PER_MWH]})
         if record.status == "stale":
             payloads.append({"type": STALE_PAYLOAD, "values": [record.reason]})
-        period = {"start": _date_time(self._start(record)), "duration": f"PT{self._period_s:g}S"}
+        period = _period(self._start(record), self._period_s)
         return _metadata(f"interval-{record.interval}", "EVENT", record.committed_at) | {
             "programID": PROGRAM_ID,
             "eventName": f"interval {record.interval}, {record.status}",
@@ -73,7 +101,7 @@ class Feed:
         }
 
     def has_ended(self, record: Record) -> bool:
-        return time.time() >= self._start(record) + self._period_s
+        return self._now() >= self._start(record) + self._period_s
 
     def _start(self, record: Record) -> float:
         gate_at = self._timetable.gate_at(record.interval)
@@ -85,34 +113,44 @@ def feed_routes(feed: Feed, archive: Archive) -> APIRouter:
 
     @router.get("/programs")
     async def programs(targets: Targets = (), skip: Skip = 0, limit: Limit = 50) -> list[Json]:
-        return [] if targets else [feed.program()][skip : skip + limit]
+        return [] if targets else feed.programs(archive.head)[skip : skip + limit]
 
     @router.get("/programs/{program_id}", responses=refusals(404))
     async def program(program_id: str) -> Json:
-        if program_id != PROGRAM_ID:
-            raise HTTPException(404, f"The only program is {PROGRAM_ID}.")
-        return feed.program()
+        programs = {each["id"]: each for each in feed.programs(archive.head)}
+        if program_id not in programs:
+            raise HTTPException(404, f"The programs are: {', '.join(programs)}.")
+        return programs[program_id]
 
     @router.get("/events", responses=refusals(424, 429))
     async def events(
-        program_id: Annotated[str, Query(alias="programID")] = PROGRAM_ID,
+        program_id: Annotated[str | None, Query(alias="programID")] = None,
         targets: Targets = (),
         skip: Skip = 0,
         limit: Limit = 50,
         active: bool = False,
     ) -> list[Json]:
-        """Newest first."""
+        """Newest first. The forecast comes second."""
         recent = archive.recent()
-        if program_id != PROGRAM_ID or targets or skip >= recent.end:
+        if program_id not in (None, PROGRAM_ID, FORECAST_PROGRAM_ID) or targets:
             return []
+        forecast = [] if program_id == PROGRAM_ID else feed.forecast(recent.head)
+        if program_id == FORECAST_PROGRAM_ID:
+            return forecast[skip : skip + limit]
         if active:
-            in_force = [record for record in recent.records[-1:] if not feed.has_ended(record)]
-            return [feed.event(record) for record in in_force[skip : skip + limit]]
-        records = await archive.span(recent, max(0, recent.end - skip - limit), recent.end - skip)
-        return [feed.event(record) for record in reversed(records)]
+            in_force = [feed.event(record) for record in recent.records[-1:] if not feed.has_ended(record)]
+            return (in_force + forecast)[skip : skip + limit]
+        end = max(0, recent.end - skip + (len(forecast) if skip > 1 else 0))
+        records = await archive.span(recent, max(0, end - limit), end)
+        listed = [feed.event(record) for record in reversed(records)]
+        if skip <= 1:
+            listed[1 - skip : 1 - skip] = forecast
+        return listed[:limit]
 
     @router.get("/events/{event_id}", responses=refusals(404, 424, 429))
     async def event(event_id: str) -> Json:
+        if event_id == _FORECAST_EVENT_ID and (forecast := feed.forecast(archive.head)):
+            return forecast[0]
         if not (named := _EVENT_ID.fullmatch(event_id)):
             raise HTTPException(404, "Events are named interval-0, interval-1 and so on.")
         return feed.event(await archive.one(int(named[1])))
@@ -159,6 +197,10 @@ def _basic_fields(request: Request) -> dict[str, str]:
 def _metadata(object_id: str, kind: str, at: float) -> Json:
     made = _date_time(at)
     return {"id": object_id, "objectType": kind, "createdDateTime": made, "modificationDateTime": made}
+
+
+def _period(starts_at: float, seconds: float) -> Json:
+    return {"start": _date_time(starts_at), "duration": f"PT{round(seconds, 3):.12g}S"}
 
 
 def _date_time(at: float) -> str:

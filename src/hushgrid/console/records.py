@@ -12,6 +12,7 @@ from dataclasses import dataclass, replace
 from functools import lru_cache
 from itertools import pairwise
 
+from hushgrid.console.clock import Clock
 from hushgrid.protocol.ledger import LedgerReader, Unavailable
 from hushgrid.protocol.record import Record
 
@@ -47,6 +48,7 @@ class Records:
     def __init__(self, reader: LedgerReader) -> None:
         self.recent = Recent()
         """Replaced whole, and only when it changes."""
+        self.clock = Clock()
         self._reader = reader
         self._newest_seen: Record | None = None
         self._turn = threading.Lock()
@@ -58,6 +60,8 @@ class Records:
             head = self._reader.head()
             if before.error is None and head == before.head:
                 return
+            if head:
+                self.clock.see(head)
             records = self._chain_up_to(head) if head else ()
             self.recent = Recent(records, None, self._lost_interval(head))
         except Unavailable as error:

@@ -1,4 +1,4 @@
-"""Starts the HTTP server from a node's config, and follows changes to that config's tokens."""
+"""Starts the HTTP server from a node's config, and follows changes to that config's tokens and names."""
 
 import logging
 import os
@@ -42,8 +42,8 @@ def serve(path: Path) -> None:
     listener = _listen(http, path)
     threading.excepthook = _crash
     keyring = Keyring(http.tokens)
-    app = _start(config, keyring, http)
-    threading.Thread(target=_follow_tokens, args=(path, watch, keyring), daemon=True).start()
+    app, board = _start(config, keyring, http)
+    threading.Thread(target=_follow_config, args=(path, watch, keyring, board), daemon=True).start()
     _log.info("the console is at %s", http.url)
     settings = uvicorn.Config(
         app,
@@ -60,14 +60,17 @@ def serve(path: Path) -> None:
     Server(settings, listener).run()
 
 
-def _start(config: CoordinatorConfig | AuditorConfig, keyring: Keyring, http: HttpConfig) -> ASGIApp:
+def _start(
+    config: CoordinatorConfig | AuditorConfig, keyring: Keyring, http: HttpConfig
+) -> tuple[ASGIApp, Board | None]:
     if isinstance(config, AuditorConfig):
         copy = Copy(open_audit_reader(config.log))
         threading.Thread(target=copy.follow, daemon=True).start()
-        return build_members_app(copy, keyring, http)
+        return build_members_app(copy, keyring, http), None
     board = Board(config)
+    board.names = http.names
     board.start()
-    return build_app(board, keyring, http)
+    return build_app(board, keyring, http), board
 
 
 def _listen(http: HttpConfig, path: Path) -> socket.socket:
@@ -95,14 +98,18 @@ def _tls_files(http: HttpConfig, path: Path) -> tuple[Path, Path] | tuple[None, 
     return files
 
 
-def _follow_tokens(path: Path, watch: Watch, keyring: Keyring) -> None:
+def _follow_config(path: Path, watch: Watch, keyring: Keyring, board: Board | None) -> None:
     while True:
         time.sleep(POLL_S)
         if watch.changed():
             try:
-                keyring.tokens = parse_http(load_served_config(path).http or {}, path).tokens
+                http = parse_http(load_served_config(path).http or {}, path)
             except BadInput as error:
                 _log.error("the tokens stay as they were: %s", error)
+                continue
+            keyring.tokens = http.tokens
+            if board:
+                board.names = http.names
 
 
 def _crash(failure: threading.ExceptHookArgs) -> None:

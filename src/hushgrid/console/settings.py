@@ -6,6 +6,7 @@ nothing. A slow password hash would add nothing, because there is no dictionary 
 
 import hashlib
 import hmac
+import re
 import secrets
 import zlib
 from collections.abc import Iterable
@@ -16,8 +17,12 @@ import msgspec
 
 from hushgrid.system.errors import BadInput
 
-Role = Literal["operator", "viewer", "metrics", "openadr"]
-"""An operator may read everything. A viewer may not export or verify. The others reach one feed each."""
+Role = Literal["operator", "viewer", "meter", "metrics", "openadr"]
+"""An operator may do everything. A viewer only looks, and is not told which homes are away. A meter posts
+readings and prices. The others reach one feed each."""
+_NAMED = re.compile(
+    r"market|(generator|host|cell|concentrator|auditor|coordinator)-(0|[1-9][0-9]*)|\S+:[0-9]+"
+)
 
 
 class Token(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -42,6 +47,8 @@ class HttpConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     currency: str | None = None
     """ISO 4217, for the OpenADR feed."""
     tokens: Annotated[tuple[Token, ...], msgspec.Meta(max_length=1000)] = ()
+    names: dict[str, Annotated[str, msgspec.Meta(min_length=1, max_length=80)]] = {}
+    """What the page calls things."""
 
     def __post_init__(self) -> None:
         split_listen(self.listen)
@@ -49,6 +56,11 @@ class HttpConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
             raise BadInput("[http] needs both cert_file and key_file for TLS, or neither")
         if len({token.name for token in self.tokens}) < len(self.tokens):
             raise BadInput("[http] has two tokens with one name; rename or remove one")
+        if odd := [key for key in self.names if not _NAMED.fullmatch(key)]:
+            raise BadInput(
+                f"[http.names] can't name {odd[0]!r}; write market, a broker's HOST:PORT, or generator-N, "
+                "host-N, cell-N, concentrator-N, auditor-N or coordinator-N"
+            )
 
     @property
     def url(self) -> str:

@@ -51,8 +51,9 @@ async def _events(board: Board, keyring: Keyring, token: Token, first: int) -> A
                 data_str=summary.model_dump_json(), event="record", id=str(record.interval)
             )
             first = record.interval + 1
-        codes = [problem.code for problem in health.problems]
+        codes = [(problem.code, problem.acknowledged) for problem in health.problems]
         if codes != told or time.monotonic() - told_at >= _HEALTH_EVERY_S:
-            yield format_sse_event(data_str=health.model_dump_json(), event="health")
+            shown = health if token.role == "operator" else health.for_a_viewer()
+            yield format_sse_event(data_str=shown.model_dump_json(), event="health")
             told, told_at = codes, time.monotonic()
         await asyncio.sleep(POLL_S / 2)

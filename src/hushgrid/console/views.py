@@ -4,10 +4,12 @@ Each is built from a committed record or from the coordinator's report, and neit
 setpoint. Power is in kW with consumption positive, prices are per MWh, and times are Unix seconds.
 """
 
-from typing import Literal, Self
+from typing import Literal, Self, TypeVar
 
 from pydantic import BaseModel, ConfigDict
 
+from hushgrid.market.outlook import HOUR, forecast_from
+from hushgrid.market.timetable import NOMINAL_PERIOD_S, Timetable
 from hushgrid.protocol.record import Record
 
 ProblemCode = Literal[
@@ -17,11 +19,21 @@ ProblemCode = Literal[
     "ledger_replica",
     "overdue",
     "stale",
+    "over_limit",
+    "meter_stale",
+    "prices_missing",
+    "control_failed",
+    "participation_low",
     "coordinator_silent",
     "coordinator_blocked",
+    "directory_conflict",
     "no_auditor",
     "auditor_blocked",
     "auditor_replica",
+    "broker_down",
+    "broker_cut_off",
+    "concentrator_down",
+    "gossip_unused",
     "hosts_cut_off",
     "hosts_gone",
     "hosts_slow",
@@ -42,9 +54,17 @@ _WHY_STALE = {
     "too_little_cover": "Some homes had too few live neighbours to stay hidden, and may not be left out.",
     "no_auditor": "No auditor answered, and without it no total can be read.",
     "auditor_refused": "The auditor refused to open the totals, or to countersign the record.",
-    "out_of_sets": "The totals that the auditor allows an interval ran out before the price was found.",
     "shortage": "Demand exceeds supply even at the price cap",
     "surplus": "Supply exceeds demand even at the price floor",
+}
+
+_WITHOUT_NAMES = {
+    "hosts_slow": "Some hosts were too slow to take part.",
+    "hosts_misbehaving": "Some hosts refused, sent nonsense or spoiled a total.",
+    "hosts_cut_off": "Some hosts are cut off for going over budget.",
+    "host_disks_damaged": "Some hosts have set damaged files aside in the last day.",
+    "homes_not_acting": "Many participants did not confirm acting.",
+    "record_refused": "Devices refuse the schedule and hold their last setpoints.",
 }
 
 
@@ -69,14 +89,26 @@ class Summary(View):
     """What all the setpoints add up to, by the certified totals. Null in a stale interval, like the next."""
     bound_kw: float | None
     """The certificate's bound on the error of that."""
+    wholesale_price: float | None
+    """Null without a grid connection, like the next seven."""
+    residual_kw: float | None
+    """The metered load that nobody schedules."""
+    import_kw: float | None
+    """Negative for export."""
+    over_limit_kw: float | None
+    """The import above its limit or, negative, the export beyond its own. On an island, the load to shed."""
+    meter_stale: bool | None
+    target_kw: float | None
+    limit_kw: float | None
+    export_limit_kw: float | None
     homes: int | None
     """How many took part. Null in a stale interval, like the next two."""
     homes_left_out: int | None
     unscheduled_kw: float | None
     """An estimate for the homes left out: their number times the mean of those that took part."""
     homes_enrolled: int
-    consensus: Literal["tree", "gossip"] | None
-    """The weighting that gave the answer."""
+    consensus: Literal["tree", "gossip", "sum"] | None
+    """The weighting that gave the answer, or `sum` if the leader added up the devices' masked values."""
     passes: int
     rounds: int
     gate_closed_at: float
@@ -92,6 +124,7 @@ class Summary(View):
     def of(cls, record: Record, clearing_s: float | None) -> Self:
         left_out = max(0, record.homes_enrolled - record.homes) if record.status == "fresh" else None
         estimable = left_out is not None and record.homes > 0
+        terms = record.grid_terms
         return cls(
             interval=record.interval,
             status=record.status,
@@ -103,6 +136,14 @@ class Summary(View):
             imbalance_kw=record.imbalance_kw,
             net_kw=record.net_kw,
             bound_kw=record.bound_kw,
+            wholesale_price=record.wholesale_price,
+            residual_kw=record.residual_kw,
+            import_kw=record.import_kw,
+            over_limit_kw=record.over_limit_kw,
+            meter_stale=record.meter_stale,
+            target_kw=terms.target_kw if terms else None,
+            limit_kw=terms.limit_kw if terms else None,
+            export_limit_kw=terms.export_limit_kw if terms else None,
             homes=None if left_out is None else record.homes,
             homes_left_out=left_out,
             unscheduled_kw=(left_out or 0) * record.homes_kw / record.homes if estimable else None,
@@ -123,19 +164,25 @@ class Schedule(Summary):
     """An interval with each generator's setpoint, and who was left out."""
 
     generators: dict[int, float]
-    left_out: list[int]
-    not_acted: list[int]
+    generators_out: list[int]
+    """By the operator's order."""
+    left_out: list[int] | None
+    """Null for a viewer, like the next, since it shows when each home was away."""
+    not_acted: list[int] | None
     """Participants of the interval before this one that had not said that they acted on its record."""
     warnings: list[ProblemCode]
     """On the current schedule: reasons to doubt that it is still the one in force."""
 
     @classmethod
-    def in_full(cls, record: Record, clearing_s: float | None, warnings: list[ProblemCode]) -> Self:
+    def in_full(
+        cls, record: Record, clearing_s: float | None, warnings: list[ProblemCode], with_agents: bool
+    ) -> Self:
         return cls(
             **dict(Summary.of(record, clearing_s)),
             generators=record.generators,
-            left_out=record.left_out.tolist(),
-            not_acted=record.not_acted.tolist(),
+            generators_out=list(record.controls.generators_out) if record.controls else [],
+            left_out=record.left_out.tolist() if with_agents else None,
+            not_acted=record.not_acted.tolist() if with_agents else None,
             warnings=warnings,
         )
 
@@ -147,21 +194,112 @@ class HistoryPage(View):
     """The `first` of the following page, or null at the newest record."""
 
 
+class ForecastHour(View):
+    """Twelve intervals, whatever their period."""
+
+    first_interval: int
+    starts_at: float
+    ends_at: float
+    price: float
+
+
+class GridTerms(View):
+    target_kw: float
+    limit_kw: float
+    export_limit_kw: float
+    peak_price: float
+    export_spread: float
+    meter_range_kw: float
+
+
+class ControlChange(View):
+    number: int | None
+    """Null until a record lists it."""
+    by: str
+    at: float
+    """No two changes have the same."""
+    what: str
+    """It begins with `refused` if the terms that it would give are impossible."""
+    recorded: bool
+    """Only this confirms a change. Until then it is pending, and is lost if the ledger's store is."""
+    lost: bool
+    """It is neither recorded nor pending any more. Make it again."""
+    interval: int | None
+    """The first whose record has it, if that is among the newest 288."""
+
+
+class ControlsState(View):
+    next_interval: int
+    terms: GridTerms | None
+    """Null on an island."""
+    terms_changed: bool
+    """They are an operator's, and not the config's."""
+    wholesale_price: float | None
+    wholesale_posted: bool
+    """False if it is the config's."""
+    metered_kw: float | None
+    """The last reading since the newest record."""
+    generators: list[int]
+    generators_out: list[int]
+    changes: list[ControlChange]
+    """Newest first."""
+
+
+class Acknowledgement(View):
+    by: str
+    at: float
+
+
 class Problem(View):
     code: ProblemCode
     severity: Literal["critical", "warning"]
     message: str
+    about: list[str] = []
+    """The brokers, generators or the like that it concerns. One more makes it a new alarm."""
+    since: float | None = None
+    """When this console first saw it as it is."""
+    acknowledged: Acknowledgement | None = None
+
+
+class EndedProblem(Problem):
+    until: float
 
 
 class Hosts(View):
-    """Host numbers, by how they look from this coordinator."""
+    """Host numbers, by how they look from this coordinator. Behind a broker, a follower's view may lag.
 
+    With several cells, the lists have all of cell 0, and on the leader a few troubled hosts of each other.
+    For a viewer they are empty, since a host may be one home.
+    """
+
+    counts: dict[Literal["up", "slow", "gone"], int]
+    """Of every cell on the leader. A follower counts cell 0 alone, and none as slow."""
     up: list[int]
     slow: list[int] | None
     """Null on a follower: only the leader can tell a slow host from one that is up."""
     gone: list[int]
-    agents_missing: int
-    """On the hosts that are slow or gone."""
+    agents_missing: int | None
+    """On the hosts that are slow or gone. Null if the lists do not have them all."""
+
+
+class Cell(View):
+    """How many of a cell's hosts are in each state, and what serves them."""
+
+    cell: int
+    concentrator: int | None
+    """Null if the leader runs it, or nobody does."""
+    pair: int
+    """Of brokers."""
+    up: int
+    slow: int
+    gone: int
+
+
+class Concentrators(View):
+    """Their numbers, by whether this coordinator is connected to them."""
+
+    up: list[int]
+    gone: list[int]
 
 
 class AuditorReplicas(View):
@@ -169,6 +307,17 @@ class AuditorReplicas(View):
 
     up: list[int]
     gone: list[int]
+
+
+class Brokers(View):
+    """Addresses, by how they look from this coordinator. With direct links there are none."""
+
+    up: list[str]
+    down: list[str]
+    cut_off: list[str]
+    """They take connections, but nothing from the leader comes through them."""
+    pairs: list[list[str]]
+    """As the directory lists them."""
 
 
 class DeviceChecks(View):
@@ -186,6 +335,10 @@ class CoordinatorState(View):
     phase: str
     hosts: Hosts
     auditor: AuditorReplicas
+    brokers: Brokers
+    concentrators: Concentrators
+    cells: list[Cell]
+    """Only on the leader of a fleet of several."""
     dropped: dict[str, int]
     """Messages dropped since the coordinator started, by reason."""
     cut_off: dict[int, str]
@@ -206,6 +359,19 @@ class ClusterHealth(View):
     finished: bool
     """The timetable has a last interval, and it is committed."""
 
+    def for_a_viewer(self) -> Self:
+        """With counts, but nothing that tells which home is away."""
+        state = self.coordinator
+        if state:
+            lists: dict[str, list[int] | None] = {
+                "up": [],
+                "gone": [],
+                "slow": None if state.hosts.slow is None else [],
+            }
+            state = state.model_copy(update={"hosts": state.hosts.model_copy(update=lists), "cut_off": {}})
+        problems = [without_names_of_homes(problem) for problem in self.problems]
+        return self.model_copy(update={"coordinator": state, "problems": problems})
+
 
 class Verification(View):
     intact: bool
@@ -221,6 +387,31 @@ class Refusal(View):
     title: str
     status: int
     detail: str
+
+
+_AnyProblem = TypeVar("_AnyProblem", bound=Problem)
+
+
+def without_names_of_homes(problem: _AnyProblem) -> _AnyProblem:
+    message = _WITHOUT_NAMES.get(problem.code)
+    return (
+        problem.model_copy(update={"message": f"{message} An operator sees which."}) if message else problem
+    )
+
+
+def forecast_of(head: Record, timetable: Timetable) -> list[ForecastHour]:
+    """The hours that are not over, from the newest record."""
+    period_s = timetable.period_s or NOMINAL_PERIOD_S
+    head_at = timetable.gate_at(head.interval) or head.gate_closed_at
+    return [
+        ForecastHour(
+            first_interval=first,
+            starts_at=head_at + (first - head.interval) * period_s,
+            ends_at=head_at + (first + HOUR - head.interval) * period_s,
+            price=price,
+        )
+        for first, price in forecast_from(head.outlooks, head.interval)
+    ]
 
 
 def explain(record: Record) -> str | None:

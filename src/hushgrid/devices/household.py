@@ -3,12 +3,15 @@
 Rules:
 - A device with a problem is bid as fixed load, left to its own default, and reported. It spoils no other bid.
   That load goes under another name, so that no journal can hand our guess back as the device's setpoint.
+- So is every device while its owner has paused the home. The home still takes part, so nobody can tell.
 - Until its meter, or with none some device, has reported its power, the home takes no part. Its bid would be
   known to anyone, and yet would count as one of the homes that hide each other in a total.
 - A bid is safe for one interval, so no command outlives its bid by more than a short grace. At each gate, or
   when a gate fails to come, the held setpoint is cut to the device's present limits and renewed.
 - A fresh setpoint turns stale when its period ends. If the next gate has closed on time, it first runs on
   into its grace for a moment, since its successor is probably about to come.
+- Bids and held setpoints alike are clipped to the main fuse and to the home's envelope.
+- A generator that the operator has taken out is commanded zero, whatever its limits and its readings.
 - Renewal stops when the host stops speaking. If this whole process dies, the last command runs out by itself.
 """
 
@@ -25,17 +28,22 @@ import numpy as np
 
 from hushgrid.devices.adapters.port import Command, DeviceProblem, Port
 from hushgrid.devices.models.base_load import BaseLoad
-from hushgrid.devices.models.model import Outlook, Segment, fixed, limits_kw, to_bids
-from hushgrid.devices.models.prices import PriceMemory
+from hushgrid.devices.models.model import Outlook, Segment, fixed, to_bids
+from hushgrid.devices.plans import plan_kw
 from hushgrid.market.bids import Bids
+from hushgrid.market.outlook import FIRST_OUTLOOK, SignedOutlook
+from hushgrid.market.rewriting import clipped, held_within
 from hushgrid.market.setpoints import Setpoints
-from hushgrid.market.units import Index
+from hushgrid.market.terms import NO_TERMS, HomeTerms
+from hushgrid.market.units import MAX_PRICE, Index, Limits
 
 GRACE_S = 20.0
 _GATE_JITTER_S = 0.5
 _GATE_OVERDUE_S = 5.0
 _PROMPT_CLEARING_S = GRACE_S / 2
 _MAX_SEGMENTS = 64
+_FUSE_SHARE_TO_PLAN_ON = 0.6
+"""The rest is for the load that nobody steers."""
 _NO_READINGS = (
     "no device has reported its power since the start, or the meter has not; it joins once that has"
 )
@@ -49,6 +57,8 @@ class DeviceStatus(msgspec.Struct, frozen=True):
     setpoint_kw: float | None
     """None while it runs on its own default."""
     problem: str | None
+    paused: bool = False
+    """When it last bid."""
 
 
 class HouseholdStatus(msgspec.Struct, frozen=True):
@@ -65,6 +75,11 @@ class _Device:
     bid: list[Segment] = field(default_factory=list)
     problem: str | None = None
     held_kw: float | None = None
+    paused: bool = False
+
+    @property
+    def is_unsteered(self) -> bool:
+        return self.paused or self.problem is not None
 
 
 class Household:
@@ -72,12 +87,19 @@ class Household:
         self,
         ports: Mapping[str, Port],
         period_s: float,
-        prices: PriceMemory,
         now: Callable[[], float] = time.monotonic,
         wall: Callable[[], float] = time.time,
+        main_fuse_kw: float = math.inf,
+        limits: Limits = (-MAX_PRICE, MAX_PRICE),
     ) -> None:
         self._devices = {name: _Device(port) for name, port in ports.items()}
-        self._period_s, self._prices, self._now, self._wall = period_s, prices, now, wall
+        self._period_s, self._now, self._wall = period_s, now, wall
+        self._outlook, self._terms = FIRST_OUTLOOK, NO_TERMS
+        self._main_fuse_kw, self._limits = main_fuse_kw, limits
+        self._agent: Index = np.full(1, -1, np.int32)
+        self._interval = 0
+        self._bid_room_kw = math.inf, math.inf
+        """Of the latest bid: see `_room_kw`."""
         self._lock = threading.Lock()
         self._bid_at = self._acted_at = -math.inf
         self._latest: Setpoints | None = None
@@ -91,17 +113,20 @@ class Household:
         self._awaits_fresh = False
         """It sat out a record. The host still has older setpoints, but the devices have been let go."""
 
+    def take_outlook(self, outlook: SignedOutlook, terms: HomeTerms) -> None:
+        with self._lock:
+            self._outlook, self._terms = outlook, terms
+
     def bids(self, interval: int, agents: Index) -> Bids:
         with self._lock:
             if self._is_fresh() and self._bid_at <= self._acted_at:
                 self._fresh_until = self._now() + min(_PROMPT_CLEARING_S, self._period_s / 10)
             has_readings = self._has_readings()
+            self._interval = interval
+            self._agent = agents[:1] if len(agents) else self._agent
             self._rebid()
             self._command()
-            bids = to_bids(
-                (f"{name} (unsteered)" if device.problem else name, agents[:1], device.bid)
-                for name, device in self._devices.items()
-            )
+            bids = self._rows() if len(agents) else to_bids([])
             if has_readings:
                 self.bid_problem = None
                 return bids
@@ -120,9 +145,8 @@ class Household:
             if self._resuming_kw is not None or self._bid_left_s() < 0:
                 self._rebid()
             for name, device in self._devices.items():
-                device.held_kw = None if device.problem else given_kw.get(name)
+                device.held_kw = None if device.is_unsteered else given_kw.get(_label(name, device))
             self._accept(setpoints, self._bid_left_s() if left_s is None else min(left_s, self._bid_left_s()))
-            self._prices.note(setpoints)
             self._command()
 
     def resume(self, setpoints: Setpoints, left_s: float) -> None:
@@ -157,6 +181,17 @@ class Household:
             stale_for = int(latest.stale_for.max(initial=0 if self._is_fresh() else 1))
             return HouseholdStatus(latest.interval, latest.hash, latest.price, stale_for, devices)
 
+    def plans(self) -> tuple[Outlook, dict[str, list[float]]]:
+        """The outlook of the latest bid, and each device's power in the hours of its forecast."""
+        with self._lock:
+            outlook = self._outlook_over(self._period_s)
+        plans: dict[str, list[float]] = {name: [] for name in self._devices}
+        for name, device in self._devices.items():
+            with suppress(Exception):  # a missing reading, or anyone's model, costs only its own plan
+                if not device.port.paused:
+                    plans[name] = plan_kw(device.port.model, device.port.reading(), outlook)
+        return outlook, plans
+
     def _has_readings(self) -> bool:
         """An idle battery or inverter reports a zero that anyone could guess, so a meter has to be heard."""
         ports = [device.port for device in self._devices.values()]
@@ -170,26 +205,54 @@ class Household:
 
     def _take_up(self, resuming_kw: dict[str, float]) -> None:
         """Limits are for the rest of the interval, since some of its energy has been spent."""
-        outlook = self._prices.outlook(max(1.0, self._bid_left_s()) / 3600)
-        for name in resuming_kw.keys() & self._devices.keys():
-            device = self._devices[name]
+        self._bid_room_kw = self._room_kw()
+        outlook = self._outlook_over(max(1.0, self._bid_left_s()))
+        for name, device in self._devices.items():
+            if (label := _label(name, device)) not in resuming_kw:
+                continue
             with suppress(DeviceProblem):
                 device.bid = _checked_bid(device.port, outlook)
-                device.held_kw, device.problem = resuming_kw.pop(name), None
+                device.held_kw, device.problem = resuming_kw.pop(label), None
                 self._command()
 
     def _rebid(self) -> None:
         self._resuming_kw = None
         self._bid_at = self._now()
-        outlook = self._prices.outlook(self._period_s / 3600)
+        self._bid_room_kw = self._room_kw()
+        outlook = self._outlook_over(self._period_s)
         for name, device in self._devices.items():
             try:
                 device.bid, device.problem = _checked_bid(device.port, outlook), None
             except DeviceProblem as problem:
                 if device.problem is None:
                     log.warning("%s is bid as fixed load: %s", name, problem)
-                device.bid, device.problem = [fixed(device.port.fixed_kw())], str(problem)
-                device.held_kw = None
+                device.problem = str(problem)
+            device.paused = device.port.paused and not isinstance(device.port.model, BaseLoad)
+            if device.is_unsteered:
+                device.bid, device.held_kw = [fixed(device.port.fixed_kw())], None
+
+    def _outlook_over(self, seconds: float) -> Outlook:
+        outlook = Outlook.of(self._outlook, self._interval, self._period_s / 3600)
+        import_kw = min(self._envelope_kw()[0], _FUSE_SHARE_TO_PLAN_ON * self._main_fuse_kw)
+        return outlook._replace(interval_h=seconds / 3600, fee=self._terms.fee, import_kw=import_kw)
+
+    def _envelope_kw(self) -> list[float]:
+        return [limit_kw.item() for limit_kw in self._terms.envelopes_of(self._agent)]
+
+    def _room_kw(self) -> tuple[float, float]:
+        """The most that the devices other than `base` may draw together, and the most that they may give."""
+        ports = (device.port for device in self._devices.values())
+        base_kw = sum(port.fixed_kw() for port in ports if isinstance(port.model, BaseLoad))
+        import_kw, export_kw = self._envelope_kw()
+        return min(import_kw, self._main_fuse_kw - base_kw), min(export_kw, self._main_fuse_kw + base_kw)
+
+    def _rows(self) -> Bids:
+        bids = to_bids(
+            (_label(name, device) + " (unsteered)" * device.is_unsteered, self._agent, device.bid)
+            for name, device in self._devices.items()
+        )
+        import_kw, export_kw = (np.full(len(bids.agent), room_kw) for room_kw in self._bid_room_kw)
+        return clipped(bids, import_kw, export_kw, self._limits)
 
     def _bid_left_s(self) -> float:
         return self._bid_at + self._period_s - self._now()
@@ -197,16 +260,32 @@ class Household:
     def _is_fresh(self) -> bool:
         return self._now() <= self._fresh_until
 
+    def _is_switched_off(self) -> bool:
+        """Until its first bid after a restart, only its setpoints say which agent this is."""
+        if (latest := self._latest) is None:
+            return False
+        return any(agent in self._agent or agent in latest.agent for agent in latest.switched_off)
+
     def _command(self) -> None:
         host_is_silent = self._now() - self._acted_at > 2 * self._period_s + GRACE_S
         stale = not self._is_fresh()
         ends_at = self._wall() + self._bid_left_s() if stale else self._period_ends_at
-        for device in self._devices.values():
-            if device.held_kw is None or host_is_silent:
+        is_out = self._is_switched_off()
+        rows = self._rows()
+        held_kw = np.array([device.held_kw or 0.0 for device in self._devices.values()])
+        powers_kw = held_within(rows, rows.device, held_kw).tolist()
+        for device, power_kw in zip(self._devices.values(), powers_kw, strict=True):
+            if is_out and not host_is_silent:
+                device.port.command = Command(0.0, stale, ends_at, ends_at + GRACE_S)
+            elif device.held_kw is None or host_is_silent:
                 device.port.command = None
             else:
-                power_kw = float(np.clip(device.held_kw, *limits_kw(device.bid)))
                 device.port.command = Command(power_kw, stale, ends_at, ends_at + GRACE_S)
+
+
+def _label(name: str, device: _Device) -> str:
+    """Its name in a bid, from which the host can tell what an envelope does not count."""
+    return f"base ({name})" if isinstance(device.port.model, BaseLoad) and name != "base" else name
 
 
 def _is_commanded_afresh(device: _Device) -> bool:
@@ -238,4 +317,4 @@ def _checked_bid(port: Port, outlook: Outlook) -> list[Segment]:
 def _status_of(device: _Device) -> DeviceStatus:
     bid = [(float(high), float(low), float(start), float(end)) for high, low, start, end in device.bid]
     command = device.port.command
-    return DeviceStatus(bid, None if command is None else command.setpoint_kw, device.problem)
+    return DeviceStatus(bid, None if command is None else command.setpoint_kw, device.problem, device.paused)

@@ -20,6 +20,9 @@ from hushgrid.fleet.exchange import KEY_BYTES, ExchangeKey, derive_key
 from hushgrid.fleet.names import Peer, peer_name
 
 CERTIFICATE_DAYS = 365
+MOST_CERTIFICATE_DAYS = 3650
+MOST_DRAWN_SERIAL = 1 << 62
+"""The serial numbers above it are those of invitations."""
 _AUTHORITY_DAYS = 30 * 365
 _SERVICE_DAYS = 10 * 365
 _BACKDATED = timedelta(days=30)  # so that a node whose clock is behind accepts a new certificate
@@ -56,10 +59,12 @@ class Authority:
         builder = builder.add_extension(_key_usage(signs_certificates=True), critical=True)
         return cls(key, builder.sign(key, None))
 
-    def issue(self, peer: Peer, key: Ed25519PublicKey, days: float = CERTIFICATE_DAYS) -> x509.Certificate:
+    def issue(
+        self, peer: Peer, key: Ed25519PublicKey, days: float = CERTIFICATE_DAYS, serial: int | None = None
+    ) -> x509.Certificate:
         both_ends = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH])
         issuer = x509.AuthorityKeyIdentifier.from_issuer_public_key(self.key.public_key())
-        builder = certificate_builder(peer_name(peer), self.certificate.subject, key, days)
+        builder = certificate_builder(peer_name(peer), self.certificate.subject, key, days, serial)
         builder = builder.add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
         builder = builder.add_extension(_key_usage(signs_certificates=False), critical=True)
         builder = builder.add_extension(both_ends, critical=False).add_extension(issuer, critical=False)
@@ -125,13 +130,18 @@ def _known_as(host: str) -> x509.GeneralName:
 
 
 def certificate_builder(
-    name: str, issuer: x509.Name, key: Ed25519PublicKey, days: float
+    name: str, issuer: x509.Name, key: Ed25519PublicKey, days: float, serial: int | None = None
 ) -> x509.CertificateBuilder:
     now = datetime.now(UTC)
     builder = x509.CertificateBuilder().subject_name(_name(name)).issuer_name(issuer).public_key(key)
     builder = builder.not_valid_before(now - _BACKDATED).not_valid_after(now + timedelta(days=days))
     builder = builder.add_extension(x509.SubjectKeyIdentifier.from_public_key(key), critical=False)
-    return builder.serial_number(1 + secrets.randbits(62))
+    return builder.serial_number(serial or 1 + secrets.randbelow(MOST_DRAWN_SERIAL))
+
+
+def lifetime_s(certificate: x509.Certificate) -> float:
+    """From when it was signed."""
+    return (certificate.not_valid_after_utc - certificate.not_valid_before_utc - _BACKDATED).total_seconds()
 
 
 def _key_usage(*, signs_certificates: bool) -> x509.KeyUsage:

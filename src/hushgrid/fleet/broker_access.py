@@ -1,11 +1,14 @@
 """Who may use the broker, and for what: NATS's operator, account and user JWTs.
 
-A node may publish only as itself, and read only its own inbox. That is written once for each role, in a
-scoped signing key of the account, and a node's token gives no more than its name. It keeps nodes from
-disturbing each other. No secret and no answer rests on it, since the broker itself is not trusted.
+A node's token lets it publish only as itself and never to itself, and read only its own inbox and the
+cells' beacons. It keeps nodes from disturbing each other. No secret and no answer rests on it, since the
+broker is not trusted. An invitation's token reaches only the enrolment service.
 
 Tokens are bearer tokens: otherwise a node would sign whatever challenge a broker chose. All keys are derived
 from the authority's, so its backup covers them.
+
+Each server also trusts one key of its own, its guard's, with which that can revoke tokens there and nowhere
+else. See `transport.guard`.
 """
 
 import base64
@@ -13,13 +16,14 @@ import binascii
 import hashlib
 import json
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from hushgrid.fleet.authority import Authority, certificate_pem
+from hushgrid.fleet.invitations import invited_name
 from hushgrid.fleet.names import Peer, Role, peer_name
 from hushgrid.system.files import replace_file
 
@@ -28,16 +32,52 @@ BROKER_AUTHORITY_FILE = "broker-authority.crt"
 MAX_PAYLOAD_BYTES = 1 << 18
 MOST_SUBSCRIPTIONS = 2048
 """Of one connection of a host."""
+QUEUE_GROUPS = 8
+"""A host reads its inbox only in one of so many queue groups. A server makes one copy of a message for each
+group, where it would make one for each subscription, and NATS can't limit a host's connections."""
+ENROLMENT = "enrolment"
+"""The enrolment service's name."""
+MOST_REQUEST_BYTES = 2048
+"""Of a message to that service."""
 
 _UNLIMITED = -1
 _END_OF_TIME = 1 << 40
 """A revocation holds for tokens that were issued before its time."""
-_SUBSCRIPTIONS: dict[Role, int] = {"host": MOST_SUBSCRIPTIONS, "coordinator": _UNLIMITED}
 _OPERATOR, _ACCOUNT, _USER = 14 << 3, 0, 20 << 3  # the first byte of an nkey
+_BEARER = {
+    "type": "user",
+    "subs": _UNLIMITED,
+    "data": _UNLIMITED,
+    "payload": _UNLIMITED,
+    "bearer_token": True,
+    "allowed_connection_types": ["STANDARD"],
+}
 
 
 def subject(sender: str, receiver: str) -> str:
     return f"hushgrid.{receiver}.{sender}"
+
+
+def beacon_subject(cell: int | str, runner: str) -> str:
+    return f"hushgrid.all.{cell}.{runner}"
+
+
+def request_subject(sender: str) -> str:
+    return f"{ENROLMENT}.request.{sender}"
+
+
+def answer_subject(receiver: str) -> str:
+    return f"{ENROLMENT}.answer.{receiver}"
+
+
+def renewal_inbox(host: str) -> str:
+    """With its queue group."""
+    return f"{answer_subject(host)} 0"
+
+
+def guard_subject(server: str) -> str:
+    """On which a guard names the hosts that it has cut off."""
+    return beacon_subject("guard", server)
 
 
 class BrokerAccess:
@@ -49,54 +89,118 @@ class BrokerAccess:
         """The one that certifies servers."""
         self._operator = authority.derived_key(b"broker operator")
         self._account = authority.derived_key(b"broker account")
-        self._signing = {role: authority.derived_key(f"broker {role}s".encode()) for role in _SUBSCRIPTIONS}
         self.account = _nkey(_ACCOUNT, self._account)
 
-    def operator_jwt(self) -> str:
-        claims = {"sub": _nkey(_OPERATOR, self._operator), "name": "hushgrid"}
-        return _jwt(_OPERATOR, self._operator, claims, {"type": "operator"})
+    def guard_key(self, address: str) -> Ed25519PrivateKey:
+        return self._derived_key(f"broker guard {address}".encode())
 
-    def account_jwt(self) -> str:
-        scopes = [
-            {"kind": "user_scope", "key": _nkey(_ACCOUNT, key), "role": role, "template": _template(role)}
-            for role, key in self._signing.items()
-        ]
-        limits = dict.fromkeys(("subs", "data", "payload", "conn"), _UNLIMITED)
-        revocations = {self._user(serial): _END_OF_TIME for serial in self._revoked}
-        account = {"type": "account", "limits": limits, "signing_keys": scopes, "revocations": revocations}
-        return _jwt(_OPERATOR, self._operator, {"sub": self.account, "name": "hushgrid"}, account)
+    def server_settings(self, address: str, pair: int) -> dict[str, Any]:
+        """Whom that server trusts. The servers of a pair must share their system account."""
+        guard = self.guard_key(address)
+        system = _nkey(_ACCOUNT, self._derived_key(f"broker system {pair}".encode()))
+        operator = {"type": "operator", "signing_keys": [_nkey(_OPERATOR, guard)], "system_account": system}
+        claims = {"sub": _nkey(_OPERATOR, self._operator), "name": "hushgrid"}
+        revoked = [self._user(serial) for serial in self._revoked]
+        return {
+            "operator": _jwt(_OPERATOR, self._operator, claims, operator),
+            "system_account": system,
+            "resolver": "MEMORY",
+            "resolver_preload": {
+                self.account: _account_jwt(self._operator, self.account, guard, revoked),
+                system: _account_jwt(self._operator, system, guard, []),
+            },
+        }
 
     def write_token(
-        self, folder: Path, peer: Peer, serial: int, expires_at: float, *, durable: bool = True
+        self, folder: Path, peer: Peer, serial: int, expires_at: float, agents: int = 1, durable: bool = True
     ) -> None:
         """With what the node needs to know a server by."""
-        replace_file(
-            folder / TOKEN_FILE, self.token(peer, serial, expires_at).encode(), durable=durable, private=True
-        )
+        token = self.token(peer, serial, expires_at, agents)
+        replace_file(folder / TOKEN_FILE, token.encode(), durable=durable, private=True)
         if not (folder / BROKER_AUTHORITY_FILE).exists():  # a deployment may have put its own there
             pem = certificate_pem(self.authority.certificate)
             replace_file(folder / BROKER_AUTHORITY_FILE, pem, durable=durable)
 
-    def token(self, peer: Peer, serial: int, expires_at: float) -> str:
-        """The name goes into subjects, where `*` would match everyone's, so it is only taken as a `Peer`."""
-        claims = {"sub": self._user(serial), "name": peer_name(peer), "exp": int(expires_at)}
-        limits = dict.fromkeys(("subs", "data", "payload"), 0)  # a scoped user may have none of its own
-        details = {"type": "user", "issuer_account": self.account, **limits}
-        return _jwt(_ACCOUNT, self._signing[peer.role], claims, details)
+    def token(self, peer: Peer, serial: int, expires_at: float, agents: int) -> str:
+        """The name goes into subjects, where `*` would match everyone's, so it is only taken as a `Peer`.
 
-    def _user(self, serial: int) -> str:
+        A guard's limits on a host are for so many `agents`.
+        """
+        claims = {"sub": self._user(serial), "name": peer_name(peer), "exp": int(expires_at)}
+        tags = [f"host:{peer.number}", f"agents:{max(1, agents)}"] if peer.role == "host" else []
+        return _jwt(_ACCOUNT, self._account, claims, _rights(peer.role, peer_name(peer)) | {"tags": tags})
+
+    def invitation_token(self, number: int, expires_at: float) -> str:
+        """Its user is not that of the home's token, so misusing a copy of it can't get the home cut off."""
+        name = invited_name(number)
+        rights = {
+            "pub": {"allow": [request_subject(name)]},
+            "sub": {"allow": [answer_subject(name)]},
+            "subs": 1,
+            "payload": MOST_REQUEST_BYTES,
+            "tags": [f"invitation:{number}"],
+        }
+        claims = {"sub": self._user(name), "name": name, "exp": int(expires_at)}
+        return _jwt(_ACCOUNT, self._account, claims, _BEARER | rights)
+
+    def enrolment_token(self) -> str:
+        rights = {
+            "pub": {"allow": [answer_subject("*"), subject(ENROLMENT, "*")]},
+            "sub": {"allow": [request_subject("*")]},
+        }
+        claims = {"sub": self._user(ENROLMENT), "name": ENROLMENT}
+        return _jwt(_ACCOUNT, self._account, claims, _BEARER | rights)
+
+    def _user(self, serial: int | str) -> str:
         return _nkey(_USER, self._derived_key(f"broker user {serial}".encode()))
 
 
-def _template(role: Role) -> dict[str, Any]:
-    return {
-        "pub": {"allow": [subject("{{name()}}", "*")]},
-        "sub": {"allow": [subject("*", "{{name()}}")]},
-        "subs": _SUBSCRIPTIONS[role],
-        "data": _UNLIMITED,
-        "payload": _UNLIMITED,
-        "bearer_token": True,
-        "allowed_connection_types": ["STANDARD"],
+class GuardAccess:
+    """What a guard signs with its key. `config` is its server's."""
+
+    def __init__(self, config: Mapping[str, Any], key: bytes) -> None:
+        self._key = Ed25519PrivateKey.from_private_bytes(key)
+        self._system: str = config["system_account"]
+        self.account: str = next(each for each in config["resolver_preload"] if each != self._system)
+        claims = config["resolver_preload"][self.account].split(".")[1]
+        self._revoked = [*json.loads(base64.urlsafe_b64decode(claims + "=="))["nats"]["revocations"]]
+
+    def system_token(self) -> str:
+        return self._token(self._system)
+
+    def fleet_token(self) -> str:
+        return self._token(self.account)
+
+    def account_jwt(self, revoked: Iterable[str]) -> str:
+        """With these users revoked, besides those that the authority has."""
+        return _account_jwt(self._key, self.account, self._key, [*self._revoked, *revoked])
+
+    def _token(self, account: str) -> str:
+        claims = {"sub": _nkey(_USER, self._key), "name": "guard"}
+        return _jwt(_ACCOUNT, self._key, claims, _BEARER | {"issuer_account": account})
+
+
+def _account_jwt(
+    issuer: Ed25519PrivateKey, account: str, guard: Ed25519PrivateKey, revoked: Sequence[str]
+) -> str:
+    details = {
+        "type": "account",
+        "limits": dict.fromkeys(("subs", "data", "payload", "conn"), _UNLIMITED),
+        "revocations": dict.fromkeys(revoked, _END_OF_TIME),
+        "signing_keys": [_nkey(_ACCOUNT, guard)],
+    }
+    return _jwt(_OPERATOR, issuer, {"sub": account, "name": "hushgrid"}, details)
+
+
+def _rights(role: Role, me: str) -> dict[str, Any]:
+    inbox = subject("*", me)
+    groups = [f"{inbox} {group}" for group in range(QUEUE_GROUPS)]
+    inboxes = [*groups, renewal_inbox(me)] if role == "host" else [inbox]
+    also = request_subject(me) if role == "host" else beacon_subject("*", me)
+    return _BEARER | {
+        "pub": {"allow": [subject(me, "*"), also], "deny": [subject(me, me)]},
+        "sub": {"allow": [*inboxes, beacon_subject("*", "*")]},
+        "subs": MOST_SUBSCRIPTIONS if role == "host" else _UNLIMITED,
     }
 
 

@@ -1,4 +1,6 @@
-"""The folders of a cluster of NATS servers: for each, a config, a key and a certificate.
+"""The folders of NATS servers: for each, a config, a key and a certificate, and the key of its guard.
+
+The servers of a *pair* form a cluster, and know of no others. They are numbered through all the pairs.
 
 Servers have an authority of their own, because one takes any holder of its authority's certificates for a
 fellow server, and no node may pass for one.
@@ -18,6 +20,7 @@ from hushgrid.system.addresses import parse_address
 from hushgrid.system.files import replace_file
 
 SERVER_CONFIG_FILE = "nats.conf"
+GUARD_KEY_FILE = "guard.key"
 
 _KEY_FILE = "broker.key"
 _CERTIFICATE_FILE = "broker.crt"
@@ -43,9 +46,9 @@ def server_name(number: int) -> str:
     return f"broker-{number}"
 
 
-def write_servers(parent: Path, access: BrokerAccess, servers: Sequence[Server]) -> None:
-    """Paths in a config are relative to its folder, so a server must be started there."""
-    for number, server in enumerate(servers):
+def write_servers(parent: Path, access: BrokerAccess, servers: Sequence[Server], first: int = 0) -> None:
+    """One pair. Paths in a config are relative to its folder, so a server must be started there."""
+    for number, server in enumerate(servers, first):
         folder = parent / server_name(number)
         folder.mkdir(parents=True, exist_ok=True)
         key = Ed25519PrivateKey.generate()
@@ -54,33 +57,31 @@ def write_servers(parent: Path, access: BrokerAccess, servers: Sequence[Server])
         replace_file(folder / _KEY_FILE, key_pem(key), private=True)
         replace_file(folder / _CERTIFICATE_FILE, certificate_pem(certificate))
         replace_file(folder / BROKER_AUTHORITY_FILE, certificate_pem(access.authority.certificate))
-    write_configs(parent, access, servers)
+    write_configs(parent, access, servers, first)
 
 
-def write_configs(parent: Path, access: BrokerAccess, servers: Sequence[Server]) -> None:
-    for number in range(len(servers)):
+def write_configs(parent: Path, access: BrokerAccess, servers: Sequence[Server], first: int = 0) -> None:
+    for number, own in enumerate(servers, first):
         folder = parent / server_name(number)
         folder.mkdir(parents=True, exist_ok=True)
-        replace_file(
-            folder / SERVER_CONFIG_FILE, json.dumps(_config(access, servers, number), indent=2).encode()
-        )
+        config = _config(servers, own, number) | access.server_settings(own.address, first)
+        replace_file(folder / SERVER_CONFIG_FILE, json.dumps(config, indent=2).encode())
+        replace_file(folder / GUARD_KEY_FILE, access.guard_key(own.address).private_bytes_raw(), private=True)
 
 
-def _config(access: BrokerAccess, servers: Sequence[Server], number: int) -> dict[str, Any]:
-    own = servers[number]
+def _config(servers: Sequence[Server], own: Server, number: int) -> dict[str, Any]:
     tls = {"cert_file": _CERTIFICATE_FILE, "key_file": _KEY_FILE, "timeout": _HANDSHAKE_S}
     config = {
         "server_name": server_name(number),
         "listen": _listen(own.address),
         "tls": tls,
         "authorization": {"timeout": _HANDSHAKE_S},
-        "operator": access.operator_jwt(),
-        "resolver": "MEMORY",
-        "resolver_preload": {access.account: access.account_jwt()},
         "max_payload": MAX_PAYLOAD_BYTES,
-        # With the defaults for these three, a burst loses messages.
+        "no_header_support": True,  # or a client could have the server answer its every message
+        # With the defaults for these three, a burst loses messages. The first two also bound what a server
+        # keeps for a client that does not read.
         "max_pending": 256 << 20,
-        "write_deadline": "120s",
+        "write_deadline": "20s",
         "no_sublist_cache": True,
     }
     cluster = {

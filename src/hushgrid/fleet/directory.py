@@ -5,6 +5,9 @@ followed by a MessagePack body, and nothing in the body is parsed before the sig
 Arrays by agent travel as compressed differences, since agents are mostly enrolled in runs.
 
 A new format only ever adds fields at the end of the body, so every release can read which format it has.
+
+The directory of a fleet of several cells holds a signed directory for each cell, which is all that its hosts
+get. That changes only when something in it does, so an enrolment is news to one cell.
 """
 
 import math
@@ -18,15 +21,17 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
 from hushgrid.fleet.exchange import KEY_BYTES, NO_KEY, ExchangeKey
-from hushgrid.fleet.fleet import Fleet
+from hushgrid.fleet.fleet import Fleet, Part
 from hushgrid.fleet.names import Peer, Role
+from hushgrid.market.terms import HomeTerms
 from hushgrid.market.units import MAX_PRICE, Flags, Floats, Index
 from hushgrid.system.addresses import parse_address
+from hushgrid.system.errors import Rejected
 
-FORMAT = 3
-"""Format 2 had no auditor and no exchange keys.
-
-Format 1 also had no ratings, no least share of homes, and no last interval for a key.
+FORMAT = 5
+"""Format 4 had no fee or envelopes. Format 3 also had no cells, concentrators or brokers. Format 2 also had
+no auditor and no exchange keys. Format 1 also had no ratings, no least share of homes, and no last interval
+for a key.
 """
 NO_INTERVAL = -1
 """The last interval of a key that may sign none."""
@@ -37,6 +42,8 @@ END_OF_TIME = 1 << 63
 """An interval that never comes. Only a key that has not been revoked may sign it."""
 MAX_AGENTS = 1 << 25
 _MAX_LINKS = 1 << 24
+CELL_HOSTS = 2500
+_KEY_START_BYTES = 8
 _SIGNATURE_BYTES = 64
 _CONTEXT = b"hushgrid directory 1\0"
 
@@ -47,6 +54,10 @@ class BadDirectory(Exception):
 
 class NewerDirectory(BadDirectory):
     """A directory in a format from a later release. It is not damaged."""
+
+
+class ConflictingDirectory(Rejected):
+    """A genuine directory that a node refuses: see `Directory.conflict_with`."""
 
 
 class RecordKey(NamedTuple):
@@ -93,31 +104,53 @@ class Directory:
     """Serial numbers of certificates."""
     auditor: AuditorListing = field(default_factory=AuditorListing)
     exchange_keys: bytes = b""
-    """The hosts', end to end by number. Hosts beyond its end have none."""
+    """The hosts', end to end by number. Hosts beyond its end have none. A cell's has only the start of each,
+    by which a host knows its own."""
     format: int = FORMAT
     """The one that it was read in. It is always written in the newest."""
+    concentrators: tuple[str, ...] = ()
+    """Addresses by number."""
+    brokers: tuple[tuple[str, ...], ...] = ()
+    """Addresses, by pair. A cell's directory has only its own pair."""
+    cell_pairs: tuple[int, ...] = ()
+    """By cell, if there are several."""
+    cell_hosts: int = CELL_HOSTS
+    """How many hosts a new cell gets."""
+    revoked_hosts: dict[int, int] = field(default_factory=dict)
+    """By serial number: the host whose certificate it was, if any. Other cells need not know of it."""
+    signed_cells: tuple[bytes, ...] = ()
 
     def __post_init__(self) -> None:
         _check_fleet(self.fleet)
         if len(self.hosts) != self.fleet.hosts or len(self.record_keys) != len(self.coordinators):
             raise ValueError("every host and every coordinator needs one address")
-        if len(self.exchange_keys) % KEY_BYTES:
+        if len(self.exchange_keys) % self._key_bytes:
             raise ValueError(f"an exchange key has {KEY_BYTES} bytes")
-        for address in (*filter(None, self.hosts), *self.coordinators, *self.auditor.replicas):
+        if len(self.cell_pairs) != len(self.fleet.cell_versions):
+            raise ValueError("every cell needs a pair of brokers")
+        for address in filter(None, self.every_address):
             parse_address(address)
 
     @property
     def every_address(self) -> tuple[str, ...]:
-        return self.hosts + self.coordinators + self.auditor.replicas
+        brokers = tuple(address for pair in self.brokers for address in pair)
+        return self.hosts + self.coordinators + self.auditor.replicas + self.concentrators + brokers
 
     def addresses(self, role: Role) -> tuple[str, ...]:
-        return {"host": self.hosts, "coordinator": self.coordinators, "auditor": self.auditor.replicas}[role]
+        operators = {"coordinator": self.coordinators, "concentrator": self.concentrators}
+        return {"host": self.hosts, "auditor": self.auditor.replicas, **operators}[role]
 
     def with_addresses(self, role: Role, addresses: tuple[str, ...]) -> Self:
         """There may be more than before. New nodes have no keys yet."""
         match role:
             case "host":
-                return replace(self, hosts=addresses, fleet=replace(self.fleet, hosts=len(addresses)))
+                cells = self.fleet.host_cell
+                if cells is not None:  # until `cells.divide` has drawn theirs
+                    cells = np.pad(cells, (0, len(addresses) - len(cells)))
+                fleet = replace(self.fleet, hosts=len(addresses), host_cell=cells)
+                return replace(self, hosts=addresses, fleet=fleet)
+            case "concentrator":
+                return replace(self, concentrators=addresses)
             case "coordinator":
                 no_keys = ((),) * (len(addresses) - len(self.coordinators))
                 return replace(self, coordinators=addresses, record_keys=self.record_keys + no_keys)
@@ -125,12 +158,70 @@ class Directory:
                 return replace(self, auditor=self.auditor._replace(replicas=addresses))
 
     def address(self, peer: Peer) -> str | None:
-        """None for a node that is not enrolled."""
-        addresses = self.addresses(peer.role)
-        return addresses[peer.number] if 0 <= peer.number < len(addresses) else None
+        """None for a node that is not enrolled, or a host of another cell."""
+        addresses, number = self.addresses(peer.role), peer.number
+        if peer.role == "host" and self.fleet.part:
+            number = self.fleet.own_host.get(number, -1)
+        return addresses[number] if 0 <= number < len(addresses) else None
 
     def exchange_key(self, host: int) -> bytes:
         return self.exchange_keys[KEY_BYTES * host : KEY_BYTES * (host + 1)] or NO_KEY
+
+    def lists_exchange_key(self, host: int, key: bytes) -> bool:
+        size, place = self._key_bytes, self.fleet.own_host[host]
+        return self.exchange_keys[size * place : size * (place + 1)] == key[:size]
+
+    @property
+    def _key_bytes(self) -> int:
+        return _KEY_START_BYTES if self.fleet.part else KEY_BYTES
+
+    def brokers_of(self, cell: int) -> tuple[str, ...]:
+        return self.brokers[self.cell_pairs[cell] if self.cell_pairs else 0] if self.brokers else ()
+
+    def of_cell(self, number: int) -> "Directory":
+        """Of a fleet of several."""
+        fleet = self.fleet.cell(number)
+        elsewhere = {serial for serial, host in self.revoked_hosts.items() if host not in fleet.own_host}
+        return replace(
+            self,
+            fleet=fleet,
+            hosts=tuple(self.hosts[host] for host in fleet.host_numbers),
+            revoked=self.revoked - elsewhere,
+            exchange_keys=b"".join(self.exchange_key(host)[:_KEY_START_BYTES] for host in fleet.host_numbers),
+            brokers=(self.brokers_of(number),) if self.brokers else (),
+            cell_pairs=(),
+            revoked_hosts={},
+            signed_cells=(),
+        )
+
+    def conflict_with(self, held: "Directory") -> str | None:
+        """Why this one can't follow the one that a node holds. Only an authority that forgot signs such."""
+        version = self.fleet.version
+        if version == held.fleet.version and encode_directory(self) != encode_directory(held):
+            return f"two different directories have version {version}"
+        if version > held.fleet.version and not self.fleet.part and not self.revoked >= held.revoked:
+            return f"version {version} of the directory lacks a revocation of version {held.fleet.version}"
+        return None
+
+
+class _PackedTerms(NamedTuple):
+    version: Count
+    first_interval: Count
+    fee: float
+    envelopes: Annotated[int, msgspec.Meta(ge=0, le=MAX_AGENTS)]
+    agent: bytes
+    import_kw: bytes
+    export_kw: bytes
+
+    @classmethod
+    def of(cls, terms: HomeTerms) -> Self:
+        columns = _pack(terms.agent), _pack_floats(terms.import_kw), _pack_floats(terms.export_kw)
+        return cls(terms.version, terms.first_interval, float(terms.fee), len(terms.agent), *columns)
+
+    def unpacked(self) -> HomeTerms:
+        limits_kw = (_unpack_floats(column, self.envelopes) for column in (self.import_kw, self.export_kw))
+        agent = _unpack(self.agent, self.envelopes)
+        return HomeTerms(self.version, self.first_interval, self.fee, agent, *limits_kw)
 
 
 class _Body(msgspec.Struct, array_like=True):
@@ -156,6 +247,30 @@ class _Body(msgspec.Struct, array_like=True):
     rating_kw: bytes | None = None
     auditor: AuditorListing = AuditorListing()
     exchange_keys: bytes = b""
+    concentrators: tuple[str, ...] = ()
+    brokers: tuple[tuple[str, ...], ...] = ()
+    cell_hosts: Count = CELL_HOSTS
+    revoked_hosts: list[tuple[int, Count]] = []
+    host_cell: bytes | None = None
+    cell_versions: tuple[Count, ...] = ()
+    cell_pairs: tuple[Count, ...] = ()
+    signed_cells: tuple[bytes, ...] = ()
+    part: tuple[Count, bytes, bytes] | None = None
+    terms: tuple[_PackedTerms, ...] = ()
+
+
+def sign_cells(directory: Directory, authority: Ed25519PrivateKey) -> Directory:
+    """A cell that is as it was keeps its version. The others get the whole directory's."""
+    versions, signed = list(directory.fleet.cell_versions), list(directory.signed_cells)
+    signed += [b""] * (len(versions) - len(signed))
+    for number in range(len(versions)):
+        cell = directory.of_cell(number)
+        if encode_directory(cell) != signed[number][_SIGNATURE_BYTES:]:
+            versions[number] = directory.fleet.version
+            fleet = replace(cell.fleet, version=versions[number])
+            signed[number] = sign_directory(replace(cell, fleet=fleet), authority)
+    fleet = replace(directory.fleet, cell_versions=tuple(versions))
+    return replace(directory, fleet=fleet, signed_cells=tuple(signed))
 
 
 def sign_directory(directory: Directory, authority: Ed25519PrivateKey) -> bytes:
@@ -197,6 +312,16 @@ def encode_directory(directory: Directory) -> bytes:
         rating_kw=None if fleet.rating_kw is None else _pack_floats(fleet.rating_kw),
         auditor=directory.auditor,
         exchange_keys=directory.exchange_keys,
+        concentrators=directory.concentrators,
+        brokers=directory.brokers,
+        cell_hosts=directory.cell_hosts,
+        revoked_hosts=sorted(directory.revoked_hosts.items()),
+        host_cell=None if fleet.host_cell is None else _pack(fleet.host_cell),
+        cell_versions=fleet.cell_versions,
+        cell_pairs=directory.cell_pairs,
+        signed_cells=directory.signed_cells,
+        part=(fleet.part.cell, _pack(fleet.part.hosts), _pack(fleet.part.agents)) if fleet.part else None,
+        terms=tuple(map(_PackedTerms.of, fleet.terms)),
     )
     return msgspec.msgpack.encode(body)
 
@@ -222,6 +347,10 @@ def decode_directory(data: bytes) -> Directory:
             else _unpack(body.links, 2 * body.link_count).reshape(-1, 2),
             min_share=body.min_share,
             rating_kw=None if body.rating_kw is None else _unpack_floats(body.rating_kw, body.agents),
+            host_cell=None if body.host_cell is None else _unpack(body.host_cell, len(body.hosts)),
+            cell_versions=body.cell_versions,
+            part=_part(body),
+            terms=tuple(each.unpacked() for each in body.terms),
         )
         return Directory(
             fleet=fleet,
@@ -232,9 +361,22 @@ def decode_directory(data: bytes) -> Directory:
             auditor=body.auditor,
             exchange_keys=body.exchange_keys,
             format=body.format,
+            concentrators=body.concentrators,
+            brokers=body.brokers,
+            cell_pairs=body.cell_pairs,
+            cell_hosts=body.cell_hosts,
+            revoked_hosts=dict(body.revoked_hosts),
+            signed_cells=body.signed_cells,
         )
     except (msgspec.DecodeError, ValueError, RecursionError, zlib.error) as error:
         raise BadDirectory(str(error)) from error
+
+
+def _part(body: _Body) -> Part | None:
+    if body.part is None:
+        return None
+    cell, hosts, agents = body.part
+    return Part(cell, _unpack(hosts, len(body.hosts)), _unpack(agents, body.agents))
 
 
 def _record_keys(body: _Body) -> tuple[tuple[RecordKey, ...], ...]:
@@ -274,6 +416,11 @@ def _check_fleet(fleet: Fleet) -> None:
         raise ValueError(f"the least share of homes must be from 0 to 1, not {fleet.min_share:g}")
     if fleet.rating_kw is not None and not (fleet.rating_kw > 0).all():
         raise ValueError("a rating must be above 0 kW")
+    for terms in fleet.terms:
+        if not 0 <= terms.fee <= MAX_PRICE:
+            raise ValueError(f"the fee must be from 0 to {MAX_PRICE:g}, not {terms.fee:g}")
+        if not (np.minimum(terms.import_kw, terms.export_kw) >= 0).all():
+            raise ValueError("an envelope must be at least 0 kW")
     if fleet.agents > MAX_AGENTS:
         raise ValueError(f"a fleet can have {MAX_AGENTS} agents at most")
     for hosts in (fleet.host, fleet.links):

@@ -4,6 +4,7 @@ Each is derived from an Ed25519 key that its holder has anyway, so there is no o
 The directory lists the public halves.
 """
 
+from cryptography.hazmat.primitives import hpke
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from cryptography.hazmat.primitives.hashes import SHA256
@@ -12,6 +13,7 @@ from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 KEY_BYTES = 32
 NO_KEY = bytes(KEY_BYTES)
 """Stands for the public half where there is none. Nobody can agree on a secret with it."""
+_HPKE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_256_GCM)
 
 
 class ExchangeKey:
@@ -27,6 +29,14 @@ class ExchangeKey:
         except ValueError:
             return None
         return derive_key(secret, b"hushgrid seal key 1 host-%d" % host)
+
+    def decrypt(self, encrypted: bytes, purpose: bytes) -> bytes:
+        return _HPKE.decrypt(encrypted, self._private, purpose)
+
+
+def encrypt_to(public: bytes, data: bytes, purpose: bytes) -> bytes:
+    """Raises `ValueError` if `public` is no usable key."""
+    return _HPKE.encrypt(data, X25519PublicKey.from_public_bytes(public), purpose)
 
 
 def derive_key(secret: bytes, purpose: bytes) -> bytes:

@@ -1,12 +1,27 @@
-"""Who is enrolled, and the market's rules. The enrolment authority signs this; the operator cannot."""
+"""Who is enrolled, and the market's rules. The enrolment authority signs this; the operator cannot.
+
+A large fleet is divided into *cells*, each with a graph of its own. A cell is a `Fleet` too, which counts its
+hosts and agents from 0, so a pass never needs more than that. Its `Part` says what they are called outside.
+"""
 
 import math
-from dataclasses import dataclass
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
 from functools import cached_property
+from typing import NamedTuple
 
 import numpy as np
 
+from hushgrid.market.terms import NO_TERMS, HomeTerms
 from hushgrid.market.units import Flags, Floats, Index
+
+
+class Part(NamedTuple):
+    """One cell's place in a fleet of several. Both arrays ascend."""
+
+    cell: int
+    hosts: Index
+    agents: Index
 
 
 @dataclass(frozen=True, eq=False)
@@ -31,6 +46,14 @@ class Fleet:
     """A fresh interval needs this share of the enrolled homes, as well as `min_homes`."""
     rating_kw: Floats | None = None
     """The most that each agent may bid, either way: infinite where it has no rating. None if nobody has."""
+    host_cell: Index | None = None
+    """By host, in a whole fleet of several cells."""
+    cell_versions: tuple[int, ...] = ()
+    """Then also, by cell: the version in which it last changed."""
+    part: Part | None = None
+    """In one such cell."""
+    terms: tuple[HomeTerms, ...] = ()
+    """The fee and the envelopes: those in force when the newest were signed, and the newest."""
 
     @property
     def agents(self) -> int:
@@ -45,6 +68,15 @@ class Fleet:
         return self.active & ~self.generator
 
     @cached_property
+    def home_count(self) -> int:
+        return int(self.homes.sum())
+
+    @cached_property
+    def agent_count(self) -> int:
+        """Of the active ones."""
+        return int(self.active.sum())
+
+    @cached_property
     def fewest_homes(self) -> int:
         """How many homes a fresh interval needs."""
         return max(self.min_homes, math.ceil(round(self.min_share * int(self.homes.sum()), 6)))
@@ -52,6 +84,11 @@ class Fleet:
     @cached_property
     def host_sizes(self) -> Index:
         return np.bincount(self.host[self.active], minlength=self.hosts).astype(np.int32)
+
+    @cached_property
+    def ever_on_host(self) -> Index:
+        """Like `host_sizes`, but with the agents that have left. So it covers every older directory too."""
+        return np.bincount(self.host, minlength=self.hosts).astype(np.int32)
 
     @cached_property
     def carrying(self) -> frozenset[int]:
@@ -64,11 +101,92 @@ class Fleet:
 
     def agents_of(self, host: int) -> Index:
         """A host's active agents, ascending."""
-        order, starts = self._by_host
-        return order[starts[host] : starts[host + 1]]
+        return self.by_host[self._starts[host] : self._starts[host + 1]]
 
     @cached_property
-    def _by_host(self) -> tuple[Index, list[int]]:
+    def by_host(self) -> Index:
+        """All active agents, host by host."""
         active = np.flatnonzero(self.active).astype(np.int32)
-        order = active[np.argsort(self.host[active], kind="stable")]
-        return order, [0, *np.cumsum(self.host_sizes).tolist()]
+        return active[np.argsort(self.host[active], kind="stable")]
+
+    @cached_property
+    def _starts(self) -> list[int]:
+        return [0, *np.cumsum(self.host_sizes).tolist()]
+
+    # Between a cell's own numbers and the whole fleet's.
+
+    @cached_property
+    def agent_numbers(self) -> Index:
+        return self.part.agents if self.part else np.arange(self.agents, dtype=np.int32)
+
+    @cached_property
+    def host_numbers(self) -> Sequence[int]:
+        return self.part.hosts.tolist() if self.part else range(self.hosts)
+
+    @cached_property
+    def own_host(self) -> dict[int, int]:
+        """By a host's number in the whole fleet."""
+        return {number: host for host, number in enumerate(self.host_numbers)}
+
+    def size_of(self, host_number: int) -> int:
+        """0 for one that is not enrolled here."""
+        host = self.own_host.get(host_number, self.hosts) if self.part else host_number
+        return int(self.host_sizes[host]) if host < self.hosts else 0
+
+    def rating_of(self, agent_numbers: Index) -> Floats:
+        """Meaningless for an agent that is not enrolled here, which hosts ignore."""
+        if self.rating_kw is None:
+            return np.full(len(agent_numbers), np.inf)
+        return self.rating_kw.take(np.searchsorted(self.agent_numbers, agent_numbers), mode="clip")
+
+    def terms_at(self, interval: int) -> HomeTerms:
+        return next((each for each in reversed(self.terms) if each.first_interval <= interval), NO_TERMS)
+
+    @cached_property
+    def generator_numbers(self) -> Index:
+        return self.agent_numbers[self.generator]
+
+    @property
+    def cell_number(self) -> int:
+        return self.part.cell if self.part else 0
+
+    @property
+    def cells(self) -> range:
+        return range(len(self.cell_versions) or 1)
+
+    def cell_of(self, host: int) -> int:
+        return 0 if self.host_cell is None else int(self.host_cell[host])
+
+    def cell(self, number: int) -> "Fleet":
+        """A fleet of one cell is that cell. Otherwise only the whole has a least number of homes."""
+        if self.host_cell is None:
+            return self
+        if number not in self._cells:
+            hosts = np.flatnonzero(self.host_cell == number).astype(np.int32)
+            agents = np.flatnonzero(self._agent_cell == number).astype(np.int32)
+            self._cells[number] = replace(
+                self,
+                version=self.cell_versions[number],
+                min_homes=0,
+                min_share=0.0,
+                hosts=len(hosts),
+                host=np.searchsorted(hosts, self.host[agents]).astype(np.int32),
+                generator=self.generator[agents],
+                active=self.active[agents],
+                cohort=self.cohort[agents],
+                rating_kw=None if self.rating_kw is None else self.rating_kw[agents],
+                host_cell=None,
+                cell_versions=(),
+                part=Part(number, hosts, agents),
+                terms=tuple(each.only_for(agents) for each in self.terms),
+            )
+        return self._cells[number]
+
+    @cached_property
+    def _agent_cell(self) -> Index:
+        assert self.host_cell is not None
+        return self.host_cell[self.host]
+
+    @cached_property
+    def _cells(self) -> dict[int, "Fleet"]:
+        return {}

@@ -4,8 +4,8 @@ The graph is `LAYERS` permutations. In each, the founding agents stand in a ring
 order, and send one host's length ahead: neighbours land on other hosts, host links are few, and uneven
 hosts need no special case. A later cohort is spliced in, and an agent that has left is stepped over, so
 joining or leaving moves only that agent's own edges. An agent's *backup neighbours* are the next agents along
-each ring, one on each of `BACKUPS` hosts: they are used when a pass steps over absent hosts. The list is
-short, or the operator could choose a home's neighbours by shutting out all the hosts in between.
+each ring, one on each of `BACKUPS` hosts: they are used when a pass steps over absent hosts, or crashed
+homes. The list is short, or the operator could choose a home's neighbours by shutting out all in between.
 
 Where the fleet names its own host links, each link gets drawn matchings instead, and only a host that
 is left with no link wires its agents to each other.
@@ -16,7 +16,7 @@ import itertools
 import math
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
-from functools import lru_cache
+from weakref import WeakKeyDictionary
 
 import numpy as np
 
@@ -25,6 +25,8 @@ from hushgrid.market.units import Flags, Index, Ints
 
 LAYERS = 6
 BACKUPS = 7
+
+_KEPT_UP_TO = 20_000  # agents; a larger fleet's edges are too much memory for each of its hosts to keep
 
 
 @dataclass(frozen=True, eq=False)
@@ -37,11 +39,38 @@ class Edges:
         return Edges(self.src[which], self.dst[which], self.layer[which])
 
 
-def draw_edges(fleet: Fleet, standing_in_for: Sequence[int] = ()) -> Edges:
-    """All edges between active agents. Backup neighbours replace those of the hosts `standing_in_for`."""
+_drawn: WeakKeyDictionary[Fleet, dict[tuple[tuple[int, ...], bytes], Edges]] = WeakKeyDictionary()
+"""Hosts that share a process draw them once. For each cell: the usual edges, and the newest with backups."""
+_rings_of: WeakKeyDictionary[Fleet, list[Index]] = WeakKeyDictionary()
+
+
+def draw_edges(fleet: Fleet, standing_in_for: Sequence[int] = (), crashed: bytes = b"") -> Edges:
+    """All edges between active agents. Backup neighbours replace those of the hosts `standing_in_for`.
+
+    They also replace the `crashed`, a bitmap of agents, unless the fleet names its own links.
+    """
+    absent = tuple(standing_in_for), crashed
+    usual = (), b""
+    drawn = _drawn.setdefault(fleet, {}) if fleet.agents <= _KEPT_UP_TO else {}
+    if absent not in drawn:
+        for older in drawn.keys() - {usual} if absent != usual else ():
+            del drawn[older]
+        drawn[absent] = _edges(fleet, *absent)
+    return drawn[absent]
+
+
+def to_bitmap(agents: Flags) -> bytes:
+    return np.packbits(agents).tobytes().rstrip(b"\0")
+
+
+def from_bitmap(bitmap: bytes, fleet: Fleet) -> Flags:
+    return np.unpackbits(np.frombuffer(bitmap + b"\0", np.uint8), count=fleet.agents).view(np.bool_)
+
+
+def _edges(fleet: Fleet, standing_in_for: tuple[int, ...], crashed: bytes) -> Edges:
     absent = np.zeros(fleet.hosts, np.bool_)
     absent[list(standing_in_for)] = True
-    taking_part = fleet.active & ~absent[fleet.host]
+    taking_part = fleet.active & ~absent[fleet.host] & ~from_bitmap(crashed, fleet)
     if fleet.links is None:
         parts = list(_ring_edges(fleet, taking_part))
     else:
@@ -54,6 +83,21 @@ def draw_edges(fleet: Fleet, standing_in_for: Sequence[int] = ()) -> Edges:
     return edges.take(~loops) if loops.any() else edges
 
 
+def most_edges_between(fleet: Fleet, sender: int, receiver: int) -> int:
+    """From one host to another, whichever hosts are absent."""
+    sizes = fleet.ever_on_host[[sender, receiver]]
+    return LAYERS * int(sizes.min() if fleet.links is None else sizes.max())
+
+
+def most_edges_of(fleet: Fleet, host: int) -> int:
+    """A host's in-edges and out-edges together, whichever hosts are absent."""
+    in_rings = 2 * LAYERS * int(fleet.ever_on_host[host])
+    if fleet.links is None:
+        return in_rings
+    links = fleet.links[(fleet.links == host).any(axis=1)]
+    return max(in_rings, LAYERS * int(fleet.ever_on_host[links].max(axis=1).sum()))
+
+
 def _ring_edges(fleet: Fleet, taking_part: Flags) -> Iterator[tuple[Index, Index, int]]:
     src = np.flatnonzero(taking_part).astype(np.int32)
     absent = fleet.active & ~taking_part
@@ -61,7 +105,9 @@ def _ring_edges(fleet: Fleet, taking_part: Flags) -> Iterator[tuple[Index, Index
         ahead = _stepping_over(ring, lambda ahead: fleet.active.any() & ~fleet.active[ahead])
         dst = ahead[src]
         if absent.any():
-            next_host = _stepping_over(ahead, lambda ahead: absent & (fleet.host[ahead] == fleet.host))
+            next_host = _stepping_over(
+                ahead, lambda ahead: absent & absent[ahead] & (fleet.host[ahead] == fleet.host)
+            )
             for _ in range(BACKUPS):
                 dst = np.where(absent[dst], next_host[dst], dst)
         yield src[taking_part[dst]], dst[taking_part[dst]], layer
@@ -78,9 +124,14 @@ def _stepping_over(ring: Index, skips: Callable[[Index], Flags]) -> Index:
     return ahead
 
 
-@lru_cache(maxsize=2)
 def _rings(fleet: Fleet) -> list[Index]:
     """For each layer, every agent's successor."""
+    if fleet not in _rings_of:
+        _rings_of[fleet] = _draw_rings(fleet)
+    return _rings_of[fleet]
+
+
+def _draw_rings(fleet: Fleet) -> list[Index]:
     if not fleet.agents:
         return []
     cohort_ends = [*(np.flatnonzero(np.diff(fleet.cohort)) + 1).tolist(), fleet.agents]

@@ -5,6 +5,8 @@ Sessions are never resumed, so each link checks expiry and revocation afresh.
 """
 
 import ssl
+from datetime import UTC, datetime
+from functools import lru_cache
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -34,8 +36,11 @@ class Credential(NamedTuple):
 
 
 class Identity:
-    def __init__(self, folder: Path, peer: Peer, copy: Path | None = None) -> None:
-        """With a `copy` of some identity's `pem`, the key and the certificate come from that file."""
+    def __init__(self, folder: Path, peer: Peer, copy: Path | None = None, *, direct: bool = True) -> None:
+        """With a `copy` of some identity's `pem`, the key and the certificate come from that file.
+
+        Only a node with `direct` links gets TLS settings, which are larger than all the rest.
+        """
         key_file = copy or folder / KEY_FILE
         certificate_file = copy or folder / CERTIFICATE_FILE
         authority = read_authority(folder)
@@ -46,30 +51,40 @@ class Identity:
         self.key = read_key_of(certificate, key_file)
         self.exchange_key = ExchangeKey(self.key)
         self.authority = public_key(authority)
-        self._issuer = authority
+        self._issuer = authority.public_bytes(Encoding.DER)
         self.certificate = certificate.public_bytes(Encoding.DER)
         self.credential = _credential(peer, certificate)
         self.pem = key_pem(self.key) + certificate_pem(certificate)
         files = certificate_file, key_file, folder / AUTHORITY_FILE
-        try:
-            self.answering = _context(ssl.PROTOCOL_TLS_SERVER, *files)
-            self.dialling = _context(ssl.PROTOCOL_TLS_CLIENT, *files)
-        except OSError as error:
-            raise BadInput(f"TLS can't use one of {', '.join(map(str, files))}: {error}") from error
-        self.answering.num_tickets = 0
+        if direct:
+            self.answering = tls_context(ssl.PROTOCOL_TLS_SERVER, *files)
+            self.dialling = tls_context(ssl.PROTOCOL_TLS_CLIENT, *files)
+            self.answering.num_tickets = 0
 
     def vouched_for(self, certificate: bytes, peer: Peer) -> tuple[Credential, Ed25519PublicKey] | None:
         """Another node's credential and key, if this node's authority issued it that DER certificate."""
-        try:
-            issued = x509.load_der_x509_certificate(certificate)
-            issued.verify_directly_issued_by(self._issuer)
-            return (
-                (_credential(peer, issued), public_key(issued))
-                if holder_of(issued) == peer_name(peer)
-                else None
-            )
-        except (ValueError, TypeError, InvalidSignature, UnsupportedAlgorithm, x509.InvalidVersion):
+        return _vouched_for(self._issuer, certificate, peer)
+
+
+@lru_cache(maxsize=256)  # nodes that share a process all check the same concentrators and reader
+def _vouched_for(issuer: bytes, certificate: bytes, peer: Peer) -> tuple[Credential, Ed25519PublicKey] | None:
+    try:
+        issued = x509.load_der_x509_certificate(certificate)
+        if not _is_issued(certificate, issuer) or holder_of(issued) != peer_name(peer):
             return None
+        return _credential(peer, issued), public_key(issued)
+    except (ValueError, TypeError, UnsupportedAlgorithm, x509.InvalidVersion):
+        return None
+
+
+@lru_cache(maxsize=64)  # a node that starts reads both its own and the authority's twice
+def _is_issued(certificate: bytes, issuer: bytes) -> bool:
+    issued = x509.load_der_x509_certificate(certificate)
+    try:
+        issued.verify_directly_issued_by(x509.load_der_x509_certificate(issuer))
+    except (ValueError, InvalidSignature, UnsupportedAlgorithm):
+        return False
+    return True
 
 
 def read_credential(certificate: dict[str, Any]) -> Credential:
@@ -81,6 +96,11 @@ def read_credential(certificate: dict[str, Any]) -> Credential:
     )
 
 
+def is_the_authority(certificate: dict[str, Any]) -> bool:
+    """Of the certificates that TLS accepts, only the authority's own names itself as its issuer."""
+    return bool(certificate["subject"] == certificate["issuer"])
+
+
 def read_authority(folder: Path) -> x509.Certificate:
     return read_issued(folder / AUTHORITY_FILE, read_certificate(folder / AUTHORITY_FILE))
 
@@ -88,12 +108,10 @@ def read_authority(folder: Path) -> x509.Certificate:
 def read_issued(path: Path, issuer: x509.Certificate) -> x509.Certificate:
     """A certificate that `issuer` has signed. The signature shows any damage."""
     certificate = read_certificate(path)
-    try:
-        certificate.verify_directly_issued_by(issuer)
-    except (ValueError, InvalidSignature, UnsupportedAlgorithm) as error:
+    if not _is_issued(certificate.public_bytes(Encoding.DER), issuer.public_bytes(Encoding.DER)):
         raise BadInput(
             f"{path}: it is damaged, or was not issued by this deployment's authority; copy it again"
-        ) from error
+        )
     return certificate
 
 
@@ -135,16 +153,40 @@ def public_key(certificate: x509.Certificate) -> Ed25519PublicKey:
     return key
 
 
+def date_problem(certificate: bytes, wall_s: float) -> str | None:
+    """A clock that is far out keeps a node from every link, so nobody can tell it that."""
+    issued, now = x509.load_der_x509_certificate(certificate), datetime.fromtimestamp(wall_s, UTC)
+    if now < issued.not_valid_before_utc:
+        return f"this machine's clock says {now:%Y-%m-%d}, before its certificate was issued; set it, by NTP"
+    if now > issued.not_valid_after_utc:
+        return (
+            f"this machine's clock says {now:%Y-%m-%d}, after its certificate's end; "
+            "set it, by NTP, or renew the certificate"
+        )
+    return None
+
+
 def _credential(peer: Peer, certificate: x509.Certificate) -> Credential:
     return Credential(peer, certificate.serial_number, certificate.not_valid_after_utc.timestamp())
 
 
-def _context(protocol: int, certificate_file: Path, key_file: Path, authority_file: Path) -> ssl.SSLContext:
-    context = ssl.SSLContext(protocol)
-    tcp.tune_tls(context)
+def tls_context(
+    protocol: int, certificate_file: Path, key_file: Path, authority_file: Path
+) -> ssl.SSLContext:
+    try:
+        context = ssl.SSLContext(protocol)
+        tcp.tune_tls(context)
+    except (ssl.SSLError, ValueError) as error:
+        raise BadInput(
+            f"this Python can't set up TLS 1.3 with {ssl.OPENSSL_VERSION} ({error}); use another Python"
+        ) from error
     context.check_hostname = False  # links check the node's name instead, whatever address it is at
     context.verify_mode = ssl.CERT_REQUIRED
     context.verify_flags |= ssl.VERIFY_X509_STRICT
-    context.load_cert_chain(certificate_file, key_file)
-    context.load_verify_locations(authority_file)
+    try:
+        context.load_cert_chain(certificate_file, key_file)
+        context.load_verify_locations(authority_file)
+    except OSError as error:
+        files = f"{certificate_file}, {key_file}, {authority_file}"
+        raise BadInput(f"TLS can't use one of {files}: {error}") from error
     return context

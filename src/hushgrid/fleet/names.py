@@ -3,14 +3,18 @@
 import re
 from typing import Literal, NamedTuple, cast
 
-_NAME = re.compile(r"(host|coordinator|auditor)-(0|[1-9][0-9]{0,8})")
+_NAME = re.compile(r"(host|coordinator|auditor|concentrator)-(0|[1-9][0-9]{0,8})")
 
-Role = Literal["host", "coordinator", "auditor"]
+Role = Literal["host", "coordinator", "auditor", "concentrator"]
 
 
 class Peer(NamedTuple):
     role: Role
     number: int
+
+    @property
+    def runs_cells(self) -> bool:
+        return self.role in ("coordinator", "concentrator")
 
 
 def peer_name(peer: Peer) -> str:

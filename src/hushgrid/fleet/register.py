@@ -7,23 +7,29 @@ ever, and a key whose certificates are all revoked is never certified again.
 The directory lists one exchange key for a host: that of its oldest certificate that stands. So a new key
 takes over only when the old is revoked, by which time the host has it.
 
+Hosts get their cells as the change is saved, by a lot that nobody can foresee.
+
+A register that was restored from a backup can be behind the nodes. `recover` brings it up to date.
+
 The file holds a checksum: with one wrong digit in a serial number, a revocation would miss.
 """
 
 import dataclasses
 import hashlib
 import secrets
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, Self, get_args
 
 import msgspec
 import numpy as np
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from hushgrid.fleet.authority import Authority, PublicKeys, certificate_pem, key_pem
+from hushgrid.fleet.authority import MOST_CERTIFICATE_DAYS, Authority, PublicKeys, certificate_pem, key_pem
+from hushgrid.fleet.cells import divide
 from hushgrid.fleet.directory import (
+    CELL_HOSTS,
     FORMAT,
     MAX_AGENTS,
     NO_INTERVAL,
@@ -31,6 +37,7 @@ from hushgrid.fleet.directory import (
     Directory,
     RecordKey,
     open_directory,
+    sign_cells,
     sign_directory,
 )
 from hushgrid.fleet.exchange import NO_KEY
@@ -41,8 +48,9 @@ from hushgrid.market.units import Floats, Index
 from hushgrid.system.addresses import parse_address
 from hushgrid.system.errors import BadInput
 from hushgrid.system.files import replace_file
+from hushgrid.system.forks import map_in_forks
 
-_KEY_FILE = "authority.key"
+AUTHORITY_KEY_FILE = "authority.key"
 REGISTER_FILE = "register.json"
 
 
@@ -66,26 +74,35 @@ class Register:
     def __init__(self, authority: Authority, directory: Directory, issued: list[Issued]) -> None:
         self.authority = authority
         self.directory = directory
-        self._issued = issued
-        self._saved = directory
+        self.issued = issued
+        self.signed_last = directory
 
     @classmethod
-    def create(cls, price_floor: float, price_cap: float, min_homes: int, min_share: float) -> Self:
+    def create(
+        cls,
+        price_floor: float,
+        price_cap: float,
+        min_homes: int,
+        min_share: float,
+        cell_hosts: int = CELL_HOSTS,
+    ) -> Self:
         """Draws the seed that fixes the neighbour graph for good."""
         if not 1 <= min_homes <= MAX_AGENTS:
             raise BadInput(f"the least number of homes must be from 1 to {MAX_AGENTS}, not {min_homes}")
+        if not 2 <= cell_hosts <= CELL_HOSTS:
+            raise BadInput(f"a cell can have from 2 to {CELL_HOSTS} hosts, not {cell_hosts}")
         none, flags = np.empty(0, np.int32), np.empty(0, np.bool_)
         rules = price_floor, price_cap, min_homes
         fleet = Fleet(0, secrets.token_bytes(32), *rules, 0, none, flags, flags, none, min_share=min_share)
         try:
-            return cls(Authority.create(), Directory(fleet, (), (), ()), [])
+            return cls(Authority.create(), Directory(fleet, (), (), (), cell_hosts=cell_hosts), [])
         except ValueError as error:
             raise BadInput(str(error)) from error
 
     @classmethod
     def load(cls, folder: Path) -> Self:
         certificate = read_authority(folder)
-        authority = Authority(read_key_of(certificate, folder / _KEY_FILE), certificate)
+        authority = Authority(read_key_of(certificate, folder / AUTHORITY_KEY_FILE), certificate)
         try:
             saved = msgspec.json.decode((folder / REGISTER_FILE).read_bytes(), type=_Saved)
             directory = open_directory(saved.directory, authority.key.public_key())
@@ -98,16 +115,16 @@ class Register:
     @property
     def changed(self) -> bool:
         """Whether `save` will make a new version of the directory."""
-        return self.directory is not self._saved
+        return self.directory is not self.signed_last
 
     def upgrade(self, handed_out: Iterable[x509.Certificate], keys: Iterable[PublicKeys]) -> None:
-        """From an older format, which had no exchange keys. Only hosts whose `keys` are at hand get one."""
+        """From an older format. If that had no exchange keys, only hosts whose `keys` are at hand get one."""
         if self.directory.format == 1:
             self._upgrade_format_1(handed_out)
         known = {key.signing.public_bytes_raw(): key.exchange for key in keys}
-        self._issued = [
-            msgspec.structs.replace(issued, exchange_key=known.get(issued.key, b""))
-            for issued in self._issued
+        self.issued = [
+            msgspec.structs.replace(issued, exchange_key=known.get(issued.key, issued.exchange_key))
+            for issued in self.issued
         ]
         self.directory = dataclasses.replace(self.directory, format=FORMAT)
         self._list_exchange_keys()
@@ -118,40 +135,143 @@ class Register:
         So the register is checked against the certificates `handed_out`, and such a key may sign nothing.
         """
         for certificate in handed_out:
-            if (issued := _entry(certificate)) not in self._issued:
+            if (issued := _entry(certificate)) not in self.issued:
                 raise BadInput(f"{REGISTER_FILE} lacks {issued.node}'s certificate; restore it from a backup")
         keys = tuple(tuple(RecordKey(key.public) for key in own) for own in self.directory.record_keys)
         self.directory = dataclasses.replace(self.directory, record_keys=keys)
-        self._end_revoked_keys(self._issued, NO_INTERVAL)
+        self._end_revoked_keys(self.issued, NO_INTERVAL)
+
+    def recover(
+        self, held: Sequence[Directory], found: Iterable[x509.Certificate], last_interval: int
+    ) -> list[Issued]:
+        """Go on from the newest directory that nodes hold, and learn of certificates issued since a backup.
+
+        No revocation is undone, whichever directory has it. Any other change that the nodes lack is dropped,
+        so certificates for keys that their directory does not list are revoked. Returns those.
+
+        At least one must be whole. One cell's gives only its revocations, and a version to stay above. Every
+        cell is signed anew, since its hosts may hold a later version than the whole directory knows of.
+        """
+        every = [*held, self.directory]
+        wholes = [directory for directory in held if not directory.fleet.part]
+        self.directory = max(wholes, key=lambda directory: directory.fleet.version)
+        self.change_fleet(version=max(directory.fleet.version for directory in every))
+        revoked = {serial for directory in every for serial in directory.revoked}
+        unlisted = [one for one in self.issued if one.serial not in revoked and not self._is_listed(one)]
+        revoked |= {issued.serial for issued in unlisted}
+        self.issued = [issued for issued in self.issued if self._is_enrolled(issued.node)]
+        self.directory = dataclasses.replace(self.directory, revoked=frozenset(revoked), signed_cells=())
+        self._learn(sorted(found, key=lambda certificate: certificate.not_valid_before_utc))
+        self._end_revoked_keys(self.issued, last_interval)
+        return unlisted
+
+    def without_certificate(self) -> list[Peer]:
+        """Nodes whose key is in use, but has no certificate here. `revoke` could not cut them off."""
+        directory = self.directory
+        known = {key for issued in self.issued for key in (issued.key, issued.exchange_key)} | {NO_KEY}
+        hosts = [
+            Peer("host", n) for n in range(directory.fleet.hosts) if directory.exchange_key(n) not in known
+        ]
+        coordinators = [
+            Peer("coordinator", number)
+            for number, keys in enumerate(directory.record_keys)
+            if any(key.last_interval is None and key.public not in known for key in keys)
+        ]
+        others = self.nodes("auditor") + self.nodes("concentrator")
+        return hosts + coordinators + [peer for peer in others if not self.certificates(peer)]
+
+    def nodes(self, role: Role) -> list[Peer]:
+        """But for retired concentrators, which have no address."""
+        addresses = enumerate(self.directory.addresses(role))
+        return [Peer(role, number) for number, address in addresses if address or role != "concentrator"]
+
+    def without_standing_certificate(self) -> list[Peer]:
+        directory = self.directory
+        standing = {issued.node for issued in self.issued if issued.serial not in directory.revoked}
+        nodes = (peer for role in get_args(Role) for peer in self.nodes(role))
+        return [peer for peer in nodes if peer_name(peer) not in standing]
+
+    def drop_unknown_keys(self, last_interval: int) -> None:
+        """A host whose key has no standing certificate here can't seal, and such a coordinator can't sign."""
+        standing = [issued for issued in self.issued if issued.serial not in self.directory.revoked]
+        known = {key for issued in standing for key in (issued.key, issued.exchange_key)}
+        listed = map(self.directory.exchange_key, range(self.directory.fleet.hosts))
+        exchange_keys = b"".join(key if key in known else NO_KEY for key in listed)
+        record_keys = tuple(
+            tuple(
+                key if key.public in known or key.last_interval is not None else key.ending_by(last_interval)
+                for key in own
+            )
+            for own in self.directory.record_keys
+        )
+        self.directory = dataclasses.replace(
+            self.directory, exchange_keys=exchange_keys, record_keys=record_keys
+        )
+
+    def _is_enrolled(self, name: str) -> bool:
+        return self.directory.address(parse_peer(name)) is not None
+
+    def _is_listed(self, issued: Issued) -> bool:
+        """Whether the directory has its key as that node's current one. It has none for a replica."""
+        if not self._is_enrolled(issued.node):
+            return False
+        match parse_peer(issued.node):
+            case Peer("host", number):
+                return issued.exchange_key in (b"", self.directory.exchange_key(number))
+            case Peer("coordinator", number):
+                return RecordKey(issued.key) in self.directory.record_keys[number]
+        return True
+
+    def _learn(self, found: Iterable[x509.Certificate]) -> None:
+        """A certificate does not show its exchange key, so a host's is taken to be the listed one."""
+        serials = {issued.serial for issued in self.issued}
+        exchange_keys = {issued.key: issued.exchange_key for issued in reversed(self.issued)}
+        keyless = {peer for peer in self.without_certificate() if peer.role == "host"}
+        for new in map(_entry, found):
+            if new.serial in serials or not self._is_enrolled(new.node):
+                continue
+            peer = parse_peer(new.node)
+            if new.key not in exchange_keys and peer in keyless and new.serial not in self.directory.revoked:
+                keyless.remove(peer)
+                exchange_keys[new.key] = self.directory.exchange_key(peer.number)
+            serials.add(new.serial)
+            exchange_key = exchange_keys.setdefault(new.key, b"")
+            self.issued.append(msgspec.structs.replace(new, exchange_key=exchange_key))
 
     def save(self, folder: Path) -> bytes:
         """Returns the signed directory, which has a new version if it has changed."""
         if not (folder / REGISTER_FILE).exists():
-            replace_file(folder / _KEY_FILE, key_pem(self.authority.key), private=True)
+            replace_file(folder / AUTHORITY_KEY_FILE, key_pem(self.authority.key), private=True)
             replace_file(folder / AUTHORITY_FILE, certificate_pem(self.authority.certificate))
         if self.changed:
-            self._change_fleet(version=self.directory.fleet.version + 1)
-            self._saved = self.directory
+            self.change_fleet(version=self.directory.fleet.version + 1)
+            directory = dataclasses.replace(self.directory, revoked_hosts=self._revoked_hosts())
+            directory = divide(directory, np.random.default_rng(secrets.randbits(256)))
+            self.signed_last = self.directory = sign_cells(directory, self.authority.key)
         signed = sign_directory(self.directory, self.authority.key)
-        saved = _Saved(self._issued, signed, _checksum(self._issued))
+        saved = _Saved(self.issued, signed, _checksum(self.issued))
         replace_file(folder / REGISTER_FILE, msgspec.json.encode(saved))
         return signed
+
+    def _revoked_hosts(self) -> dict[int, int]:
+        revoked = (issued for issued in self.issued if issued.serial in self.directory.revoked)
+        holders = {issued.serial: parse_peer(issued.node) for issued in revoked}
+        hosts = {serial: peer.number for serial, peer in holders.items() if peer.role == "host"}
+        return self.directory.revoked_hosts | hosts
 
     def certificates(self, peer: Peer) -> list[Issued]:
         """Oldest first."""
         self._require(peer)
         name = peer_name(peer)
-        return [issued for issued in self._issued if issued.node == name]
+        return [issued for issued in self.issued if issued.node == name]
 
     def revoked_before_expiry(self, now: float) -> list[int]:
-        """Serial numbers."""
-        revoked = self.directory.revoked
-        return [
-            issued.serial for issued in self._issued if issued.serial in revoked and issued.expires_at > now
-        ]
+        """Serial numbers. After `recover`, some may be of certificates that are not known here."""
+        expired = {issued.serial for issued in self.issued if issued.expires_at <= now}
+        return sorted(self.directory.revoked - expired)
 
     def newest_certificates(self) -> dict[str, Issued]:
-        return {issued.node: issued for issued in self._issued}
+        return {issued.node: issued for issued in self.issued}
 
     def add_node(self, role: Role, address: str | None) -> Peer:
         """Only a host that uses a broker can do without an address."""
@@ -163,9 +283,35 @@ class Register:
             self._add_auditor_key()
         return Peer(role, len(others))
 
+    def add_hosts(self, count: int, homes: int, rating_kw: float) -> list[Peer]:
+        """With no addresses, and so many homes on each. They are all one cohort."""
+        if min(count, homes) < 1 or count * homes > MAX_AGENTS - self.directory.fleet.agents:
+            raise BadInput(f"give at least one host, of at least one home, and {MAX_AGENTS} agents at most")
+        first = self.directory.fleet.hosts
+        self.directory = self.directory.with_addresses("host", self.directory.hosts + ("",) * count)
+        hosts = np.arange(first, first + count, dtype=np.int32)
+        self.rate(self._add_cohort(hosts.repeat(homes), count * homes), rating_kw)
+        return [Peer("host", number) for number in range(first, first + count)]
+
+    def place_pair(self, pair: int, addresses: Sequence[str]) -> None:
+        """Of brokers: a new one, or other addresses for one that is listed."""
+        pairs = self.directory.brokers
+        for address in set(addresses).difference(*pairs[pair : pair + 1]):
+            self._check_address(address)
+        pairs = (*pairs[:pair], tuple(addresses), *pairs[pair + 1 :])
+        self.directory = dataclasses.replace(self.directory, brokers=pairs)
+
+    def retire_concentrator(self, peer: Peer) -> None:
+        """It keeps its number, with no address and no certificate."""
+        self.revoke(self.certificates(peer), NO_INTERVAL)
+        self._set_address(peer, "")
+
     def move(self, peer: Peer, address: str) -> None:
         self._require(peer)
         self._check_address(address)
+        self._set_address(peer, address)
+
+    def _set_address(self, peer: Peer, address: str) -> None:
         addresses = list(self.directory.addresses(peer.role))
         addresses[peer.number] = address
         self.directory = self.directory.with_addresses(peer.role, tuple(addresses))
@@ -203,9 +349,14 @@ class Register:
             raise BadInput("only hosts carry agents")
         if min(homes, generators) < 0 or not 0 < count <= MAX_AGENTS - fleet.agents:
             raise BadInput(f"give --homes or --generators: from 1 to {MAX_AGENTS - fleet.agents} in all")
+        return self._add_cohort(np.full(count, host.number, np.int32), homes)
+
+    def _add_cohort(self, hosts: Index, homes: int) -> range:
+        """`hosts` has each new agent's. The first so many are homes."""
+        fleet, count = self.directory.fleet, len(hosts)
         cohort = int(fleet.cohort[-1]) + 1 if fleet.agents else 0
-        self._change_fleet(
-            host=np.append(fleet.host, np.full(count, host.number, np.int32)),
+        self.change_fleet(
+            host=np.append(fleet.host, hosts),
             generator=np.append(fleet.generator, np.arange(count) >= homes),
             active=np.append(fleet.active, np.ones(count, np.bool_)),
             cohort=np.append(fleet.cohort, np.full(count, cohort, np.int32)),
@@ -222,7 +373,7 @@ class Register:
     def retire(self, agents: Index) -> None:
         active = self.directory.fleet.active.copy()
         active[agents] = False
-        self._change_fleet(active=active)
+        self.change_fleet(active=active)
 
     @property
     def rating_kw(self) -> Floats:
@@ -233,31 +384,45 @@ class Register:
     def rate(self, agents: Index | range, rating_kw: float) -> None:
         ratings_kw = self.rating_kw.copy()
         ratings_kw[agents] = rating_kw
-        self._change_fleet(rating_kw=ratings_kw)
-
-    def require_share(self, min_share: float) -> None:
-        self._change_fleet(min_share=min_share)
+        self.change_fleet(rating_kw=ratings_kw)
 
     def issue(self, peer: Peer, keys: PublicKeys, days: float) -> x509.Certificate:
-        self._require(peer)
-        raw, name = keys.signing.public_bytes_raw(), peer_name(peer)
-        earlier = [issued for issued in self._issued if issued.key == raw]
-        if earlier and earlier[0].node != name:
-            raise BadInput(f"that key is {earlier[0].node}'s; every node needs a key of its own")
-        if earlier and self._is_revoked(raw):
-            raise BadInput(
-                f"that key of {name} is revoked; renew with --new-key, or with a --csr for a new one"
-            )
-        if not 0 < days <= 3650:
-            raise BadInput(f"a certificate can last up to 3650 days, not {days:g}")
-        certificate = self.authority.issue(peer, keys.signing, days)
-        self._issued.append(_entry(certificate, keys.exchange))
+        return self.issue_all({peer: keys}, days)[0]
+
+    def issue_all(
+        self, requests: Mapping[Peer, PublicKeys], days: float, serials: Mapping[Peer, int] | None = None
+    ) -> list[x509.Certificate]:
+        self._check_requests(requests)
+        if not 0 < days <= MOST_CERTIFICATE_DAYS:
+            raise BadInput(f"a certificate can last up to {MOST_CERTIFICATE_DAYS} days, not {days:g}")
+
+        def certify(peer: Peer) -> tuple[bytes, Issued]:
+            certificate = self.authority.issue(peer, requests[peer].signing, days, (serials or {}).get(peer))
+            return certificate_pem(certificate), _entry(certificate, requests[peer].exchange)
+
+        certified = map_in_forks(certify, list(requests))
+        for peer, (_, issued) in zip(requests, certified, strict=True):
+            if peer.role == "coordinator" and all(issued.key != earlier.key for earlier in self.issued):
+                record_keys = list(self.directory.record_keys)
+                record_keys[peer.number] += (RecordKey(issued.key),)
+                self.directory = dataclasses.replace(self.directory, record_keys=tuple(record_keys))
+            self.issued.append(issued)
         self._list_exchange_keys()
-        if peer.role == "coordinator" and not earlier:
-            record_keys = list(self.directory.record_keys)
-            record_keys[peer.number] += (RecordKey(raw),)
-            self.directory = dataclasses.replace(self.directory, record_keys=tuple(record_keys))
-        return certificate
+        return [x509.load_pem_x509_certificate(pem) for pem, _ in certified]
+
+    def _check_requests(self, requests: Mapping[Peer, PublicKeys]) -> None:
+        holders = {issued.key: issued.node for issued in self.issued}
+        standing = {issued.key for issued in self.issued if issued.serial not in self.directory.revoked}
+        revoked = holders.keys() - standing
+        for peer, keys in requests.items():
+            self._require(peer)
+            raw, name = keys.signing.public_bytes_raw(), peer_name(peer)
+            if holders.setdefault(raw, name) != name:
+                raise BadInput(f"that key is {holders[raw]}'s; {name} needs a key of its own")
+            if raw in revoked:
+                raise BadInput(
+                    f"that key of {name} is revoked; renew with --new-key, or with a --csr for a new one"
+                )
 
     def revoke(self, certificates: list[Issued], last_interval: int) -> None:
         """A coordinator's key that is left with no certificate may sign nothing after `last_interval`."""
@@ -268,13 +433,14 @@ class Register:
 
     def hosts_without_exchange_key(self) -> list[Peer]:
         """Those that were enrolled before format 3, are not revoked, and have sent no request since."""
-        standing = {parse_peer(one.node) for one in self._issued if one.serial not in self.directory.revoked}
-        hosts = sorted(peer for peer in standing if peer.role == "host")
-        return [host for host in hosts if self.directory.exchange_key(host.number) == NO_KEY]
+        directory = self.directory
+        hosts = (Peer("host", n) for n in range(directory.fleet.hosts) if directory.exchange_key(n) == NO_KEY)
+        standing = {issued.node for issued in self.issued if issued.serial not in directory.revoked}
+        return [host for host in hosts if peer_name(host) in standing]
 
     def _list_exchange_keys(self) -> None:
         standing: dict[int, bytes] = {}
-        for issued in self._issued:
+        for issued in self.issued:
             peer = parse_peer(issued.node)
             if peer.role == "host" and standing.get(peer.number, NO_KEY) == NO_KEY:
                 usable = issued.exchange_key and issued.serial not in self.directory.revoked
@@ -296,9 +462,9 @@ class Register:
         self.directory = dataclasses.replace(self.directory, record_keys=keys)
 
     def _is_revoked(self, key: bytes) -> bool:
-        return all(issued.serial in self.directory.revoked for issued in self._issued if issued.key == key)
+        return all(issued.serial in self.directory.revoked for issued in self.issued if issued.key == key)
 
-    def _change_fleet(self, **changes: Any) -> None:
+    def change_fleet(self, **changes: Any) -> None:
         fleet = dataclasses.replace(self.directory.fleet, **changes)
         try:
             self.directory = dataclasses.replace(self.directory, fleet=fleet)

@@ -5,6 +5,7 @@ out-edges and in-edges keep that order, so either end, and the coordinator, can 
 A *local index* is an agent's position among its host's agents.
 """
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import cached_property
 
@@ -12,7 +13,9 @@ import numpy as np
 
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.graph import Edges, sort_order
+from hushgrid.fleet.names import Peer
 from hushgrid.market.units import Flags, Index, Ints
+from hushgrid.system.errors import Rejected
 
 
 @dataclass(frozen=True, eq=False)
@@ -26,29 +29,39 @@ class Side:
     layer: Index
     links: dict[int, slice]
     """The edges shared with each neighbouring host."""
+    peers: dict[int, list[Peer]]
+    """Each of those hosts, as a message is addressed."""
+    bounds: Index
+    """Each link's first edge, and then the number of edges."""
+    place_on_link: Index
 
     def __len__(self) -> int:
         return len(self.local_index)
 
-    def pieces(self, size: int) -> list[tuple[int, slice]]:
-        """Each link's edges, at most `size` at a time, with the links taking turns."""
-        longest = max((link.stop - link.start for link in self.links.values()), default=0)
-        return [
-            (host, slice(link.start + offset, min(link.start + offset + size, link.stop)))
-            for offset in range(0, longest, size)
-            for host, link in self.links.items()
-            if link.start + offset < link.stop
-        ]
+    def edges_at(self, link: slice, places: Index) -> Index:
+        """`places` are a neighbour's word."""
+        size = link.stop - link.start
+        if len(places) and not 0 <= places.item(0) <= places.item(-1) < size:
+            raise Rejected("unknown_edge")
+        if len(places) > 1 and np.count_nonzero(places[1:] <= places[:-1]):
+            raise Rejected("unknown_edge")
+        edges: Index = places + link.start
+        return edges
 
 
 class Wiring:
     def __init__(self, fleet: Fleet, edges: Edges, host: int) -> None:
+        self.fleet = fleet
         self.agents = fleet.agents_of(host)
+        self.agent_numbers = fleet.agent_numbers[self.agents]
         self.generator = fleet.generator[self.agents]
         here = fleet.host == host
         outgoing, incoming = edges.take(here[edges.src]), edges.take(here[edges.dst])
         self.out = self._side(fleet, outgoing.src, outgoing.dst, outgoing.layer)
         self.into = self._side(fleet, incoming.dst, incoming.src, incoming.layer)
+
+    def peers(self, hosts: Iterable[int]) -> list[Peer]:
+        return [Peer("host", self.fleet.host_numbers[host]) for host in hosts]
 
     def count_edges(self, into: Flags, out: Flags) -> Ints:
         """By local index: how many of these in-edges and out-edges each agent has."""
@@ -64,7 +77,16 @@ class Wiring:
         hosts, first, count = np.unique(fleet.host[neighbour[order]], return_index=True, return_counts=True)
         links = {int(h): slice(int(a), int(a + n)) for h, a, n in zip(hosts, first, count, strict=True)}
         local_index = np.searchsorted(self.agents, own[order]).astype(np.int32)
-        return Side(local_index, neighbour[order], ~fleet.generator[neighbour[order]], layer[order], links)
+        return Side(
+            local_index=local_index,
+            neighbour=neighbour[order],
+            to_home=~fleet.generator[neighbour[order]],
+            layer=layer[order],
+            links=links,
+            peers={host: self.peers([host]) for host in links},
+            bounds=np.append(first, len(order)).astype(np.int32),
+            place_on_link=(np.arange(len(order)) - np.repeat(first, count)).astype(np.int32),
+        )
 
 
 class Groups:

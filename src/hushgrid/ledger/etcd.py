@@ -8,6 +8,8 @@ Keys, under the configured prefix:
                                     lease is gone
     notice                          what coordinators tell each other about who should lead
     sealed_totals                   what the leader is about to have opened, for its successor
+    grid                            the operator's controls, the meter's reading and the wholesale prices
+    acknowledged                    the alarms that the operator has seen
 
 An append is one transaction: if `leader` names my lease and `head` names my record's predecessor,
 write the record and move `head`. etcd judges both at the moment of commit, so a leader that was paused or
@@ -35,6 +37,7 @@ from hushgrid.protocol.record import Record, parse_record
 T = TypeVar("T")
 
 _PAGE_RECORDS = 64
+_TRIES_TO_CHANGE = 20
 _END_INTERVAL = 10**12 - 1
 
 
@@ -51,6 +54,22 @@ class EtcdReader(EtcdStore):
 
     def read(self, first: int, limit: int) -> list[Record]:
         return self._checked(partial(read_checked, first=first, limit=limit))
+
+    def notice(self, topic: Topic = "notice") -> bytes:
+        return self._get(encoded(self._prefix + topic))
+
+    def change(self, topic: Topic, change: Callable[[bytes], bytes]) -> bytes:
+        """See `notices`. It compares revisions, so a write whose answer was lost is not made twice."""
+        key = encoded(self._prefix + topic)
+        for _ in range(_TRIES_TO_CHANGE):
+            (found,) = self._gateway.call("kv/range", {"key": key}).get("kvs", [{}])
+            changed = change(value_of(found))
+            unchanged = {"key": key, "target": "MOD", "mod_revision": found.get("mod_revision", 0)}
+            look = {"request_range": {"key": key}}
+            transaction = {"compare": [unchanged], "success": [put(key, changed), look], "failure": [look]}
+            if _read_back(self._gateway.call("kv/txn", transaction)) == changed:
+                return changed
+        raise Unavailable("too many changes were made at once")
 
     def _checked(self, read: Callable[[Head, Fetch], T]) -> T:
         return self._from_an_intact_member(lambda mark, at: read(_head(mark), partial(self._fetch, at)))
@@ -98,7 +117,6 @@ class EtcdLedger(EtcdReader):
         super().__init__(connect(config), config.endpoints, config.prefix, coordinator)
         self._coordinator = coordinator
         self._leader_key = encoded(f"{config.prefix}leader")
-        self._notices_under = config.prefix
         self._lease: Lease | None = None
         self._absence: tuple[bytes, float] | None = None
         """The leader whose lease has been gone at every look, and since when."""
@@ -146,11 +164,8 @@ class EtcdLedger(EtcdReader):
 
     def post(self, notice: bytes, topic: Topic = "notice") -> None:
         with suppress(Unavailable):
-            key = encoded(self._notices_under + topic)
+            key = encoded(self._prefix + topic)
             self._gateway.call("kv/put", {"key": key, "value": encoded(notice)}, within_s=1.0)
-
-    def notice(self, topic: Topic = "notice") -> bytes:
-        return self._get(encoded(self._notices_under + topic))
 
     def close(self) -> None:
         self.resign()

@@ -14,6 +14,7 @@ import msgspec
 import numpy as np
 
 from hushgrid.ledger.chain import BrokenChain
+from hushgrid.market.connection import Terms
 from hushgrid.protocol.record import BadRecord, Record, pack_agents, parse_record
 
 _COLUMNS = {
@@ -42,11 +43,27 @@ _COLUMNS = {
     "consensus": "string",
     "ratio_terms": "numbers",
     "countersignature": "string",
+    "outlooks": "outlooks",
+    "lists_root": "string",
+    "wholesale_price": "double",
+    "residual_kw": "double",
+    "import_kw": "double",
+    "over_limit_kw": "double",
+    "meter_stale": "bool",
+    "grid_terms": "terms",
+    "controls": "controls",
     "version": "int64",
     "prev_hash": "string",
     "hash": "string",
 }
-_NESTED = [name for name, kind in _COLUMNS.items() if kind in ("map", "list", "numbers")]
+_OUTLOOK_FIELDS = {
+    "first_interval": "int64",
+    "usual_price": "double",
+    "spread": "double",
+    "signature": "string",
+}
+_NESTED_KINDS = ("map", "list", "numbers", "outlooks", "terms", "controls")
+_NESTED = [name for name, kind in _COLUMNS.items() if kind in _NESTED_KINDS]
 _ROW_GROUP_RECORDS = 96
 
 _Agents = list[Annotated[int, msgspec.Meta(ge=0, lt=1 << 25)]]
@@ -77,13 +94,19 @@ def write_parquet(records: Iterable[Record], out: Path | BinaryIO) -> None:
     import pyarrow as pa  # slow to import, and most callers never get here
     import pyarrow.parquet as pq
 
+    terms = pa.struct((name, "bool" if name == "island" else "double") for name in Terms.__struct_fields__)
+    change = {"number": "int64", "by": "string", "at": "double", "what": "string"}
+    controls = {"changes": pa.list_(pa.struct(change.items())), "generators_out": pa.list_(pa.int32())}
     nested = {
+        "terms": terms,
+        "controls": pa.struct([*controls.items(), ("terms", terms)]),
         "map": pa.map_(pa.int32(), pa.float64()),
         "list": pa.list_(pa.int32()),
         "numbers": pa.list_(pa.int64()),
+        "outlooks": pa.list_(pa.struct([*_OUTLOOK_FIELDS.items(), ("forecast", pa.list_(pa.int32()))])),
     }
     schema = pa.schema([(name, nested.get(kind, kind)) for name, kind in _COLUMNS.items()])
-    rows = (record.to_json() for record in records)
+    rows = (record.to_json() | {"outlooks": record.outlooks} for record in records)
     with pq.ParquetWriter(out, schema, compression="zstd") as writer:
         while group := list(itertools.islice(rows, _ROW_GROUP_RECORDS)):
             writer.write_table(pa.Table.from_pylist(group, schema))

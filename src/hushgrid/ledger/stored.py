@@ -9,7 +9,7 @@ from contextlib import suppress
 from typing import NamedTuple
 
 from hushgrid.protocol.ledger import Damaged, NeedsUpgrade
-from hushgrid.protocol.record import BadRecord, NewerRecord, Record, parse_record
+from hushgrid.protocol.record import BadRecord, NewerRecord, Record, header_of, parse_record
 
 Fetch = Callable[[int, int], list[bytes]]
 """The bodies from one interval up to another, as they were when the head was read."""
@@ -21,7 +21,7 @@ class Head(NamedTuple):
     """None in an empty ledger, and in a SQLite file from before heads were kept."""
 
     def names(self, body: bytes) -> bool:
-        return hashlib.sha256(body).hexdigest() == self.hash
+        return hashlib.sha256(header_of(body)).hexdigest() == self.hash
 
 
 EMPTY = Head(-1, None)

@@ -6,7 +6,7 @@ price we take its upper end. No price exists beyond the market's `limits`, so a 
 the limit itself, seen from outside: above the cap, a step at the cap is at its lower end.
 """
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import NamedTuple, Self
@@ -18,6 +18,7 @@ from hushgrid.market.device_names import shared_names
 from hushgrid.market.units import MAX_AGENT_KW, Flags, Floats, Index, Ints, Limits, to_units
 
 _CELLS_AT_ONCE = 1 << 16  # keeps the rows-by-probes temporaries in cache
+_FEW_AGENTS = 8  # on a host with no more, one home could be told from the time that the host takes
 ROUNDING_KW = 1e-6  # rows that add up to exactly a rating may come out a hair above it
 
 
@@ -44,6 +45,8 @@ class Bids:
     p_min_kw: Floats
     price_lo: Floats
     price_hi: Floats
+    physical_kw: Floats | None = None
+    """Each row's `p_min_kw` and `p_max_kw` before an envelope clipped them, if one has. See `terms`."""
 
     @classmethod
     def from_rows(cls, rows: Iterable[Row]) -> Self:
@@ -60,7 +63,8 @@ class Bids:
             tuple(names),
             np.frombuffer(agent, np.int32),
             np.frombuffer(device, np.int32),
-            *(np.frombuffer(column, np.float64) for column in numbers),
+            *(np.frombuffer(column, np.float64) for column in numbers[:4]),
+            *(np.frombuffer(column, np.float64).reshape(-1, 2) for column in numbers[4:]),
         )
 
     @classmethod
@@ -71,7 +75,10 @@ class Bids:
 
     def joined(self, other: "Bids") -> "Bids":
         names, device = shared_names(self.names, other.names, other.device)
-        columns = zip(self._columns, replace(other, device=device)._columns, strict=True)
+        both = [self, replace(other, device=device)]
+        if any(each.physical_kw is not None for each in both):
+            both = [replace(each, physical_kw=each.physical_limits_kw) for each in both]
+        columns = zip(both[0]._columns, both[1]._columns, strict=True)
         return Bids(names, *map(np.concatenate, columns))
 
     def to_bytes(self) -> bytes:
@@ -80,21 +87,33 @@ class Bids:
     def select(self, rows: Flags) -> "Bids":
         return Bids(self.names, *(column[rows] for column in self._columns))
 
-    def unsound_agents(self, rating_kw: Floats | None = None) -> Index:
+    @property
+    def physical_limits_kw(self) -> Floats:
+        if self.physical_kw is None:
+            return np.column_stack([self.p_min_kw, self.p_max_kw])
+        return self.physical_kw
+
+    def switched_off(self, agents: Index) -> "Bids":
+        """These agents' devices can have no power but zero."""
+        on = ~np.isin(self.agent, agents)
+        most_kw, least_kw = np.where(on, [self.p_max_kw, self.p_min_kw], 0.0)
+        physical_kw = None if self.physical_kw is None else self.physical_kw * on[:, None]
+        return replace(self, p_max_kw=most_kw, p_min_kw=least_kw, physical_kw=physical_kw)
+
+    def unsound_agents(self, rating_of: Callable[[Index], Floats] | None = None) -> Index:
         """Agents with a row that is not finite or is reversed, or whose rows add up to too much.
 
-        Too much is beyond the fixed-point range, or beyond `rating_kw`, which is by agent number.
+        Too much is beyond the fixed-point range, or beyond the agent's rating in kW.
         """
         sound = np.isfinite(self.price_lo) & np.isfinite(self.price_hi) & (self.price_lo <= self.price_hi)
         sound &= self.p_min_kw <= self.p_max_kw
         size_kw = np.where(sound, np.maximum(np.abs(self.p_max_kw), np.abs(self.p_min_kw)), np.inf)
         agents, local_index = np.unique(self.agent, return_inverse=True)
         unsound = np.bincount(local_index, size_kw, len(agents)) > MAX_AGENT_KW
-        if rating_kw is not None:
+        if rating_of is not None:
             drawn_kw = np.bincount(local_index, self.p_max_kw, len(agents))
             given_kw = -np.bincount(local_index, self.p_min_kw, len(agents))
-            allowed_kw = rating_kw.take(agents, mode="clip")  # hosts ignore agents that are not enrolled
-            unsound |= np.maximum(drawn_kw, given_kw) > allowed_kw + ROUNDING_KW
+            unsound |= np.maximum(drawn_kw, given_kw) > rating_of(agents) + ROUNDING_KW
         return agents[unsound]
 
     def power_kw(self, price: float, limits: Limits = NO_LIMITS) -> Floats:
@@ -102,13 +121,19 @@ class Bids:
         return self.p_max_kw - self._drop_kw(np.arange(len(self.agent)), np.array([price]), limits).ravel()
 
     def responses(self, agents: Index, probes: Floats, limits: Limits) -> Ints:
-        """Net power of each of `agents` (ascending) at each of `probes` (ascending), in fixed point."""
+        """Net power of each of `agents` (ascending) at each of `probes` (ascending), in fixed point.
+
+        For many agents it skips the rows that are level over the probes. For a few it works out every row,
+        or the time that it takes would show at which prices they respond.
+        """
         local_index = np.searchsorted(agents, self.agent)
-        below = self.price_hi < min(max(probes[0], limits[0]), limits[1])
+        may_skip = len(agents) > _FEW_AGENTS
+        below = may_skip & (self.price_hi < min(max(probes[0], limits[0]), limits[1]))
         above = self.price_lo > max(probes[-1], limits[0])
+        skipped = may_skip & (below | above | (self.p_max_kw <= self.p_min_kw))
         level_kw = np.bincount(local_index, np.where(below, self.p_min_kw, self.p_max_kw), len(agents))
         net_kw = np.tile(level_kw.astype(np.float64), (len(probes), 1))
-        moving = np.flatnonzero(~below & ~above & (self.p_max_kw > self.p_min_kw))
+        moving = np.flatnonzero(~skipped)
         step = max(1, _CELLS_AT_ONCE // max(1, len(moving)))
         for first in range(0, len(probes), step):
             drop_kw = self._drop_kw(moving, probes[first : first + step], limits)
@@ -135,4 +160,5 @@ class Bids:
 
     @property
     def _columns(self) -> tuple[np.ndarray, ...]:
-        return self.agent, self.device, self.p_max_kw, self.p_min_kw, self.price_lo, self.price_hi
+        columns = self.agent, self.device, self.p_max_kw, self.p_min_kw, self.price_lo, self.price_hi
+        return columns if self.physical_kw is None else (*columns, self.physical_kw)

@@ -1,17 +1,21 @@
-"""Finding where one ladder's totals cross zero, by opening as few of its columns as possible.
+"""Finding where one window's totals cross zero, by opening as few of its columns as possible.
 
 Totals are demand less supply, so they fall as the price rises. It opens the probe at which the price is
 expected, and then the one at which a straight line through the nearest totals crosses zero. Each is inside
 the range that is still in doubt. On steps a line is a poor guide, so it never strays so far from the middle
 that bisection could not finish in time (as in the ITP method). The other columns stay sealed.
+
+The grid connection's bid is public, so the line is drawn through the fleet's totals, and its steps are added.
 """
 
-from dataclasses import dataclass
+from collections.abc import Callable
+from dataclasses import dataclass, replace
 from typing import Literal
 
 import numpy as np
 
 from hushgrid.market.bracket import Bracket, bracket_at, bracket_between
+from hushgrid.market.connection import GridBid, curve_kw
 from hushgrid.market.price_grid import price_grid
 from hushgrid.market.units import Floats, Limits
 
@@ -28,8 +32,15 @@ class Imbalance:
     imbalance_kw: float
 
 
+def likeliest_cell(cell: float, fleet_kw: float, kw_a_cell: float, grid_kw: Floats) -> float:
+    """Where the market balances, if the fleet's total is `fleet_kw` at `cell` and falls in a line."""
+    cells = np.arange(len(grid_kw))
+    totals_kw = fleet_kw - max(kw_a_cell, _FLATTEST_KW_A_CELL) * (cells - cell) + grid_kw
+    return float(np.interp(0.0, -totals_kw, cells))
+
+
 class Crossing:
-    """A *rung* is a probe's position in the ladder, and a *cell* is its position in the grid."""
+    """A *rung* is a probe's position in the window, and a *cell* is its position in the grid."""
 
     def __init__(
         self,
@@ -40,6 +51,7 @@ class Crossing:
         bound_kw: float,
         rounding_kw: float,
         near_cells: int = 0,
+        grid: GridBid | None = None,
     ) -> None:
         """Totals are expected to fall by `kw_a_cell`, through zero at `expected_cell`.
 
@@ -49,7 +61,8 @@ class Crossing:
         self.probes = probes
         self.cells = np.searchsorted(price_grid(limits), probes)
         self.totals_kw: dict[int, float] = {}
-        """By rung, in the order opened."""
+        """The fleet's, by rung, in the order opened."""
+        self._grid_kw = curve_kw(grid, limits)
         self.short = -1
         """The highest rung at which demand is known to exceed supply."""
         self.long = len(probes)
@@ -67,7 +80,7 @@ class Crossing:
     def is_bracketed(self) -> bool:
         return self.short >= 0 and self.long < len(self.probes)
 
-    def next_rung(self, openings_left: int) -> int | None:
+    def next_price(self, openings_left: int) -> float | None:
         """None once this ladder has no more to tell."""
         unknown = self.long - self.short - 1
         if self.level is not None or unknown <= 0 or openings_left <= 0:
@@ -81,10 +94,12 @@ class Crossing:
         reach = 2 ** (openings - 1) if openings >= unknown.bit_length() else unknown
         lowest = max(self.short + 1, self.long - reach)
         highest = min(self.long - 1, self.short + reach)
-        return lowest + int(np.argmin(np.abs(self.cells[lowest : highest + 1] - likeliest)))
+        return float(self.probes[lowest + np.argmin(np.abs(self.cells[lowest : highest + 1] - likeliest))])
 
-    def opened(self, rung: int, total_kw: float) -> None:
+    def opened(self, price: float, total_kw: float) -> None:
+        rung = int(np.searchsorted(self.probes, price))
         self.totals_kw[rung] = total_kw
+        total_kw = self._market_kw(rung)
         if abs(total_kw) <= self._bound_kw:
             self.level = rung
         elif total_kw > 0:
@@ -92,8 +107,15 @@ class Crossing:
         else:
             self.long = min(self.long, rung)
 
+    def sharpen(self, total_kw: Callable[[float], float]) -> None:
+        """From now on the totals are exact. `total_kw` gives those at the prices that have been opened."""
+        self._bound_kw = 0.0
+        self.level = None
+        for price in self.probes[list(self.totals_kw)].tolist():
+            self.opened(price, total_kw(price))
+
     def finding(self) -> Bracket | Imbalance | None:
-        """What the totals opened so far prove. None if that is not an answer."""
+        """What the totals opened so far prove. None if that is not an answer. A bracket has the fleet's."""
         floor, cap = self._limits
         if self.level is not None:
             return self._balanced_at(self.level)
@@ -104,11 +126,22 @@ class Crossing:
         if not self.is_bracketed:
             return None
         low, high = self.probes[[self.short, self.long]].tolist()
-        return bracket_between(low, high, self.totals_kw[self.short], self.totals_kw[self.long], self._limits)
+        found = bracket_between(
+            low, high, self._market_kw(self.short), self._market_kw(self.long), self._limits
+        )
+        if found is None:
+            return None
+        return replace(found, total_lo_kw=self.totals_kw[self.short], total_hi_kw=self.totals_kw[self.long])
+
+    def with_grid_kw(self, price: float, fleet_kw: float) -> float:
+        return fleet_kw + float(self._grid_kw[self.cells[np.searchsorted(self.probes, price)]])
+
+    def _market_kw(self, rung: int) -> float:
+        return self.with_grid_kw(self.probes[rung], self.totals_kw[rung])
 
     def _at_the_end(self, rung: int, reason: Literal["shortage", "surplus"]) -> Bracket | Imbalance | None:
-        if abs(self.totals_kw[rung]) > self._bound_kw + self._rounding_kw:
-            return Imbalance(reason, self.totals_kw[rung])
+        if abs(self._market_kw(rung)) > self._bound_kw + self._rounding_kw:
+            return Imbalance(reason, self._market_kw(rung))
         return self._balanced_at(rung)
 
     def _balanced_at(self, rung: int) -> Bracket | None:
@@ -125,4 +158,4 @@ class Crossing:
         kw_a_cell = self._kw_a_cell
         if len(rungs) == 2:
             kw_a_cell = (totals_kw[0] - totals_kw[1]) / (cells[1] - cells[0])
-        return float(cells[-1] + totals_kw[-1] / max(kw_a_cell, _FLATTEST_KW_A_CELL))
+        return likeliest_cell(cells[-1], totals_kw[-1], kw_a_cell, self._grid_kw)

@@ -5,8 +5,9 @@ from dataclasses import dataclass
 import numpy as np
 
 from hushgrid.market.bids import Bids
+from hushgrid.market.rewriting import held_within
 from hushgrid.market.setpoints import Setpoints
-from hushgrid.market.units import Flags, Floats, Index, Ints, Limits
+from hushgrid.market.units import Flags, Floats, Index, Ints, Limits, among
 
 
 @dataclass(frozen=True)
@@ -18,6 +19,8 @@ class Schedule:
     price: float | None
     prices: tuple[float, float] | None = None
     fill: float = 0.0
+    switched_off: tuple[int, ...] = ()
+    """Generators that hold zero, for as long as that takes."""
 
 
 def row_setpoints_kw(bids: Bids, price_lo: float, price_hi: float, fill: float, limits: Limits) -> Floats:
@@ -30,6 +33,8 @@ def dispatch(
     bids: Bids, schedule: Schedule, left_out: Index, last: Setpoints | None, limits: Limits, expire_after: int
 ) -> Setpoints:
     """Participants follow the schedule. The rest hold `last` within present limits, until it expires."""
+    if schedule.switched_off:
+        bids = bids.switched_off(np.array(schedule.switched_off, np.int32))
     width = max(1, len(bids.names))
     devices, owner = np.unique(bids.agent.astype(np.int64) * width + bids.device, return_inverse=True)
     agent, device = (part.astype(np.int32) for part in np.divmod(devices, width))
@@ -40,7 +45,7 @@ def dispatch(
     fresh: Flags = np.zeros(len(devices), np.bool_)
     setpoint_kw, stale_for = np.zeros(len(devices)), np.zeros(len(devices), np.int32)
     if schedule.prices:
-        fresh = ~np.isin(agent, left_out)
+        fresh = ~among(agent, left_out)
         setpoint_kw = by_device(row_setpoints_kw(bids, *schedule.prices, schedule.fill, limits))
     held, expired = np.flatnonzero(~fresh), ~fresh
     setpoint_kw[held], stale_for[held] = 0.0, 1
@@ -50,10 +55,12 @@ def dispatch(
         stale_for[kept] = np.maximum(1, last.stale_for[was] + schedule.interval - last.interval)
         expired[kept] = last.expired[was] | (stale_for[kept] > expire_after)
         setpoint_kw[kept] = np.where(expired[kept], 0.0, last.setpoint_kw[was])
-    setpoint_kw = np.clip(setpoint_kw, by_device(bids.p_min_kw), by_device(bids.p_max_kw))
+    if schedule.switched_off:
+        expired &= ~np.isin(agent, schedule.switched_off)
+    setpoint_kw = held_within(bids, owner, setpoint_kw)
     never = np.full(len(devices), np.nan)
-    head = schedule.interval, schedule.hash, schedule.price
-    return Setpoints(*head, bids.names, agent, device, setpoint_kw, stale_for, expired, never)
+    head = schedule.interval, schedule.hash, schedule.price, bids.names
+    return Setpoints(*head, agent, device, setpoint_kw, stale_for, expired, never, schedule.switched_off)
 
 
 def _find(devices: Ints, names: tuple[str, ...], last: Setpoints) -> tuple[Ints, Ints]:

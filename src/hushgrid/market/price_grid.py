@@ -35,5 +35,10 @@ def price_grid(limits: Limits) -> Floats:
     return grid
 
 
+def is_on_grid(prices: Floats, limits: Limits) -> bool:
+    grid = price_grid(limits)
+    return bool((grid.take(np.searchsorted(grid, prices), mode="clip") == prices).all())
+
+
 def _hair(price: float) -> float:
     return math.ulp(max(abs(price), 1e-3))

@@ -1,175 +1,201 @@
 """The search for the clearing price, from pass to pass: which prices of the grid each ladder probes.
 
-Every probe costs every home time and bytes, so the cheapest search is three short ladders, each of which
-splits a gap of the one before. But the auditor allows an interval only so many sets of homes, and each pass
-needs one, because homes drop out all the time. So a fleet with few sets takes longer ladders, and keeps one
-set in hand. The last ladder is as long as memory allows, which for a small fleet is the whole grid.
+Only one pass an interval may be opened exactly, so the search must first be sure that its ladder has the
+price. A ladder is a *window* of neighbouring prices, and a few coarse probes across the whole grid. *Blurred*
+totals at the window's two ends prove that supply meets demand inside it. If they do not, blurred totals at
+the coarse probes place the next pass's window. That one will hardly miss, so its coarse probes thin out with
+their distance from it.
 
-Places and distances are in *cells*: positions in the grid. journal/price-search.md measures each width.
+Places and distances are in *cells*: positions in the grid. journal/one-exact-set.md measures each width.
 """
+
+import math
+from typing import NamedTuple
 
 import numpy as np
 
-from hushgrid.market.crossing import Crossing
-from hushgrid.market.forecast import Forecast, Span, Turnout
+from hushgrid.market.connection import GridBid, curve_kw
+from hushgrid.market.crossing import Crossing, likeliest_cell
 from hushgrid.market.price_grid import price_grid
-from hushgrid.market.units import UNITS_PER_KW, Floats, Ints, Limits, balance_tolerance_kw
+from hushgrid.market.units import UNITS_PER_KW, Floats, Limits, balance_tolerance_kw
 
-__all__ = ["Search", "Turnout"]
-
-_HOME_PROBES_A_PASS = 25_000_000
-"""Homes times probes: about 9 GB."""
-_ALWAYS_AFFORDABLE = 30
-"""Probes, however large the fleet."""
-_LONGEST_IF_LOCATED = 640
-"""Probes, if there are sets enough to locate the price first, and no ladder has had to be dropped."""
-_LAST_OPENINGS = 7
-"""With no more than these, a pass is the last, whatever sets are left."""
-_FIRST_LADDER = {2: (64, 1), 3: (8, 40), 4: (8, 48), 5: (2, 12)}
-"""By the passes left: so many neighbouring cells at the last price, and so many steps across the grid."""
-_STEPS = 14
-"""Across a span that is too wide to probe at every cell."""
-_WORTH_EVERY_CELL = 50
-"""Up to this span, probing every cell costs less than another pass."""
-_MARGIN = 1
-_FIRST_LOSS = 0.01
-"""The share of the homes that is taken to drop out in a pass, until that has been seen."""
-_LIKELY_LOSS, _MOST_LOSS = 1.35, 2.0
-"""The homes that will drop out in the next pass, over those that did in the last."""
-_AIMED_AHEAD = 30
-"""Probes, around where a drifting price will be."""
-_OFF_CENTRE = 0.4
-"""The share of its length by which a ladder may lean towards where the price is drifting."""
-_WORTH_A_SET = 0.75
-"""The share of the last ladder that must be well aimed, if it can't cover the whole forecast."""
+_LEAST_BLUR_KW = 400.0
+_BLUR_KW = 12.0  # times the square root of the enrolled homes
+_LEAST_COARSE_CELLS, _MOST_COARSE_CELLS = 40, 64
+"""Within these, coarse probes are as far apart as the first window reaches. A second window usually spans
+one or two such gaps, so it is no longer than the first ladder, and needs no more memory."""
+_LEAST_REACH = 8
+_REACH_A_KW = 400  # cells on each side of the last price, for each kW of blur a home
+_FEWEST_HOMES_FOR_A_WINDOW = 1000  # in a smaller fleet, the blur is most of all that can respond
+_MARGIN = 4.0  # blurs: one for this reading, and the rest for the next pass's proof and for churn
+_OPENINGS_FOR_A_PROOF = 2
 _KW_A_HOME_A_CELL = 0.007
 """How steep a fleet's curve is taken to be until it has been seen."""
 _NEAR_CELLS = 16
-"""If the only ladder is the whole grid, it has openings to spare for staying so near the last price."""
+"""Exact totals tell more about homes the further they are from the price, so it lingers this near."""
+
+
+def blur_kw(enrolled_homes: int) -> float:
+    """A blurred total is within this of the truth."""
+    return max(_LEAST_BLUR_KW, _BLUR_KW * math.sqrt(enrolled_homes))
+
+
+class Window(NamedTuple):
+    """Its first cell, and its last."""
+
+    low: int
+    high: int
 
 
 class Search:
     """One interval's search."""
 
     def __init__(
-        self, limits: Limits, homes: int, last_price: float | None, kw_a_home: float, fall_kw: float = 0.0
+        self,
+        limits: Limits,
+        homes: int,
+        last_price: float | None,
+        fall_kw: float = 0.0,
+        last_kw: float = 0.0,
+        connection: GridBid | None = None,
     ) -> None:
-        """`homes` are those enrolled. `kw_a_home` is their mean power in the last schedule, or zero.
+        """`homes` are those enrolled. `fall_kw` is how far the last record's two totals differ, or zero.
 
-        `fall_kw` is the difference between the last record's two totals, or zero.
+        `last_kw` is what that record scheduled. With it, the first window follows the wholesale price.
         """
         self._limits = limits
         self._grid = price_grid(limits)
         self._end = len(self._grid) - 1
-        self._kw_a_home = kw_a_home
-        self._fall_kw = fall_kw
-        self._last_cell = min(int(np.searchsorted(self._grid, last_price or 0.0)), self._end)
-        self._passes: list[tuple[Crossing, Turnout]] = []
-        self._is_last = False
-        self._most_probes = len(self._grid)
-        self._expected: Turnout | None = None
-        """Not in the first pass, which also lacks the homes that were away all along."""
-        self._lost = _FIRST_LOSS * homes
-        """How many more homes than expected the last pass lacked."""
+        self._blur_kw = blur_kw(homes)
+        guess = connection.wholesale_price if connection and last_price is None else last_price or 0.0
+        self._likeliest = min(int(np.searchsorted(self._grid, guess)), self._end)
+        self._kw_a_cell = fall_kw or _KW_A_HOME_A_CELL * homes
+        if connection and last_price is not None:
+            grid_kw = curve_kw(connection, limits)
+            self._likeliest = round(likeliest_cell(self._likeliest, last_kw, self._kw_a_cell, grid_kw))
+        reach = self._end
+        if homes >= _FEWEST_HOMES_FOR_A_WINDOW:
+            reach = _LEAST_REACH + int(_REACH_A_KW * self._blur_kw / homes)
+        self.window = Window(max(self._likeliest - reach, 0), min(self._likeliest + reach, self._end))
+        self._coarse_cells = min(max(reach, _LEAST_COARSE_CELLS), _MOST_COARSE_CELLS)
+        self._has_moved = False
+        self.begin(self.window, self._grid, 0.0, connection)
 
-    def ladder(self, expected: Turnout, sets_left: int, openings_left: int) -> Floats:
-        """Both counts include what this pass will use."""
-        passes_left = sets_left if openings_left > _LAST_OPENINGS else 1
-        self._is_last = passes_left <= 1
-        if sets_left > 2:
-            self._most_probes = _LONGEST_IF_LOCATED
-        useful = min(2**openings_left - 1, self._most_probes)
-        longest = max(_ALWAYS_AFFORDABLE, min(_HOME_PROBES_A_PASS // max(1, expected.homes), useful))
-        if forecast := self._forecast():
-            self._expected = expected
-            cells = self._later_ladder(forecast, expected, passes_left, longest)
-        elif self._is_last:
-            cells = self._around(self._last_cell, longest)
-        else:
-            cells = self._first_ladder(passes_left)
-        probes: Floats = self._grid[np.unique(cells)]
+    def carry_on(self, earlier: "Search") -> None:
+        """From where that one had moved its window, in the same interval. Each pass still proves its own."""
+        if earlier._has_moved and earlier._limits == self._limits:
+            self.window = earlier.window
+            self._likeliest = earlier._likeliest
+            self._kw_a_cell = earlier._kw_a_cell
+            self._has_moved = True
+
+    def ladder(self, blurred_left: int) -> Floats:
+        """For the next pass. The whole grid needs no proof."""
+        if blurred_left < _OPENINGS_FOR_A_PROOF:
+            self.window = Window(0, self._end)
+        low, high = self.window
+        coarse = np.arange(0, self._end, self._coarse_cells)
+        if self._has_moved:
+            below, above = coarse[coarse < low][::-1], coarse[coarse > high]
+            coarse = np.concatenate([_thinned(below), _thinned(above)])
+        probes: Floats = self._grid[np.union1d(coarse, [0, *range(low, high + 1), self._end])]
         return probes
 
-    def would_miss(self, probes: Floats, turnout: Turnout) -> bool:
-        """Whether the fleet has changed so much that the last set is better spent on another ladder.
+    def begin(
+        self, window: Window, probes: Floats, bound_kw: float = 0.0, connection: GridBid | None = None
+    ) -> None:
+        """A pass with this window and ladder is about to be opened. Its totals are right to `bound_kw`."""
+        cells = np.searchsorted(self._grid, probes)
+        self.window = window
+        self._coarse = cells[
+            (cells <= window.low) | (cells >= window.high) | (cells % self._coarse_cells == 0)
+        ]
+        self._bound_kw = bound_kw
+        self._connection = connection
+        self._connection_kw = curve_kw(connection, self._limits)
+        self._blurred_kw: dict[int, float] = {}
+        """By cell, with the grid connection's power."""
 
-        An earlier ladder is always worth opening, since even a miss shows where to look.
-        """
-        self._count_loss(turnout)
-        forecast = self._forecast()
-        if forecast is None or not self._is_last:
-            return False
-        span = forecast.span(turnout)
-        covered = np.isin(probes, self._grid[span.low : span.high + 1]).sum()
-        if covered >= min(span.width, _WORTH_A_SET * len(probes)):
-            return False
-        self._most_probes = len(self._grid)
-        return True
+    @property
+    def is_placed(self) -> bool:
+        """Whether the window is more than a guess from the last price."""
+        return self._has_moved or self.window == (0, self._end)
 
-    def crossing(self, probes: Floats, turnout: Turnout, bound_kw: float) -> Crossing:
-        """For a ladder that is about to be opened. Later ladders are aimed by what it finds."""
-        self._count_loss(turnout)
-        forecast = self._forecast()
-        cell = forecast.cell(turnout) if forecast else self._last_cell
-        kw_a_cell = forecast.kw_a_cell(cell) if forecast else _KW_A_HOME_A_CELL * turnout.homes
-        near_cells = 0
-        if forecast is None and len(probes) == len(self._grid):
-            # A small fleet's totals tell most about its homes, and more the further they are from the price.
-            kw_a_cell = self._fall_kw or kw_a_cell
-            near_cells = _NEAR_CELLS
-        agents = turnout.homes + len(turnout.generators)
+    @property
+    def is_proven(self) -> bool:
+        """Whether supply surely meets demand inside the window."""
+        return not self._unproven_ends()
+
+    @property
+    def may_find_imbalance(self) -> bool:
+        """Only the grid's ends can show a shortage or a surplus."""
+        return self.window.low == 0 or self.window.high == self._end
+
+    def next_blurred(self, blurred_left: int) -> float | None:
+        """The price to open next. None once the window is proven, or this pass has no more to tell."""
+        unproven = self._unproven_ends()
+        if unproven and not any(cell in self._blurred_kw for cell in unproven):
+            return float(self._grid[unproven[0]]) if blurred_left else None
+        if not unproven or blurred_left <= _OPENINGS_FOR_A_PROOF:
+            return None
+        coarse = self._coarse
+        for level_kw in (_MARGIN * self._blur_kw, -_MARGIN * self._blur_kw):
+            above, below = self._around(level_kw)
+            if len(between := coarse[(above < coarse) & (coarse < below)]):
+                return float(self._grid[between[len(between) // 2]])
+        return None
+
+    def opened_blurred(self, price: float, total_kw: float) -> None:
+        cell = int(np.searchsorted(self._grid, price))
+        self._blurred_kw[cell] = total_kw + float(self._connection_kw[cell])
+
+    def move_window(self) -> None:
+        """To between the probes that were clearly short, and clearly long, unless it is proven."""
+        self._has_moved = True
+        if self.is_proven:
+            return
+        low = self._around(_MARGIN * self._blur_kw)[0]
+        high = max(low, self._around(-_MARGIN * self._blur_kw)[1])
+        self.window = Window(low, high)
+        if self._around(self._blur_kw)[0] <= self._likeliest <= self._around(-self._blur_kw)[1]:
+            return  # on a flat curve the last price is still the best guess, and near it openings tell least
+        self._likeliest = (low + high) // 2
+        short, long = self._around(0.0)
+        if short in self._blurred_kw and long in self._blurred_kw and short < long:
+            short_kw, long_kw = (self._blurred_kw[at] - self._connection_kw[at] for at in (short, long))
+            self._kw_a_cell = (short_kw - long_kw) / (long - short)
+            self._likeliest = round(likeliest_cell(short, short_kw, self._kw_a_cell, self._connection_kw))
+
+    def crossing(self, agents: int) -> Crossing:
+        """For opening the window exactly."""
+        probes = self._grid[self.window.low : self.window.high + 1]
         rounding_kw = min(0.5 * agents / UNITS_PER_KW, balance_tolerance_kw(0.0) / 4)
-        crossing = Crossing(probes, self._limits, cell, kw_a_cell, bound_kw, rounding_kw, near_cells)
-        self._passes.append((crossing, turnout))
-        return crossing
-
-    def _count_loss(self, turnout: Turnout) -> None:
-        if self._expected:
-            self._lost = max(0, self._expected.homes - turnout.homes)
-
-    def _forecast(self) -> Forecast | None:
-        opened = [(crossing, turnout) for crossing, turnout in self._passes if crossing.totals_kw]
-        return Forecast(opened, len(self._grid), self._kw_a_home) if opened else None
-
-    def _first_ladder(self, passes_left: int) -> Ints:
-        neighbours, steps = _FIRST_LADDER[min(passes_left, max(_FIRST_LADDER))]
-        core = self._around(self._last_cell, neighbours)
-        sides = Span(0, core[0]), Span(core[-1], self._end)
-        return np.concatenate(
-            [core, *(_across(side, round(steps * side.width / self._end)) for side in sides)]
+        return Crossing(
+            probes,
+            self._limits,
+            self._likeliest,
+            self._kw_a_cell,
+            self._bound_kw,
+            rounding_kw,
+            _NEAR_CELLS,
+            self._connection,
         )
 
-    def _later_ladder(self, forecast: Forecast, expected: Turnout, passes_left: int, longest: int) -> Ints:
-        now = forecast.span(expected)
-        drifted = forecast.span(expected.less(_MOST_LOSS * self._lost))
-        low = max(min(now.low, drifted.low) - _MARGIN, 0)
-        high = min(max(now.high, drifted.high) + _MARGIN, self._end)
-        span = Span(low, high)
-        if passes_left > 2 and now.width > _WORTH_EVERY_CELL:
-            return _across(span, _STEPS)
-        wings = self._wings(longest) if passes_left == 2 else np.empty(0, np.int64)
-        room = longest - len(wings)
-        if passes_left > 1 and (span.width <= room or now.width > room):
-            return np.concatenate([_across(span, room - 1), wings])
-        if passes_left > 2 and not forecast.after_a_miss:
-            # The price is drifting fast. A long pass would only give it time to drift further, so aim ahead.
-            ahead = forecast.cell(expected.less(_LIKELY_LOSS * self._lost))
-            return self._around(ahead, min(_AIMED_AHEAD, room))
-        # The drift may have stopped, so keep the present price on the ladder.
-        cell, lean = forecast.cell(expected), int(_OFF_CENTRE * room)
-        centre = int(np.clip((low + high) // 2, cell - lean, cell + lean))
-        return np.concatenate([self._around(centre, room), wings])
+    def _unproven_ends(self) -> list[int]:
+        """Demand must be short at the lower, and long at the higher. An end of the grid needs no proof."""
+        doubt_kw = self._blur_kw + self._bound_kw
+        signs = {self.window.low: 1} if self.window.low > 0 else {}
+        signs |= {self.window.high: -1} if self.window.high < self._end else {}
+        return [cell for cell, sign in signs.items() if sign * self._blurred_kw.get(cell, 0.0) <= doubt_kw]
 
-    def _wings(self, longest: int) -> Ints:
-        """Wherever the price is, these place it so closely that the last ladder can cover it twice over."""
-        steps = min(2 * self._end // longest, longest // 4)
-        return _across(Span(0, self._end), steps)
-
-    def _around(self, cell: int, count: int) -> Ints:
-        first = max(0, min(cell - count // 2, self._end + 1 - count))
-        return np.arange(first, min(first + count, self._end + 1))
+    def _around(self, level_kw: float) -> tuple[int, int]:
+        """The last cell that was seen above this level, and the next that was seen, or the grid's ends."""
+        above = max((cell for cell, kw in self._blurred_kw.items() if kw > level_kw), default=0)
+        below = min((cell for cell in self._blurred_kw if cell > above), default=self._end)
+        return above, below
 
 
-def _across(span: Span, steps: int) -> Ints:
-    """Evenly, with both ends."""
-    return np.linspace(span.low, span.high, max(1, steps) + 1).round().astype(np.int64)
+def _thinned(cells: np.ndarray) -> np.ndarray:
+    """The first, second, fourth, eighth and so on."""
+    kept: np.ndarray = cells[2 ** np.arange(len(cells).bit_length()) - 1]
+    return kept

@@ -1,5 +1,6 @@
 """What each device does in one interval."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass, replace
 from typing import Self
 
@@ -7,7 +8,7 @@ import msgspec
 import numpy as np
 
 from hushgrid.market.device_names import shared_names
-from hushgrid.market.units import Flags, Floats, Index
+from hushgrid.market.units import Flags, Floats, Index, among
 
 
 @dataclass(frozen=True, eq=False)
@@ -28,33 +29,43 @@ class Setpoints:
     """It has no setpoint to hold, so runs on its own default: the power nearest zero within its limits."""
     acted_at: Floats
     """Unix seconds. NaN where the device came back too late to act."""
+    switched_off: tuple[int, ...] = ()
+    """Generators that the operator has taken out. Their zero outranks their limits, and never expires."""
 
     @classmethod
     def from_bytes(cls, data: bytes) -> Self:
-        interval, record_hash, price, names, *columns = msgspec.msgpack.decode(data)
+        interval, record_hash, price, names, *rest = msgspec.msgpack.decode(data)
         kinds = (np.int32, np.int32, np.float64, np.int32, np.bool_, np.float64)
+        columns, switched_off = rest[: len(kinds)], tuple(rest[len(kinds) :])
         arrays: list[np.ndarray] = [np.frombuffer(c, kind) for c, kind in zip(columns, kinds, strict=True)]
-        return cls(interval, record_hash, price, tuple(names), *arrays)
+        agent, device, setpoint_kw, stale_for, expired, acted_at = arrays
+        head = interval, record_hash, price, tuple(names)
+        return cls(*head, agent, device, setpoint_kw, stale_for, expired, acted_at, switched_off)
 
     def to_bytes(self) -> bytes:
         head = [self.interval, self.hash, self.price, self.names]
-        return msgspec.msgpack.encode(head + [column.tobytes() for column in self._columns])
+        return msgspec.msgpack.encode([*head, *(c.tobytes() for c in self._columns), *self.switched_off])
 
     def select(self, rows: Flags) -> "Setpoints":
-        return Setpoints(self.interval, self.hash, self.price, self.names, *(c[rows] for c in self._columns))
+        return self._with_rows(self.names, (column[rows] for column in self._columns))
 
     def remembering(self, older: "Setpoints | None") -> "Setpoints":
         """With the older setpoints of agents that have none here. A missing bid must not erase them."""
         if older is None:
             return self
-        kept = older.select(~np.isin(older.agent, self.agent) & ~older.expired)
+        kept = older.select(~among(older.agent, self.agent) & ~older.expired)
         if not len(kept.agent):
             return self
         names, device = shared_names(self.names, kept.names, kept.device)
         stale_for = kept.stale_for + np.int32(self.interval - kept.interval)
         aged = replace(kept, device=device, stale_for=stale_for)
         columns = (np.concatenate(pair) for pair in zip(self._columns, aged._columns, strict=True))
-        return Setpoints(self.interval, self.hash, self.price, names, *columns)
+        return self._with_rows(names, columns)
+
+    def _with_rows(self, names: tuple[str, ...], columns: Iterable[np.ndarray]) -> "Setpoints":
+        agent, device, setpoint_kw, stale_for, expired, acted_at = columns
+        head = self.interval, self.hash, self.price, names
+        return Setpoints(*head, agent, device, setpoint_kw, stale_for, expired, acted_at, self.switched_off)
 
     @property
     def _columns(self) -> tuple[np.ndarray, ...]:

@@ -4,6 +4,9 @@ import math
 
 import msgspec
 
+NOMINAL_PERIOD_S = 300.0
+"""What an interval stands for when there is no period."""
+
 
 class Timetable(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     period_s: float | None = 300.0

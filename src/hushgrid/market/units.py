@@ -16,10 +16,23 @@ MAX_AGENT_KW = 1e7
 MAX_FLEET_KW = 4e11
 """The most that all agents together may bid, so that a total fits 63 bits."""
 MAX_PRICE = 1e9
+_FEW_PAIRS = 2048
+_LARGEST_TABLE = 1 << 24
 
 
 def to_units(power_kw: Floats) -> Ints:
     return np.rint(power_kw * UNITS_PER_KW).astype(np.int64)
+
+
+def among(agents: Index, others: Index) -> Flags:
+    """As `np.isin`, which left to itself is several times slower, for one home and for a large host alike."""
+    if not len(others):
+        return np.zeros(len(agents), np.bool_)
+    if len(agents) * len(others) > _FEW_PAIRS:
+        fits = int(others.max()) - int(others.min()) < _LARGEST_TABLE  # a peer may have sent any numbers
+        return np.isin(agents, others, kind="table" if fits else "sort")
+    found: Flags = np.logical_or.reduce(others[:, None] == agents)
+    return found
 
 
 def price_tolerance(price: float) -> float:

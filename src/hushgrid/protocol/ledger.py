@@ -4,8 +4,10 @@ from typing import Literal, Protocol
 
 from hushgrid.protocol.record import Record
 
-Topic = Literal["notice", "sealed_totals"]
-"""What coordinators leave for each other: who should lead, and the totals that are about to be opened."""
+Topic = Literal["notice", "sealed_totals", "grid", "acknowledged"]
+"""What coordinators leave for each other: who should lead, and the totals that are about to be opened.
+
+Their consoles leave what the operator gives the market, and the alarms that it has acknowledged."""
 
 
 class Unavailable(Exception):

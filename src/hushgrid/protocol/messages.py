@@ -2,6 +2,7 @@
 
 Arrays travel as little-endian bytes. Their rows follow orders that both ends derive from the graph: a
 host's agents ascending, and its in-edges and out-edges by edge number. `view` checks an array's size.
+Within a pass, hosts and agents have their cell's own numbers, unless a field says otherwise.
 
 Any message may be lost, duplicated or late. So the leader repeats what it sends until it is answered, and
 every message says enough about its occasion to be recognised when it is out of date.
@@ -9,26 +10,52 @@ every message says enough about its occasion to be recognised when it is out of 
 
 import hashlib
 import re
-from typing import Annotated, Literal, NamedTuple, TypeVar
+from functools import cached_property
+from typing import Annotated, Literal, TypeVar
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-VERSION = 3
+from hushgrid.consensus.certificate import Totals
+from hushgrid.consensus.masks import SECRET_ROUNDS
+from hushgrid.fleet.directory import MAX_AGENTS
+from hushgrid.market.outlook import SignedOutlook
+from hushgrid.market.price_grid import price_grid
+from hushgrid.market.units import Floats, Limits
+
+VERSION = 4
 """Every frame starts with it. Nodes of different versions do not talk to each other."""
 MAX_PASSES = 1000
+MOST_COPIES = 3
+MAX_PASSES_JOINED = 20
+"""By a host, in an interval. Each is a chance to time it."""
 MAX_PROBES = 8192
 MAX_ROUNDS = 30_000
+FIRST_OPEN_ROUND = SECRET_ROUNDS + 1
+"""Rounds count through the pass: the secret ones, one for the masked inputs, then the open ones."""
+VOID, COUNTED = -2, -1
+"""In a roll call: an edge that has no turn in a tree."""
+HELLO_RECORDS_BYTES = 1 << 18
+"""A `Hello` takes no further record once it holds this much."""
+_OTHER_COLUMNS = 64  # the canaries, the weight, and what names the row
 
 Count = Annotated[int, msgspec.Meta(ge=0, lt=2**31)]
 Round = Annotated[int, msgspec.Meta(ge=0, le=MAX_ROUNDS)]
 Int64 = Annotated[int, msgspec.Meta(ge=-(2**63), le=2**63 - 1)]
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e12)]
+Patience = Annotated[float, msgspec.Meta(gt=0, le=1e6)]
 Price = Annotated[float, msgspec.Meta(ge=-2e9, le=2e9)]
 # A list's length is checked before it is built: two bytes on the wire can become hundreds in memory.
+Item = TypeVar("Item")
+ByNumber = Annotated[dict[Count, Item], msgspec.Meta(max_length=1 << 20)]
 Hosts = Annotated[list[Count], msgspec.Meta(max_length=1 << 20)]
 Arrays = Annotated[list[memoryview], msgspec.Meta(max_length=64)]
+Short = Annotated[bytes, msgspec.Meta(max_length=64)]
+"""A digest, a signature or a token."""
+# These grow with the fleet, so it is `transport.sizes` that holds them to what the directory allows.
+ByAgent = Annotated[bytes, msgspec.Meta(max_length=8 * MAX_AGENTS)]
+RecordBody = Annotated[bytes, msgspec.Meta(max_length=MAX_AGENTS // 2)]
 Scalar = TypeVar("Scalar", bound=np.generic)
 
 
@@ -40,20 +67,22 @@ class OtherVersion(Malformed):
     """A frame from a node that runs another release."""
 
 
-class _Message(msgspec.Struct, frozen=True, tag=True, array_like=True):
-    pass
+class _Message(msgspec.Struct, frozen=True, tag=True, array_like=True, forbid_unknown_fields=True):
+    """A field too many is refused, since nothing would count its bytes."""
 
 
 class SignedRecord(msgspec.Struct, frozen=True, array_like=True):
-    body: bytes
+    body: RecordBody
     signer: Count
-    signature: bytes
+    signature: Short
 
 
 Records = Annotated[list[SignedRecord], msgspec.Meta(max_length=256)]
 
 
 Consensus = Literal["tree", "gossip"]
+Source = Literal["tree", "gossip", "sum"]
+"""What gave a total: one device's ratio, or the leader's sum of the devices' masked values."""
 Contradiction = Literal[
     "not_countersigned", "off_the_ladder", "no_bracket", "wrong_fill", "wrong_price", "wrong_sums"
 ]
@@ -76,21 +105,20 @@ class Acted(_Message, frozen=True):
     uptime_s: Seconds
     """Its monotonic clock, which also puts these messages in order."""
     clock: Seconds
+    """Its wall clock."""
+    gate_clock: Seconds
+    """The time by which it closes gates. That follows a jump of the wall clock only if the market agrees."""
     version: Count
     next_interval: Count
     """The first interval for which the host has no record."""
-    idle: bytes
+    idle: ByAgent
     """int32: its agents that did not move to a fresh setpoint on the newest record."""
-    stall_s: Seconds
-    """The longest that the host has lately been kept from running."""
     damaged: Count
     """How many files of its journal it has lately had to set aside."""
     contradiction: Contradiction | None
     """Why its devices hold, although the newest record is fresh and counts them in."""
     price_check: PriceCheck | None
-    """The newest that it has finished."""
-    checking: bool
-    """Another `Acted` will follow, with the check of the newest record."""
+    """Of the record before the newest. If the newest raises an alarm, another `Acted` brings that at once."""
 
 
 class Summon(_Message, frozen=True):
@@ -104,7 +132,7 @@ class Hello(_Message, frozen=True):
     nonce: int
     """The summons' own."""
     standing: Acted
-    head_hash: str | None
+    head_hash: Annotated[str, msgspec.Meta(max_length=64)] | None
     records: Records
     """Records that the ledger should have had."""
     pass_interval: Count
@@ -114,10 +142,10 @@ class Hello(_Message, frozen=True):
 
 
 class NewDirectory(_Message, frozen=True):
-    signed: bytes
+    signed: ByAgent
 
 
-class Announce(_Message, frozen=True):
+class Announce(_Message, frozen=True, dict=True):
     """Opens a pass. The first of an interval closes its gate."""
 
     interval: Count
@@ -132,16 +160,52 @@ class Announce(_Message, frozen=True):
     probes: Annotated[list[Price], msgspec.Meta(min_length=1, max_length=MAX_PROBES)]
     fanout: Annotated[int, msgspec.Meta(ge=0, le=64)]
     """Neighbours a round in gossip. Zero means the tree."""
-    timeout_s: Seconds
-    """How long to wait on a silent link."""
-    heartbeat_s: Annotated[float, msgspec.Meta(ge=0.001, le=3600)] = 0.1
-    """How often to show that a host which is waiting is still there."""
-    token: Annotated[bytes, msgspec.Meta(max_length=64)] = b""
+    silence_s: Patience
+    """The least patience that the pass can have: see `wait`."""
+    token: Short = b""
     """The auditor's, for this interval."""
+    outlook: Short = b""
+    """The digest of the outlook that applies. A host whose bids came from another sits out."""
+    cell_version: Count | None = None
+    """Of this cell's directory, if there are several cells. Seals are bound to it."""
+    reader: Count | None = None
+    """The host that then adds up the cells' ratios, by its number in the whole fleet."""
+    crashed: Annotated[bytes, msgspec.Meta(max_length=MAX_AGENTS // 8 + 1)] = b""
+    """A bitmap of homes that are not in this pass, though their hosts are. Backups step over them too."""
+    copies: Annotated[int, msgspec.Meta(ge=1, le=MOST_COPIES)] = 1
+    """Of each secret message. Nobody asks for one again, and a home with few edges can't spare any."""
 
     @property
+    def stepped_over(self) -> tuple[tuple[int, ...], bytes]:
+        """Hosts and homes, as `draw_edges` takes them."""
+        return tuple(self.off_roster) if self.backups else (), self.crashed
+
+    @property
+    def directory_version(self) -> int:
+        """Of the one that a host holds."""
+        return self.version if self.cell_version is None else self.cell_version
+
+    @property
+    def turn(self) -> int:
+        """A request's place in its pass. Its reply has the same."""
+        return 0
+
+    @cached_property
+    def ladder(self) -> Floats:
+        return np.array(self.probes)
+
+    @cached_property
+    def absent(self) -> frozenset[int]:
+        return frozenset(self.off_roster)
+
+    @cached_property
     def digest(self) -> bytes:
-        """Of all that must be the same at every host. Seals and neighbours' messages are bound to it."""
+        """Of all that must be the same in every cell. Seals are bound to it."""
+        return msgspec.structs.replace(self, backups=False, cell_version=None, crashed=b"").cell_digest
+
+    @cached_property
+    def cell_digest(self) -> bytes:
+        """Of all that must be the same at every host of a cell. Neighbours' messages are bound to it."""
         common = self if self.backups else msgspec.structs.replace(self, off_roster=[])
         return hashlib.sha256(msgspec.msgpack.encode(common)).digest()
 
@@ -157,7 +221,7 @@ class InPass(_Message, frozen=True):
 RefusalReason = Literal[
     "replayed_announcement", "not_caught_up", "other_directory", "impossible_announcement",
     "too_many_passes", "too_few_homes", "second_token", "gate_not_closed", "missed_the_gate", "no_seal_key",
-    "no_bids", "journal_failed", "left_the_pass",
+    "no_bids", "other_outlook", "journal_failed", "left_the_pass", "still_saving",
 ]  # fmt: skip
 
 
@@ -166,88 +230,56 @@ class Refusal(InPass, frozen=True):
     pass_number: Count
 
 
-class Turn(NamedTuple):
-    """Names one of the leader's requests in a pass, and the reply to it."""
-
-    request: Literal["Announce", "RollCall", "RecoveryRequest", "Inspect"]
-    step: Count = 0
-
-
-class Poll(InPass, frozen=True):
-    """Asks for a `Progress`. A quiet one follows each request, and is answered only if that was lost."""
-
-    turn: Turn
-    quiet: bool
-
-
-class Progress(InPass, frozen=True):
-    """A host's heartbeat to the leader. One also follows each reply, so that a lost reply shows at once."""
-
-    turn: Turn
-    state: Literal["missing", "on_disk", "working", "answered"]
-    waiting_for: Hosts = []
-
-
-class Repeat(InPass, frozen=True):
-    """The reply was lost: send it again."""
-
-    turn: Turn
-
-
 SharesKind = Literal["secret", "masked_input", "open"]
 
 
 class Shares(InPass, frozen=True):
     """One round's messages from the agents of one host to their neighbours on another."""
 
-    phase: SharesKind
     round: Round
-    """Counts through the pass: the secret rounds, one for the masked inputs, then the open rounds."""
     edges: memoryview
     """int32, ascending: positions among the edges from the one host to the other."""
     totals: memoryview
     """int64, a row for each of `edges`: the edge's running total, or its sender's masked input."""
-    digest: bytes = b""
+    last: bool = True
+    """No more of this round will follow on this link."""
+    digest: Short = b""
     """Of the announcement, in the secret rounds. So an edge counts only if both ends were shown the same."""
+
+    @property
+    def phase(self) -> SharesKind:
+        if self.round < SECRET_ROUNDS:
+            return "secret"
+        return "masked_input" if self.round == SECRET_ROUNDS else "open"
 
 
 class SignedRatio(msgspec.Struct, frozen=True, array_like=True):
-    columns: Annotated[list[Int64], msgspec.Meta(max_length=64)]
-    """The reader's mass at the two prices, then its canaries and its weight."""
-    signature: bytes
+    columns: Annotated[list[Int64], msgspec.Meta(max_length=MAX_PROBES + 64)]
+    """The reader's mass at the two prices, then its canaries and its weight. A cell's has every probe."""
+    signature: Short
     certificate: Annotated[bytes, msgspec.Meta(max_length=2048)]
     """Of the reader's host."""
 
 
 class Ratio(InPass, frozen=True):
-    """In a tree: the reader's ratio, from some agents of one host to their neighbours on another."""
+    """In a tree: the reader's ratio, on its way from host to host."""
 
-    round: Round
-    """How far it has come."""
-    edges: memoryview
-    """As in `Shares`."""
     ratio: SignedRatio
 
 
-class Heartbeat(InPass, frozen=True):
-    """Still here, and has sent this many rounds."""
+class CellRatios(InPass, frozen=True):
+    """To the fleet's reader: what each cell's own reader has signed, by that one's host."""
 
-    rounds_sent: Round
-
-
-class Gone(InPass, frozen=True):
-    """Wait no longer for these hosts."""
-
-    hosts: Hosts
+    ratios: Annotated[dict[Count, SignedRatio], msgspec.Meta(max_length=1 << 14)]
 
 
 class Present(InPass, frozen=True):
     alive: memoryview
     """bool by agent."""
     heard: memoryview
-    """int8 by in-edge: the newest secret round heard, or -1."""
-    too_slow: Hosts = []
-    """Neighbours that were still sending when the time for the secret rounds ran out."""
+    """bool by in-edge: its secret message has come."""
+
+    turn = 0
 
 
 class RollCall(InPass, frozen=True):
@@ -257,88 +289,89 @@ class RollCall(InPass, frozen=True):
     """How many are present in the whole fleet."""
     present: memoryview
     """bool by agent."""
-    counted_in: memoryview
-    counted_out: memoryview
-    """int8 by edge: the secret round whose total both ends count, or -1 if the edge is void."""
+    turns_in: memoryview
+    turns_out: memoryview
+    """int16 by edge: `VOID`, `COUNTED`, or the open round in which a tree passes mass along it."""
     rounds: Round
     """Open rounds to run."""
+    patience_s: Patience
     reader: Count
     """The agent that a tree leads to."""
-    route: memoryview
-    """int32 by agent, in a tree: the out-edge that leads towards the reader, or -1."""
-    start: memoryview
-    """int16 by agent, in a tree: the open round in which it first passes its mass on."""
 
-
-class Recheck(InPass, frozen=True):
-    """A host that has stalled asks whether its roll call still stands. The coordinator echoes it if so."""
-
-    nonce: Count
+    turn = 1
 
 
 class Report(InPass, frozen=True):
     """The open rounds are over, and the running sums are closed."""
 
     alive: memoryview
-    """bool by agent."""
-    weight: memoryview
-    """float32 by agent: the weight that it holds."""
+    holding: memoryview
+    """bool by agent: it still has mass."""
     sent: memoryview
     """int16 by out-edge: the last round in which its running sum changed, or -1."""
     heard: memoryview
     """int16 by in-edge: the newest open round heard, or -1."""
     masked_inputs: memoryview
-    """bool by in-edge: the sender's masked input is held."""
+    """bool by in-edge: a copy of the sender's masked input is held."""
+    generators: memoryview
+    """int64, a row for each of its generators: its power at each probe, under its seal alone."""
+
+    turn = 1
 
 
-class RecoveryRequest(InPass, frozen=True):
-    """One step of the recovery. Each array in `wanted` is int32: positions of agents or edges."""
+class _InSteps(InPass, frozen=True):
+    step: Annotated[int, msgspec.Meta(ge=1, lt=2**31)]
+    """Counts through the recovery, and on through the repair."""
 
-    step: Count
+    @property
+    def turn(self) -> int:
+        return RollCall.turn + self.step
+
+
+class RecoveryRequest(_InSteps, frozen=True):
     evicted: memoryview
     """int32: this host's neighbours that are evicted."""
     wanted: Arrays
-    """One for each `consensus.recovery.Fact`."""
+    """int32 for each `consensus.recovery.Fact`: positions of agents or edges."""
 
 
-class RecoveryReply(InPass, frozen=True):
-    step: Count
+class RecoveryReply(_InSteps, frozen=True):
     given: Arrays
     """bool for each thing wanted."""
     rows: Arrays
     """int64, a row for each thing given."""
+    ratio: SignedRatio | None = None
+    """From a cell's reader, with its mass."""
 
 
-class Inspect(InPass, frozen=True):
-    """The certificate has failed. Asks for every running sum's canaries and weight, which are public."""
+class RepairRequest(_InSteps, frozen=True):
+    """The certificate has failed. Asks for these agents' masked inputs, as if only these edges counted."""
+
+    present: memoryview
+    """bool by agent."""
+    counted_in: memoryview
+    counted_out: memoryview
+    """bool by edge."""
 
 
-class Statement(InPass, frozen=True):
+class RepairReply(_InSteps, frozen=True):
     alive: memoryview
     """bool by agent."""
-    running_sums: Arrays
-    """int64, for each `consensus.inspection.SHOWN` fact: a row for each agent or edge."""
+    masked_inputs: memoryview
+    """int64, one row: their sum."""
+    sent: memoryview
+    heard: memoryview
+    """int64, a row for each edge: the canaries of its secret message."""
 
 
-class Propose(InPass, frozen=True):
-    """Asks a host's generators for their setpoints, and a tree's reader to spread its ratio.
+class Hurry(_Message, frozen=True):
+    """A request again, to a host that is late. It means: reply now, with what you have."""
 
-    It is answered from the journal, so the host need no longer be in the pass.
-    """
-
-    price_lo: Price
-    price_hi: Price
-    fill: Annotated[float, msgspec.Meta(ge=0, le=1)]
-
-
-class Dispatch(InPass, frozen=True):
-    generators: Annotated[
-        dict[Count, Annotated[float, msgspec.Meta(ge=-1e8, le=1e8)]], msgspec.Meta(max_length=1 << 17)
-    ]
+    request: Announce | RollCall | RecoveryRequest | RepairRequest
 
 
 class Commit(_Message, frozen=True):
-    """Committed records, in order. With none, it only asks for an `Acted`."""
+    """Committed records, in order. With none, it only tells the time and asks for an `Acted`."""
 
     records: Records
     newest: bool
@@ -352,10 +385,270 @@ class Commit(_Message, frozen=True):
 
 
 class Ping(_Message, frozen=True):
-    """Any coordinator may send one at any time. The host sends it back."""
+    """Any coordinator may send one at any time. A host or an auditor sends it back."""
+
+
+# Between the leader and whoever runs a cell: a concentrator, or the leader itself.
+
+
+class CellGate(msgspec.Struct, frozen=True, array_like=True):
+    interval: Count
+    version: Count
+    """Of the cell's directory."""
+    inherited: bool
+    """An earlier leader may have begun the interval."""
+    homes_needed: int
+    """Of this cell, if every home of the others took part."""
+    agents_elsewhere: Count
+    generators_out: tuple[Count, ...] = ()
+    """By the operator's order, and by their numbers in the whole fleet."""
+
+
+class AwaitHosts(_Message, frozen=True):
+    """The gate is due. Wait for hosts that are a moment from being ready."""
+
+    inherited: bool
+
+
+class Begun(_Message, frozen=True):
+    """What the hosts say that an earlier leader had done of the interval."""
+
+    passes: Count
+    gate_closed_at: Seconds | None
+
+
+class Muster(_Message, frozen=True):
+    """Ends any pass, and asks who could be in the next."""
+
+    gate: CellGate
+    forgive: bool
+    """There are too few without those that have been dropped."""
+    may_find_imbalance: bool = False
+    """Then a generator that was late once is asked again."""
+
+
+class Mustered(_Message, frozen=True):
+    hosts: Count
+    agents: Count
+    homes: Count
+    absent_hosts: Count
+    greeted: int
+    """It rises with each host that connects."""
+    reader: Count | None
+    """Its best host for adding up the cells' ratios."""
+
+
+class Sum(_Message, frozen=True):
+    """Run a pass. It comes again when the auditor has given the seals."""
+
+    announce: Announce
+    """With nobody off the roster yet. `backups` insists on them, if anybody is."""
+    hurry_in_s: float
+    """Until gossip must end."""
+    deadline_in_s: float
+    """Until the interval's, or until the leader may give up on the cell."""
+    may_find_imbalance: bool
+    """Then a generator is worth more time, and one that has only missed the pass is worth another."""
+    canary_seals: ByAgent | None = None
+    """int64 by agent."""
+    begin_in_s: float = 0.0
+
+
+class CellTotal(msgspec.Struct, frozen=True, array_like=True):
+    """Certified, and still sealed at the probes."""
+
+    participants: ByAgent
+    """bool by agent."""
+    total: ByAgent
+    correction: ByAgent
+    """int64 by column. The correction is all of the total that is not in the readers' mass."""
+    has_ratio: bool
+    ratio: tuple[Count, SignedRatio] | None
+    """If there are several cells: its reader's host, and what that has signed."""
+    repaired: bool
+    gossiped: Totals | None
+    generators: ByAgent
+    """int64, a row for each generator among the participants."""
+
+
+CellFailure = Literal[
+    "overtaken", "too_few_homes", "too_few_answered", "too_little_cover", "stripped_of_cover", "links_reset",
+    "generator_silent", "generator_back", "failed_certificate",
+]  # fmt: skip
+
+
+class Summed(_Message, frozen=True):
+    """The counts are of agents."""
+
+    result: CellTotal | CellFailure
+    newest_pass: Count = 0
+    """That any host says it has joined."""
+    rounds: Count = 0
+    answered: Count = 0
+    answered_homes: Count = 0
+    sitting_out: Count = 0
+    """For want of cover."""
+    staying: Count = 0
+    with_another_token: Count = 0
+    any_stalled: bool = False
+    waits_s: list[tuple[str, float, float]] = []
+
+
+class Deliver(_Message, frozen=True):
+    """Committed records, in order."""
+
+    records: Records
+    newest: bool
+    greeted: int
+    """They are only for hosts that had been greeted before the ledger was asked: so many."""
+    wait_s: float = 0.0
+    ratios: CellRatios | None = None
+    """With a new record, to the cell that has the fleet's reader."""
+
+
+class Delivered(_Message, frozen=True):
+    acted_at: Seconds
+    """The market's time, when the last host said that it had acted."""
+
+
+CellRequest = AwaitHosts | Muster | Sum | Deliver
+CellReply = Begun | Mustered | Summed | Delivered
+
+
+class CellSettings(msgspec.Struct, frozen=True, array_like=True):
+    """From the leader's timetable and tuning."""
+
+    period_s: float | None
+    silence_s: float
+    takeover_s: float
+    rejoin_s: float
+    start_s: float
+    max_passes: int
+
+
+class Orders(_Message, frozen=True):
+    """All that the leader now wants of a concentrator. It is sent again and again, and needs no history."""
+
+    spell: int
+    """Drawn afresh by each leader. The cells then summon their hosts again."""
+    life: int | None
+    """Of the concentrator, as it last said. To one that has restarted since, the rest means nothing."""
+    cells: Hosts
+    settings: CellSettings
+    version: Count
+    next_interval: Count
+    head_hash: Annotated[str, msgspec.Meta(max_length=64)] | None
+    offset_s: float
+    """Of the market's time from the concentrator's monotonic clock. It errs towards the future."""
+    time_is_agreed: bool
+    is_serving: bool
+    """The leader has taken over, so hosts may be sent what they lack."""
+    cannot_read: bool
+    """The ledger, for hosts that are behind."""
+    turn: Count
+    requests: ByNumber[CellRequest]
+    """By cell, until they are acknowledged."""
+    catch_up: Deliver | None
+    ratio: Ratio | None
+    """The fleet's, for the newest record."""
+
+
+Complaint = Literal[
+    "disconnected",
+    "silent",
+    "isolated",
+    "refused",
+    "missed_the_gate",
+    "gate_not_closed",
+    "other_outlook",
+    "wrong_clock",
+    "second_token",
+    "no_seal_key",
+    "nonsense",
+    "spoiled_the_total",
+    "disputed_a_sum",
+]
+"""Why a host, or some of its agents, lost their place in an interval."""
+TOO_SLOW: tuple[Complaint, ...] = ("silent", "isolated")
+
+
+class HostHealth(msgspec.Struct, frozen=True):
+    host: int
+    agents: int
+    state: Literal["up", "slow", "gone"]
+    """Slow: connected, but dropped from the latest interval. Gone: not connected."""
+    complaint: Complaint | None = None
+    """From the latest interval."""
+    damaged: int = 0
+    """Files of its journal that it has set aside in the last day."""
+
+
+class PriceChecks(msgspec.Struct, frozen=True):
+    """What the devices made of a recent record. The counts are of participants."""
+
+    interval: int | None = None
+    agreeing: int = 0
+    differing: int = 0
+    unknown: int = 0
+    holding: dict[int, Contradiction] = {}
+    """Hosts whose devices hold because the record contradicts itself, and how it does."""
+
+
+class HostsHealth(msgspec.Struct, frozen=True, array_like=True):
+    """Of one cell. Hosts and agents have their numbers in the whole fleet."""
+
+    up: Count
+    slow: Count
+    listed: list[HostHealth]
+    forked: Count | None
+    """A host whose newest record is not the ledger's."""
+    price_checks: PriceChecks
+    next_interval: Count
+    acted: ByAgent
+    """int32: the agents that have said that they moved to a fresh setpoint on the record before that."""
+
+
+class CellState(msgspec.Struct, frozen=True, array_like=True):
+    has_heard_enough: bool
+    """For a new leader to begin."""
+    lost_records: Records
+    """That its hosts hold, and the ledger should."""
+    clock_offset_s: float | None
+    """Of the time that most of its agents' hosts have reached, from the concentrator's monotonic clock."""
+    wants_records_from: Count | None
+    has_other_directory: bool
+    """Than the request's: it has, or a host has refused the pass for that."""
+    ratio: Ratio | None
+    """From the fleet's reader."""
+    turn: Count
+    reply: CellReply | None
+    health: HostsHealth | None
+    """Now and then."""
+
+
+class CellStates(_Message, frozen=True):
+    """From a concentrator: a few times a second, and at once when a cell has a reply."""
+
+    spell: int
+    life: int
+    uptime_s: Seconds
+    version: Count
+    greeted: int
+    """A count that rises with each hello that it takes."""
+    cells: ByNumber[CellState]
 
 
 # Between a coordinator and the auditor. Sets of agents are packed as in a record.
+
+
+class AskTime(_Message, frozen=True):
+    asked_at: Seconds
+    """On the coordinator's monotonic clock. The reply quotes it."""
+
+
+class Time(_Message, frozen=True):
+    asked_at: Seconds
+    clock: Seconds
 
 
 class _AuditRequest(_Message, frozen=True):
@@ -368,66 +661,78 @@ class AskStanding(_AuditRequest, frozen=True):
     """Begins an interval, or asks how far it has come."""
 
 
+class OpenedPrice(msgspec.Struct, frozen=True, array_like=True):
+    pass_number: Count
+    price: Price
+    exact: bool
+
+
 class AuditStanding(_Message, frozen=True):
     nonce: int
-    token: bytes
-    pass_number: Count = 0
-    """Of the last pass that was opened, or zero. The next three are about that pass."""
-    participants: bytes = b""
-    bench: bytes = b""
-    prices: list[Price] = []
-    """Those opened, in order."""
-    openings: Count = 0
-    """In the whole interval."""
-    benches_used: Count = 0
-    record: bytes | None = None
+    token: Short
+    openings: Annotated[list[OpenedPrice], msgspec.Meta(max_length=64)] = []
+    """So far in the interval, in order."""
+    record: RecordBody | None = None
     """The body of the countersigned record."""
+    outlooks: Annotated[list[SignedOutlook], msgspec.Meta(max_length=2)] = []
+    """The newest that it has signed, for a ledger that lacks them."""
 
 
 class AskCanarySeals(_AuditRequest, frozen=True):
-    """For the certificate. The sealed canary hides nothing, so this commits the interval to no set."""
+    """For the cells' certificates, as a pass begins. The sealed canary hides nothing, so this is free."""
 
     announce: Announce
-    participants: bytes
-    one_by_one: bool = False
 
 
 class CanarySeals(_Message, frozen=True):
     nonce: int
-    total: Int64
-    each: bytes
-    """int64 by agent, if they were asked for one by one."""
+    each: ByAgent
+    """int64 by agent."""
 
 
 class AskOpening(_AuditRequest, frozen=True):
     announce: Announce
-    participants: bytes
+    participants: ByAgent
     column: Count
+    exact: bool
+    """Or else blurred."""
 
 
 class Opening(_Message, frozen=True):
     nonce: int
     total: Int64
-    """Of the participants' seals on that column."""
+    """Of the participants' seals on that column, with any blur."""
     canary_total: Int64
-    """As in `CanarySeals`. It shows that the same keys were used."""
+    """Of their seals on the sealed canary. It shows that the same keys were used."""
+
+
+class AskGeneratorSeals(_AuditRequest, frozen=True):
+    announce: Announce
+    participants: ByAgent
+    columns: tuple[Count, Count]
+
+
+class GeneratorSeals(_Message, frozen=True):
+    nonce: int
+    each: ByAgent
+    """int64: two for each generator among the participants."""
 
 
 class AskCountersignature(_AuditRequest, frozen=True):
-    record: bytes
+    record: RecordBody
 
 
 class Countersignature(_Message, frozen=True):
     nonce: int
-    record: bytes
+    record: RecordBody
     """The body of the interval's one countersigned record. It may be an earlier leader's."""
 
 
 AuditRefusalReason = Literal[
     "interval_is_over", "outside_its_time", "log_lost", "log_unavailable", "other_directory", "malformed",
     "second_ladder", "second_set", "not_enrolled", "too_few_homes", "too_many_openings", "off_the_grid",
-    "earlier_pass", "set_grew", "bench_not_left_out",
-    "countersigned", "not_the_last_pass", "not_the_last_set", "prices_not_opened",
+    "second_exact_pass", "countersigned", "not_the_exact_pass", "not_the_exact_set", "prices_not_opened",
+    "old_outlook",
 ]  # fmt: skip
 
 
@@ -436,20 +741,28 @@ class AuditRefusal(_Message, frozen=True):
     reason: AuditRefusalReason
 
 
-AuditRequest = AskStanding | AskCanarySeals | AskOpening | AskCountersignature
-AuditReply = AuditStanding | CanarySeals | Opening | Countersignature | AuditRefusal
+AskAboutSeals = AskCanarySeals | AskOpening | AskGeneratorSeals
+AuditRequest = AskStanding | AskAboutSeals | AskCountersignature
+AuditReply = AuditStanding | CanarySeals | Opening | GeneratorSeals | Countersignature | AuditRefusal
 AUDIT_REPLIES: dict[type[AuditRequest], type[AuditReply]] = {
     AskStanding: AuditStanding,
     AskCanarySeals: CanarySeals,
     AskOpening: Opening,
+    AskGeneratorSeals: GeneratorSeals,
     AskCountersignature: Countersignature,
 }
-Request = Announce | RollCall | RecoveryRequest | Inspect
-Reply = Present | Report | RecoveryReply | Statement
+Request = Announce | RollCall | RecoveryRequest | RepairRequest
+Reply = Present | Report | RecoveryReply | RepairReply
+REPLIES: dict[type[Request], type[Reply]] = {
+    Announce: Present,
+    RollCall: Report,
+    RecoveryRequest: RecoveryReply,
+    RepairRequest: RepairReply,
+}
 Message = (
-    Request | Reply | Summon | Hello | NewDirectory | Refusal | Poll | Progress | Repeat
-    | Propose | Dispatch | Shares | Ratio | Heartbeat | Gone | Recheck | Commit | Acted | Ping
-    | AuditRequest | AuditReply
+    Request | Reply | Hurry | Refusal | Shares | Ratio | CellRatios | Orders | CellStates
+    | Summon | Hello | NewDirectory | Commit | Acted | Ping
+    | AskTime | Time | AuditRequest | AuditReply
 )  # fmt: skip
 
 _PREFIX = msgspec.msgpack.encode((VERSION, None))[:-1]
@@ -458,8 +771,14 @@ _encoder = msgspec.msgpack.Encoder()
 _decoder: msgspec.msgpack.Decoder[tuple[int, Message]] = msgspec.msgpack.Decoder(tuple[int, Message])
 
 
-def turn_of(request: Request) -> Turn:
-    return Turn(type(request).__name__, request.step if isinstance(request, RecoveryRequest) else 0)  # type: ignore[arg-type]
+def widest_row_bytes(limits: Limits) -> int:
+    """A row is one agent's or one edge's values at every price of a ladder, at most the whole grid."""
+    return 8 * (len(price_grid(limits)) + _OTHER_COLUMNS)
+
+
+def copies(agents: int) -> int:
+    """How often a message goes to or from a host. If it has many agents, one loss would hold them all up."""
+    return 2 if agents > 1 else 1
 
 
 def encode(message: Message) -> bytes:
@@ -477,13 +796,14 @@ def decode(frame: bytes | bytearray | memoryview) -> Message:
 
 
 def pack(array: NDArray[np.generic]) -> memoryview:
-    return np.ascontiguousarray(array).reshape(-1).view(np.uint8).data
+    return array.ravel().data.cast("B") if array.size else memoryview(b"")
 
 
 def view(data: memoryview | bytes, kind: type[Scalar], *shape: int) -> NDArray[Scalar]:
     """`data` as an array, of any length if no shape is given."""
     try:
-        array = np.frombuffer(data, kind).reshape(shape or -1)
+        array = np.frombuffer(data, kind)
+        array = array.reshape(shape) if shape else array
     except ValueError as error:
         raise Malformed("an array has the wrong size") from error
     return array.view(np.uint8).astype(kind) if kind is np.bool_ else array

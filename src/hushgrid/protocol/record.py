@@ -1,25 +1,34 @@
 """The one record of an interval, and the chain that records form.
 
-The hashed bytes, a record's `body`, are a MessagePack array: its version, then the fields that `FIELDS` lists
-for that version. (Version 1 had no number.) Its `hash` is their SHA-256 in hex. A release may only add a
-version, so every older ledger stays readable, and one chain may hold several.
+The hashed bytes, a record's `header`, are a MessagePack array: its version, then the fields that `FIELDS`
+lists for that version. (Version 1 had no number.) Its `hash` is their SHA-256 in hex. A release may only add
+a version, so every older ledger stays readable, and one chain may hold several.
 
 A record holds no home's setpoint: each home derives its own from `price_lo`, `price_hi`, `fill` and its
 saved bid.
+
+In a fleet of several cells the two lists of agents are kept beside the header, which has only their
+`lists_root`. A home then gets an *excerpt*: the same header, with just its own leaf of the lists.
 """
 
 import hashlib
+import math
 import zlib
-from functools import cached_property
+from functools import cached_property, lru_cache
 from typing import Annotated, Literal
 
 import msgspec
 import numpy as np
 
+from hushgrid.fleet.directory import MAX_AGENTS
 from hushgrid.market.bracket import Bracket, net_between
+from hushgrid.market.connection import GridBid, Terms
+from hushgrid.market.controls import Controls
+from hushgrid.market.outlook import SignedOutlook
 from hushgrid.market.units import UNITS_PER_KW, Flags, Index, balance_tolerance_kw
+from hushgrid.protocol import merkle
 
-VERSION = 3
+VERSION = 5
 _FIRST_FIELDS = (
     "interval", "status", "reason", "price", "homes_kw", "generators", "packed_left_out", "imbalance_kw",
     "passes", "rounds", "gate_closed_at", "committed_at", "prev_hash", "price_lo", "price_hi", "fill",
@@ -29,8 +38,18 @@ _SECOND_FIELDS = (
     "version", *_FIRST_FIELDS, "total_lo_kw", "total_hi_kw", "bound_kw", "packed_not_acted", "consensus",
     "ratio_terms",
 )  # fmt: skip
-FIELDS = {1: _FIRST_FIELDS, 2: _SECOND_FIELDS, 3: (*_SECOND_FIELDS, "countersignature")}
-_MAX_AGENTS = 1 << 25
+_THIRD_FIELDS = (*_SECOND_FIELDS, "countersignature")
+_FOURTH_FIELDS = (*_THIRD_FIELDS, "outlooks", "lists_root")
+_GRID_FIELDS = ("wholesale_price", "residual_kw", "import_kw", "over_limit_kw", "meter_stale", "grid_terms")
+FIELDS = {
+    1: _FIRST_FIELDS,
+    2: _SECOND_FIELDS,
+    3: _THIRD_FIELDS,
+    4: _FOURTH_FIELDS,
+    5: (*_FOURTH_FIELDS, *_GRID_FIELDS, "controls"),
+}
+_ARRAY_OF_FOUR = b"\x94"
+_BESIDE = msgspec.msgpack.Decoder(tuple[bytes, bytes, bytes, merkle.Path | None])
 
 
 class BadRecord(Exception):
@@ -77,45 +96,93 @@ class Record(msgspec.Struct, frozen=True, dict=True, kw_only=True):
     """The certificate's bound on the error of each."""
     packed_not_acted: bytes = b""
     """Participants of the interval *before* that had not said that they acted on its record."""
-    consensus: Literal["tree", "gossip"] | None = None
+    consensus: Literal["tree", "gossip", "sum"] | None = None
     """The weighting that gave the answer, or found the imbalance."""
     ratio_terms: list[Annotated[int, msgspec.Meta(ge=-(2**63), le=2**63 - 1)]] = []
     """What turns a device's own ratio into the two totals: see `consensus.ratio`. Empty if nothing can."""
     countersignature: str | None = None
     """The auditor's, of `countersigned_part`, in hex. Without it no device takes a record as fresh."""
+    outlooks: Annotated[list[SignedOutlook], msgspec.Meta(max_length=2)] = []
+    """The newest two, in order. Each record repeats them, so a home needs only its newest record to bid."""
+    lists_root: str | None = None
+    """In hex: see `merkle`."""
+    wholesale_price: float | None = None
+    residual_kw: float | None = None
+    import_kw: float | None = None
+    over_limit_kw: float | None = None
+    meter_stale: bool | None = None
+    grid_terms: Terms | None = None
+    """All six are None without a grid connection: see `market.connection`."""
+    controls: Controls | None = None
+    excerpt: merkle.Path | None = None
+    """Then its lists count from that leaf's first agent, and say nothing of other leaves."""
 
     def __post_init__(self) -> None:
         if self.version not in FIELDS:
             raise ValueError(f"this release reads records up to version {VERSION}, not {self.version}")
 
     @cached_property
+    def header(self) -> bytes:
+        lists = ("packed_left_out", "packed_not_acted") if self.lists_root else ()
+        stored = dict.fromkeys(lists, b"") | {"outlooks": [each.stored for each in self.outlooks]}
+        return msgspec.msgpack.encode([stored.get(n, getattr(self, n)) for n in FIELDS[self.version]])
+
+    @cached_property
     def body(self) -> bytes:
-        return msgspec.msgpack.encode([getattr(self, name) for name in FIELDS[self.version]])
+        """As it is stored and sent."""
+        if self.lists_root is None:
+            return self.header
+        return msgspec.msgpack.encode(
+            [self.header, self.packed_left_out, self.packed_not_acted, self.excerpt]
+        )
 
     @cached_property
     def hash(self) -> str:
-        return hashlib.sha256(self.body).hexdigest()
+        return hashlib.sha256(self.header).hexdigest()
+
+    @cached_property
+    def tree(self) -> merkle.Tree:
+        return merkle.Tree(_inflate(self.packed_left_out), _inflate(self.packed_not_acted), self.excerpt)
+
+    def with_lists_root(self) -> "Record":
+        return msgspec.structs.replace(self, lists_root=self.tree.root.hex())
+
+    def excerpt_for(self, leaf: int) -> "Record":
+        left_out, not_acted = (zlib.compress(bitmap) for bitmap in self.tree.bitmaps(leaf))
+        return msgspec.structs.replace(
+            self, packed_left_out=left_out, packed_not_acted=not_acted, excerpt=self.tree.path(leaf)
+        )
+
+    def speaks_of(self, agents: Index) -> bool:
+        return self.excerpt is None or bool((agents // merkle.LEAF_AGENTS == self.excerpt.leaf).all())
 
     @property
     def takes_a_countersignature(self) -> bool:
         return "countersignature" in FIELDS[self.version]
 
-    @property
+    @cached_property
     def countersigned_part(self) -> bytes:
         """All but `committed_at`, since it may be a later leader that hands the record to the ledger."""
-        return msgspec.structs.replace(self, committed_at=0.0, countersignature=None).body
+        return msgspec.structs.replace(self, committed_at=0.0, countersignature=None).header
 
     def leaves_out(self, packed: bytes) -> bool:
         """Exactly these agents."""
         return np.array_equal(self.left_out, unpack_agents(packed))
 
-    @property
+    @cached_property
     def left_out(self) -> Index:
-        return unpack_agents(self.packed_left_out)
+        return self._listed(self.packed_left_out)
 
     @property
     def not_acted(self) -> Index:
-        return unpack_agents(self.packed_not_acted)
+        return self._listed(self.packed_not_acted)
+
+    def _listed(self, packed: bytes) -> Index:
+        agents = unpack_agents(packed) + np.int32(
+            self.excerpt.leaf * merkle.LEAF_AGENTS if self.excerpt else 0
+        )
+        agents.flags.writeable = False
+        return agents
 
     @property
     def bracket(self) -> Bracket | None:
@@ -125,16 +192,21 @@ class Record(msgspec.Struct, frozen=True, dict=True, kw_only=True):
         return Bracket(*known) if len(known) == len(numbers) else None
 
     @property
+    def grid(self) -> GridBid | None:
+        numbers = self.wholesale_price or 0.0, self.residual_kw or 0.0
+        return GridBid(self.grid_terms, *numbers, bool(self.meter_stale)) if self.grid_terms else None
+
+    @property
     def net_kw(self) -> float | None:
-        """What the participants' setpoints add up to, by the certified totals. It should be zero."""
+        """What the participants' setpoints add up to, by the certified totals: import less residual."""
         if self.total_lo_kw is None or self.total_hi_kw is None or self.fill is None:
             return None
         return net_between(self.total_lo_kw, self.total_hi_kw, self.fill)
 
-    @property
+    @cached_property
     def supply_kw(self) -> float:
-        """The generators' output. Demand is at least this."""
-        return -sum(min(0.0, kw) for kw in self.generators.values())
+        """The generators' output and the import. Demand is at least this."""
+        return max(0.0, (self.import_kw or 0.0) - sum(min(0.0, kw) for kw in self.generators.values()))
 
     @property
     def rounding_kw(self) -> float:
@@ -144,7 +216,11 @@ class Record(msgspec.Struct, frozen=True, dict=True, kw_only=True):
     @property
     def balances(self) -> bool:
         """False if its own totals show that supply does not meet demand."""
-        return abs(self.net_kw or 0.0) <= balance_tolerance_kw(self.supply_kw) + self.rounding_kw
+        grid_kw = (self.residual_kw or 0.0) - (self.import_kw or 0.0)
+        return (
+            self.net_kw is None
+            or abs(self.net_kw + grid_kw) <= balance_tolerance_kw(self.supply_kw) + self.rounding_kw
+        )
 
     def follows(self, previous: "Record | None") -> bool:
         if previous is None:
@@ -154,9 +230,15 @@ class Record(msgspec.Struct, frozen=True, dict=True, kw_only=True):
     def to_json(self) -> dict[str, object]:
         """A line of `ledger.jsonl`."""
         fields = msgspec.structs.asdict(self)
-        del fields["packed_left_out"], fields["packed_not_acted"]
+        del fields["packed_left_out"], fields["packed_not_acted"], fields["excerpt"]
         agents = {"left_out": self.left_out.tolist(), "not_acted": self.not_acted.tolist()}
-        return fields | agents | {"hash": self.hash}
+        tables = dict(msgspec.to_builtins({"grid_terms": self.grid_terms, "controls": self.controls}))
+        return (
+            fields
+            | agents
+            | tables
+            | {"outlooks": [each.stored for each in self.outlooks], "hash": self.hash}
+        )
 
 
 def pack_agents(agents: Index) -> bytes:
@@ -170,7 +252,7 @@ def pack_agents(agents: Index) -> bytes:
 
 def unpack_agents(packed: bytes) -> Index:
     bitmap = np.frombuffer(_inflate(packed), np.uint8)
-    return np.flatnonzero(np.unpackbits(bitmap).view(np.bool_)).astype(np.int32)
+    return np.unpackbits(bitmap).view(np.bool_).nonzero()[0].astype(np.int32)
 
 
 def pack_flags(agents: Flags) -> bytes:
@@ -181,7 +263,7 @@ def pack_flags(agents: Flags) -> bytes:
 def unpack_flags(packed: bytes, agents: int) -> Flags:
     """Raises `BadRecord` unless they are all among so many."""
     try:
-        bits = np.unpackbits(np.frombuffer(_inflate(packed), np.uint8)).view(np.bool_)
+        bits = np.unpackbits(np.frombuffer(_inflate(packed, agents), np.uint8)).view(np.bool_)
     except zlib.error as error:
         raise BadRecord(str(error)) from error
     if bits[agents:].any():
@@ -191,19 +273,41 @@ def unpack_flags(packed: bytes, agents: int) -> Flags:
     return flags
 
 
-def parse_record(body: bytes) -> Record:
+def header_of(body: bytes) -> bytes:
+    """Unpacks nothing, so that a signature can be checked first."""
+    beside = _lists_beside(body)
+    return beside[0] if beside else body
+
+
+def _lists_beside(body: bytes) -> tuple[bytes, bytes, bytes, merkle.Path | None] | None:
     try:
-        values = msgspec.msgpack.decode(body, type=list)
+        return _BESIDE.decode(body) if body.startswith(_ARRAY_OF_FOUR) else None
+    except msgspec.DecodeError:
+        return None
+
+
+@lru_cache(maxsize=128)  # hosts that share a process parse it once, for each leaf
+def parse_record(body: bytes, most_agents: int = MAX_AGENTS) -> Record:
+    try:
+        values = msgspec.msgpack.decode(header_of(body), type=list)
         version = _version_of(values)
         record = msgspec.convert(
             {"version": version, **dict(zip(FIELDS[version], values, strict=True))}, Record
         )
-        _inflate(record.packed_left_out)
-        _inflate(record.packed_not_acted)
+        if beside := _lists_beside(body):
+            _, left_out, not_acted, excerpt = beside
+            most_agents = merkle.LEAF_AGENTS if excerpt else most_agents
+            record = msgspec.structs.replace(
+                record, packed_left_out=left_out, packed_not_acted=not_acted, excerpt=excerpt
+            )
+        _inflate(record.packed_left_out, most_agents)
+        _inflate(record.packed_not_acted, most_agents)
     except (msgspec.DecodeError, ValueError, RecursionError, zlib.error) as error:
         raise BadRecord(str(error)) from error
     if record.body != body:
         raise BadRecord("the record is not in its canonical form")
+    if record.lists_root is not None and record.lists_root != record.tree.root.hex():
+        raise BadRecord("its lists of agents are not those that its header names")
     return record
 
 
@@ -219,5 +323,9 @@ def _version_of(values: list[object]) -> int:
     raise BadRecord("it has no version that exists")
 
 
-def _inflate(packed: bytes) -> bytes:
-    return zlib.decompressobj().decompress(packed, _MAX_AGENTS // 8)
+def _inflate(packed: bytes, most_agents: int = MAX_AGENTS) -> bytes:
+    most_bytes = math.ceil(most_agents / 8)
+    bitmap = zlib.decompressobj().decompress(packed, most_bytes + 1)
+    if len(bitmap) > most_bytes:
+        raise BadRecord("it names an agent that does not exist")
+    return bitmap

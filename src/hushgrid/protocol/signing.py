@@ -1,49 +1,90 @@
 """A coordinator's signature on a record says one thing: the ledger holds it."""
 
-from hushgrid.fleet.directory import END_OF_TIME
-from hushgrid.protocol.messages import SignedRecord
-from hushgrid.protocol.record import BadRecord, Record, parse_record
+import hashlib
+
+import msgspec
+
+from hushgrid.fleet.directory import END_OF_TIME, MAX_AGENTS
+from hushgrid.market.outlook import FIRST_OUTLOOK, HOUR, SignedOutlook
+from hushgrid.protocol.messages import SignedRatio, SignedRecord
+from hushgrid.protocol.record import BadRecord, Record, header_of, parse_record
 from hushgrid.protocol.world import Membership
 from hushgrid.system.errors import Rejected
 
+_ENROLLED_SINCE = 1 << 20
+"""A record may be from a newer directory than this node's, and name so many more agents. A cell's
+does not say how many there are."""
+
 
 def sign_record(record: Record, coordinator: int, membership: Membership) -> SignedRecord:
-    return SignedRecord(record.body, coordinator, membership.sign(_statement(record)))
+    return SignedRecord(record.body, coordinator, membership.sign(_statement(record.body)))
 
 
 def open_record(signed: SignedRecord, membership: Membership) -> Record:
     """Raises `Rejected` unless a key signed it that the directory lets sign its interval."""
-    record = _parsed(signed)
-    if not membership.verify(signed.signer, record.interval, _statement(record), signed.signature):
+    record = _parsed(signed, membership)
+    if not _is_signed(signed, record.interval, membership):
         raise Rejected("unsigned_record")
     return record
 
 
 def is_countersigned(record: Record, membership: Membership) -> bool:
     """The auditor's signature says another: it is the one fresh record of its interval."""
-    try:
-        signature = bytes.fromhex(record.countersignature or "")
-    except ValueError:
-        return False
-    return membership.verify_auditor(record.interval, record.countersigned_part, signature)
+    return _is_auditors(record.countersignature or "", record.interval, record.countersigned_part, membership)
+
+
+def outlook_for(interval: int, newest: Record | None, membership: Membership) -> SignedOutlook:
+    """The one that applies. Any of the hour's records before that interval gives the same."""
+    for outlook in reversed(newest.outlooks if newest else []):
+        if outlook.first_interval <= interval and is_signed_outlook(outlook, membership):
+            return outlook
+    return FIRST_OUTLOOK
+
+
+def is_signed_outlook(outlook: SignedOutlook, membership: Membership) -> bool:
+    return _is_auditors(outlook.signature, outlook.first_interval - HOUR, outlook.signed_part, membership)
 
 
 def by_revoked_key(signed: SignedRecord, membership: Membership) -> bool:
     """Whether it opens, but only under a key that has since been revoked. A thief could have backdated it."""
-    record = _parsed(signed)
-
-    def valid_for(interval: int) -> bool:
-        return membership.verify(signed.signer, interval, _statement(record), signed.signature)
-
-    return not valid_for(END_OF_TIME) and valid_for(record.interval)
+    interval = _parsed(signed, membership).interval
+    return not _is_signed(signed, END_OF_TIME, membership) and _is_signed(signed, interval, membership)
 
 
-def _parsed(signed: SignedRecord) -> Record:
+def sign_ratio(pass_id: int, columns: list[int], membership: Membership) -> SignedRatio:
+    return SignedRatio(columns, membership.sign(_ratio_statement(pass_id, columns)), membership.certificate)
+
+
+def is_ratio_of(host: int, pass_id: int, ratio: SignedRatio, membership: Membership) -> bool:
+    statement = _ratio_statement(pass_id, ratio.columns)
+    return membership.verify_host(host, ratio.certificate, statement, ratio.signature)
+
+
+def _ratio_statement(pass_id: int, columns: list[int]) -> bytes:
+    return b"hushgrid ratio " + msgspec.msgpack.encode([pass_id, columns])
+
+
+def _is_auditors(signature: str, interval: int, data: bytes, membership: Membership) -> bool:
     try:
-        return parse_record(signed.body)
+        return membership.verify_auditor(interval, data, bytes.fromhex(signature))
+    except ValueError:
+        return False
+
+
+def _parsed(signed: SignedRecord, membership: Membership) -> Record:
+    """The signature is checked before anything is unpacked. A key that may sign any interval may sign 0."""
+    if not _is_signed(signed, 0, membership):
+        raise Rejected("unsigned_record")
+    fleet = membership.fleet
+    try:
+        return parse_record(signed.body, MAX_AGENTS if fleet.part else fleet.agents + _ENROLLED_SINCE)
     except BadRecord as error:
         raise Rejected("malformed_record") from error
 
 
-def _statement(record: Record) -> bytes:
-    return b"hushgrid committed " + record.hash.encode()
+def _is_signed(signed: SignedRecord, interval: int, membership: Membership) -> bool:
+    return membership.verify(signed.signer, interval, _statement(signed.body), signed.signature)
+
+
+def _statement(body: bytes) -> bytes:
+    return b"hushgrid committed " + hashlib.sha256(header_of(body)).hexdigest().encode()

@@ -7,8 +7,9 @@ never in the same step as that save: it is in the step that learns of its succes
 """
 
 from collections.abc import Iterable
-from dataclasses import dataclass, field
 from typing import Any, Generic, NamedTuple, Protocol, TypeVar
+
+import msgspec
 
 from hushgrid.fleet.names import Peer
 from hushgrid.protocol.messages import Malformed, Message
@@ -36,7 +37,7 @@ class Job(Generic[T]):
         return self._result
 
 
-class Received(NamedTuple):
+class Received(msgspec.Struct, frozen=True):
     peer: Peer
     message: Message
 
@@ -49,7 +50,7 @@ class Disconnected(NamedTuple):
     peer: Peer
 
 
-class Done(NamedTuple):
+class Done(msgspec.Struct, frozen=True):
     job: Job[Any]
     result: Any
     error: BaseException | None
@@ -67,11 +68,10 @@ class Send(NamedTuple):
     message: Message
 
 
-@dataclass
-class Step:
-    save: list[Job[Any]] = field(default_factory=list)
-    send: list[Send] = field(default_factory=list)
-    do: list[Job[Any]] = field(default_factory=list)
+class Step(msgspec.Struct):
+    save: list[Job[Any]] = []
+    send: list[Send] = []
+    do: list[Job[Any]] = []
     wake_in_s: float = 0.0
     """When the next `Tick` is due."""
     rejected: Rejected | Malformed | None = None

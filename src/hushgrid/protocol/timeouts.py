@@ -1,8 +1,7 @@
 """Every timeout of the protocol. None can make an answer wrong: each trades time against leaving someone out.
 
-Names that end in `_S` are seconds. Within a pass, most follow from one setting, `silence_s`, by way of the
-*timeout* and the *heartbeat* that the announcement carries. The first group are defaults for a coordinator's
-`[tuning]`.
+Names that end in `_S` are seconds. Within a pass there is one rule, which `wait` states, and one setting for
+it, `silence_s`. The first group are defaults for a coordinator's `[tuning]`.
 """
 
 SILENCE_S = 1.0
@@ -11,59 +10,47 @@ REJOIN_S = 15.0
 START_S = 120.0
 DELIVERY_S = 10.0
 
-# A pass's own timeout and heartbeat.
+# In a pass.
 
-SILENCE_S_A_HOST = 1e-3  # at least, since one thread hears every host's heartbeats
-HEARTBEATS_IN_A_SILENCE = 10
-SHORTEST_HEARTBEAT_S = 0.001
-SILENCES_IN_A_TIMEOUT = 2
-LONGEST_TIMEOUT = 4  # times the usual, after passes that were too thin
-SHORT_TIMEOUT = 0.15  # the share that is left for a host that has lately used all of it
-FULL_TIMEOUT_EVERY = 3  # intervals, even so: a host that is only a little slow could never meet the short one
-STEPS_A_PHASE = 16  # besides one a round: making the inputs, hearing, closing the sums, and much slack
+ROUNDS_IN_A_PATIENCE = 10
+ONE_HOME_EXTRA_S = 2.0  # beyond the least patience, in a whole pass
+THIN_LINE_S_A_PROBE = 2e-3  # six messages at 0.2 Mbit/s, or TCP's slow start with 600 ms round trips
+SLOWEST_REPLY_S = 7.5  # of any other host that is worth more time, from when it was asked ...
+SLOWEST_REPLY_SHARE = 0.5  # ... and at most this much of what was then left of the deadline
+CROWD = 50  # so many that are missing are more likely in a queue than dead
+CELL_0_SILENCE = 3  # times `silence_s`, among several cells: a generator lost costs them all a pass
+PATIENCES_FOR_A_CROWD = 5  # at most, from when it would have been late
+HURRY_S_A_HOST = 5e-4  # between two rounds of hurrying, or they would lengthen the queue
+REPEAT_S_A_HOST = 2e-3  # likewise, before a request that no third has answered goes to all again
+ROUNDS_BETWEEN_REPLIES = 1.5
+LONGEST_SILENCE = 10  # times `silence_s`, for any reply to an announcement that no third has answered ...
+LONGEST_S_A_HOST = 4e-3  # ... and so much more for each host
+LONGEST_SILENCE_SHARE = 0.25  # ... but at most this much of the time left, or one dead cell could use it all
+MOST_SILENCE = 4  # times `silence_s`: the least patience grows to this, after passes that heard too little
+LONGEST_TICK_S = 0.25  # a longer gap is the leader's own pause
+_STEPS_A_REPLY = 8  # besides one a round: making the inputs, hearing, closing the sums, and slack
 _STEP_S_A_CELL = 2.5e-7
-
-# A device, in a pass.
-
-HEARTBEATS_FOR_A_DEAD_LINK = 3  # one that has timed out before
-HEARTBEATS_A_ROUND = 2  # a lost frame is made good by the next heartbeat
-OWN_TIME_FACTOR = 2  # a neighbour may be three times as slow as this host
-HEARTBEATS_IN_A_STALL = 3  # after so long away, it asks whether its roll call still stands
-DISK_TIMEOUTS = 5  # after so many on its disk, it falls silent
-SPREAD_EVERY_S = 0.01  # it passes a tree's ratio on in batches, or every frame would set off six more
 
 # A device, between passes.
 
 IDLE_TICK_S = 0.5
+IDLE_TICK_SHARE = 0.02  # of the deadline, if that is longer
+RATIO_SHARE = 0.25  # of the deadline: how long after a record its ratio is waited for
 RECORD_SLACK_S = 2.0  # after a deadline, before it holds
-STALL_MEMORY_S = 10.0
-CLOCK_SLACK_S = 10.0  # a wall clock further than this from the market's is not believed, at any node
 FREEZE_SHARE = 0.25  # of a period, at most: how far from its own gate a host freezes its bids
 LEAST_TO_FREEZE_S = 5.0  # after the gate, however short the period
 MOST_TO_FREEZE_S = 30.0
 
-# The leader's failure detector.
-
-NORMAL_GAP = 0.2  # of a silence: two heartbeats
-CROWD_FACTOR = 4  # lateness stands out at so many times that of the promptest third
-OVERDUE_FACTOR = 2  # twice what a host allows a neighbour, since it may itself have been kept waiting
-WIDE_PASS = 100  # columns; beyond it, allow for hosts that share cores waiting for each other's steps
-LONG_PASS = 3  # silences; beyond them ...
-LONG_PASS_SHARE = 0.25  # ... this share of the time is allowed
-LONGEST_SILENCE = 10  # times the usual, when most hosts fall silent at once
-DETECT_EVERY_S = 0.02
-DETECT_EVERY_S_A_HOST = 1e-5
-
 # Sending again.
 
-HEARTBEATS_BEFORE_A_POLL = 1.25
-HEARTBEATS_BETWEEN_RESENDS = 0.25
 FIRST_RESEND_S = 0.15  # of a summons, a directory or a record
+RESEND_S_A_HOST = 2e-4  # of a record, if that is longer: copies would swamp a part of the cell that is slow
+SAME_COMMIT_S = 0.1  # copies that come within this have been in a queue, and get one answer
 RESEND_GROWTH = 1.3
 LONGEST_RESEND_S = 5.0
-ASK_FOR_CHECK_S = 0.5  # before the first, for a price check that a host has promised
 LEDGER_RETRY_S = 0.2
 AUDITOR_ANSWERS_WITHIN_S = 1.0  # or health says that it does not
+SEALS_S_A_HOST = 5e-5  # and so much more
 SEALED_TOTALS_SAVED_WITHIN_S = 1.0  # or they are opened all the same
 
 # The leader, between passes.
@@ -71,15 +58,30 @@ SEALED_TOTALS_SAVED_WITHIN_S = 1.0  # or they are opened all the same
 LEADER_TICK_S = 0.05
 MUSTER_EVERY_S = 0.25
 LONGEST_MUSTER_PAUSE = 4  # times that, after passes that were too thin
-GOSSIP_SHARE = 0.2  # of the deadline; after that, passes use the tree
-LAST_GOSSIP_SHARE = 0.4  # and one that is still gossiping is dropped
+GOSSIP_SHARE = 0.25  # of the deadline; then gossip is hurried to its end, and later passes use the tree
 REDIAL_S = 10.0  # after a power loss, hosts take up to this long to notice that their link is dead
 PAUSE_S = 3.0  # away for longer than this, it may have missed hosts that dialled
 SUMMON_EVERY_S = 3.0
-SUMMON_EVERY_S_A_HOST = 1e-3
 PROMPT_HELLO_S = 8.0  # or its reading of the clock is too old to use
-CLOCK_VOTE_S_A_HOST = 1e-4  # between two votes
 ACTS_WITHIN_S = 2.0  # or a generator raises the alarm
+
+# Between the leader and the concentrators.
+
+ORDERS_EVERY_S = 0.25  # and the cells' states
+HEALTH_EVERY_S = 1.0
+CONCENTRATOR_SILENCE = 4  # times `silence_s`; then its cells go to the others
+CELL_PATIENCE = 2 * LONGEST_SILENCE  # likewise: the least patience for a cell's pass, as `wait` uses it
+ORDERS_STAND_S = 5.0  # then a concentrator stops its cells' work, but keeps their links
+STRAYS_EVERY_S = 2.0  # a host that has come to the wrong cell is sent its own cell's directory
+
+# Clocks.
+
+CLOCK_SLACK_S = 10.0  # clocks further apart than this disagree
+LEAST_CLOCK_SLACK_S = 1.0  # however short the period
+READING_LAG_S = 0.25  # a leader this near the middle clock goes by its own, which it reads with no delay
+ASK_THE_TIME_EVERY_S = 1.0  # of the auditor
+TIME_STANDS_S = 5.0  # the auditor's answer, from when it was asked
+WRONG_CLOCK_SHARE = 0.5  # of a period: how often hosts are asked again while their clocks hold things up
 
 # Who leads.
 
@@ -87,14 +89,20 @@ CAMPAIGN_EVERY_S = 0.3
 LEAD_UNCONFIRMED_S = 5.0
 SURELY_LEADS_S = 1.5  # less than the lease
 PING_ANSWER_S = 1.0
-PING_AGAIN_S = 0.5
-OFFER_ARRIVES_S = PING_ANSWER_S + 1.5
 OFFER_STANDS_S = 3.0
-LONGEST_DOUBT_S = 5.0
-DOUBT_EVERY_S = 0.1
+LONGEST_HOLD_S = 5.0  # of a pass that lacks much of the fleet
+SHARE_FOR_OPENING = 0.15  # of the deadline: the repeat of such a pass must leave so much
+AUDITOR_OVERDUE_S = 4.0  # then it is pinged; any sooner, and it may only be busy with a large opening
 HANDED_OVER_FOR_S = 300.0  # for so long, a coordinator must reach far more to get the lead back
 
 
-def step_s(agents: float, columns: int) -> float:
-    """The longest that one step of a pass takes for so many agents."""
-    return _STEP_S_A_CELL * columns * max(0.0, agents)
+def clock_slack_s(period_s: float | None) -> float:
+    """How long before a gate a host may read its bids, since even honest clocks differ."""
+    if period_s is None:
+        return CLOCK_SLACK_S
+    return min(max(FREEZE_SHARE * period_s, LEAST_CLOCK_SLACK_S), CLOCK_SLACK_S)
+
+
+def work_s(columns: int, rounds: int = 0) -> float:
+    """The longest that a host works on one reply, for each of its agents."""
+    return _STEP_S_A_CELL * columns * (_STEPS_A_REPLY + rounds)

@@ -4,7 +4,7 @@ A host or a coordinator is a `Node`: a state machine (see `step`) and its driver
 through a `World`. A real process supplies one world and the simulator another.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import Future
 from typing import Protocol, TypeVar
 
@@ -23,6 +23,9 @@ class World(Senses, Protocol):
     def prepare(self, peers: Iterable[Peer], callers: Iterable[Peer]) -> None:
         """A hint: keep links open with the hosts that this one sends to, and hears from, ready for a pass."""
 
+    def serve(self, cells: Iterable[int]) -> None:
+        """Have the hosts of these cells link up with this node, and let any others go."""
+
     def submit(self, work: Callable[[], T]) -> Future[T]:
         """Run blocking work off the node's thread, one piece at a time, in order. Polls the node after."""
 
@@ -32,7 +35,7 @@ class Node(Protocol):
         """An authenticated, well-formed message. Raises `Rejected` if it makes no sense."""
 
     def connected(self, peer: Peer) -> None:
-        """A coordinator's link with a host or an auditor came up. Links between hosts are not reported."""
+        """A link with a node of another role came up. Links between hosts are not reported."""
 
     def disconnected(self, peer: Peer) -> None: ...
 
@@ -54,8 +57,15 @@ class Membership(Protocol):
         """How many replicas the directory lists."""
 
     @property
+    def concentrators(self) -> Sequence[int]:
+        """The numbers of those that are in service."""
+
+    @property
     def signed(self) -> bytes:
         """The directory with the authority's signature, for passing on."""
+
+    def signed_for(self, cell: int) -> bytes:
+        """Likewise, for the hosts of one cell."""
 
     def adopt(self, signed: bytes) -> None:
         """Switch to this directory if it is newer, and keep it. Raises `Rejected` if it is not genuine."""

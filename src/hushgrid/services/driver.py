@@ -6,13 +6,16 @@ from concurrent.futures import Future
 from functools import partial
 from typing import Any
 
+from hushgrid.fleet.directory import ConflictingDirectory
 from hushgrid.fleet.names import Peer
+from hushgrid.protocol.cell.concentrator import Concentrator
 from hushgrid.protocol.messages import Message, NewDirectory
 from hushgrid.protocol.step import Connected, Disconnected, Done, Event, Job, Machine, Received, Step, Tick
 from hushgrid.protocol.world import Membership, World
 from hushgrid.system.errors import Rejected
 
 _MAX_JOBS = 4096
+_TICK = Tick()
 
 
 class Driver:
@@ -36,7 +39,7 @@ class Driver:
         if len(self._jobs) > _MAX_JOBS:
             raise Rejected("disk_backlog")
         if isinstance(message, NewDirectory):  # it is signed, so it may come from anyone
-            self._membership.adopt(message.signed)
+            self._adopt(peer, message.signed)
         if rejection := self._handle(Received(peer, message)).rejected:
             raise rejection
 
@@ -45,7 +48,24 @@ class Driver:
             job, future = self._jobs.popleft()
             error = future.exception()
             self._handle(Done(job, None if error else future.result(), error))
-        return self._handle(Tick()).wake_in_s
+        return self._handle(_TICK).wake_in_s
+
+    def _adopt(self, sender: Peer, signed: bytes) -> None:
+        """A coordinator that is behind gets the newer one, since its hosts may have moved to other brokers.
+
+        So is one whose directory conflicts, so that its console raises the alarm too.
+        """
+        try:
+            self._membership.adopt(signed)
+        except ConflictingDirectory:
+            self._send_own(sender)
+            raise
+        if self._membership.signed != signed:
+            self._send_own(sender)
+
+    def _send_own(self, peer: Peer) -> None:
+        if peer.role == "coordinator" and not self._membership.fleet.part:
+            self._world.send([peer], NewDirectory(self._membership.signed))
 
     def _handle(self, event: Event) -> Step:
         step = self._machine.step(event)
@@ -59,3 +79,17 @@ class Driver:
 
     def _start(self, job: Job[Any]) -> None:
         self._jobs.append((job, self._world.submit(partial(self._run, job))))
+
+
+class CellsDriver(Driver):
+    """For a node that runs cells. It has the world link up with their hosts."""
+
+    concentrator: Concentrator
+    _served: tuple[int, ...] | None = None
+
+    def poll(self) -> float:
+        wake_in_s = super().poll()
+        if self._served != (served := tuple(self.concentrator.served)):
+            self._served = served
+            self._world.serve(served)
+        return wake_in_s

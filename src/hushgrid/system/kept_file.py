@@ -23,9 +23,16 @@ class KeptFile:
         self._unsaved: bytes | None = None
 
     def load(self, read: Callable[[Path], T]) -> T | None:
-        """None if there is no copy, or if `read` refuses it. Then it is set aside."""
-        if not self._path.exists():
+        """None if there is no copy, or if `read` refuses it. Then it is set aside.
+
+        Raises `BadInput` if it can't be opened, as with the wrong owner: it may well be intact.
+        """
+        try:
+            self._path.open("rb").close()
+        except (FileNotFoundError, NotADirectoryError):
             return None
+        except OSError as error:
+            raise BadInput(f"{self._path}: can't open it: {error.strerror}") from error
         try:
             return read(self._path)
         except (OSError, BadInput, Rejected) as error:

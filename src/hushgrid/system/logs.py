@@ -5,6 +5,10 @@ import json
 import logging
 import os
 import traceback
+from contextvars import ContextVar
+
+NODE: ContextVar[str] = ContextVar("node")
+"""Whose lines these are, where several nodes share a process."""
 
 _STDERR = 2
 
@@ -15,16 +19,15 @@ class _JsonLines(logging.Handler):
         self._node = node
 
     def emit(self, record: logging.LogRecord) -> None:
-        line = {"at": round(record.created, 3), "level": record.levelname.lower(), "node": self._node}
+        node = NODE.get(self._node)
+        line = {"at": round(record.created, 3), "level": record.levelname.lower(), "node": node}
         try:
             line |= {"event": record.getMessage(), **getattr(record, "fields", {})}
             if record.exc_info:
                 line["traceback"] = "".join(traceback.format_exception(*record.exc_info))
             text = json.dumps(line, default=str)
         except (TypeError, ValueError):
-            text = json.dumps(
-                {"at": line["at"], "level": "error", "node": self._node, "event": str(record.msg)}
-            )
+            text = json.dumps({"at": line["at"], "level": "error", "node": node, "event": str(record.msg)})
         with contextlib.suppress(OSError):  # unbuffered, so that a full disk leaves nothing to fail at exit
             os.write(_STDERR, f"{text}\n".encode())
 

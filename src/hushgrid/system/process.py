@@ -18,7 +18,7 @@ from hushgrid.system.errors import BadInput
 T = TypeVar("T")
 
 _PREDECESSOR_EXIT_S = 3.0
-_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
+_M_TRIM_THRESHOLD, _M_MMAP_MAX, _M_ARENA_MAX = -1, -4, -8
 
 
 def allow_open_files() -> None:
@@ -33,9 +33,15 @@ def tune_process() -> None:
     sys.setswitchinterval(0.0005)
     mallopt = getattr(ctypes.CDLL(None), "mallopt", None)
     if mallopt is not None:  # reuse large buffers, where glibc would unmap them and fault them in again
-        mallopt(_M_MMAP_THRESHOLD, 32 << 20)
-        mallopt(_M_TRIM_THRESHOLD, 512 << 20)
+        mallopt(_M_MMAP_MAX, 0)
+        mallopt(_M_TRIM_THRESHOLD, 2**31 - 1)
         mallopt(_M_ARENA_MAX, 1)
+
+
+def name_thread(name: str) -> None:
+    """As `top -H` shows it."""
+    with contextlib.suppress(OSError):
+        Path("/proc/thread-self/comm").write_text(name)
 
 
 @contextlib.contextmanager

@@ -64,7 +64,8 @@ def tune_tls(context: ssl.SSLContext) -> None:
     # Where a system prefers P-384, a handshake costs three times as much. OpenSSL 3.5 is left to choose for
     # itself, because naming a curve would rule out its post-quantum exchange.
     if ssl.OPENSSL_VERSION_INFO < (3, 5):
-        context.set_ecdh_curve("X25519")
+        with contextlib.suppress(ssl.SSLError):  # Python 3.11.2 can't name it, and keeps the system's choice
+            context.set_ecdh_curve("X25519")
 
 
 def tune(tcp: socket.socket, silence_s: float) -> None:

@@ -3,22 +3,29 @@
 A new one and the directory that lists it may arrive in either order, so a replica keeps a copy of the last
 that was listed. While it lacks the listed key it uses none: its seals would be wrong, and homes would get the
 blame.
+
+It also keeps the last few directories, since a pass that has been opened exactly must end under its own.
 """
 
+import contextlib
 import logging
 from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from hushgrid.fleet.authority import key_pem
-from hushgrid.fleet.exchange import ExchangeKey
+from hushgrid.fleet.directory import Directory
+from hushgrid.fleet.exchange import ExchangeKey, derive_key
+from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.identity import AUDITOR_KEY_FILE, read_key
+from hushgrid.protocol.auditor.auditor import OLDER_DIRECTORIES, Secrets
 from hushgrid.system.errors import BadInput
 from hushgrid.system.kept_file import KeptFile
 from hushgrid.transport.config import NodeConfig
 from hushgrid.transport.membership import COUNTERSIGNATURE_CONTEXT, FileMembership
 
 _KEPT_FILE = "adopted-auditor.key"
+_DIRECTORY_FILE = "directory-{}.signed"
 
 log = logging.getLogger(__name__)
 
@@ -28,6 +35,7 @@ class FileAuditorKeys:
         """Raises `BadInput` if it can read no key at all. So does using it while there is a `problem`."""
         self._path = config.keys / AUDITOR_KEY_FILE
         self._kept = KeptFile(config.data_dir / _KEPT_FILE, private=True)
+        self._data_dir = config.data_dir
         self._membership = membership
         self._problem: str | None = None
         self._use(self._kept.load(read_key) or read_key(self._path))
@@ -49,22 +57,45 @@ class FileAuditorKeys:
         self._problem = problem
         return problem
 
-    def seal_key(self, host: int) -> bytes:
+    def secrets(self) -> Secrets:
         self._follow_directory()
-        public = self._membership.directory.exchange_key(host)
-        if host not in self._seal_keys or self._seal_keys[host][0] != public:
-            self._seal_keys[host] = public, self._agree(public, host)
-        return self._seal_keys[host][1]
+        self._keep_directory()
+        return self._secrets_under(self._membership.directory)
+
+    def kept(self, version: int) -> tuple[Fleet, Secrets] | None:
+        """None also if the auditor's key has changed since."""
+        directory = KeptFile(self._directory_path(version)).load(
+            lambda path: self._membership.open_genuine(path.read_bytes())[1]
+        )
+        if directory is None or directory.fleet.version != version:
+            return None
+        is_same_key = directory.auditor.exchange_key == self._exchange.public
+        return (directory.fleet, self._secrets_under(directory)) if is_same_key else None
+
+    def _directory_path(self, version: int) -> Path:
+        return self._data_dir / _DIRECTORY_FILE.format(version)
+
+    def _keep_directory(self) -> None:
+        KeptFile(self._directory_path(self._membership.fleet.version)).save(self._membership.signed)
+        paths = self._data_dir.glob(_DIRECTORY_FILE.format("*"))
+        for path in sorted(paths, key=lambda path: (len(path.name), path.name))[: -1 - OLDER_DIRECTORIES]:
+            with contextlib.suppress(OSError):
+                path.unlink()
+
+    def _secrets_under(self, directory: Directory) -> Secrets:
+        exchange, agreed = self._exchange, self._seal_keys
+
+        def seal_key(host: int) -> bytes:
+            public = directory.exchange_key(host)
+            if host not in agreed or agreed[host][0] != public:
+                agreed[host] = public, _agree(exchange, public, host)
+            return agreed[host][1]
+
+        return Secrets(seal_key, derive_key(self._key.private_bytes_raw(), b"hushgrid blur key 1"))
 
     def countersign(self, data: bytes) -> bytes:
         self._follow_directory()
         return self._key.sign(COUNTERSIGNATURE_CONTEXT + data)
-
-    def _agree(self, public: bytes, host: int) -> bytes:
-        """A host with no key gets one that only the auditor knows, or its homes could pad any set."""
-        key = self._exchange.seal_key(public, host) or self._exchange.seal_key(self._exchange.public, host)
-        assert key is not None
-        return key
 
     def _follow_directory(self) -> None:
         if self._exchange.public != self._membership.directory.auditor.exchange_key:
@@ -86,3 +117,10 @@ class FileAuditorKeys:
                 "coordinators, which pass it on"
             )
         return key
+
+
+def _agree(exchange: ExchangeKey, public: bytes, host: int) -> bytes:
+    """A host with no key gets one that only the auditor knows, or its homes could pad any set."""
+    key = exchange.seal_key(public, host) or exchange.seal_key(exchange.public, host)
+    assert key is not None
+    return key

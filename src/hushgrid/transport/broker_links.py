@@ -1,406 +1,399 @@
-"""A node's links as sessions through a broker: whom to call, whom to let in, and when a peer is gone.
+"""A node's links through a pair of brokers: its connection, and a `Contact` for each of its peers.
 
-Sessions run the same ways as direct links do, and outlive the connection to the broker. Nobody is told when a
-peer dies, or starts again with no sessions. So:
-
-- a host calls its coordinators and the neighbours that it sends to, until they answer;
-- a node knocks at those who should have called it, until they do;
-- a coordinator also knocks at a host that has gone quiet, and gives it up if it stays so.
-
-Frames wait in their sessions until the connection has room, and the sessions then take turns. So a heartbeat
-never waits behind another peer's large frame.
+While no limit is running for any peer, a one-home host wakes only to see that the beacon has come.
 """
 
 import asyncio
 import logging
 import math
-import random
 import ssl
 import time
-from collections.abc import Iterable
-from dataclasses import dataclass
+from collections.abc import Callable, Iterable, Sequence
+from functools import lru_cache, partial
+from pathlib import Path
+from typing import NamedTuple
 
-from hushgrid.fleet.broker_access import BROKER_AUTHORITY_FILE, MOST_SUBSCRIPTIONS, TOKEN_FILE, subject
+from hushgrid.fleet.broker_access import (
+    BROKER_AUTHORITY_FILE,
+    ENROLMENT,
+    MOST_SUBSCRIPTIONS,
+    TOKEN_FILE,
+    beacon_subject,
+    subject,
+)
+from hushgrid.fleet.directory import Directory
 from hushgrid.fleet.names import Peer, parse_peer, peer_name
 from hushgrid.system.errors import BadInput, Rejected
+from hushgrid.transport.beacon import BEACON_EVERY_S, BEACONS, BrokerTrial
+from hushgrid.transport.byte_limit import ByteLimit
 from hushgrid.transport.config import NodeConfig
+from hushgrid.transport.contact import Contact, RateLimit
+from hushgrid.transport.link import MOST_DIRECTORY_BYTES
+from hushgrid.transport.link_clock import TICK_S
 from hushgrid.transport.membership import FileMembership
-from hushgrid.transport.nats import NatsClient, trusting
-from hushgrid.transport.peers import (
-    ANSWERS,
-    REPORT_EVERY_CPU_S,
-    REVIEW_EVERY_S,
-    Events,
-    frame_limit_bytes,
-    objection,
-)
-from hushgrid.transport.session import HELLO, KNOCK, PART, RESET, WELCOME, Session, session_id
+from hushgrid.transport.nats import NatsClient, NewClient, trusting
+from hushgrid.transport.outbox import Outbox
+from hushgrid.transport.parts import Parts
+from hushgrid.transport.peers import REPORT_EVERY_CPU_S, REVIEW_EVERY_S, Events, may_be_enrolled, objection
+from hushgrid.transport.queue_group import QueueGroup
+from hushgrid.transport.session import Session
+from hushgrid.transport.sizes import SMALL_FIELDS_BYTES
 
 CONNECTED = "connected to a broker"
 
-_FIRST_RETRY_S = 0.4
-_RETRY_GROWTH = 1.5
-_LONGEST_RETRY_S = 20.0  # a peer that comes back does not wait for this: it calls or knocks itself
-_LOOK_EVERY_S = 1.0  # at a peer whose sessions are up
-_UNANSWERED_S = 2.0  # after sending to a host, before knocking
-_IDLE_S = 120.0  # likewise, if nothing was sent
-_UNPREPARED_IDLE_S = 2.0  # such a neighbour would not knock after a restart
-_LONGEST_TICK_S = 0.5  # any more is this process's own stall
+_REDIAL_WITHIN_S_A_HOST = 0.001  # of a home's cell. Half the homes of five cells dial, at 1 ms of work each
+_MOST_REDIAL_S = 5.0
+_STRANGERS = 50  # hosts that are not neighbours are heeded, together, like so many and one for each agent
+_MOST_NAMED_SENDERS = MOST_SUBSCRIPTIONS - 64  # new subscriptions start before old ones end
 _READING_S = 2e-6  # what a message has cost before its sender is known
 _READING_S_A_BYTE = 2e-9
 
 log = logging.getLogger(__name__)
 
 
-@dataclass(slots=True, eq=False)
-class _Contact:
-    """All that is kept for one peer. Times are on the clock of `BrokerLinks`."""
+def brokers_of(config: NodeConfig, directory: Directory, cell: int) -> tuple[str, ...]:
+    return config.broker or directory.brokers_of(cell)
 
-    peer: Peer
-    subject: bytes
-    limit_bytes: int
-    called: Session | None = None
-    answered: Session | None = None
-    unconfirmed: Session | None = None
-    """Its hello has been answered, and nothing has come in it yet."""
-    called_at: float = 0.0
-    sent_at: float = 0.0
-    doubt_at: float = math.inf
-    """When its quiet calls for a knock."""
-    retry_at: float = 0.0
-    retry_s: float = _FIRST_RETRY_S
-    unreported_cpu_s: float = 0.0
 
-    @property
-    def sessions(self) -> list[Session]:
-        return [session for session in (self.answered, self.called, self.unconfirmed) if session]
+def credentials(keys: Path) -> tuple[ssl.SSLContext, str]:
+    authorities, token = (
+        (keys / name).read_text(errors="replace") for name in (BROKER_AUTHORITY_FILE, TOKEN_FILE)
+    )
+    if not (authorities and authorities.isascii()):
+        raise OSError(f"{BROKER_AUTHORITY_FILE} holds no certificate")
+    return trusting(authorities), token.strip()
+
+
+def check_credentials(keys: Path) -> None:
+    try:
+        credentials(keys)
+    except OSError as error:
+        files = f"{TOKEN_FILE} and {BROKER_AUTHORITY_FILE}"
+        raise BadInput(f"{keys}: a broker takes {files}; copy them again: {error}") from error
+
+
+@lru_cache(maxsize=64)  # a beacon's comes again and again
+def _sender_in(subject: bytes) -> Peer | None:
+    try:
+        return parse_peer(subject.rpartition(b".")[2].decode())
+    except ValueError:
+        return None
+
+
+class Reach(NamedTuple):
+    """How far a host gets towards the market."""
+
+    failure: str | None
+    """Why it last lost a broker, unless it is connected to one now."""
+    hears_the_market: bool
 
 
 class BrokerLinks:
     def __init__(
-        self, loop: asyncio.AbstractEventLoop, config: NodeConfig, membership: FileMembership, events: Events
+        self,
+        loop: asyncio.AbstractEventLoop,
+        config: NodeConfig,
+        membership: FileMembership,
+        events: Events,
+        new_client: NewClient = NatsClient,
+        cells: Sequence[int] = (0,),
     ) -> None:
-        self._config = config
-        self._me = config.peer
-        self._membership = membership
-        self._events = events
-        self._contacts: dict[Peer, _Contact] = {}
-        self._by_subject: dict[bytes, _Contact] = {}
+        """`cells` are those that a coordinator or a concentrator serves, all on one pair."""
+        self._loop = loop
+        self._cells = cells
+        self.config = config
+        self.me = config.peer
+        self.membership = membership
+        self.events = events
+        self._contacts: dict[Peer, Contact] = {}
+        self._by_subject: dict[bytes, Contact] = {}
         self._prepared: set[Peer] = set()
         self._callers: set[Peer] = set()
         self._shut_out: set[Peer] = set()
-        self._taking_turns: dict[Session, bytes] = {}
-        """Those with something to send, and their subjects."""
+        self._strangers = RateLimit()
+        self.byte_limit = ByteLimit()
         self._failures: dict[str, str] = {}
-        self._now = 0.0
-        """Stands still while there is no connection, or this process is stalled: that is no peer's fault."""
-        self._ticked_at = self._online_at = time.monotonic()
-        try:
-            self._credentials()
-        except OSError as error:
-            files = f"{TOKEN_FILE} and {BROKER_AUTHORITY_FILE}"
-            raise BadInput(f"{config.keys}: a broker takes {files}; copy them again: {error}") from error
-        self._client = NatsClient(loop, config.broker, config.number, self._credentials, self)
+        self._group = QueueGroup(config.data_dir)
+        self._new_directory = Parts(MOST_DIRECTORY_BYTES) if self.me.role == "coordinator" else None
+        """From the enrolment service."""
+        self._tended: set[Contact] = set()
+        """Those for which a limit is running."""
+        self._timer: asyncio.TimerHandle | None = None
+        self._resting = True
+        """The next tick may be far off."""
+        self._online_at = time.monotonic()
+        self._review_at = -math.inf
+        """By the wall clock: when the first certificate of any session ends, or sooner."""
+        check_credentials(config.keys)
+        servers = brokers_of(config, membership.directory, cells[0])
+        self._client = new_client(loop, servers, config.number, partial(credentials, config.keys), self)
+        self.now = self._client.clock.now
+        self.outbox = Outbox(self._client)
+        self.trial = BrokerTrial(self._client)
+        self.leads: Callable[[], bool] = lambda: False
+        """While this is so, it sends its cells' beacons."""
+        self._beacon_at = 0.0
+        self._heard_beacon_at = -math.inf
+        self._follow_directory()
         self._review()
 
+    def reach(self) -> Reach:
+        """Any thread may call this."""
+        failure = "; ".join(f"{address}: {why}" for address, why in self._failures.copy().items())
+        return Reach(failure or None, time.monotonic() - self._heard_beacon_at < 2.5 * BEACON_EVERY_S)
+
+    def serve(self, cells: Sequence[int]) -> None:
+        """Lets go of the hosts of any others that it served."""
+        fleet, given_up = self.membership.fleet, {*self._cells} - {*cells}
+        for peer, contact in list(self._contacts.items()):
+            if not cells or fleet.cell_of(peer.number) in given_up:
+                self._forget(contact)
+        if cells:
+            self._cells, self._beacon_at = cells, 0.0
+            self._follow_directory()
+            self._subscribe()
+
     def send(self, peer: Peer, frame: bytes) -> None:
-        contact = self._contact(peer)
-        if contact is None:
-            return
-        between_hosts = peer.role == self._me.role
-        session = self._call(contact) if between_hosts else contact.called or contact.answered
-        if session is None or not (session.credential or between_hosts):
-            return
-        if len(frame) > contact.limit_bytes:
-            self._events.drop("too_large_to_send", peer)
-        elif session.queued_bytes > contact.limit_bytes:
-            self._events.drop("queue_full", peer)
-        else:
-            contact.sent_at = self._now
-            contact.doubt_at = min(contact.doubt_at, self._now + _UNANSWERED_S)
-            self._queue(contact, session, frame)
+        if self._reviewed is not self.membership.directory:
+            self._follow_directory()
+        if contact := self._contacts.get(peer) or self._contact(peer):
+            contact.send(frame)
 
     def prepare(self, peers: Iterable[Peer], callers: Iterable[Peer]) -> None:
         """Keep sessions with the hosts that this one sends to, and hears from. Replaces the last call's."""
         self._prepared = set(peers)
         self._callers = set(callers)
-        for contact in filter(None, map(self._contact, self._prepared | self._callers)):
-            self._retry(contact)
+        for contact in filter(None, map(self._contact, {*self._contacts, *self._prepared, *self._callers})):
+            contact.retry()
+        self._tick_soon()
 
     def hang_up(self, peer: Peer) -> None:
         """On a host that is cut off. The broker stops delivering its messages until it no longer is."""
         if contact := self._contacts.get(peer):
-            for session in contact.sessions:
-                self._end(contact, session)
+            contact.shut_out()
+        if contact or self.me.role == "host":
             self._shut_out.add(peer)
+            self._review_at = min(self._review_at, time.time() + REVIEW_EVERY_S)
             self._subscribe()
 
     def tick(self) -> None:
-        """Call a few times a second."""
-        self._client.tick()
-        before, self._ticked_at = self._ticked_at, time.monotonic()
+        """It books its own ticks. Call it too, if the directory or `leads` may have changed."""
+        due_in_s = self._client.tick()
         if (
-            self._reviewed is not self._membership.directory
-            or self._ticked_at - self._reviewed_at > REVIEW_EVERY_S
-            or not all(map(self._events.is_cut_off, self._shut_out))
+            self._reviewed is not self.membership.directory
+            or time.time() >= self._review_at
+            or not all(map(self.events.is_cut_off, self._shut_out))
         ):
             self._review()
-        if self._client.up:
-            self._online_at = self._ticked_at
-            self._now += min(self._ticked_at - before, _LONGEST_TICK_S)
-            for contact in [each for each in self._contacts.values() if each.retry_at <= self._now]:
-                self._tend(contact)
+        if not self._client.up:
+            return
+        self._online_at = time.monotonic()
+        now, leads = self.now(), self.leads()
+        for contact in [each for each in self._tended if each.tend_at <= now]:
+            contact.tend()
+        if leads and now >= self._beacon_at:
+            self._send_beacon()
+        due_in_s = min(due_in_s, self.trial.tick(leads=leads))
+        is_busy = self._tended or self._shut_out or self.outbox.speaks_for_many
+        self._tick_in(TICK_S if is_busy else max(TICK_S, due_in_s))
 
     def close(self) -> None:
+        if self._timer:
+            self._timer.cancel()
         for contact in self._contacts.values():
-            for session in contact.sessions:
-                self._say(contact, RESET + session.id)
+            contact.say_goodbye()
         self._client.close()
+
+    # The contacts' side.
+
+    def tend_later(self, contact: Contact) -> None:
+        if contact.tend_at == math.inf:
+            self._tended.discard(contact)
+        else:
+            self._tended.add(contact)
+            self._tick_soon()
+
+    def keeps_calling(self, peer: Peer) -> bool:
+        return peer in self._prepared or (peer.role == "coordinator" and self._coordinators_run_it)
+
+    def expects_a_call(self, peer: Peer) -> bool:
+        if self.me.runs_cells:
+            return self.membership.fleet.cell_of(peer.number) in self._cells
+        return peer in self._callers
+
+    def has_time_for(self, peer: Peer, kind: bytes) -> bool:
+        """Neighbours are few. The others share a limit, or enough of them would add up to a flood."""
+        if peer in self._prepared or peer in self._callers:
+            return True
+        hosts = _STRANGERS + self.membership.fleet.size_of(self.me.number)
+        return self._strangers.allows(kind, self.now(), hosts)
+
+    def objection(self, session: Session) -> str | None:
+        if session.credential is None:
+            return None
+        self._review_at = min(self._review_at, session.credential.expires_at)
+        return objection(self.membership.directory, session.credential)
 
     # The client's side.
 
     def broker_up(self, address: str) -> None:
         log.info(CONNECTED, extra={"fields": {"address": address}})
         self._failures.clear()
-        too_old = time.monotonic() - self._online_at > self._config.limits.silence_s
-        if too_old:
-            self._taking_turns.clear()
+        self._group.connected()
+        if time.monotonic() - self._online_at > self.config.limits.silence_s:
+            for session in (session for contact in self._contacts.values() for session in contact.sessions):
+                self.outbox.forget(session)
         for contact in self._contacts.values():
-            for session in contact.sessions if too_old else []:
-                session.forget_queue()
-            contact.retry_s = _FIRST_RETRY_S
-            self._show_life(contact)
-            self._retry(contact)
+            contact.speak_first()
+        self._beacon_at = 0.0
+        self._tick_in(TICK_S)
         self.broker_has_room()
 
     def broker_down(self, address: str, why: str) -> None:
-        self._events.drop("no_broker", None)
+        self.events.drop("no_broker", None)
+        if self._timer and not self._failures:
+            self._online_at = time.monotonic()
         if self._failures.get(address) != why:
             log.warning("can't use a broker", extra={"fields": {"address": address, "error": why}})
         self._failures[address] = why
+        self._group.disconnected()
+        self._subscribe()
 
     def broker_has_room(self) -> None:
-        while self._taking_turns and self._client.has_room:
-            session = next(iter(self._taking_turns))
-            to = self._taking_turns.pop(session)
-            self._client.publish(to, session.next_part())
-            if session.queued_bytes:
-                self._taking_turns[session] = to
+        self.outbox.send_what_fits()
 
-    def broker_message(self, subject: bytes, payload: bytearray) -> None:
-        contact = self._by_subject.get(subject) or self._sender(subject)
-        if contact is None:
-            return self._events.drop("unknown_peer", None)
-        if contact.peer in self._shut_out:
+    def broker_message(self, subject: bytes, payload: bytes) -> None:
+        contact = self._by_subject.get(subject)
+        if contact is None and subject.startswith(BEACONS):
+            return self._hear_beacon(subject)
+        if contact is None and self._new_directory and subject == self._subject_from(ENROLMENT):
+            self.membership.handed_over = self._new_directory.add(payload) or self.membership.handed_over
+            return None
+        if (contact := contact or self._sender(subject)) is None:
+            if stranger := _sender_in(subject):
+                self._count(stranger, payload, SMALL_FIELDS_BYTES)
+            return self.events.drop("unknown_peer", None)
+        self._count(contact.peer, payload, contact.limit_bytes)
+        if contact.is_shut_out:
             return None
         began_s = time.thread_time()
         try:
-            self._receive(contact, payload)
+            contact.receive(payload)
         except Rejected as refusal:
-            self._events.drop(refusal.args[0], contact.peer)
+            self.events.drop(refusal.args[0], contact.peer)
         reading_s = _READING_S + _READING_S_A_BYTE * len(payload)
         contact.unreported_cpu_s += time.thread_time() - began_s + reading_s
         if contact.unreported_cpu_s > REPORT_EVERY_CPU_S:
             used_s, contact.unreported_cpu_s = contact.unreported_cpu_s, 0.0
-            self._events.used(contact.peer, used_s)
+            self.events.used(contact.peer, used_s)
         return None
 
-    def _credentials(self) -> tuple[ssl.SSLContext, str]:
-        authorities, token = (
-            (self._config.keys / name).read_text(errors="replace")
-            for name in (BROKER_AUTHORITY_FILE, TOKEN_FILE)
-        )
-        if not (authorities and authorities.isascii()):
-            raise OSError(f"{BROKER_AUTHORITY_FILE} holds no certificate")
-        return trusting(authorities), token.strip()
-
-    def _receive(self, contact: _Contact, packet: bytearray) -> None:
-        kind, named = packet[:1], session_id(packet)
-        session = next((session for session in contact.sessions if session.id == named), None)
-        if kind == PART and session:
-            self._open(contact, session, packet)
-        elif kind == PART:
-            self._say(contact, RESET + named)
-        elif kind == HELLO:
-            self._answer(contact, session, packet)
-        elif kind == WELCOME:
-            if session and session.credential is None:
-                self._take_welcome(contact, session, packet)
-        elif kind == RESET:
-            if session:
-                self._end(contact, session, tell=False)
-        elif kind == KNOCK:
-            self._show_life(contact)
-            self._repeat_hello(contact)
-        else:
-            raise Rejected("forged")
-
-    def _open(self, contact: _Contact, session: Session, part: bytearray) -> None:
-        frame = session.open(part, contact.limit_bytes)
-        if session is contact.unconfirmed:
-            if contact.answered:
-                self._end(contact, contact.answered, tell=False)
-            contact.answered, contact.unconfirmed = session, None
-            self._came_up(contact)
-        contact.doubt_at = self._now + _IDLE_S
-        if frame and session.calling and contact.peer.role == "host":
-            raise Rejected("wrong_way")
-        if frame:
-            self._events.frame(contact.peer, frame)
-
-    def _answer(self, contact: _Contact, session: Session | None, hello: bytearray) -> None:
-        if contact.peer.role != ANSWERS[self._me.role]:
-            raise Rejected("wrong_peer")
-        if session is None:
-            session = Session.answer(self._membership.identity, contact.peer, hello)
-            if reason := self._objection(session):
-                raise Rejected(reason)
-            contact.unconfirmed = session
-        if session is contact.unconfirmed:
-            self._say(contact, session.greeting)
-
-    def _take_welcome(self, contact: _Contact, session: Session, welcome: bytearray) -> None:
-        session.welcomed(self._membership.identity, welcome)
-        if reason := self._objection(session):
-            contact.called = None
-            raise Rejected(reason)
-        self._queue(contact, session, b"")
-        self._came_up(contact)
-
-    def _came_up(self, contact: _Contact) -> None:
-        contact.retry_s = _FIRST_RETRY_S
-        contact.retry_at = self._now + _FIRST_RETRY_S
-        if contact.peer.role != self._me.role:
-            self._events.connected(contact.peer)
-
-    def _end(self, contact: _Contact, session: Session, *, tell: bool = True) -> None:
-        self._taking_turns.pop(session, None)
-        if tell:
-            self._say(contact, RESET + session.id)
-        if session is contact.unconfirmed:
-            contact.unconfirmed = None
+    def _count(self, peer: Peer, packet: bytes, frame_limit_bytes: int) -> None:
+        if peer.role != "host" or self.me.role != "host":
             return
-        contact.retry_at = self._now
-        if session is contact.called:
-            contact.called = None
-        else:
-            contact.answered = None
-        if session.credential and contact.peer.role != self._me.role:
-            self._events.disconnected(contact.peer)
-        if session.credential and session.calling and not tell:
-            self._retry(contact)
+        if not self.byte_limit.allows(peer.number, len(packet), frame_limit_bytes, self.now()):
+            self.events.drop("too_many_bytes", peer)
 
-    def _tend(self, contact: _Contact) -> None:
-        now, limits, called = self._now, self._config.limits, contact.called
-        if called and called.credential is None and now - contact.called_at > limits.handshake_s:
-            # The hello stands: new ones would keep a coordinator that is behind from ever catching up.
-            called.forget_queue()
-            contact.called_at = now
-            certificate = self._membership.identity.certificate
-            if not (called.greeting.endswith(certificate) and self._keeps_calling(contact.peer)):
-                contact.called = None
-        elif called and now - contact.sent_at > _UNPREPARED_IDLE_S and not self._keeps_calling(contact.peer):
-            if called.credential and not called.queued_bytes:
-                self._end(contact, called)
-        elif contact.answered and self._in_doubt(contact) and now > contact.doubt_at + limits.silence_s:
-            self._end(contact, contact.answered)
-        self._retry(contact)
+    def _hear_beacon(self, subject: bytes) -> None:
+        self._heard_beacon_at = time.monotonic()
+        if not self.leads():
+            self.trial.passed()
+        if self.me.role == "host" and (contact := self._sender(subject)):
+            contact.call_back()
 
-    def _retry(self, contact: _Contact) -> None:
-        """Say whatever is still unanswered."""
-        peer = contact.peer
-        if peer in self._shut_out:
-            return
-        called = self._repeat_hello(contact)
-        expected = self._me.role == "coordinator" or peer in self._callers
-        knocks = expected and (contact.answered is None or self._in_doubt(contact))
-        if knocks:
-            self._say(contact, KNOCK)
-        unanswered = called or (knocks and contact.answered is None)
-        wait_s = contact.retry_s if unanswered else _LOOK_EVERY_S
-        contact.retry_at = self._now + wait_s * random.uniform(0.5, 1.0)
-        contact.retry_s = min(_RETRY_GROWTH * wait_s, _LONGEST_RETRY_S) if unanswered else _FIRST_RETRY_S
+    def _tick_soon(self) -> None:
+        if self._resting and self._client.up:
+            self._tick_in(TICK_S)
 
-    def _repeat_hello(self, contact: _Contact) -> bool:
-        """Whether there was one to say."""
-        if contact.called is None:
-            return self._keeps_calling(contact.peer) and self._call(contact) is not None
-        if contact.called.credential is None:
-            self._say(contact, contact.called.greeting)
-        return contact.called.credential is None
+    def _tick_in(self, seconds: float) -> None:
+        if self._timer:
+            self._timer.cancel()
+        self._timer = self._loop.call_later(seconds, self.tick)
+        self._resting = seconds > TICK_S
+        self._client.clock.run_for(seconds)
 
-    def _call(self, contact: _Contact) -> Session | None:
-        if contact.called is None and contact.peer not in self._shut_out:
-            contact.called = Session.call(self._membership.identity, contact.peer)
-            contact.called_at = self._now
-            contact.retry_at = self._now + _FIRST_RETRY_S
-            self._say(contact, contact.called.greeting)
-        return contact.called
+    def _forget(self, contact: Contact) -> None:
+        for session in contact.sessions:
+            contact.end(session)
+        self._tended.discard(contact)
+        del self._contacts[contact.peer], self._by_subject[self._subject_from(peer_name(contact.peer))]
 
-    def _show_life(self, contact: _Contact) -> None:
-        """With an empty frame. A peer that has lost the session will say so."""
-        if contact.called and contact.called.credential and not contact.called.queued_bytes:
-            self._queue(contact, contact.called, b"")
+    def _send_beacon(self) -> None:
+        """Its own broker is of use while most of its cells' agents are connected."""
+        for cell in self._cells:
+            self.outbox.publish(beacon_subject(cell, peer_name(self.me)).encode(), b"")
+        self._beacon_at = self.now() + BEACON_EVERY_S
+        fleet = self.membership.fleet
+        hosts = [peer.number for peer, contact in self._contacts.items() if contact.answered]
+        if 2 * fleet.host_sizes[hosts].sum() >= sum(fleet.cell(cell).agent_count for cell in self._cells):
+            self.trial.passed()
 
-    def _keeps_calling(self, peer: Peer) -> bool:
-        return peer.role == "coordinator" or peer in self._prepared
+    def _sender(self, subject: bytes) -> Contact | None:
+        peer = _sender_in(subject)
+        return peer and self._contact(peer)
 
-    def _in_doubt(self, contact: _Contact) -> bool:
-        return self._me.role == "coordinator" and self._now > contact.doubt_at
-
-    def _queue(self, contact: _Contact, session: Session, frame: bytes) -> None:
-        session.queue(frame)
-        if session.credential:
-            self._taking_turns[session] = contact.subject
-            self.broker_has_room()
-
-    def _say(self, contact: _Contact, packet: bytes) -> None:
-        self._client.publish(contact.subject, packet)
-
-    def _sender(self, subject: bytes) -> _Contact | None:
-        try:
-            return self._contact(parse_peer(subject.rpartition(b".")[2].decode()))
-        except ValueError:
-            return None
-
-    def _contact(self, peer: Peer) -> _Contact | None:
+    def _contact(self, peer: Peer) -> Contact | None:
         """None for a node that this one has no business with."""
-        contact, me = self._contacts.get(peer), self._me
+        contact, me = self._contacts.get(peer), self.me
         if contact or peer == me or peer.role == "auditor" or "host" not in (peer.role, me.role):
             return contact
-        if self._membership.directory.address(peer) is None:
+        if not may_be_enrolled(self.membership.directory, peer):
             return None
-        limit_bytes = frame_limit_bytes(self._config, self._membership.fleet, peer)
-        contact = _Contact(peer, subject(peer_name(me), peer_name(peer)).encode(), limit_bytes)
-        self._contacts[peer] = self._by_subject[self._subject_from(peer_name(peer))] = contact
+        contact = self._contacts[peer] = Contact(self, peer)
+        contact.is_shut_out = peer in self._shut_out
+        self._by_subject[self._subject_from(peer_name(peer))] = contact
         return contact
 
     def _subject_from(self, sender: str) -> bytes:
-        return subject(sender, peer_name(self._me)).encode()
-
-    def _objection(self, session: Session) -> str | None:
-        return session.credential and objection(self._membership.directory, session.credential)
+        return subject(sender, peer_name(self.me)).encode()
 
     def _review(self) -> None:
         """Hold every session against the directory and the date."""
-        self._reviewed, self._reviewed_at = self._membership.directory, time.monotonic()
+        if self._reviewed is not self.membership.directory:
+            self._follow_directory()
+        self._shut_out = set(filter(self.events.is_cut_off, self._shut_out))
+        self._review_at = time.time() + REVIEW_EVERY_S if self._shut_out else math.inf
         for contact in list(self._contacts.values()):
-            contact.limit_bytes = frame_limit_bytes(self._config, self._reviewed.fleet, contact.peer)
+            contact.is_shut_out = contact.peer in self._shut_out
             for session in contact.sessions:
-                if reason := self._objection(session):
-                    self._events.drop(reason, contact.peer)
-                    self._end(contact, session)
-        role = "coordinator" if self._me.role == "host" else ANSWERS[self._me.role]
-        for number in range(len(self._reviewed.addresses(role))):
-            self._contact(Peer(role, number))
-        self._shut_out = set(filter(self._events.is_cut_off, self._shut_out))
+                if reason := self.objection(session):
+                    self.events.drop(reason, contact.peer)
+                    contact.end(session)
         self._subscribe()
+
+    def _follow_directory(self) -> None:
+        self._reviewed = directory = self.membership.directory
+        self._review_at = -math.inf  # so that the next tick does the rest
+        self._tick_soon()
+        fleet, me = directory.fleet, self.me
+        for contact in list(self._contacts.values()):
+            contact.follow_directory()
+            if not may_be_enrolled(directory, contact.peer):
+                self._forget(contact)
+        self.outbox.speaks_for_many = me.runs_cells or fleet.size_of(me.number) > 1
+        redial_s = min(_REDIAL_WITHIN_S_A_HOST * len(fleet.host_numbers), _MOST_REDIAL_S)
+        self._client.redial_within_s = 0.0 if self.outbox.speaks_for_many else redial_s
+        self._coordinators_run_it = not (fleet.cell_number and self.membership.concentrators)
+        if me.runs_cells:
+            peers = [Peer("host", host) for cell in self._cells for host in fleet.cell(cell).host_numbers]
+        else:
+            self._cells = [fleet.cell_number]
+            peers = [Peer("coordinator", number) for number in range(len(directory.coordinators))]
+        for peer in peers:
+            self._contact(peer)
+        self._client.use(brokers_of(self.config, directory, self._cells[0]), me.number)
 
     def _subscribe(self) -> None:
         """A wildcard can't leave a sender out, so while one is shut out the others are named one by one."""
         senders = {"*"}
         if self._shut_out:
-            hosts = self._membership.fleet.hosts
-            few = (Peer("host", number) for number in range(hosts if 2 * hosts <= MOST_SUBSCRIPTIONS else 0))
-            senders = set(map(peer_name, {*self._contacts, *few} - self._shut_out))
-        self._client.subscribe_to(set(map(self._subject_from, senders)))
+            hosts = self.membership.fleet.host_numbers
+            few = (Peer("host", number) for number in (hosts if 2 * len(hosts) <= MOST_SUBSCRIPTIONS else ()))
+            others = (Peer("concentrator", number) for number in self.membership.concentrators)
+            senders = set(map(peer_name, {*self._contacts, *few, *others} - self._shut_out))
+            senders |= {ENROLMENT} if self._new_directory else set()
+        if self.me.role == "host" and len(senders) > _MOST_NAMED_SENDERS:
+            senders = {"*"}
+        group = b" %d" % self._group.number if self.me.role == "host" else b""
+        beacon = beacon_subject(self._cells[0], "*").encode()
+        self._client.subscribe_to({beacon} | {self._subject_from(sender) + group for sender in senders})

@@ -17,16 +17,20 @@ from typing import Literal
 
 from hushgrid.fleet.fleet import Fleet
 
-Offence = Literal["flooding", "sending rubbish"]
+Offence = Literal[
+    "flooding", "sending rubbish", "sending too large a frame", "sending too much",
+    "opening too many connections",
+]  # fmt: skip
 
-RUBBISH_FINE_S = 0.25
+RUBBISH_FINE_S = 0.1
 """Bytes that are no message cost little to refuse, but no honest host sends them."""
 
 _BASE_SHARE = 0.05
-_BASE_LIMIT_S = 2.0
+_BASE_LIMIT_S = 0.4  # well within a patience, so that no burst can make its victim late
 _LIMIT_S_AN_AGENT = 0.003  # the widest pass, arriving all at once after a pause
 _LARGEST_CHARGE_S = _BASE_LIMIT_S / 2  # one event is never enough: it may be this machine's own hiccup
 _FIRST_CUT_S = 30.0
+_FIRST_CUT_FOR_BYTES_S = 600.0  # each return fills the line again, and may cost an interval
 _LONGEST_CUT_S = 3600.0
 _FORGIVEN_AFTER_S = 3600.0
 
@@ -63,7 +67,7 @@ class Budgets:
         account = self._accounts.get(host)
         if account is None:
             account = self._accounts[host] = _Account(0.0, now, self._sending_s)
-        agents = int(fleet.host_sizes[host])
+        agents = fleet.size_of(host)
         share = _BASE_SHARE + agents / max(1, fleet.agents)
         paid_s = share * (now - account.charged_at) + self._sending_s - account.sending_s
         account.debt_s = max(0.0, account.debt_s - paid_s) + min(cpu_s, _LARGEST_CHARGE_S)
@@ -71,7 +75,7 @@ class Budgets:
         account.sending_s = self._sending_s
         if account.debt_s <= _BASE_LIMIT_S + _LIMIT_S_AN_AGENT * agents:
             return None
-        return self._cut(host, offence, now)
+        return self.cut(host, offence, now)
 
     def is_cut_off(self, host: int, now: float) -> bool:
         return host in self._latest_cut and now < self._latest_cut[host].until
@@ -79,10 +83,10 @@ class Budgets:
     def cut_off(self, now: float) -> dict[int, Offence]:
         return {host: cut.offence for host, cut in self._latest_cut.items() if now < cut.until}
 
-    def _cut(self, host: int, offence: Offence, now: float) -> CutOff:
-        for_s = _FIRST_CUT_S
+    def cut(self, host: int, offence: Offence, now: float) -> CutOff:
+        for_s = _FIRST_CUT_FOR_BYTES_S if offence == "sending too much" else _FIRST_CUT_S
         earlier = self._latest_cut.get(host)
         if earlier and now < earlier.until + _FORGIVEN_AFTER_S:
-            for_s = min(2 * earlier.for_s, _LONGEST_CUT_S)
+            for_s = min(max(for_s, 2 * earlier.for_s), _LONGEST_CUT_S)
         self._latest_cut[host] = CutOff(offence, for_s, now + for_s)
         return self._latest_cut[host]

@@ -36,7 +36,7 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     directory: Path = Path(DIRECTORY_FILE)
     data_dir: Path = Path("data")
     broker: tuple[str, ...] = ()
-    """NATS servers. With any, the node listens on nothing, and hosts are reached only through them."""
+    """NATS servers to dial instead of the directory's. With either, hosts are reached only through them."""
     listen: str | None = None
     """By default the port that the directory gives for this node: on every interface, unless the
     directory's address is a loopback one."""

@@ -7,6 +7,8 @@ empty frame, the welcome, and only then is the link up for both. The node's logi
 long steps, so `send` writes to the socket at once, and a read takes all that it can in one short turn.
 TLS runs on memory buffers, so that one system call carries many records. `send` never calls back into the
 owner.
+
+The enrolment authority may call too (see `enquiry`). It may offer a directory, and its link never comes up.
 """
 
 import asyncio
@@ -16,13 +18,14 @@ import time
 from collections import deque
 from typing import Protocol
 
-from hushgrid.fleet.identity import Credential, read_credential
+from hushgrid.fleet.identity import Credential, is_the_authority, read_credential
 from hushgrid.fleet.names import Peer
 from hushgrid.system.errors import Rejected
 from hushgrid.transport import framing
 from hushgrid.transport.peers import REPORT_EVERY_CPU_S
 
 BULK_CHUNK_BYTES = 1 << 18
+MOST_DIRECTORY_BYTES = 1 << 28
 _CHUNK_BYTES = 1 << 15  # a link's buffers never shrink, and a coordinator has thousands of links
 _TURN_S = 0.01
 _PIECE_OVERHEAD_BYTES = 256  # so that a queue of tiny frames is bounded too
@@ -34,6 +37,11 @@ class Owner(Protocol):
 
     def admit(self, link: "Link", credential: Credential) -> None:
         """Raises `Rejected` to refuse the link."""
+
+    def signed_directory(self) -> bytes: ...
+
+    def take_offer(self, signed: bytes) -> None:
+        """A directory from the authority itself. Raises `Rejected` or `OSError` unless it is kept."""
 
     def link_up(self, link: "Link") -> None: ...
 
@@ -67,6 +75,7 @@ class Link:
         self._unsent = memoryview(b"")
         self._blocked = False
         self._broken = False
+        self._may_write = False
         self._turn_booked = False
         self._unreported_cpu_s = 0.0
 
@@ -130,8 +139,10 @@ class Link:
                 self._owner.loop.call_soon(self._next_turn)
         except Rejected as refusal:
             self.close(refusal.args[0])
-        except (framing.Oversized, MemoryError):
+        except framing.Oversized:
             self.close("oversized")
+        except MemoryError:
+            self.close("out_of_memory")
         except ssl.SSLError as error:
             self._write()  # the alert that tells the peer why
             self.close(_reason(error))
@@ -147,9 +158,9 @@ class Link:
         assert self._tcp is not None
         turn_ends_at = time.monotonic() + _TURN_S
         while True:
-            if self.credential is None and not self.closed:
+            if not self._may_write and not self.closed:
                 self._shake_hands()
-            if self.credential is not None:
+            if self._may_write:
                 self._deliver(turn_ends_at)
             if self.closed or time.monotonic() > turn_ends_at:
                 return self.closed
@@ -167,12 +178,19 @@ class Link:
         except ssl.SSLWantReadError:
             self._write()
             return
+        certificate = self._tls.getpeercert() or {}
         try:
-            credential = read_credential(self._tls.getpeercert() or {})
+            if self.dialled is None and is_the_authority(certificate):
+                self._may_write = True
+                self.deframer.limit_bytes = MOST_DIRECTORY_BYTES
+                self.send(self._owner.signed_directory(), 0)
+                return
+            credential = read_credential(certificate)
         except (KeyError, ValueError) as error:
             raise Rejected("bad_certificate") from error
         self._owner.admit(self, credential)
         self.credential = credential
+        self._may_write = True
         if self.dialled is None:
             self.send(b"", 0)
             self._come_up()
@@ -197,6 +215,9 @@ class Link:
                 continue
             if self.up:
                 self._owner.link_frame(self, frame)
+            elif self.credential is None:  # the authority
+                self._owner.take_offer(bytes(frame))
+                self.send(b"", 0)
             else:
                 self._come_up()
             if time.monotonic() > turn_ends_at:
@@ -224,7 +245,7 @@ class Link:
     def _seal(self) -> bool:
         """Encrypt the next chunk, while it will still be in cache when it is sent."""
         queue, room = self._queue, self.chunk_bytes
-        while queue and room > 0 and self.credential is not None:
+        while queue and room > 0 and self._may_write:
             size = self._tls.write(queue[0][:room])
             room -= size
             self._queued_bytes -= size

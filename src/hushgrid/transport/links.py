@@ -2,7 +2,7 @@
 
     host -> host            dialled when there is first something to send; frames go one way
     host -> coordinator     to each, and kept up; frames go both ways
-    coordinator -> auditor  likewise, to each replica
+    coordinator -> auditor  likewise, to each replica, and to each concentrator
 
 Nobody else is let in. There is at most one link each way for a peer: a new one replaces the old, which may
 be the remains of a machine that lost power.
@@ -22,12 +22,22 @@ from hushgrid.transport.acceptor import Acceptor
 from hushgrid.transport.config import NodeConfig
 from hushgrid.transport.link import BULK_CHUNK_BYTES, Link
 from hushgrid.transport.membership import FileMembership
-from hushgrid.transport.peers import ANSWERS, REVIEW_EVERY_S, Events, frame_limit_bytes, objection
+from hushgrid.transport.peers import (
+    ANSWERS,
+    QUEUE_BYTES,
+    REVIEW_EVERY_S,
+    Events,
+    frame_limit_bytes,
+    objection,
+)
 
-_KEEPS_LINKS_TO: dict[Role, Role] = {"host": "coordinator", "coordinator": "auditor"}
+_KEEPS_LINKS_TO: dict[Role, list[Role]] = {
+    "host": ["coordinator"],
+    "coordinator": ["auditor", "concentrator"],
+}
 
 _FIRST_RETRY_S = 0.05
-_LONGEST_RETRY_S = {"auditor": 0.75, "coordinator": 0.75, "host": 2.0}
+_LONGEST_RETRY_S = {"auditor": 0.75, "concentrator": 0.75, "coordinator": 0.75, "host": 2.0}
 _COORDINATOR_RETRY_S_A_HOST = 5e-4  # so that a whole fleet dials only a few thousand times a second
 
 
@@ -65,11 +75,11 @@ class Links:
             link = self._dialled.get(peer) or self._answered.get(peer)
         if link is None or not (link.up or peer.role == "host"):
             return
-        limit_bytes = link.deframer.limit_bytes or self.frame_limit_bytes(peer)
+        limit_bytes = frame_limit_bytes(self._config, self._membership, self._config.peer, peer)
         if len(frame) > limit_bytes:
             self._events.drop("too_large_to_send", peer)
         else:
-            link.send(frame, limit_bytes)
+            link.send(frame, limit_bytes + QUEUE_BYTES)
 
     def prepare(self, peers: Iterable[Peer], callers: Iterable[Peer] = ()) -> None:
         """Dial these hosts, and again whenever their links are lost. Replaces the last call's."""
@@ -83,7 +93,8 @@ class Links:
                 links[peer].close()
 
     def frame_limit_bytes(self, peer: Peer) -> int:
-        return frame_limit_bytes(self._config, self._membership.fleet, peer)
+        """Of what that peer sends."""
+        return frame_limit_bytes(self._config, self._membership, peer, self._config.peer)
 
     def tick(self) -> None:
         """Call a few times a second."""
@@ -119,6 +130,12 @@ class Links:
         link.deframer.limit_bytes = self.frame_limit_bytes(peer)
         if peer.role == self._config.role:
             link.chunk_bytes = BULK_CHUNK_BYTES
+
+    def signed_directory(self) -> bytes:
+        return self._membership.signed
+
+    def take_offer(self, signed: bytes) -> None:
+        self._membership.take_offer(signed)
 
     def link_up(self, link: Link) -> None:
         peer = link.peer
@@ -167,7 +184,7 @@ class Links:
                 link.close(reason)
             elif changed:
                 link.deframer.limit_bytes = self.frame_limit_bytes(link.peer)
-        if role := _KEEPS_LINKS_TO.get(self._config.role):
+        for role in _KEEPS_LINKS_TO.get(self._config.role, []):
             for number in range(len(self._reviewed.addresses(role))):
                 self._dial(Peer(role, number))
 

@@ -2,55 +2,91 @@
 
 A node starts from the newer of the directory that it was given and the one kept on its own disk, and
 never goes back. If the disk is full the directory is adopted all the same, and saved when there is room.
+It refuses a genuine directory that conflicts with its own, and raises an alarm.
 
 A new key, its certificate and the directory that lists it may arrive in any order, with restarts in between.
 So a node keeps a copy of the last key that the directory listed. A coordinator signs with that one, and a
 host seals with it.
+
+The authority *offers* the auditor each directory itself. The leader usually passes the same one on soon, and
+between two intervals, where it costs nothing. If it has not done so in a day, the auditor adopts the offer.
 """
 
+import contextlib
+import functools
 import logging
+import math
+import os
+import time
 from collections.abc import Sequence
+from pathlib import Path
+from weakref import WeakKeyDictionary, WeakValueDictionary
 
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
-from hushgrid.fleet.directory import BadDirectory, NewerDirectory, RecordKey, open_directory
+from hushgrid.fleet.directory import (
+    BadDirectory,
+    ConflictingDirectory,
+    Directory,
+    NewerDirectory,
+    RecordKey,
+    open_directory,
+)
+from hushgrid.fleet.exchange import ExchangeKey
 from hushgrid.fleet.fleet import Fleet
-from hushgrid.fleet.identity import CERTIFICATE_FILE, KEY_FILE, Identity, read_authority
+from hushgrid.fleet.identity import CERTIFICATE_FILE, KEY_FILE, Identity
 from hushgrid.fleet.names import Peer, peer_name
 from hushgrid.system.errors import BadInput, Rejected
-from hushgrid.system.files import Watch
+from hushgrid.system.files import Watch, replace_file
 from hushgrid.system.kept_file import KeptFile
 from hushgrid.transport.config import DIRECTORY_FILE, NodeConfig
 
 KEPT_FILE = "adopted-directory.signed"
+OFFER_FILE = "offered-directory.signed"
+OFFER_DUE_AFTER_S = 86_400.0
 COUNTERSIGNATURE_CONTEXT = b"hushgrid countersignature 1\0"
-_KEPT_KEY_FILE = "adopted.key"
+KEPT_KEY_FILE = "adopted.key"
 SIGNATURE_CONTEXT = b"hushgrid record 1\0"  # the same key signs TLS handshakes, which never start like this
 
 log = logging.getLogger(__name__)
 
 
 class FileMembership:
-    def __init__(self, config: NodeConfig) -> None:
+    def __init__(self, config: NodeConfig, *, direct: bool = True) -> None:
+        """`direct` is as for `Identity`."""
         self._config = config
+        self._read_identity = functools.partial(Identity, config.keys, config.peer, direct=direct)
         self._kept_directory = KeptFile(config.data_dir / KEPT_FILE)
-        self._kept_key = KeptFile(config.data_dir / _KEPT_KEY_FILE, private=True)
+        self._kept_key = KeptFile(config.data_dir / KEPT_KEY_FILE, private=True)
+        self._offer_path = config.data_dir / OFFER_FILE
+        self._offered_at = math.inf
+        """Unix seconds, of the first offer that is still waiting. Its file has that as its time."""
+        with contextlib.suppress(OSError):
+            self._offered_at = self._offer_path.stat().st_mtime
+        self.handed_over: bytes | None = None
+        """A directory that came from the enrolment service, for `refresh` to adopt."""
         self._directory_watch = Watch(config.directory)
         self._keys_watch = Watch(config.keys / KEY_FILE, config.keys / CERTIFICATE_FILE)
-        read_authority(config.keys)  # or its damage would be blamed on the kept key
-        self._listed = self._kept_key.load(lambda copy: Identity(config.keys, config.peer, copy))
-        self.identity = self._first_identity()
+        self.identity, self._listed = self._first_identities()
         try:
-            self.signed = config.directory.read_bytes()
-            self.directory = open_directory(self.signed, self.identity.authority)
+            self.signed, self.directory = self._open(config.directory.read_bytes())
         except (OSError, BadDirectory) as error:
             raise BadInput(f"{config.directory}: can't use it as the directory: {error}") from error
-        self._kept_directory.load(lambda copy: self._switch(copy.read_bytes()))
+        self._agreed: tuple[ExchangeKey, bytes, bytes | None] | None = None
+        """The two keys that last gave a seal key, and that key."""
+        self.conflict: str | None = None
+        """Why a directory of the authority's was refused, until a newer one is adopted."""
+        given = self.signed
+        kept = self._kept_directory.load(self._go_back_to)
+        with contextlib.suppress(Rejected):
+            self._switch(given)
         if self.directory.address(config.peer) is None:
             raise BadInput(f"{config.directory}: it does not list {peer_name(config.peer)}; get a newer one")
         if self.directory.format == 1 and self.directory.revoked:
             log.warning("the directory is too old to say which keys are revoked; get a newer one")
+        if kept != self.signed:  # the given file may be overwritten with one that conflicts
+            self._kept_directory.save(self.signed)
         self._keep_listed_key()
 
     @property
@@ -60,6 +96,13 @@ class FileMembership:
     @property
     def auditors(self) -> int:
         return len(self.directory.auditor.replicas)
+
+    @property
+    def concentrators(self) -> list[int]:
+        return [number for number, address in enumerate(self.directory.concentrators) if address]
+
+    def signed_for(self, cell: int) -> bytes:
+        return self.directory.signed_cells[cell] if self.directory.signed_cells else self.signed
 
     @property
     def key_problem(self) -> str | None:
@@ -78,6 +121,16 @@ class FileMembership:
             log.info("adopted a directory", extra={"fields": {"version": self.fleet.version}})
             self._kept_directory.save(signed)
             self._keep_listed_key()
+            with contextlib.suppress(OSError):
+                if self._offered_at < math.inf and self._offer_path.read_bytes() == signed:
+                    self._forget_offer()
+
+    def take_offer(self, signed: bytes) -> None:
+        """A newer one takes the place of one that waits, and is due when that was."""
+        self.open_genuine(signed)
+        self._offered_at = min(self._offered_at, time.time())
+        replace_file(self._offer_path, signed)
+        os.utime(self._offer_path, (self._offered_at, self._offered_at))
 
     def sign(self, data: bytes) -> bytes:
         """A coordinator's signature is held against the directory, and a host's against its certificate."""
@@ -98,7 +151,10 @@ class FileMembership:
     def seal_key(self) -> bytes | None:
         if self._listed is None or not self._is_current(self._listed):
             return None
-        return self._listed.exchange_key.seal_key(self.directory.auditor.exchange_key, self._config.number)
+        exchange, auditors = self._listed.exchange_key, self.directory.auditor.exchange_key
+        if self._agreed is None or self._agreed[:2] != (exchange, auditors):
+            self._agreed = exchange, auditors, exchange.seal_key(auditors, self._config.number)
+        return self._agreed[2]
 
     @property
     def certificate(self) -> bytes:
@@ -117,8 +173,15 @@ class FileMembership:
         try:
             if self._directory_watch.changed():
                 self.adopt(self._config.directory.read_bytes())
+            if signed := self.handed_over:
+                self.handed_over = None
+                self.adopt(signed)
+            if time.time() > self._offered_at + OFFER_DUE_AFTER_S:
+                self._offered_at = math.inf  # so that a damaged one is tried only once
+                self.adopt(self._offer_path.read_bytes())
+                self._forget_offer()
             if self._keys_watch.changed():
-                self.identity = Identity(self._config.keys, self._config.peer)
+                self.identity = self._read_identity()
                 log.info(
                     "loaded a certificate", extra={"fields": {"serial": self.identity.credential.serial}}
                 )
@@ -126,14 +189,26 @@ class FileMembership:
         except (OSError, Rejected, BadInput) as error:
             log.warning("ignored a new directory or certificate", extra={"fields": {"error": str(error)}})
 
-    def _first_identity(self) -> Identity:
+    def _forget_offer(self) -> None:
+        self._offered_at = math.inf
+        self._offer_path.unlink(missing_ok=True)
+
+    def _first_identities(self) -> tuple[Identity, Identity | None]:
+        """The one to use, and the kept one.
+
+        The kept one is set aside only if the given one works. Otherwise the fault may lie in what they
+        share: the config, the authority's certificate or the machine.
+        """
         try:
-            return Identity(self._config.keys, self._config.peer)
+            given = self._read_identity()
         except BadInput as error:
-            if self._listed is None:
-                raise
+            try:
+                kept = self._read_identity(self._config.data_dir / KEPT_KEY_FILE)
+            except BadInput:
+                raise error from None
             log.error("going on with the previous key", extra={"fields": {"error": str(error)}})
-            return self._listed
+            return kept, kept
+        return given, self._kept_key.load(self._read_identity)
 
     def _keep_listed_key(self) -> None:
         if not self._is_current(self.identity):
@@ -145,33 +220,76 @@ class FileMembership:
     def _is_current(self, identity: Identity) -> bool:
         match self._config.peer:
             case Peer("host", number):
-                return identity.exchange_key.public == self.directory.exchange_key(number)
+                return self.directory.lists_exchange_key(number, identity.exchange_key.public)
             case Peer("coordinator", number):
                 key = RecordKey(identity.key.public_key().public_bytes_raw())
                 return key in self.directory.record_keys[number]
         return True  # an auditor's own key serves only its links
 
+    def _open(self, signed: bytes) -> tuple[bytes, Directory]:
+        """A host keeps only its own cell's directory, and no other node can do with one cell's."""
+        me, authority = self._config.peer, self.identity.authority.public_bytes_raw()
+        signed, directory = _opened(signed, authority)
+        if directory.fleet.part and (me.role != "host" or directory.address(me) is None):
+            raise BadDirectory(
+                f"it is that of cell {directory.fleet.part.cell}, which {peer_name(me)} is not in"
+            )
+        if me.role == "host" and directory.signed_cells and directory.address(me) is not None:
+            return _opened(directory.signed_cells[directory.fleet.cell_of(me.number)], authority)
+        return signed, directory
+
+    def _go_back_to(self, copy: Path) -> bytes:
+        signed = copy.read_bytes()
+        if signed != self.signed:
+            self.signed, self.directory = self.open_genuine(signed)
+        return signed
+
     def _switch(self, signed: bytes) -> bool:
         if signed == self.signed:
             return False
+        signed, directory = self.open_genuine(signed)
+        if conflict := directory.conflict_with(self.directory):
+            if conflict != self.conflict:
+                log.error("refused a directory: %s; the authority must run `enroll DIR recover`", conflict)
+            self.conflict = conflict
+            raise ConflictingDirectory("conflicting_directory")
+        if directory.fleet.version <= self.fleet.version:
+            return False
+        self.directory, self.signed = directory, signed
+        self.conflict = None
+        return True
+
+    def open_genuine(self, signed: bytes) -> tuple[bytes, Directory]:
         try:
-            directory = open_directory(signed, self.identity.authority)
+            signed, directory = self._open(signed)
         except NewerDirectory as error:
             raise Rejected("newer_directory") from error
         except BadDirectory as error:
             raise Rejected("forged_directory") from error
         if directory.fleet.seed != self.fleet.seed:
             raise Rejected("redrawn_graph")
-        if directory.fleet.version <= self.fleet.version:
-            return False
-        self.directory, self.signed = directory, signed
-        return True
+        return signed, directory
+
+
+_in_use: WeakValueDictionary[tuple[bytes, bytes], Directory] = WeakValueDictionary()
+_bytes_of: WeakKeyDictionary[Directory, bytes] = WeakKeyDictionary()
+
+
+def _opened(signed: bytes, authority: bytes) -> tuple[bytes, Directory]:
+    """Nodes that share a process share one copy, both of the bytes and of what they say."""
+    if (directory := _in_use.get((signed, authority))) is None:
+        directory = _in_use[signed, authority] = open_directory(
+            signed, Ed25519PublicKey.from_public_bytes(authority)
+        )
+        _bytes_of[directory] = signed
+    return _bytes_of[directory], directory
 
 
 def _signed_by_any(keys: Sequence[RecordKey], interval: int, data: bytes, signature: bytes) -> bool:
     return any(key.covers(interval) and _signed_by(key.public, data, signature) for key in reversed(keys))
 
 
+@functools.lru_cache(maxsize=256)  # a record is checked several times over, and an hour's at a start
 def _signed_by(key: bytes, data: bytes, signature: bytes) -> bool:
     try:
         Ed25519PublicKey.from_public_bytes(key).verify(signature, data)

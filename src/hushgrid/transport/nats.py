@@ -1,7 +1,7 @@
 """A client of core NATS over TLS, which keeps one connection up to any one of some servers.
 
 It knows nothing of hushgrid, and has no thread or timer of its own, so a process can run thousands.
- Reply subjects are ignored. Whatever was in flight when a connection ended is lost.
+Reply subjects are ignored. Whatever was in flight when a connection ended is lost.
 
 A frozen server's kernel still answers, so a server that has been quiet is pinged, and left if it stays quiet.
 """
@@ -10,7 +10,9 @@ import asyncio
 import contextlib
 import functools
 import json
+import math
 import random
+import re
 import socket
 import ssl
 import time
@@ -19,18 +21,25 @@ from typing import Protocol
 
 from hushgrid.system import tcp
 from hushgrid.system.addresses import parse_address
+from hushgrid.transport.link_clock import TICK_S, LinkClock
 
 _LARGEST_MESSAGE_BYTES = 1 << 20  # a server's default
 _LONGEST_LINE_BYTES = 1 << 16
 _CHUNK_BYTES = 1 << 18
+_GATHER_BYTES = 1 << 14  # one TLS record
 _TURN_S = 0.01
-_PING_AFTER_S = 1.0  # of quiet, if something has been published meanwhile
-_IDLE_PING_AFTER_S = 10.0
+_PING_AFTER_S = 1.0  # of quiet, once the owner has asked for a check
+_IDLE_PING_AFTER_S = 45.0  # a home's router may forget a connection after 60 s
 _ANSWER_S = 3.0
-_LONGEST_TICK_S = 0.5  # any more is this process's own stall
 _FIRST_RETRY_S = 0.1
 _LONGEST_RETRY_S = 2.0
-_LONGEST_DIAL_S = 15.0  # each failure allows longer, since a whole fleet may be dialling
+_BRIEF_CONNECTION_S = 1.0  # it waits longer after one, or a line that drops each at once would alarm a guard
+_LOG_IN_S = 15.0  # once a server has spoken. A whole fleet may be dialling, and giving up wastes its work
+_MSG = re.compile(rb"MSG (\S+) [^\n]* (\d{1,8})\r\n")  # a sender may put almost anything in its reply subject
+_SCRATCH = memoryview(bytearray(_CHUNK_BYTES))  # shared: emptied before anything else can run
+
+Credentials = Callable[[], tuple[ssl.SSLContext, str]]
+"""Gives the TLS settings and a bearer JWT, afresh for each dial."""
 
 
 class Owner(Protocol):
@@ -39,7 +48,7 @@ class Owner(Protocol):
     def broker_down(self, address: str, why: str) -> None:
         """Also after each dial that fails."""
 
-    def broker_message(self, subject: bytes, payload: bytearray) -> None: ...
+    def broker_message(self, subject: bytes, payload: bytes) -> None: ...
 
     def broker_has_room(self) -> None: ...
 
@@ -59,51 +68,56 @@ def trusting(authorities_pem: str) -> ssl.SSLContext:
 class _Connection:
     """TLS runs on memory buffers, so that one system call carries many records."""
 
-    _scratch = memoryview(bytearray(_CHUNK_BYTES))  # shared: emptied before anything else can run
+    __slots__ = ("_sealed_in", "_sealed_out", "_tls", "received", "tcp", "unsent")
 
     def __init__(self, tcp: socket.socket, context: ssl.SSLContext, name: str) -> None:
         self.tcp = tcp
-        self.received = bytearray()
+        self.received = b""
         self.unsent = bytearray()
         self._sealed_in = ssl.MemoryBIO()
         self._sealed_out = ssl.MemoryBIO()
         self._tls = context.wrap_bio(self._sealed_in, self._sealed_out, server_hostname=name)
 
+    async def await_greeting(self) -> None:
+        """It comes before TLS, and so is not believed."""
+        while not (await self._hear(asyncio.get_running_loop())).endswith(b"\n"):
+            pass
+
     async def log_in(self, token: str) -> None:
         loop = asyncio.get_running_loop()
-        greeting = b""  # it comes before TLS, and so is not believed
-        while not greeting.endswith(b"\n"):
-            greeting = await self._hear(loop)
         options = {"jwt": token, "verbose": False, "tls_required": True}
         while not self._shake_hands():
             self._sealed_in.write(await self._hear(loop))
-        self.seal(b"CONNECT %b\r\nPING\r\n" % json.dumps(options).encode())
+        self.unsent += self.seal(b"CONNECT %b\r\nPING\r\n" % json.dumps(options).encode())
         while b"PONG\r\n" not in self.received:
             self._unseal(await self._hear(loop))
             if b"-ERR" in self.received or len(self.received) > _LONGEST_LINE_BYTES:
-                raise _Refused(f"it said {bytes(self.received[-80:])!r}")
+                raise _Refused(f"it said {self.received[-80:]!r}")
 
     def read(self) -> bool:
         """Into `received`. False if that was all."""
-        size = self.tcp.recv_into(self._scratch)
+        size = self.tcp.recv_into(_SCRATCH)
         if not size:
             raise _Refused("it hung up")
-        self._unseal(self._scratch[:size])
+        self._unseal(_SCRATCH[:size])
         return size == _CHUNK_BYTES
 
-    def seal(self, data: bytes) -> None:
-        """Into `unsent`."""
+    def seal(self, data: bytes) -> bytes:
         self._tls.write(data)
-        self.unsent += self._sealed_out.read()
+        return self._sealed_out.read()
 
     def _unseal(self, sealed: bytes | memoryview) -> None:
         self._sealed_in.write(sealed)
-        with contextlib.suppress(ssl.SSLWantReadError):
+        records = [self.received] if self.received else []
+        try:
             while self._sealed_in.pending:
-                size: int = self._tls.read(_CHUNK_BYTES, self._scratch)  # type: ignore[assignment]
+                size: int = self._tls.read(_CHUNK_BYTES, _SCRATCH)  # type: ignore[assignment]
                 if not size:
-                    return
-                self.received += self._scratch[:size]
+                    break
+                records.append(_SCRATCH[:size].tobytes())
+        except ssl.SSLWantReadError:
+            pass
+        self.received = b"".join(records)
 
     def _shake_hands(self) -> bool:
         try:
@@ -128,10 +142,11 @@ class NatsClient:
         loop: asyncio.AbstractEventLoop,
         servers: Sequence[str],
         first: int,
-        credentials: Callable[[], tuple[ssl.SSLContext, str]],
+        credentials: Credentials,
         owner: Owner,
     ) -> None:
-        """`credentials` gives the TLS settings and a bearer JWT, afresh for each dial."""
+        self.redial_within_s = 0.0
+        """Clients that lose their server together must not all dial the next at once."""
         self._loop = loop
         self._servers = servers
         self._server = servers[first % len(servers)]
@@ -140,11 +155,12 @@ class NatsClient:
         self._subscriptions: dict[bytes, int] = {}
         self._subscriptions_made = 0
         self._connection: _Connection | None = None
+        self._connected_at = 0.0
+        self._gathered = bytearray()
         self._blocked = False
-        self._quiet_s = 0.0
-        self._ping_at_s = _IDLE_PING_AFTER_S
+        self.clock = LinkClock()
+        self._ping_at = math.inf
         self._pinged = False
-        self._ticked_at = time.monotonic()
         self._dialling = loop.create_task(self._dial(0.0))
 
     @property
@@ -154,18 +170,44 @@ class NatsClient:
     @property
     def has_room(self) -> bool:
         """Whether the socket has taken all that was published. The owner is told when that is so again."""
-        return self.up and not self._blocked
+        return self._connection is not None and not self._blocked
 
     def publish(self, subject: bytes, payload: bytes) -> None:
-        """Written at once, or lost if there is no connection or a long backlog. Never calls the owner."""
-        if self._connection and len(self._connection.unsent) > _LARGEST_MESSAGE_BYTES:
+        """Lost if there is no connection or a long backlog. Never calls the owner.
+
+        Small messages from one turn of the event loop go in one write.
+        """
+        if not self._takes_more():
             return
+        message = publication(subject, payload)
+        if len(self._gathered) + len(message) > _GATHER_BYTES:
+            return self._send(message)
+        if not self._gathered:
+            self._loop.call_soon(self._send, b"")
+        self._gathered += message
+
+    def check(self) -> None:
+        """Ping the server, unless it says something soon."""
         if not self._pinged:
-            self._ping_at_s = min(self._ping_at_s, self._quiet_s + _PING_AFTER_S)
-        self._send(b"PUB %b %d\r\n%b\r\n" % (subject, len(payload), payload))
+            self._ping_at = min(self._ping_at, self.clock.now() + _PING_AFTER_S)
+
+    def try_another(self, why: str) -> None:
+        """Leave this server, if there is another."""
+        if self._connection and len(set(self._servers)) > 1:
+            self._lose(self._connection, why)
+
+    def use(self, servers: Sequence[str], first: int) -> None:
+        """These from now on. It stays with its server, if that is among them."""
+        self._servers = servers
+        if self._server not in servers and self._connection:
+            self._lose(self._connection, "it is no longer one of this node's")
+            self._server = servers[first % len(servers)]
 
     def subscribe_to(self, subjects: set[bytes]) -> None:
-        """To these and no others, on every connection. The new ones start before the old ones end."""
+        """To these and no others, on every connection. The new ones start before the old ones end.
+
+        A subject may be followed by a space and a queue group.
+        """
         lines = []
         for subject in subjects - self._subscriptions.keys():
             self._subscriptions_made += 1
@@ -175,20 +217,22 @@ class NatsClient:
             lines.append(b"UNSUB %d\r\n" % self._subscriptions.pop(subject))
         self._send(b"".join(lines))
 
-    def tick(self) -> None:
-        """Call a few times a second."""
-        before, self._ticked_at = self._ticked_at, time.monotonic()
+    def tick(self) -> float:
+        """Returns the seconds until the next is due. To wait longer than `TICK_S`, tell the clock."""
         if self._connection is None:
-            return
-        self._quiet_s += min(self._ticked_at - before, _LONGEST_TICK_S)
-        if self._quiet_s > self._ping_at_s + _ANSWER_S:
+            return math.inf
+        self.clock.run_for(TICK_S)
+        due_in_s = self._ping_at - self.clock.now()
+        if due_in_s < -_ANSWER_S:
             self._lose(self._connection, "it does not answer")
-        elif self._quiet_s > self._ping_at_s and not self._pinged:
+        elif due_in_s < 0 and not self._pinged:
             self._pinged = True
             self._send(b"PING\r\n")
+        return due_in_s
 
     def close(self) -> None:
         self._dialling.cancel()
+        self._send(b"")
         self._hang_up()
 
     async def _dial(self, wait_s: float) -> None:
@@ -196,73 +240,90 @@ class NatsClient:
         while True:
             await asyncio.sleep(random.uniform(0, wait_s))
             try:
-                async with asyncio.timeout(allowed_s):
-                    connection = await self._connect()
+                connection = await self._connect(allowed_s)
                 break
             except OSError as error:
                 self._leave(str(error) or "it does not answer")
-            wait_s = min(max(1.5 * wait_s, _FIRST_RETRY_S), _LONGEST_RETRY_S)
-            allowed_s = min(allowed_s + 1, _LONGEST_DIAL_S)
+            wait_s = max(min(1.5 * wait_s, _LONGEST_RETRY_S), _FIRST_RETRY_S, self.redial_within_s)
+            allowed_s = min(allowed_s + 1, _LOG_IN_S)
         self._connection = connection
+        self._connected_at = time.monotonic()
+        self.clock.run_for(TICK_S)
         self._heard()
         self._loop.add_reader(connection.tcp.fileno(), self._readable, connection)
         self._send(b"".join(b"SUB %b %d\r\n" % each for each in self._subscriptions.items()))
         self._owner.broker_up(self._server)
 
-    async def _connect(self) -> _Connection:
+    async def _connect(self, allowed_s: float) -> _Connection:
         context, token = self._credentials()
         with contextlib.ExitStack() as on_failure:
-            plain = on_failure.enter_context(await tcp.connect(self._server))
-            plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            connection = _Connection(plain, context, parse_address(self._server)[0])
-            await connection.log_in(token)
+            async with asyncio.timeout(allowed_s):
+                plain = on_failure.enter_context(await tcp.connect(self._server))
+                plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                connection = _Connection(plain, context, parse_address(self._server)[0])
+                await connection.await_greeting()
+            async with asyncio.timeout(_LOG_IN_S):
+                await connection.log_in(token)
             on_failure.pop_all()
         return connection
 
     def _readable(self, connection: _Connection) -> None:
-        turn_ends_at, more = time.monotonic() + _TURN_S, True
+        turn_ends_at = time.monotonic() + _TURN_S
         try:
-            while more and self._connection is connection and time.monotonic() < turn_ends_at:
+            while self._connection is connection:
                 more = connection.read()
                 self._heard()
-                self._deliver(connection.received)
+                self._deliver(connection)
+                if not more or time.monotonic() > turn_ends_at:
+                    break
         except BlockingIOError:
             pass
         except OSError as error:
             self._lose(connection, str(error))
 
-    def _deliver(self, received: bytearray) -> None:
-        while (size := received.find(b"\r\n")) >= 0:
-            line, start = bytes(received[:size]), size + 2
-            if line.startswith(b"MSG "):
-                subject, size = _subject_and_size(line)
-                if start + size + 2 > len(received):
+    def _deliver(self, connection: _Connection) -> None:
+        received, at = connection.received, 0
+        while at < len(received) and self._connection is connection:
+            if line := _MSG.match(received, at):
+                start = line.end()
+                end = start + int(line[2])
+                if end + 2 > len(received):
                     break
-                payload = received[start : start + size]
-                del received[: start + size + 2]
-                self._owner.broker_message(subject, payload)
-                continue
-            del received[:start]
-            if line == b"PING" and not self._blocked:
-                self._send(b"PONG\r\n")
-            elif line.startswith(b"-ERR"):
-                raise _Refused(f"it said {line[:200]!r}")
-        if len(received) > _LARGEST_MESSAGE_BYTES + _LONGEST_LINE_BYTES:
+                at = end + 2
+                self._owner.broker_message(line[1], received[start:end])
+            elif (end := received.find(b"\r\n", at)) >= 0:
+                self._obey(received[at:end])
+                at = end + 2
+            else:
+                break
+        connection.received = received[at:]
+        if len(connection.received) > _LARGEST_MESSAGE_BYTES + _LONGEST_LINE_BYTES:
             raise _Refused("it sent a line with no end")
 
+    def _obey(self, line: bytes) -> None:
+        if line == b"PING" and not self._blocked:
+            self._send(b"PONG\r\n")
+        elif line.startswith((b"-ERR", b"MSG ")):
+            raise _Refused(f"it said {line[:200]!r}")
+
     def _heard(self) -> None:
-        self._quiet_s = 0.0
-        self._ping_at_s = _IDLE_PING_AFTER_S
+        self._ping_at = self.clock.now() + _IDLE_PING_AFTER_S
         self._pinged = False
 
+    def _takes_more(self) -> bool:
+        return self._connection is not None and len(self._connection.unsent) <= _LARGEST_MESSAGE_BYTES
+
     def _send(self, data: bytes) -> None:
-        if self._connection:
+        """After all that has been gathered."""
+        if self._gathered:
+            data, self._gathered = bytes(self._gathered) + data, bytearray()
+        if self._connection and data:
             self._write(self._connection, data)
 
     def _write(self, connection: _Connection, data: bytes = b"") -> None:
         try:
             if data:
-                connection.seal(data)
+                connection.unsent += connection.seal(data)
             while connection.unsent and not self._blocked:
                 del connection.unsent[: connection.tcp.send(connection.unsent)]
         except BlockingIOError:
@@ -284,7 +345,9 @@ class NatsClient:
         if self._connection is connection:
             self._hang_up()
             self._leave(why)
-            self._dialling = self._loop.create_task(self._dial(_FIRST_RETRY_S))
+            too_brief_s = _BRIEF_CONNECTION_S - (time.monotonic() - self._connected_at)
+            wait_s = max(_FIRST_RETRY_S, self.redial_within_s, too_brief_s)
+            self._dialling = self._loop.create_task(self._dial(wait_s))
 
     def _leave(self, why: str) -> None:
         """The next is drawn, so that one server's clients spread over all the others."""
@@ -298,12 +361,14 @@ class NatsClient:
             self._loop.remove_writer(self._connection.tcp.fileno())
             self._connection.tcp.close()
             self._connection = None
+            self.clock.run_for(0.0)
+            self._gathered.clear()
             self._blocked = False
 
 
-def _subject_and_size(line: bytes) -> tuple[bytes, int]:
-    """Of `MSG subject subscription [reply] size`."""
-    words = line.split()
-    if len(words) < 4 or not words[-1].isdigit() or len(words[-1]) > 8:
-        raise _Refused(f"it said {line[:200]!r}")
-    return words[1], int(words[-1])
+NewClient = Callable[..., NatsClient]
+"""Takes what `NatsClient` does."""
+
+
+def publication(subject: bytes, payload: bytes) -> bytes:
+    return b"PUB %b %d\r\n%b\r\n" % (subject, len(payload), payload)

@@ -4,20 +4,24 @@ import time
 from typing import Protocol
 
 from hushgrid.fleet.directory import Directory
-from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.identity import Credential
 from hushgrid.fleet.names import Peer, Role
 from hushgrid.transport.config import NodeConfig
+from hushgrid.transport.membership import FileMembership
+from hushgrid.transport.sizes import largest_frame_bytes
 
-ANSWERS: dict[Role, Role] = {"host": "host", "coordinator": "host", "auditor": "coordinator"}
-"""By a node's role, the only role that may call it."""
+ANSWERS: dict[Role, Role] = {
+    "host": "host",
+    "coordinator": "host",
+    "auditor": "coordinator",
+    "concentrator": "coordinator",
+}
+"""By a node's role, the only role that may dial it. Through a broker, only hosts call."""
 REVIEW_EVERY_S = 10.0
 REPORT_EVERY_CPU_S = 0.002  # most messages cost far less, and are not worth a report each
-
-_BASE_FRAME_BYTES = 64 << 20
-_FRAME_BYTES_A_HOSTED_AGENT = 320 << 10  # in a recovery, twenty running sums of the whole price grid
-_FRAME_BYTES_AN_ENROLLED_AGENT = 16  # a directory, or records' lists of who was left out
-_MAX_FRAME_BYTES = 2**31 - 1
+QUEUE_BYTES = 64 << 20
+"""Of frames that wait to be sent to one peer, beyond the largest that it may be sent."""
+_MOST_UNLISTED_CONCENTRATORS = 256  # or a broker could make up names until a host ran out of memory
 
 
 class Events(Protocol):
@@ -35,12 +39,11 @@ class Events(Protocol):
     def is_cut_off(self, peer: Peer) -> bool: ...
 
 
-def frame_limit_bytes(config: NodeConfig, fleet: Fleet, peer: Peer) -> int:
-    """The same at both ends."""
-    hosts = [end.number for end in (peer, config.peer) if end.role == "host"]
-    limit = _BASE_FRAME_BYTES + _FRAME_BYTES_AN_ENROLLED_AGENT * fleet.agents
-    limit += _FRAME_BYTES_A_HOSTED_AGENT * int(fleet.host_sizes[hosts].max(initial=0))
-    return config.limits.frame_bytes or min(limit, _MAX_FRAME_BYTES)
+def frame_limit_bytes(config: NodeConfig, membership: FileMembership, sender: Peer, receiver: Peer) -> int:
+    directory_bytes = len(membership.signed)
+    return config.limits.frame_bytes or largest_frame_bytes(
+        membership.fleet, directory_bytes, sender, receiver
+    )
 
 
 def objection(directory: Directory, credential: Credential) -> str | None:
@@ -49,4 +52,11 @@ def objection(directory: Directory, credential: Credential) -> str | None:
         return "revoked"
     if credential.expires_at < time.time():
         return "expired"
-    return "unknown_peer" if directory.address(credential.peer) is None else None
+    return None if may_be_enrolled(directory, credential.peer) else "unknown_peer"
+
+
+def may_be_enrolled(directory: Directory, peer: Peer) -> bool:
+    """A concentrator goes by its certificate alone, since it brings its hosts the directory that lists it."""
+    if peer.role == "concentrator":
+        return peer.number < len(directory.concentrators) + _MOST_UNLISTED_CONCENTRATORS
+    return directory.address(peer) is not None

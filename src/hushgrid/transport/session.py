@@ -1,16 +1,18 @@
 """What two nodes say to each other through a broker that they do not trust. No I/O.
 
-    caller -> callee    HELLO    a fresh X25519 key, its certificate, and its signature on both names and the
-    key callee -> caller    WELCOME  likewise, and the signature covers both keys either way          PART
-    a piece of a frame, under AES-GCM-SIV with that direction's key either way          RESET    "I have no
-    such session" callee -> caller    KNOCK    "if you are there, say something"
+    caller -> callee    HELLO    a fresh X25519 key, its certificate, and its signature on the names and key
+    callee -> caller    WELCOME  likewise, and the signature covers both keys
+    either way          PART     a piece of a frame, under AES-GCM with that direction's key
+    either way          RESET    "I have no such session"
+    callee -> caller    KNOCK    "if you are there, say something"
 
 This is the signed Diffie-Hellman exchange of ISO/IEC 9798-3. Its keys are never stored, so nothing from
 before a restart can be replayed after it, and a node's stolen key opens no recording. A hello may itself be a
 replay, so the callee believes in a session only once a part has come in it.
 
-Parts are numbered, and one that is no newer than the last is refused. A lost part costs its own frame and no
-other. Resets and knocks are not signed: forging them does no more than dropping messages would.
+Parts are numbered, and one that is no newer than the last is refused. The number is also the nonce, which so
+never repeats under one key. A lost part costs its own frame and no other.
+Resets and knocks are not signed: forging them does no more than dropping messages would.
 """
 
 import struct
@@ -18,7 +20,7 @@ from collections import deque
 
 from cryptography.exceptions import InvalidSignature, InvalidTag
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
-from cryptography.hazmat.primitives.ciphers.aead import AESGCMSIV
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from hushgrid.fleet.exchange import KEY_BYTES, derive_key
 from hushgrid.fleet.identity import Credential, Identity
@@ -30,21 +32,23 @@ PART_BYTES = 1 << 17
 
 _ID_BYTES = 8
 _SIGNATURE_BYTES = 64
-_CONTEXT = b"hushgrid session 1\0"
+_CONTEXT = b"hushgrid session 2\0"
 _PART_HEADER = struct.Struct(f">c{_ID_BYTES}s??Q")  # kind, session, first, last, number
-_NONCE_BYTES = 12
+_HEADER_BYTES = _PART_HEADER.size
+_NONCE_AT = _HEADER_BYTES - 12
 _FRAME_OVERHEAD_BYTES = 256  # so that a queue of tiny frames is bounded too
-
-Packet = bytes | bytearray
-
-
-def session_id(packet: Packet) -> bytes:
-    """It is how the caller's fresh key starts, and follows the kind in every packet but a knock."""
-    return bytes(packet[1 : 1 + _ID_BYTES])
+SESSION_ID = slice(1, 1 + _ID_BYTES)
+"""It is how the caller's fresh key starts, and follows the kind in every packet but a knock."""
 
 
 class Session:
     """Made by `call` or `answer`. Frames may be queued at once."""
+
+    __slots__ = (
+        "_names", "_next_part", "_parts_sent", "_pieces", "_pieces_bytes", "_public", "_queue", "_receiving",
+        "_secret", "_sending", "_starts_a_frame", "calling", "credential", "greeting", "id", "peer",
+        "queued_bytes",
+    )  # fmt: skip
 
     def __init__(self, identity: Identity, peer: Peer, *, calling: bool) -> None:
         self.peer = peer
@@ -73,14 +77,14 @@ class Session:
         return session
 
     @classmethod
-    def answer(cls, identity: Identity, peer: Peer, hello: Packet) -> "Session":
+    def answer(cls, identity: Identity, peer: Peer, hello: bytes) -> "Session":
         """Raises `Rejected` unless `peer` said that hello to this node."""
         session = cls(identity, peer, calling=False)
         theirs = session._agree(identity, hello, HELLO)
         session._greet(identity, WELCOME + theirs + session._public)
         return session
 
-    def welcomed(self, identity: Identity, welcome: Packet) -> None:
+    def welcomed(self, identity: Identity, welcome: bytes) -> None:
         """Raises `Rejected`, and changes nothing, unless the peer said that in answer to this hello."""
         self._agree(identity, welcome, WELCOME + self._public)
         self.greeting = b""
@@ -99,40 +103,46 @@ class Session:
         """Of the oldest frame that is queued."""
         assert self._queue
         frame = self._queue.popleft()
-        last = len(frame) <= PART_BYTES
-        header = _PART_HEADER.pack(PART, self.id, self._starts_a_frame, last, self._parts_sent)
-        self._parts_sent += 1
+        first, last = self._starts_a_frame, len(frame) <= PART_BYTES
         self._starts_a_frame = last
         self.queued_bytes -= len(frame) + _FRAME_OVERHEAD_BYTES if last else PART_BYTES
         if not last:
             self._queue.appendleft(frame[PART_BYTES:])
         elif not self._queue:
             self._queue = None
-        return header + self._sending.encrypt(header[-_NONCE_BYTES:], frame[:PART_BYTES], header)
+        return self.seal(frame[:PART_BYTES], first, last)
 
-    def open(self, part: Packet, limit_bytes: int) -> bytes | None:
+    def seal(self, piece: bytes | memoryview, first: bool = True, last: bool = True) -> bytes:
+        """A frame that fits one part need not be queued, if nothing else is."""
+        header = _PART_HEADER.pack(PART, self.id, first, last, self._parts_sent)
+        self._parts_sent += 1
+        return header + self._sending.encrypt(header[_NONCE_AT:], piece, header)
+
+    def open(self, part: bytes, limit_bytes: int) -> bytes | None:
         """The frame that this part completes, if any. Raises `Rejected`."""
-        if self.credential is None or len(part) < _PART_HEADER.size:
+        header = part[:_HEADER_BYTES]
+        if self.credential is None or len(header) < _HEADER_BYTES:
             raise Rejected("forged")
-        _, _, first, last, number = _PART_HEADER.unpack_from(part)
+        _, _, first, last, number = _PART_HEADER.unpack(header)
         if number < self._next_part:
             raise Rejected("replayed")
-        header, sealed = part[: _PART_HEADER.size], memoryview(part)[_PART_HEADER.size :]
         try:
-            piece = self._receiving.decrypt(header[-_NONCE_BYTES:], sealed, header)
+            piece = self._receiving.decrypt(header[_NONCE_AT:], part[_HEADER_BYTES:], header)
         except InvalidTag as error:
             raise Rejected("forged") from error
         follows, self._next_part = number == self._next_part, number + 1
         self.greeting = b""
         pieces, self._pieces = self._pieces, None
+        if first and last and len(piece) <= limit_bytes:
+            return piece
         if first:
             pieces, self._pieces_bytes = [], 0
         elif pieces is None or not follows:
             return None
-        pieces.append(piece)
         self._pieces_bytes += len(piece)
         if self._pieces_bytes > limit_bytes or not (last or len(piece) == PART_BYTES):
             raise Rejected("oversized")
+        pieces.append(piece)
         if last:
             return b"".join(pieces)
         self._pieces = pieces
@@ -142,16 +152,16 @@ class Session:
         """The signature covers the certificate too, since one certificate can be spelt in two ways."""
         signature = identity.key.sign(_CONTEXT + self._names + said + identity.certificate)
         self.greeting = said + signature + identity.certificate
-        self.id = session_id(said)
+        self.id = said[SESSION_ID]
 
-    def _agree(self, identity: Identity, packet: Packet, start: bytes) -> bytes:
+    def _agree(self, identity: Identity, packet: bytes, start: bytes) -> bytes:
         """`packet` is `start`, the peer's fresh key, a signature and a certificate. Returns that key."""
         if self._secret is None:
             raise Rejected("replayed")
         signature_at = len(start) + KEY_BYTES
-        theirs = bytes(packet[len(start) : signature_at])
-        signature = bytes(packet[signature_at : signature_at + _SIGNATURE_BYTES])
-        certificate = bytes(packet[signature_at + _SIGNATURE_BYTES :])
+        theirs = packet[len(start) : signature_at]
+        signature = packet[signature_at : signature_at + _SIGNATURE_BYTES]
+        certificate = packet[signature_at + _SIGNATURE_BYTES :]
         vouched = identity.vouched_for(certificate, self.peer)
         if vouched is None:
             raise Rejected("bad_certificate")
@@ -161,8 +171,8 @@ class Session:
             shared = self._secret.exchange(X25519PublicKey.from_public_bytes(theirs))
         except (InvalidSignature, ValueError) as error:
             raise Rejected("forged") from error
-        self._sending = AESGCMSIV(derive_key(shared, _CONTEXT + self._names + self._public + theirs))
-        self._receiving = AESGCMSIV(derive_key(shared, _CONTEXT + self._names + theirs + self._public))
+        self._sending = AESGCM(derive_key(shared, _CONTEXT + self._names + self._public + theirs))
+        self._receiving = AESGCM(derive_key(shared, _CONTEXT + self._names + theirs + self._public))
         self._secret = None
         self.credential = credential
         return theirs

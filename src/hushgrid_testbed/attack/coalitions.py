@@ -12,7 +12,7 @@ import numpy as np
 
 from hushgrid.fleet.wiring import Groups
 from hushgrid.market.units import Flags, Floats, Ints
-from hushgrid_testbed.transcripts.tables import Edges
+from hushgrid_testbed.transcripts.tables import Transcript
 
 OPERATOR = "operator and auditor"
 STANDING = {OPERATOR: 0.0, "random 10%": 0.1, "random 30%": 0.3, "random 50%": 0.5}
@@ -28,12 +28,18 @@ def ranks(agents: int, seed: int) -> Floats:
 
 
 class Neighbourhoods:
-    def __init__(self, edges: Edges, agents: int, seed: int) -> None:
+    def __init__(self, transcript: Transcript, seed: int) -> None:
+        edges, agents = transcript.edges, len(transcript.agents.agent)
+        self._route = transcript.agents.route
         self._edges, self.agents, self._pick = edges, agents, ranks(agents, seed + 1)
         self._out, self._into = Groups(edges.src, agents), Groups(edges.dst, agents)
 
     def listeners(self, agent: int) -> set[int]:
         return set(self._edges.dst[self._out.of(agent)].tolist())
+
+    def parents(self, agent: int) -> set[int]:
+        """In a tree, the one listener that is given its masked input."""
+        return {int(self._edges.dst[self._route[agent]])} if self._route[agent] >= 0 else set()
 
     def speakers(self, agent: int) -> set[int]:
         return set(self._edges.src[self._into.of(agent)].tolist())
@@ -44,8 +50,8 @@ class Neighbourhoods:
 
 
 def _one_neighbour(graph: Neighbourhoods, victim: int) -> Circle:
-    """A listener, because it is also given the masked input."""
-    return graph.one_of(graph.listeners(victim)), {victim}
+    """A listener that is also given the masked input."""
+    return graph.parents(victim) or graph.one_of(graph.listeners(victim)), {victim}
 
 
 def _all_but_one(graph: Neighbourhoods, victim: int) -> Circle:

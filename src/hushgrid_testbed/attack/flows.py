@@ -3,7 +3,7 @@
 import numpy as np
 
 from hushgrid.consensus.masks import SECRET_ROUNDS
-from hushgrid.market.units import Floats, Index, Ints
+from hushgrid.market.units import Flags, Floats, Index, Ints
 from hushgrid_testbed.attack.running_sums import known_masked_inputs, known_secret_running_sums, sum_by
 from hushgrid_testbed.attack.statistics import Reading, Statistics
 from hushgrid_testbed.attack.view import CANARY, EXACT_KW, TARGET, View
@@ -13,13 +13,16 @@ _UNKNOWN = 1e20  # kW squared: above any mask's variance
 
 
 def first_message(view: View, statistics: Statistics) -> Reading:
-    """A device's first message is a known share of its input, plus a mask."""
-    return _scaled_up(view, statistics, 0)
+    """The earliest message that was seen of a device is a known share of its input, plus masks."""
+    shares = view.secret_shares
+    earliest = np.full(len(view.home), SECRET_ROUNDS)
+    np.minimum.at(earliest, shares.src, shares.round)
+    return _scaled_up(view, statistics, shares.round == earliest[shares.src])
 
 
 def summed_flows(view: View, statistics: Statistics) -> Reading:
-    """An edge's last total is the sum of its flows, in which noise that is zero-sum over time cancels."""
-    return _scaled_up(view, statistics, SECRET_ROUNDS - 1)
+    """The sum of a device's messages over the rounds, in which noise that is zero-sum over time cancels."""
+    return _scaled_up(view, statistics, np.ones(len(view.secret_shares.edge), np.bool_))
 
 
 def best_linear(view: View, statistics: Statistics) -> Reading:
@@ -56,41 +59,46 @@ def blurred(view: View, statistics: Statistics, value_kw: Floats, error_kw: Floa
     return Reading(value_kw, np.hypot(error_kw[:, None], statistics.spread_kw * ~view.reached))
 
 
-def _scaled_up(view: View, statistics: Statistics, round_number: int) -> Reading:
+def _scaled_up(view: View, statistics: Statistics, chosen: Flags) -> Reading:
     shares, agents = view.secret_shares, len(view.home)
-    rows = np.flatnonzero(shares.round == round_number)
-    seen = np.bincount(shares.src[rows], minlength=agents)
-    share = _share_sent(view, round_number)
-    input_kw = sum_by(shares.src[rows], shares.values[rows], agents) / (np.maximum(seen, 1) * share)[:, None]
+    rows = np.flatnonzero(chosen)
+    rows = rows[np.unique(shares.edge[rows], return_index=True)[1]]
+    sender = shares.src[rows]
+    seen = np.bincount(sender, minlength=agents)
+    share = np.bincount(sender, _shares_sent(view)[sender, shares.round[rows]], agents).astype(np.float64)
+    share[seen == 0] = 1
+    input_kw = sum_by(sender, shares.values[rows], agents) / share[:, None]
     input_kw -= view.seals_kw
     miss_kw = np.abs(input_kw[:, CANARY] - view.canaries_kw).max(axis=1)
-    usual_kw = np.median((miss_kw * np.sqrt(seen))[seen > 0]) if seen.any() else np.inf
-    error_kw = np.maximum(miss_kw / 3, usual_kw / np.sqrt(np.maximum(seen, 1)))
+    scale = np.sqrt(np.maximum(seen, 1)) / share  # of the error, for masks of one size
+    usual_kw = np.median((miss_kw / scale)[seen > 0]) if seen.any() else np.inf
+    error_kw = np.maximum(miss_kw / 3, usual_kw * scale)
     error_kw = np.where(seen > 0, np.where(miss_kw < EXACT_KW, 0.0, error_kw), np.inf)
     return blurred(view, statistics, input_kw[:, TARGET], error_kw)
 
 
-def _share_sent(view: View, round_number: int) -> Floats:
-    """By agent: how much of its own input is in each out-edge's total by then."""
-    kept = 1 / (np.bincount(view.edges.src, minlength=len(view.home)) + 1)
-    share: Floats = np.sum([kept ** (earlier + 1) for earlier in range(round_number + 1)], axis=0)
-    return share
+def _shares_sent(view: View) -> Floats:
+    """By agent and round: how much of its own input is in each of the round's messages."""
+    degrees = np.zeros((len(view.home), SECRET_ROUNDS))
+    np.add.at(degrees, (view.edges.src, view.edges.secret_round), 1)
+    shares: Floats = np.cumprod(1 / (degrees + 1), axis=1, dtype=np.float64)
+    return shares
 
 
 def _from_siblings(view: View, hidden: Ints) -> tuple[Floats, Floats]:
-    """The mean and variance of unseen running sums, given how alike one sender's edges seem to be."""
+    """The mean and variance of unseen running sums, given how alike one round's edges of a sender are."""
     shares, edges, agents = view.secret_shares, view.edges, len(view.home)
     mean_kw, variance = np.zeros((len(hidden), 3)), np.full(len(hidden), _UNKNOWN)
-    for round_number in np.unique(edges.counted[hidden]).tolist():
+    for round_number in np.unique(edges.secret_round[hidden]).tolist():
         rows = np.flatnonzero(shares.round == round_number)
         rows = rows[np.unique(shares.edge[rows], return_index=True)[1]]
-        sender, seals_kw = shares.src[rows], view.seals_kw * _share_sent(view, round_number)[:, None]
+        sender, seals_kw = shares.src[rows], view.seals_kw * _shares_sent(view)[:, round_number, None]
         totals = (shares.values[rows] - seals_kw[sender])[:, TARGET]
         if not (pairs := _pairs(sender)).size:
             continue
         whole = np.mean(totals[:, 0] ** 2) + 1e-12
         own = np.mean((totals[pairs[0], 0] - totals[pairs[1], 0]) ** 2) / 2
-        here = np.flatnonzero(edges.counted[hidden] == round_number)
+        here = np.flatnonzero(edges.secret_round[hidden] == round_number)
         siblings = np.bincount(sender, minlength=agents)[edges.src[hidden[here]]]
         # One sender's edges can't all be more than so unlike each other.
         common = np.maximum(whole - own, -whole / (siblings + 0.1))

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from typing import Literal
 
 import numpy as np
+from msgspec.structs import replace
 
 from hushgrid.consensus.masks import SECRET_ROUNDS
 from hushgrid.fleet.names import Peer
@@ -25,7 +26,7 @@ MOMENTS = (
     "after its report",
     "after its recovery replies",
 )
-PROPOSAL = "at the proposal"
+REPAIR = "at the repair"
 
 _ON_RECEIVING = {m.Announce: MOMENTS[0], m.RollCall: "at the roll call"}
 _ON_SENDING = {m.Report: "after its report", m.RecoveryReply: "after its recovery replies"}
@@ -35,9 +36,9 @@ _AWAY_S = 4.0
 
 @dataclass(frozen=True, eq=False)
 class Mishap:
-    """Agents crash; or their host stalls, or is cut off; or the leader is killed as their host gets there."""
+    """Agents crash, or their host stalls, is cut off or lies."""
 
-    kind: Literal["crash", "stall", "cut", "leader"]
+    kind: Literal["crash", "stall", "cut", "lie"]
     agents: Ints
     moment: str
     label: str
@@ -52,6 +53,8 @@ class Script:
         self._mishaps_of, self._interval = mishaps_of, -1
         self.healed_at: dict[int, float] = {}
         """By interval: when all that a cut held back will have arrived."""
+        self.liars: set[Peer] = set()
+        """The hosts that spoil a canary in each open sum of this interval."""
         self._due: dict[tuple[int, str], list[Mishap]] = defaultdict(list)
 
     def reached(self, host: Peer, node: FaultyHost, announce: m.Announce, moment: str) -> None:
@@ -64,14 +67,15 @@ class Script:
     def _load(self, interval: int) -> None:
         self._interval, host = interval, self.cluster.setup.fleet.host
         self._due.clear()
+        self.liars.clear()
         for mishap in self._mishaps_of(interval):
             for number in np.unique(host[mishap.agents]).tolist():
                 self._due[number, mishap.moment].append(mishap)
 
     def _strike(self, host: Peer, node: FaultyHost, mishap: Mishap) -> None:
         cluster, agents = self.cluster, node.device.agents
-        if mishap.kind == "leader":
-            return cluster.kill(cluster.coordinators[0], down_s=0.5)
+        if mishap.kind == "lie":
+            return self.liars.add(host)
         if mishap.kind == "crash":
             node.device.lose(agents := np.intersect1d(agents, mishap.agents))
         elif mishap.kind == "stall":
@@ -96,13 +100,15 @@ class Scripted(Relay):
     def send(self, peers: Iterable[Peer], message: m.Message) -> None:
         if isinstance(message, m.Shares):
             self._passed += _ROUNDS[message.round : message.round + 1]
+            if message.phase == "open" and len(message.edges) and self._name in self._script.liars:
+                message = _spoiled(message)
         elif type(message) in _ON_SENDING:
             self._passed.append(_ON_SENDING[type(message)])
         self.world.send(peers, message)
 
     def receive(self, peer: Peer, message: m.Message) -> None:
-        if isinstance(message, m.Propose):  # it is answered at once
-            self._passed.append(PROPOSAL)
+        if isinstance(message, m.RepairRequest):  # it is answered at once
+            self._passed.append(REPAIR)
             self._tell()
         elif type(message) in _ON_RECEIVING:
             self._passed.append(_ON_RECEIVING[type(message)])
@@ -119,3 +125,10 @@ class Scripted(Relay):
         for moment in dict.fromkeys(passed):
             if current := self._node.device.current:
                 self._script.reached(self._name, self._node, current.announce, moment)
+
+
+def _spoiled(shares: m.Shares) -> m.Shares:
+    """Every row's last canary is off by one unit, which is too little to hide anything from an attacker."""
+    totals = m.view(shares.totals, np.int64, len(shares.edges) // 4, -1).copy()
+    totals[:, -2] += 1
+    return replace(shares, totals=m.pack(totals))

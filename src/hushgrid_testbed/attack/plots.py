@@ -4,13 +4,14 @@ import numpy as np
 
 from hushgrid.market.units import Ints
 from hushgrid_testbed.attack.coalitions import STANDING, ranks
-from hushgrid_testbed.attack.mishaps import MOMENTS, PROPOSAL, Mishap
+from hushgrid_testbed.attack.mishaps import MOMENTS, REPAIR, Mishap
 from hushgrid_testbed.attack.rehearsal import Scene
 from hushgrid_testbed.attack.victims import CRASHED
 
 WAKES_LATE, MASKED_INPUT_DELAYED = "wakes late", "masked input delayed"
 
 _CRASHING_SHARE = 0.06
+_LIARS = 3  # one alone may crash, or have its lie lost
 
 
 def crashes_in_each_round(scene: Scene) -> list[Mishap]:
@@ -19,6 +20,16 @@ def crashes_in_each_round(scene: Scene) -> list[Mishap]:
     return [
         Mishap("crash", agents, moment, f"{CRASHED} {moment}")
         for agents, moment in zip(groups, MOMENTS, strict=True)
+    ]
+
+
+def crashes_and_a_repair(scene: Scene) -> list[Mishap]:
+    """Hosts spoil their open sums, so that the pass needs a repair. One home crashes as that begins."""
+    liars = scene.draw.choice(np.flatnonzero(scene.fleet.homes), _LIARS)
+    return [
+        *crashes_in_each_round(scene),
+        Mishap("lie", liars, MOMENTS[0], "lies"),
+        Mishap("crash", _any_home(scene), REPAIR, f"{CRASHED} {REPAIR}"),
     ]
 
 
@@ -31,15 +42,6 @@ def host_wakes_late(scene: Scene) -> list[Mishap]:
 def masked_inputs_delayed(scene: Scene) -> list[Mishap]:
     """The network holds back all that a host sends, from the roll call until it has been evicted."""
     return [Mishap("cut", _any_home(scene), "at the roll call", MASKED_INPUT_DELAYED)]
-
-
-def one_crashes_before_a_retry(scene: Scene) -> list[Mishap]:
-    """A set is opened. Then a generator or the leader dies, so that another may be needed."""
-    generator = scene.draw.choice(np.flatnonzero(scene.fleet.generator), 1)
-    return [
-        Mishap("crash", _any_home(scene), "after its report", CRASHED),
-        Mishap("leader" if scene.interval % 2 else "crash", generator, PROPOSAL, CRASHED),
-    ]
 
 
 def _any_moment(scene: Scene) -> str:

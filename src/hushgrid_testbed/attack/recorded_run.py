@@ -9,11 +9,12 @@ import numpy as np
 
 from hushgrid.protocol.messages import Consensus
 from hushgrid.system.errors import BadInput
+from hushgrid_testbed.attack.controls import surround
 from hushgrid_testbed.attack.gain import Tally
 from hushgrid_testbed.attack.slow import judge
 from hushgrid_testbed.attack.slow.watch import SAMPLE, Committed, Watch
 from hushgrid_testbed.attack.totals import opened_sets
-from hushgrid_testbed.attack.trial import Effort, Scores, Trial
+from hushgrid_testbed.attack.trial import Effort, Row, Scores, Trial
 from hushgrid_testbed.attack.victims import Played
 from hushgrid_testbed.cluster.run_folder import RunFolder
 from hushgrid_testbed.cluster.stage import read_lines
@@ -31,6 +32,9 @@ class Attacked(NamedTuple):
     """By target and attack."""
     unknown_homes: int
     """Those whose bids the slow attacks were not given."""
+    surrounded: dict[Row, Tally]
+    """A control, on the first fresh interval."""
+    cells: int
 
 
 def attack_run(scenario: Scenario, folder: Path, seed: int) -> Attacked:
@@ -44,13 +48,18 @@ def attack_run(scenario: Scenario, folder: Path, seed: int) -> Attacked:
     lookalikes[np.random.default_rng(seed).permutation(np.flatnonzero(home))[1::2][:SAMPLE]] = True
     limits = scenario.settings.price_floor, scenario.settings.price_cap
     watch = Watch(home & ~lookalikes, lookalikes, limits)
+    surrounded: dict[Row, Tally] = {}
+    cells = 1
     for interval, played in enumerate(read_run(scenario, folder)):
         trial.add(played)
+        cells = max([cells, *(int(each.agents.cell.max()) + 1 for each in played.transcripts)])
+        if not surrounded and played.transcripts and played.record["status"] == "fresh":
+            surrounded = surround(played, home, seed)
         if lookalikes.any() and (sets := opened_sets(played.transcripts)):
             judged = judge.is_judged(interval, intervals)
             watch.add(interval, sets, Committed.of(played.record), played.bids, judged)
     slow = {target: judge.tally(cases) for target, cases in judge.cases_of(watch).items() if cases}
-    return Attacked(trial.scores(), slow, int(watch.victims.sum()))
+    return Attacked(trial.scores(), slow, int(watch.victims.sum()), surrounded, cells)
 
 
 def consensus_of(folder: Path) -> Consensus:

@@ -22,7 +22,7 @@ from hushgrid_testbed.scenario.placement import spread
 from hushgrid_testbed.scenario.recipe import Recipe, sample_bids
 from hushgrid_testbed.simulator.cluster import Build, Cluster, Setup, make_fleet
 from hushgrid_testbed.simulator.stores import FixedAuditorKeys
-from hushgrid_testbed.transcripts.decoding import decode_pass
+from hushgrid_testbed.transcripts.decoding import announcement, decode_pass
 from hushgrid_testbed.transcripts.recorder import NO_PASS, Entry, Recorder, thinning
 
 _LIMIT_S = 300.0  # virtual, for each interval
@@ -76,13 +76,13 @@ class Rehearsal:
             return plot(Scene(interval, fleet, seed, draw))
 
         def log(entry: Entry) -> None:
-            if entry.pass_id != NO_PASS and not isinstance(entry.message, m.Heartbeat | m.Poll | m.Progress):
+            if entry.pass_id != NO_PASS:
                 logged[entry.pass_id].append(entry._replace(message=m.decode(m.encode(entry.message))))
 
         def wrap(name: Peer, world: World, build: Build) -> Node:
             if name.role == "host":
                 return Recorder(name, thinning(log), world, lambda seen: Scripted(script, name, seen, build))
-            return Recorder(name, thinning(log), world, build) if name.role == "coordinator" else build(world)
+            return Recorder(name, thinning(log), world, build) if name.runs_cells else build(world)
 
         script = Script(mishaps)
         timetable, faults = Timetable(None, intervals=len(bids)), replace(self.faults, seed=seed)
@@ -108,8 +108,6 @@ def _play_past(cluster: Cluster, interval: int) -> None:
 
 
 def _passes_of(logged: dict[int, list[Entry]], interval: int) -> list[int]:
-    """In order. A pass's first entry is its announcement."""
-    firsts = ((pass_id, entries[0].message) for pass_id, entries in logged.items())
-    return [
-        pass_id for pass_id, first in firsts if isinstance(first, m.Announce) and first.interval == interval
-    ]
+    """In order."""
+    announced = ((pass_id, announcement(entries)) for pass_id, entries in logged.items())
+    return [pass_id for pass_id, announce in announced if announce and announce.interval == interval]

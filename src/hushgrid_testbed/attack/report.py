@@ -20,6 +20,8 @@ _EXPOSURES = {
     Exposure.ABSENT_COVER: "cover absent",
     Exposure.SURROUNDED: "all in-neighbours collude",
     Exposure.EVICTED: "evicted, but heard",
+    Exposure.TOGETHER: "evicted with a colluder",
+    Exposure.REPAIR: "evicted in a repair",
     Exposure.UNEXPLAINED: "unexplained",
 }
 

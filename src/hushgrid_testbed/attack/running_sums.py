@@ -66,6 +66,7 @@ def known_masked_inputs(view: View) -> tuple[Flags, Floats]:
     edges, rows = view.told(Fact.MASKED_INPUT)
     for agents, values in (
         (view.edges.src[edges], rows),
+        view.told(Fact.OWN_INPUT),
         (view.masked_inputs.src, view.masked_inputs.values),
     ):
         known[agents], masked_input[agents] = True, values
@@ -75,8 +76,8 @@ def known_masked_inputs(view: View) -> tuple[Flags, Floats]:
 def known_secret_running_sums(view: View) -> tuple[Flags, Floats]:
     """A void edge is known, to be zero."""
     shares, counted = view.secret_shares, view.edges.counted
-    known, running_sum = counted < 0, np.zeros((len(counted), WIDTH))
-    rows = np.flatnonzero(shares.round == counted[shares.edge])
+    known, running_sum = ~counted, np.zeros((len(counted), WIDTH))
+    rows = np.flatnonzero(counted[shares.edge])
     seen = shares.edge[rows], shares.values[rows]
     for edges, values in (seen, view.told(Fact.SECRET_SENT), view.told(Fact.SECRET_HEARD)):
         known[edges], running_sum[edges] = True, values
@@ -105,7 +106,7 @@ def _known_open_running_sums(view: View) -> tuple[Flags, Floats, Floats]:
     for fact, known, running_sum in ((Fact.OPEN_SENT, has_sent, sent), (Fact.OPEN_HEARD, has_heard, heard)):
         about, rows = view.told(fact)
         known[about], running_sum[about] = True, rows
-    unused = edges.counted < 0 if view.gossip else agents.route[edges.src] != edges.edge
+    unused = ~edges.counted if view.gossip else agents.route[edges.src] != edges.edge
     sent, heard = np.where(has_sent[:, None], sent, heard), np.where(has_heard[:, None], heard, sent)
     return has_sent | has_heard | unused, sent, heard
 

@@ -76,7 +76,7 @@ def _trials(played: Played, home: Flags, hungry: Ints, partner: Ints, swapped: F
     prices = target_prices(played.record["price"], played.decisive)
     statistics = Statistics(true_targets(played.bids, prices, len(home))[home])
     view = everyones_view(played.decisive, home, prices)
-    graph, parts = Neighbourhoods(played.decisive.edges, len(home), 0), []
+    graph, parts = Neighbourhoods(played.decisive, 0), []
     for member, homes in replace(single, circle=around_both).unions(graph, hungry, unions):
         rows, exposed = _features(view.narrowed_to(member), statistics)
         homes = homes[~exposed[homes] & ~exposed[partner[homes]]]

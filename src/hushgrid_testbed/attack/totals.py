@@ -1,11 +1,15 @@
-"""The totals that the auditor opened, worked out afresh from what reached the coordinator."""
+"""The totals that the auditor opened, worked out afresh from what reached the operator."""
 
 import numpy as np
 
-from hushgrid.consensus.certificate import certify, signed
-from hushgrid.consensus.recovery import Fact
-from hushgrid.market.units import UNITS_PER_KW, Ints
+from hushgrid.consensus.certificate import signed
+from hushgrid.consensus.recovery import Fact, Recovery, Reports
+from hushgrid.consensus.roll_call import Roll
+from hushgrid.fleet.graph import Edges
+from hushgrid.fleet.wiring import Graph
+from hushgrid.market.units import UNITS_PER_KW, Flags, Ints
 from hushgrid_testbed.scenario.plain_sums import OpenedSet
+from hushgrid_testbed.simulator.cluster import make_fleet
 from hushgrid_testbed.transcripts.tables import Transcript
 
 
@@ -15,31 +19,52 @@ def opened_sets(transcripts: list[Transcript]) -> list[OpenedSet]:
 
 def _opened_set(transcript: Transcript) -> OpenedSet:
     agents, announce, openings = transcript.agents, transcript.announce, transcript.openings
-    read, correction = _recovered(transcript)
-    sealed = certify(transcript.columns, announce.pass_id, agents.agent[agents.opened], read, correction)
-    totals_kw = {
-        announce.probes[column]: signed(sealed.at_probes[column] - seals) / UNITS_PER_KW
-        for column, seals in zip(openings.column.tolist(), openings.seals.tolist(), strict=True)
-    }
-    return OpenedSet(agents.opened, totals_kw)
+    repaired, probes = agents.in_a_repaired_cell, len(announce.probes)
+    parts = (_repaired, repaired), (_recovered, ~repaired & np.isin(agents.cell, agents.cell[agents.opened]))
+    sealed = np.sum(
+        [total(transcript, among)[:probes] for total, among in parts if (among & agents.opened).any()], axis=0
+    ).tolist()
+
+    def totals_kw(chosen: Flags) -> dict[float, float]:
+        pairs = zip(openings.column[chosen].tolist(), openings.seals[chosen].tolist(), strict=True)
+        return {announce.probes[at]: signed(sealed[at] - seals) / UNITS_PER_KW for at, seals in pairs}
+
+    return OpenedSet(agents.opened, totals_kw(openings.exact), totals_kw(~openings.exact))
 
 
-def _recovered(transcript: Transcript) -> tuple[Ints, Ints]:
-    """The readers' mass, and the correction."""
+def _recovered(transcript: Transcript, among: Flags) -> Ints:
+    """The mass that live devices held, and the correction. One whose facts are lacking was silent."""
     agents, edges, told = transcript.agents, transcript.edges, transcript.replies
-    fact = np.where(told.received, told.fact, -1)
-    edge = np.where(told.fact == Fact.MASS, 0, told.about)
-    src, dst = (end[edge] if len(end) else edge for end in (edges.src, edges.dst))
-    has_input = np.zeros_like(agents.present)
-    has_input[src[fact == Fact.MASKED_INPUT]] = True
-    evicted = agents.present & ~agents.opened
-    live = agents.reported & ~has_input & ~evicted
-    masked_inputs = np.flatnonzero((fact == Fact.MASKED_INPUT) & ~evicted[src])
-    masked_inputs = masked_inputs[np.unique(src[masked_inputs], return_index=True)[1]]
-    sign = np.zeros(len(fact), np.int64)
-    sign[masked_inputs] = 1
-    sign[((fact == Fact.OPEN_SENT) & live[src]) | ((fact == Fact.SECRET_SENT) & ~evicted[src])] = 1
-    sign[((fact == Fact.OPEN_HEARD) & live[dst]) | ((fact == Fact.SECRET_HEARD) & ~evicted[dst])] = -1
-    correction = sign @ told.values
-    correction[-1] += len(masked_inputs) * transcript.columns.weight_unit
-    return told.values[(fact == Fact.MASS) & live[told.holder]].sum(axis=0), correction
+    unused = np.empty(0, np.int32)
+    present, counted = agents.present & among, edges.counted & among[edges.src]
+    roll = Roll(agents.answered, present, unused, counted, np.empty(0, np.int64), unused, unused)
+    alive = agents.reported & agents.opened & among
+    reports = Reports(alive, agents.holding, edges.open_sent, edges.open_heard, edges.masked_input_held)
+    fleet = make_fleet(np.zeros_like(alive), agents.host, 0.0, 1.0)  # a recovery needs only its edges
+    graph = Graph(fleet, Edges(edges.src, edges.dst, edges.secret_round))
+    recovery = Recovery(graph, roll, reports, transcript.columns)
+    recovery.evicted |= present & ~agents.opened
+    for fact in Fact:
+        if (rows := told.received & among[told.holder] & (told.fact == fact)).any():
+            recovery.hand_in(fact, told.about[rows], told.values[rows, : fact.width(transcript.columns)])
+    while any(map(len, (questions := recovery.questions()).values())):
+        for fact, about in questions.items():
+            recovery.unanswered(fact, about)
+    return recovery.total()
+
+
+def _repaired(transcript: Transcript, among: Flags) -> Ints:
+    """Each host's last row, and the masked inputs of the silent devices that stayed in."""
+    agents, told, repairs = transcript.agents, transcript.replies, transcript.repairs
+    last_step = np.zeros(agents.host.max() + 1, np.int32)
+    np.maximum.at(last_step, repairs.host[repairs.received], repairs.step[repairs.received])
+    in_a_row = agents.opened & (agents.restated > 0) & (agents.restated == last_step[agents.host])
+    last = np.isin(repairs.host, agents.host[in_a_row]) & (repairs.step == last_step[repairs.host])
+    copies = np.flatnonzero(told.received & (told.fact == Fact.MASKED_INPUT))
+    own = np.flatnonzero(told.received & (told.fact == Fact.OWN_INPUT))
+    row_of = dict(
+        zip([*transcript.edges.src[told.about[copies]], *told.about[own]], [*copies, *own], strict=True)
+    )
+    silent = [told.values[row_of[agent], :-1] for agent in np.flatnonzero(among & agents.opened & ~in_a_row)]
+    total: Ints = np.sum([*repairs.values[last], *silent], axis=0)
+    return total

@@ -96,7 +96,7 @@ class Trial:
         self._intervals.append(interval := self._referee(played, prices))
         views = [everyones_view(transcript, self._home, prices) for transcript in played.transcripts]
         victims = self._victims(interval)
-        graph = Neighbourhoods(played.decisive.edges, len(self._home), self._seed)
+        graph = Neighbourhoods(played.decisive, self._seed)
         for name in self._effort.attackers:
             if name in STANDING:
                 member = self._rank < STANDING[name]

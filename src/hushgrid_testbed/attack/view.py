@@ -55,16 +55,21 @@ class View:
     """By target: whether this ladder has its prices."""
 
     def narrowed_to(self, member: Flags) -> "View":
-        """What is left of this view for a smaller coalition."""
+        """What is left of this view for a smaller coalition.
 
-        def seen(shares: Shares) -> Shares:
-            return _rows(shares, member[shares.src] | (member[shares.dst] & ~np.isnan(shares.received_at)))
+        A repair is taken as if each home were its own host. Its row then shows its masked input, and two of
+        its rows differ by the secret message of an edge that was taken off.
+        """
+
+        def seen(shares: Shares, in_a_repair: Flags | bool = False) -> Shares:
+            heard = member[shares.dst] & ~np.isnan(shares.received_at)
+            return _rows(shares, member[shares.src] | heard | in_a_repair)
 
         return replace(
             self,
             member=member,
-            secret_shares=seen(self.secret_shares),
-            masked_inputs=seen(self.masked_inputs),
+            secret_shares=seen(self.secret_shares, self.edges.taken_off[self.secret_shares.edge]),
+            masked_inputs=seen(self.masked_inputs, self.agents.restated[self.masked_inputs.src] > 0),
             open_shares=seen(self.open_shares),
             replies=_rows(self.replies, self.replies.received | member[self.replies.holder]),
             inputs=_rows(self.inputs, (member | ~self.home)[self.inputs.agent]),

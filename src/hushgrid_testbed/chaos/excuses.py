@@ -2,7 +2,10 @@
 
 A host is excused while it is dead, paused, short of disk, misbehaving, or cut off from a coordinator or from
 several hosts, and for as long afterwards as a dead link takes to be noticed and dialled again. A cut of a
-single path between two hosts, a wrong clock, and a blow to any other node excuse nobody.
+single path between two hosts, a wrong clock, and a blow to any other node excuse no host.
+
+Any blow may cost an interval, as far as `hushgrid check` goes, since a campaign's deadline may be very short:
+`ledger_rules` is stricter. Only a blow to a server excuses other hosts for hearing late.
 
 Only the loss of a lone auditor's disk excuses a gap in `openings.jsonl`. Replicas must never lose their log.
 """
@@ -11,6 +14,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 from hushgrid_testbed.chaos.history import History
+from hushgrid_testbed.chaos.ledger_rules import RECOVERY_S
 from hushgrid_testbed.chaos.storms import DISK_LOSSES, Blow, of_role
 
 REJOIN_S = 12.0
@@ -37,6 +41,10 @@ def excuses(history: History, intervals: int, agents: Mapping[str, list[int]]) -
         lines += [(f"disk_{blow.kind}", struck.until)] if blow.kind in DISK_LOSSES else []
         for kind, until in lines if hit or blow.kind == "clock" else []:
             yield _line(spans, kind, hit, struck.at, until)
+        at_a_server = blow.kind != "clock" and of_role(blow.victims, "host") != blow.victims
+        yield _line(
+            spans, "server_fault" if at_a_server else "storm", [], struck.at, struck.until + RECOVERY_S
+        )
         if blow.kind in DISK_LOSSES and history.auditors == 1 and of_role(blow.victims, "auditor"):
             yield _line(spans, "auditor_wipe", [], struck.at, struck.until)
 

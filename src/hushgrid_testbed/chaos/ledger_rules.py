@@ -14,7 +14,7 @@ from hushgrid_testbed.chaos.storms import HARMLESS, of_role
 RECOVERY_S = 30.0
 """What the cluster may need after a storm. A test's short deadline is not held against it for so long."""
 CLOCK_SLACK_S = 10.0
-"""How wrong a leader's clock may be before the hosts outvote it."""
+"""How far apart clocks may be and still agree."""
 
 
 def only_committed(records: Sequence[Record], sightings: Sequence[Sighting]) -> Iterator[str]:

@@ -3,10 +3,11 @@
 import numpy as np
 
 from hushgrid.market.units import Flags, Floats
-from hushgrid_testbed.check.central import Imbalance, Optimum, solve
+from hushgrid_testbed.check.central import Curves, Imbalance, Optimum, solve
 from hushgrid_testbed.check.devices import Blame, Conduct, Offers
 from hushgrid_testbed.check.evidence import Terms
-from hushgrid_testbed.check.records import Entry
+from hushgrid_testbed.check.grid import judge_import
+from hushgrid_testbed.check.records import IMBALANCES, Entry
 
 BID_RESOLUTION_KW = 1e-7
 """An agent's power counts to a tenth of a milliwatt, so a total this near zero for each agent is zero."""
@@ -24,8 +25,8 @@ def power_tolerance_kw(device_kw: Floats) -> float:
 
 def judge_fresh(
     terms: Terms, entry: Entry, taking_part: Flags, offers: Offers, conduct: Conduct, blame: Blame
-) -> Flags:
-    """Returns the devices whose own price is right."""
+) -> tuple[Flags, Floats]:
+    """Returns the devices whose own price is right, and the power that each is scheduled."""
     homes = int((taking_part & ~terms.generator).sum())
     if homes < terms.fewest_homes:
         blame.say(
@@ -33,17 +34,17 @@ def judge_fresh(
         )
     if entry.price is None or entry.price_lo is None or entry.price_hi is None or entry.fill is None:
         blame.say(2, "a fresh record lacks its price, price_lo, price_hi or fill")
-        return np.zeros(len(offers.agent), np.bool_)
+        return np.zeros(len(offers.agent), np.bool_), np.zeros(len(offers.agent))
     slack_kw = BID_RESOLUTION_KW * int(taking_part.sum())
     truth = solve(offers.curves_of(taking_part), terms.price_floor, terms.price_cap, slack_kw)
     _judge_price(terms, entry.price, truth, blame)
 
-    from_kw, to_kw = (
-        offers.curves.least_kw(terms.price_cap)
-        if price > terms.price_cap
-        else offers.curves.most_kw(max(price, terms.price_floor))
-        for price in (entry.price_lo, entry.price_hi)
+    bracket = entry.price_lo, entry.price_hi
+    from_kw, to_kw = (_power_kw(terms, offers.public, price) for price in bracket)
+    judge_import(
+        entry, offers.public, from_kw + entry.fill * (to_kw - from_kw), price_tolerance(entry.price), blame
     )
+    from_kw, to_kw = (_power_kw(terms, offers.curves, price) for price in bracket)
     _judge_certified(entry, (from_kw, to_kw), taking_part, offers, blame)
     implied_kw = offers.by_device(from_kw + entry.fill * (to_kw - from_kw))
     scheduled = offers.made & taking_part[offers.agent]
@@ -59,7 +60,14 @@ def judge_fresh(
     power_kw = np.where(followed, conduct.setpoint_kw, np.where(scheduled, implied_kw, 0.0))
     _judge_choices(entry.price, scheduled, power_kw, offers, blame)
     _judge_totals(terms, entry, taking_part, power_kw, offers, blame)
-    return _within_tolerance(conduct.own_price, truth)
+    return _within_tolerance(conduct.own_price, truth), power_kw
+
+
+def _power_kw(terms: Terms, curves: Curves, price: float) -> Floats:
+    """A price beyond the cap stands for the cap, seen from above."""
+    if price > terms.price_cap:
+        return curves.least_kw(terms.price_cap)
+    return curves.most_kw(max(price, terms.price_floor))
 
 
 def judge_imbalance(terms: Terms, entry: Entry, taking_part: Flags, offers: Offers, blame: Blame) -> None:
@@ -77,10 +85,36 @@ def judge_imbalance(terms: Terms, entry: Entry, taking_part: Flags, offers: Offe
             blame.say(4, f"imbalance_kw is {entry.imbalance_kw}, and the truth is {truth.net_kw:.10g}")
 
 
+def judge_refusal(
+    terms: Terms, entry: Entry, taking_part: Flags, healthy: Flags, offers: Offers, blame: Blame
+) -> None:
+    """For a stale record that no fault excuses. Enough healthy homes must get a price, or an imbalance."""
+    if entry.reason not in IMBALANCES:
+        if _enough_homes(terms, healthy) and not _may_lack_cover(terms, entry, healthy):
+            blame.say(5, f"stale for {entry.reason!r}, with no fault to explain it")
+    elif could_clear(terms, healthy, offers) and could_clear(terms, healthy | taking_part, offers):
+        blame.say(5, f"there is a {entry.reason} only because healthy agents were left out")
+
+
 def could_clear(terms: Terms, agents: Flags, offers: Offers) -> bool:
-    if (agents & ~terms.generator).sum() < terms.fewest_homes:
+    if not _enough_homes(terms, agents):
         return False
     return not isinstance(solve(offers.curves_of(agents), terms.price_floor, terms.price_cap), Imbalance)
+
+
+def _enough_homes(terms: Terms, agents: Flags) -> bool:
+    return int((agents & ~terms.generator).sum()) >= terms.fewest_homes
+
+
+def _may_lack_cover(terms: Terms, entry: Entry, healthy: Flags) -> bool:
+    """A home needs two of its twelve neighbours. Once half are gone, more than 0.2% of homes have fewer.
+
+    With a `min_share` of a half or more, such an interval has too few homes anyway.
+    """
+    if entry.reason == "too_little_cover" and terms.lacks_cover(healthy):
+        return True
+    most_are_gone = max(healthy.mean(), healthy[~terms.generator].mean()) < 0.5
+    return bool(most_are_gone) and entry.reason in ("too_little_cover", "too_few_homes", "deadline")
 
 
 def _judge_certified(
@@ -162,9 +196,12 @@ def _judge_ties(steps: Flags, shed_kw: Floats, kept_kw: Floats, offers: Offers, 
 def _judge_totals(
     terms: Terms, entry: Entry, taking_part: Flags, power_kw: Floats, offers: Offers, blame: Blame
 ) -> None:
-    allowed_kw, net_kw = power_tolerance_kw(power_kw), float(power_kw.sum())
+    residual_kw = entry.residual_kw or 0.0
+    allowed_kw = power_tolerance_kw(np.append(power_kw, residual_kw))
+    net_kw = float(power_kw.sum()) + residual_kw - (entry.import_kw or 0.0)
     if abs(net_kw) > allowed_kw:
-        blame.say(1, f"the participants' setpoints sum to {net_kw:.6g} kW, and {allowed_kw:.6g} is allowed")
+        what = "setpoints and the grid's bid" if entry.grid_terms else "setpoints"
+        blame.say(1, f"the participants' {what} sum to {net_kw:.6g} kW, and {allowed_kw:.6g} is allowed")
     agent_kw = np.bincount(offers.agent, power_kw, len(taking_part))
     homes_kw = float(agent_kw[~terms.generator].sum())
     if abs(entry.homes_kw - homes_kw) > allowed_kw:

@@ -13,7 +13,8 @@ import numpy as np
 from hushgrid.market.bids import Bids
 from hushgrid.market.units import Flags, Floats, Index, Ints
 from hushgrid_testbed.check.central import Curves
-from hushgrid_testbed.check.evidence import Acts
+from hushgrid_testbed.check.envelopes import clip, counted_rows
+from hushgrid_testbed.check.evidence import Acts, Terms
 from hushgrid_testbed.check.verdict import Findings
 
 _NAME_BITS = 32
@@ -60,10 +61,15 @@ class Seating:
 
 
 class Offers:
-    """One interval's bids. Results are by seat, and zero for a device that did not bid."""
+    """One interval's bids, within any envelopes. Results are by seat, and zero for one that did not bid."""
 
-    def __init__(self, seating: Seating, bids: Bids, seat: Ints) -> None:
+    def __init__(self, seating: Seating, bids: Bids, seat: Ints, terms: Terms | None = None) -> None:
+        self._bids = bids
         self.curves = Curves(bids.p_max_kw, bids.p_min_kw, bids.price_lo, bids.price_hi)
+        if terms and terms.envelopes:
+            self.curves = clip(bids, terms.envelopes, terms.price_floor, terms.price_cap)
+        self.public = Curves(*np.empty((4, 0)))
+        """The grid connection's rows."""
         self.row_agent = bids.agent
         self.row_seat = seat
         self.agent = seating.agent
@@ -73,11 +79,25 @@ class Offers:
         return np.asarray(np.bincount(self.row_seat, row_kw, len(self.agent)), np.float64)
 
     def curves_of(self, agents: Flags) -> Curves:
-        return self.curves.select(agents[self.row_agent])
+        """With the grid connection's."""
+        own = self.curves.select(agents[self.row_agent])
+        return Curves(*map(np.concatenate, zip(own, self.public, strict=True)))
 
     @cached_property
     def limits_kw(self) -> tuple[Floats, Floats]:
-        return self.by_device(self.curves.p_min_kw), self.by_device(self.curves.p_max_kw)
+        """Physical ones."""
+        return self.by_device(self._bids.p_min_kw), self.by_device(self._bids.p_max_kw)
+
+    def against_envelope(self, power_kw: Floats, side: int) -> tuple[Floats, Flags, Flags]:
+        """Each device's power at its home's own price, and whether that home is at its limit, or beyond it.
+
+        `side` is 1 for import and -1 for export. A device that an envelope does not count is neither.
+        """
+        own_kw = self.by_device(self.curves.p_max_kw if side > 0 else self.curves.p_min_kw)
+        counted = self.by_device(counted_rows(self._bids).astype(np.float64)) > 0
+        beyond_kw = np.bincount(self.agent, side * (power_kw - own_kw) * counted)[self.agent]
+        rounding_kw = np.bincount(self.agent, self.rounding_kw)[self.agent]
+        return own_kw, counted & (np.abs(beyond_kw) <= rounding_kw), counted & (beyond_kw > rounding_kw)
 
     @cached_property
     def rounding_kw(self) -> Floats:

@@ -1,7 +1,7 @@
 """What the judge is given, besides the bids and the records. Plain data."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Annotated, Self
 
@@ -11,6 +11,8 @@ import numpy as np
 from hushgrid.market.own_prices import OwnPrices
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.units import Flags, Floats, Index
+from hushgrid_testbed.check.envelopes import Envelopes
+from hushgrid_testbed.scenario.grid import Grid
 
 Number = Annotated[int, msgspec.Meta(ge=0, lt=2**31)]
 
@@ -33,6 +35,10 @@ class Terms:
     """Times from different nodes, or from one, can't be compared. A `clock_jump` fault says the same."""
     period_s: float | None = None
     min_share: float = 0.0
+    lacks_cover: Callable[[Flags], bool] = lambda _: False
+    """If the graph is known: whether, with only these agents, too many homes have too few neighbours."""
+    envelopes: Envelopes | None = None
+    grid: Grid | None = None
 
     @property
     def fewest_homes(self) -> float:
@@ -47,6 +53,7 @@ class Terms:
 class Fault(msgspec.Struct, frozen=True):
     """A line of `faults.jsonl`. Any kind excuses its `agents` from taking part, from `interval` to `until`.
 
+    One with no agents befell the market as a whole: a coordinator, say. Only that excuses a stale interval.
     `slow_host` lasts the whole run unless it has an `until`. `disk_wipe`, `disk_rollback` and `disk_damage`
     also excuse rows that are missing up to then. `clock_jump` turns the comparison of times off.
     `auditor_kill` and `auditor_wipe` excuse openings that are missing up to then.
@@ -70,6 +77,7 @@ class Opening(msgspec.Struct, frozen=True, rename={"pass_number": "pass"}):
     pass_number: Number
     price: float | None
     homes: Number
+    exact: bool = True
     countersigned: bool = True
     """Whether the interval's log goes on to a record."""
 

@@ -7,6 +7,7 @@ from typing import TypeVar
 import msgspec
 
 from hushgrid.system.errors import BadInput
+from hushgrid_testbed.check.envelopes import Envelopes
 from hushgrid_testbed.check.evidence import Fault, Opening, Terms
 from hushgrid_testbed.check.judge import judge
 from hushgrid_testbed.check.setpoint_files import SetpointFiles
@@ -35,6 +36,8 @@ def check_run(scenario_folder: Path, run: Path) -> Verdict:
         summary.deadline_s,
         period_s=summary.period_s,
         min_share=settings.min_share,
+        grid=scenario.grid,
+        envelopes=Envelopes(*scenario.envelopes_kw) if scenario.has_envelopes else None,
     )
     faults_file = run / "faults.jsonl"  # without it nobody has an excuse, which is the strict reading
     faults = list(_lines(faults_file, Fault, 5, found)) if faults_file.exists() else []

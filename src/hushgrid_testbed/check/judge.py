@@ -24,6 +24,7 @@ from hushgrid.market.units import Flags
 from hushgrid_testbed.check import clearing
 from hushgrid_testbed.check.devices import Blame, Conduct, Offers, Seating, seat_acts
 from hushgrid_testbed.check.evidence import Acts, Fault, Opening, Terms
+from hushgrid_testbed.check.grid import Connection, generators_out, grid_curves
 from hushgrid_testbed.check.memory import Memory
 from hushgrid_testbed.check.openings import judge_openings
 from hushgrid_testbed.check.participation import Attendance, Excuses
@@ -67,7 +68,8 @@ class _Trial:
         self._excuses = Excuses(terms, faults)
         self._attendance = Attendance(terms, found)
         self._seating = Seating()
-        self._memory = Memory(terms.expire_after)
+        self._memory = Memory(terms.expire_after, terms.envelopes is not None)
+        self._connection = Connection(terms)
         self._consensus: Counter[str] = Counter()
         self._own_price_shares: list[float] = []
         self._wrong_own_price: list[int] = []
@@ -79,27 +81,37 @@ class _Trial:
     def hear(self, entry: Entry, bids: Bids, acts: Acts) -> None:
         terms, interval = self._terms, entry.interval
         blame = Blame(interval, self._seating, self._found)
+        out = generators_out(terms, entry)
+        if out.any():
+            bids = bids.switched_off(np.setdiff1d(np.flatnonzero(out), [*entry.generators]))
         seat, newcomers = self._seating.admit(bids)
         self._memory.make_room(newcomers)
-        offers = Offers(self._seating, bids, seat)
+        self._connection.make_room(newcomers)
+        self._connection.judge(entry, blame)
+        offers = Offers(self._seating, bids, seat, terms)
+        offers.public = grid_curves(terms, entry)
         conduct = seat_acts(acts, offers, entry.hash, blame)
         taking_part = np.ones(len(terms.generator), np.bool_)
         taking_part[entry.left_out] = False
         up, healthy = self._excuses.stayed_up_and_healthy(interval)
+        healthy &= ~out
         disk_lost = self._excuses.disk_lost(interval)[offers.agent]
 
         ignored = _judge_rows(entry, taking_part, offers, conduct, disk_lost, blame)
         self._memory.judge_holding(offers, conduct, disk_lost, blame)
-        if terms.clocks_jumped:  # times prove nothing, so a late record needs a fault to explain it
-            ignored &= ~self._excuses.may_hear_late(interval)[offers.agent]
-        if terms.clocks_jumped or terms.fresh_for_s == np.inf:
-            blame.devices(3, ignored, "a participant's device ignored its setpoint")
+        in_reach = (taking_part & ~self._excuses.may_hear_late(interval))[offers.agent] & ~disk_lost
+        _judge_acting(offers.made & in_reach, ignored, conduct, blame)
         if not terms.clocks_jumped:
+            if terms.fresh_for_s == np.inf:  # then no record is too late
+                blame.devices(3, ignored & ~in_reach, "a participant's device ignored its setpoint")
             self._memory.judge_order(entry.committed_at, conduct, blame)
             self._memory.judge_age(entry.gate_closed_at + terms.fresh_for_s, ignored, conduct, blame)
         if entry.status == "fresh":
             self._consensus[entry.consensus or "unnamed"] += 1
-            right = clearing.judge_fresh(terms, entry, taking_part, offers, conduct, blame)
+            right, power_kw = clearing.judge_fresh(terms, entry, taking_part, offers, conduct, blame)
+            self._connection.read_the_meter(
+                entry, taking_part[offers.agent] & offers.made, power_kw, offers, conduct
+            )
             self._count_own_prices(
                 interval, right, (up & taking_part)[offers.agent] & ~disk_lost, offers, conduct
             )
@@ -107,8 +119,13 @@ class _Trial:
             self._time(entry, conduct, up[offers.agent] & conduct.fresh & ~disk_lost)
         else:
             self._stale[interval] = entry.reason
+            self._connection.read_the_meter(
+                entry, np.zeros_like(offers.made), conduct.setpoint_kw, offers, conduct
+            )
             if entry.reason in IMBALANCES:
                 clearing.judge_imbalance(terms, entry, taking_part, offers, blame)
+            if not self._excuses.may_be_stale(interval):
+                clearing.judge_refusal(terms, entry, taking_part, healthy, offers, blame)
             if clearing.could_clear(terms, healthy, offers):
                 self._feasible_but_stale.append(interval)
             self._time(entry, conduct, (healthy & taking_part)[offers.agent])
@@ -148,6 +165,15 @@ class _Trial:
             self._never_acted.append(entry.interval)
         last_at = float(np.fmax.reduce(acted_at, initial=entry.committed_at))
         self._clearing_s[entry.interval] = last_at - entry.gate_closed_at
+
+
+def _judge_acting(in_reach: Flags, ignored: Flags, conduct: Conduct, blame: Blame) -> None:
+    """A participant that no fault kept from its record acts on it, fresh or stale."""
+    unexplained = "with no fault to explain it"
+    blame.devices(3, in_reach & ignored, f"a participant's device ignored its setpoint, {unexplained}")
+    blame.devices(
+        3, in_reach & np.isnan(conduct.acted_at), f"a participant's device never acted, {unexplained}"
+    )
 
 
 def _judge_rows(

@@ -5,6 +5,9 @@ fresh setpoint or the last that it held. It may go to its default, the power nea
 nothing to hold or its setpoint is older than `expire_after`, and must once it has held for that many rows.
 (The two differ when its host was down and skipped intervals.) After its disk was lost or rolled back,
 nobody can say what it remembers, so only its limits bind it until its next fresh setpoint.
+
+A home's sum must also be within its envelope. Only where it is at that limit may a device have given way, and
+never past its power at the home's own price.
 """
 
 import numpy as np
@@ -18,8 +21,9 @@ _CLOCK_ERROR_S = 0.05
 class Memory:
     """Arrays are by seat."""
 
-    def __init__(self, expire_after: int) -> None:
+    def __init__(self, expire_after: int, has_envelopes: bool) -> None:
         self._expire_after = expire_after
+        self._sides = (1, -1) if has_envelopes else ()
         self._fresh_kw: Floats = np.empty(0)
         self._held_kw: Floats = np.empty(0)
         self._fresh_in: Floats = np.empty(0)
@@ -74,9 +78,16 @@ class Memory:
     def _judge_held(self, seats: Ints, offers: Offers, conduct: Conduct, blame: Blame) -> None:
         least_kw, most_kw = (limit_kw[seats] for limit_kw in offers.limits_kw)
         power_kw, rounding_kw = conduct.setpoint_kw[seats], offers.rounding_kw[seats]
+        envelope = {side: offers.against_envelope(conduct.setpoint_kw, side) for side in self._sides}
+        for _, _, beyond in envelope.values():
+            blame.devices(4, beyond & conduct.has_row, "a home holds setpoints beyond its envelope")
 
         def is_at(wanted_kw: Floats | float) -> Flags:
-            near: Flags = np.abs(np.clip(wanted_kw, least_kw, most_kw) - power_kw) <= rounding_kw
+            short_kw = np.clip(wanted_kw, least_kw, most_kw) - power_kw
+            near: Flags = np.abs(short_kw) <= rounding_kw
+            for side, (own_kw, at_limit, _) in envelope.items():
+                gave_way = (side * short_kw > 0) & (side * (power_kw - own_kw[seats]) >= -rounding_kw)
+                near |= at_limit[seats] & gave_way
             return near
 
         may_hold = self._held_rows[seats] < self._expire_after

@@ -1,7 +1,8 @@
 """Who had an excuse in each interval, and whether enough of the other homes took part.
 
 "Again and again" is three times running, or at least four times and in over a tenth of its chances. Only
-fresh intervals in which the home was healthy count, either way.
+fresh intervals in which the agent was healthy count, either way. It holds for generators too, since leaving
+one out moves the price.
 """
 
 from collections import defaultdict
@@ -14,6 +15,7 @@ from hushgrid_testbed.check.evidence import Fault, Terms
 from hushgrid_testbed.check.verdict import Findings
 
 _DISK_LOSSES = ("disk_wipe", "disk_rollback", "disk_damage")
+_DELAY_NO_RECORD = ("clock_jump", "storm")
 _ONE_LEFT_OUT_IN = 200
 _TIMES_RUNNING = 3
 _TIMES_IN_ALL = 4
@@ -28,10 +30,13 @@ class Excuses:
         self._hit: defaultdict[int, list[tuple[bool, Index]]] = defaultdict(list)
         self._always_slow = np.zeros(self._agents, np.bool_)
         self._disk_lost_in = np.full(self._agents, -1)
+        self._market_hit = np.zeros(terms.intervals, np.bool_)
         for fault in faults:
+            if not fault.agents:
+                self._market_hit[fault.interval : fault.last + 1] = True
             agents, slow = np.array(fault.agents, np.int32), fault.kind == "slow_host"
             agents = agents[agents < self._agents]
-            if fault.kind == "clock_jump" and not len(agents):
+            if fault.kind in _DELAY_NO_RECORD and not len(agents):
                 continue
             if slow and fault.until is None:
                 self._always_slow[agents] = True
@@ -47,6 +52,10 @@ class Excuses:
         for slow, agents in self._hit.get(interval, ()):
             (quick if slow else up)[agents] = False
         return up, up & quick
+
+    def may_be_stale(self, interval: int) -> bool:
+        """Faults that hit agents are no excuse: the market must clear without them."""
+        return bool(self._market_hit[interval])
 
     def may_hear_late(self, interval: int) -> Flags:
         """A fault that names no agents befell a coordinator or the ledger, and can delay any record."""
@@ -68,25 +77,26 @@ class Attendance:
         self.lowest_share: float | None = None
 
     def judge_fresh(self, interval: int, taking_part: Flags, healthy: Flags) -> None:
-        expected = healthy & self._home
-        missing = expected & ~taking_part
-        homes, left_out = int(expected.sum()), int(missing.sum())
+        missing = healthy & ~taking_part
+        missing_homes = missing & self._home
+        homes = int((healthy & self._home).sum())
+        left_out = int(missing_homes.sum())
         share = 1 - left_out / max(homes, 1)
         self.lowest_share = share if self.lowest_share is None else min(share, self.lowest_share)
         if left_out * _ONE_LEFT_OUT_IN > homes:
-            what = f"{left_out} of the {homes} homes that stayed up were left out, first {missing.argmax()}"
-            self._found.add(5, interval, f"{what}; at most 0.5% may be")
-        self._chances += expected
+            what = f"{left_out} of the {homes} homes that stayed up were left out"
+            self._found.add(5, interval, f"{what}, first {missing_homes.argmax()}; at most 0.5% may be")
+        self._chances += healthy
         self._missed += missing
         self._running += missing
-        self._running[expected & taking_part] = 0
+        self._running[healthy & taking_part] = 0
         self._blame(interval, missing & (self._running == _TIMES_RUNNING), f"{_TIMES_RUNNING} times running")
 
     def judge_run(self) -> None:
         often = (self._missed >= _TIMES_IN_ALL) & (self._missed > _SHARE_OF_CHANCES * self._chances)
         self._blame(None, often, f"in over {_SHARE_OF_CHANCES:.0%} of the fresh intervals")
 
-    def _blame(self, interval: int | None, homes: Flags, how: str) -> None:
-        if homes.any():
-            example = f"{homes.sum()} in all; first agent {homes.argmax()}"
-            self._found.add(5, interval, f"a healthy home was left out again and again: {how} ({example})")
+    def _blame(self, interval: int | None, agents: Flags, how: str) -> None:
+        if agents.any():
+            example = f"{agents.sum()} in all; first agent {agents.argmax()}"
+            self._found.add(5, interval, f"a healthy agent was left out again and again: {how} ({example})")

@@ -9,10 +9,13 @@ from typing import Literal
 import msgspec
 import numpy as np
 
+from hushgrid.market.connection import Terms as GridTerms
+from hushgrid.market.controls import Controls
 from hushgrid_testbed.check.evidence import Number, Terms
 from hushgrid_testbed.check.verdict import Findings
 
 IMBALANCES = ("shortage", "surplus")
+_GATE_ROUNDING_S = 0.001
 
 
 class Entry(msgspec.Struct, frozen=True):
@@ -42,9 +45,18 @@ class Entry(msgspec.Struct, frozen=True):
     total_hi_kw: float | None
     bound_kw: float | None
     not_acted: list[Number]
-    consensus: Literal["tree", "gossip"] | None
+    consensus: Literal["tree", "gossip", "sum"] | None
     ratio_terms: list[int]
     countersignature: str | None
+    outlooks: list[list[int | float | str | list[int]]]
+    lists_root: str | None
+    wholesale_price: float | None
+    residual_kw: float | None
+    import_kw: float | None
+    over_limit_kw: float | None
+    meter_stale: bool | None
+    grid_terms: GridTerms | None
+    controls: Controls | None
     hash: str
 
 
@@ -53,7 +65,27 @@ def hash_of(entry: Entry) -> str:
     fields = msgspec.structs.asdict(entry)
     del fields["hash"]
     fields |= {"left_out": _packed(entry.left_out), "not_acted": _packed(entry.not_acted)}
+    if entry.lists_root and entry.lists_root == _lists_root(entry).hex():
+        fields |= {"left_out": b"", "not_acted": b""}
     return hashlib.sha256(msgspec.msgpack.encode(list(fields.values()))).hexdigest()
+
+
+def _lists_root(entry: Entry) -> bytes:
+    """Of the hash tree that docs/ledger.md describes."""
+
+    def hashed(kind: bytes, data: bytes) -> bytes:
+        return hashlib.sha256(kind + data).digest() if any(data) else bytes(32)
+
+    bits = np.zeros((max([0, *entry.left_out, *entry.not_acted]) // 4096 + 1, 2, 4096), np.bool_)
+    for place, agents in enumerate((entry.left_out, entry.not_acted)):
+        leaves, within = np.divmod(np.array(agents, np.int64), 4096)
+        bits[leaves, place, within] = True
+    level = [hashed(b"\0", np.packbits(leaf).tobytes()) for leaf in bits]
+    for _ in range(13):
+        level = [
+            hashed(b"\1", b"".join(level[at : at + 2]).ljust(64, b"\0")) for at in range(0, len(level), 2)
+        ]
+    return level[0]
 
 
 def _packed(agents: list[int]) -> bytes:
@@ -111,6 +143,12 @@ def _judge_place(terms: Terms, entry: Entry, previous: Entry | None, found: Find
         found.add(3, interval, "prev_hash is not the hash of the record before it")
     if not terms.clocks_jumped and entry.committed_at < entry.gate_closed_at:
         found.add(3, interval, "the record was committed before its gate closed")
+    if previous and terms.period_s:  # or a record could hide its lateness by naming a later gate
+        due_at = previous.gate_closed_at + (interval - previous.interval) * terms.period_s
+        if abs(entry.gate_closed_at - due_at) > _GATE_ROUNDING_S:
+            found.add(
+                3, interval, f"gate_closed_at is {entry.gate_closed_at - due_at:+.3f} s off the timetable"
+            )
 
 
 def _judge_fresh(terms: Terms, entry: Entry, found: Findings) -> None:

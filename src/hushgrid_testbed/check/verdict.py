@@ -63,7 +63,7 @@ class Verdict(msgspec.Struct, frozen=True):
     feasible_but_stale: list[int]
     """Stale intervals that the agents that stayed up could have cleared."""
     never_acted: list[int]
-    """Fresh intervals in which a participant with no known fault learnt its setpoint too late to act."""
+    """Fresh intervals in which a participant that stayed up learnt its setpoint too late to act."""
     lowest_participation: float | None
     """Over the fresh intervals: the share of the homes that stayed up that took part."""
     lowest_own_price_share: float | None

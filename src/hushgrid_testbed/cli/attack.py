@@ -1,8 +1,8 @@
 """`hushgrid attack SCENARIO RUN`: exits 1 if an attack gains on the run's transcripts, or a control fails to.
 
-The controls need a weakened protocol, which no run can have, so they are played in the simulator. So are more
-victims under the scenario's faults and the run's weighting, where the run has too few to bound an attack's
-gain. Last, an operator that cheats plays some games against the real devices and auditor.
+Most controls need a weakened protocol, which no run can have, so they are played in the simulator. So are
+more victims under the scenario's faults and the run's weighting, where the run has too few to bound an
+attack's gain. Last, an operator that cheats plays some games against the real devices and auditor.
 """
 
 import argparse
@@ -16,7 +16,7 @@ from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid.protocol.messages import Consensus
 from hushgrid_testbed.attack import report
 from hushgrid_testbed.attack.active.outcomes import active_outcomes, active_table
-from hushgrid_testbed.attack.controls import CONTROLS, run_control
+from hushgrid_testbed.attack.controls import CONTROLS, ON_THE_RUN, run_control
 from hushgrid_testbed.attack.recorded_run import attack_run, consensus_of
 from hushgrid_testbed.attack.rehearsal import Rehearsal
 from hushgrid_testbed.attack.trial import Effort, Scores
@@ -24,6 +24,7 @@ from hushgrid_testbed.faults.injection import Faults
 from hushgrid_testbed.scenario.scenario import load_scenario
 
 _SIMULATED_HOMES = 3000
+_MOST_CELLS_IN_A_GAME = 3  # beside cell 0
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -46,8 +47,9 @@ def main(arguments: argparse.Namespace) -> int:
     attacks = list(report.attack_outcomes(attacked.messages, simulated))
     slow = list(report.slow_outcomes(attacked.slow, attacked.unknown_homes))
     controls = [each for name in CONTROLS for each in report.control_outcomes(name, run_control(name, seed))]
+    controls += report.control_outcomes(ON_THE_RUN, attacked.surrounded)
     controls += report.slow_control_outcomes(seed)
-    games = list(active_outcomes(seed, arguments.games))
+    games = list(active_outcomes(seed, arguments.games, min(attacked.cells - 1, _MOST_CELLS_IN_A_GAME)))
     outcomes = attacks + slow + controls + games
     if arguments.json:
         print(msgspec.json.encode(outcomes).decode())
@@ -60,7 +62,7 @@ def main(arguments: argparse.Namespace) -> int:
             "Exposures that are then counted apart, in this run.", report.exposure_table(attacked.messages)
         )
         _print("Slow attacks on the totals that were opened.", report.worst_attacks(slow))
-        _print("Controls, in the simulator.", report.control_table(controls))
+        _print("Controls.", report.control_table(controls))
         if games:
             _print("An operator that cheats, in games of one interval.", active_table(games))
         _sum_up(attacks + slow, outcomes)

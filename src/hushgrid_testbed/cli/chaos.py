@@ -55,6 +55,10 @@ def main(arguments: argparse.Namespace) -> int:
         raise BadInput("--storms can't be negative")
     with new_folder(out):
         scenario = load_scenario(arguments.scenario or _make_scenario(arguments))
+        if scenario.has_envelopes:
+            raise BadInput(
+                "a campaign can't judge envelopes; take import_kw and export_kw out of the scenario"
+            )
         if "misbehave" in arguments.kinds and scenario.host is None:
             host = with_a_host_of_homes(scenario.generator, place_agents(scenario, options.hosts))
             scenario = dataclasses.replace(scenario, host=host)

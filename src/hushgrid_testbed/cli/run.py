@@ -34,6 +34,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--coordinators", type=int, default=Options.coordinators, metavar="C", help="default %(default)s")
     add("--auditors", type=int, default=Options.auditors, metavar="A", help="more than one share an etcd")
     add("--brokers", type=int, default=Options.brokers, metavar="B", help="NATS servers; 0 for direct links")
+    add("--field", action="store_true", help="each agent is a host of its own, and hosts only emulate them")
+    add("--concentrators", type=int, metavar="N", help="by default one for each cell, if there are brokers")
+    add("--cell-hosts", type=int, default=Options.cell_hosts, metavar="H", help="default %(default)s")
     add("--ledger", choices=["sqlite", "etcd"], default=Options.ledger, help="etcd starts three members")
     add("--deadline-s", type=float, default=Options.deadline_s, metavar="S", help="default %(default)s")
     add("--period-s", type=float, metavar="S", help="close gates by the wall clock, and not back to back")
@@ -88,9 +91,12 @@ def _play(launcher: Launcher, linger_s: float) -> None:
 def _introduce(launcher: Launcher) -> None:
     scenario, options = launcher.scenario, launcher.options
     generators = int(scenario.generator.sum())
+    hosts = f"{launcher.hosts:,} hosts"
+    if options.field:
+        hosts = f"connections of their own, in {launcher.hosts:,} processes"
     say(
         f"{scenario.settings.name}: {scenario.agents - generators:,} homes and {generators:,} generators on "
-        f"{launcher.hosts:,} hosts, {scenario.settings.intervals:,} intervals, ledger on {options.ledger}"
+        f"{hosts}, {scenario.settings.intervals:,} intervals, ledger on {options.ledger}"
     )
     if options.hosts not in (None, launcher.hosts):
         say(f"There are too few agents for {options.hosts} hosts, so each has a host to itself.")

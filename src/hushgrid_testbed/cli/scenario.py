@@ -24,6 +24,8 @@ _FAULT_FLAGS = {
     "jitter_ms": (float, "a random extra delay of up to this"),
     "slow_hosts": (int, "how many hosts stall before each round"),
     "slow_delay_ms": (float, "for how long"),
+    "far_homes": (float, "with `run --field`: share of homes that are healthy, but far away"),
+    "far_ms": (float, "their round trip"),
 }
 
 
@@ -37,6 +39,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--seed", type=int, default=Recipe.seed, help="draws the fleet and the weather")
     add("--price-jumps", action="store_true", help="hundredfold spikes, and plunges below zero")
     add("--inelastic", action="store_true", help="a market in which 0.1%% of demand moves the price 6%%")
+    add("--grid", action="store_true", help="a grid connection, with hourly prices and a peak target")
     add("--hosts", type=int, help="fix each agent's host; otherwise `run` chooses")
     add("--uneven", type=float, default=1.0, metavar="RATIO", help="largest host's size over the smallest's")
     add("--diameter", type=int, help="allow only the links of a directed host graph of this diameter")

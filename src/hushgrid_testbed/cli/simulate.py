@@ -19,8 +19,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--seeds", type=int, default=1, help="how many; a single one is told in full")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)), help="processes to use")
     parser.add_argument(
-        "--homes", type=int, help="instead of 2 to 60. From 5,000 on, the auditor allows several sets"
+        "--homes", type=int, help="instead of 2 to 60. From 1,000 on, the search uses blurred openings"
     )
+    parser.add_argument("--cells", action="store_true", help="divide each fleet into cells")
+    parser.add_argument("--grid", action="store_true", help="add a grid connection, and use the controls")
     parser.add_argument("--plant", choices=BUGS, help="plant this bug, to see it caught")
 
 
@@ -32,11 +34,17 @@ def main(arguments: argparse.Namespace) -> int:
 
 def _simulate(arguments: argparse.Namespace) -> int:
     if arguments.seeds == 1:
-        return _tell(arguments.seed, arguments.homes)
+        return _tell(arguments.seed, arguments.homes, arguments.cells, arguments.grid)
     seeds, failed, tally = range(arguments.seed, arguments.seed + arguments.seeds), 0, Counter[str]()
     with ProcessPoolExecutor(max(1, arguments.jobs), get_context("fork")) as pool:
         for seed, (findings, counts) in zip(
-            seeds, pool.map(partial(_try, homes=arguments.homes), seeds, chunksize=4), strict=True
+            seeds,
+            pool.map(
+                partial(_try, homes=arguments.homes, cells=arguments.cells, grid=arguments.grid),
+                seeds,
+                chunksize=4,
+            ),
+            strict=True,
         ):
             tally += counts
             failed += bool(findings)
@@ -47,9 +55,9 @@ def _simulate(arguments: argparse.Namespace) -> int:
     return int(failed > 0)
 
 
-def _try(seed: int, homes: int | None) -> tuple[list[str], Counter[str]]:
+def _try(seed: int, homes: int | None, cells: bool, grid: bool) -> tuple[list[str], Counter[str]]:
     try:
-        cluster, struck, findings = play(seed, homes=homes)
+        cluster, struck, findings = play(seed, homes=homes, cells=cells, grid=grid)
     except Exception:
         return [traceback.format_exc(limit=-2)], Counter()
     outcomes = (f"interval:{record.reason or 'fresh'}" for record in cluster.ledger.records)
@@ -57,10 +65,12 @@ def _try(seed: int, homes: int | None) -> tuple[list[str], Counter[str]]:
     return findings, Counter([*outcomes, *dropped, *(f"fault:{line.split()[2]}" for line in struck)])
 
 
-def _tell(seed: int, homes: int | None) -> int:
-    cluster, struck, findings = play(seed, homes=homes)
+def _tell(seed: int, homes: int | None, cells: bool, grid: bool) -> int:
+    cluster, struck, findings = play(seed, homes=homes, cells=cells, grid=grid)
     setup = cluster.setup
     print(f"hosts of {setup.fleet.host_sizes.tolist()} agents, {setup.coordinators} coordinators")
+    if setup.fleet.host_cell is not None:
+        print(f"in cells {setup.fleet.host_cell.tolist()}, with {setup.concentrators} concentrators")
     print(setup.timetable, setup.faults, setup.tuning, *struck, sep="\n")
     for record in cluster.ledger.records:
         took_s = record.committed_at - record.gate_closed_at

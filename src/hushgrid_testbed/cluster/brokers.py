@@ -9,6 +9,8 @@ from typing import NamedTuple
 from hushgrid.cli.broker import find_server
 from hushgrid.transport.broker_links import CONNECTED
 
+FEW_THREADS = {"GOMAXPROCS": "2"}  # or each broker's idle threads spin on cores that the emulators need
+
 
 def broker_argv(config: Path) -> list[str]:
     find_server()
@@ -20,9 +22,16 @@ class Stay(NamedTuple):
     at: float
     until: float
     """When the node next connected to any."""
+    node: str | None
+    """An emulator's log is of many."""
 
 
 def stays_of(log: Path) -> list[Stay]:
     lines = [json.loads(line) for line in log.read_text().splitlines() if f'"{CONNECTED}"' in line]
-    ends_at = [*(line["at"] for line in lines), math.inf][1:]
-    return [Stay(line["address"], line["at"], until) for line, until in zip(lines, ends_at, strict=True)]
+    stays = []
+    next_at: dict[str | None, float] = {}
+    for line in reversed(lines):
+        node = line.get("node")
+        stays.append(Stay(line["address"], line["at"], next_at.get(node, math.inf), node))
+        next_at[node] = line["at"]
+    return stays[::-1]

@@ -6,9 +6,10 @@ back. Hosts are read in parallel, each a few intervals at a time.
 
 import os
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from collections.abc import Callable, Iterable, Sequence
+from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
+from functools import partial
+from multiprocessing import get_context
 from pathlib import Path
 from typing import Any
 
@@ -17,17 +18,16 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from hushgrid.market.own_prices import OwnPrices
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.units import Floats, Index
 from hushgrid.protocol.record import Record
-from hushgrid.services.host.journal import FileJournal
-from hushgrid.services.host.journal_entry import Damaged
+from hushgrid_testbed.cluster.disks import Groups, journalled_rows
 from hushgrid_testbed.cluster.openings import Line
 from hushgrid_testbed.cluster.run_folder import RunFolder
 from hushgrid_testbed.cluster.stage import read_lines
 
-_GROUP_ROWS = 1 << 18
+RowsOf = Callable[[RunFolder, int, list[int]], Groups]
+
 _MOST_THREADS = 12
 _TEXT = pa.dictionary(pa.int32(), pa.string())
 _SCHEMA = pa.schema(
@@ -45,14 +45,20 @@ _SCHEMA = pa.schema(
 
 
 def gather(
-    run: RunFolder, records: Sequence[Record], openings: Iterable[Line], more_faults: Iterable[dict[str, Any]]
+    run: RunFolder,
+    records: Sequence[Record],
+    openings: Iterable[Line],
+    more_faults: Iterable[dict[str, Any]],
+    rows_of: RowsOf = journalled_rows,
 ) -> Floats:
     """Write the `.jsonl` files and `setpoints/`, and return each interval's clearing time.
 
     `more_faults` are those that the hosts did not note themselves. A clearing time runs from gate closure
     until the last participant that stayed up acted, and at least until the commit.
     """
-    hosts = range(run.read_plan().hosts)
+    plan = run.read_plan()
+    hosts = range(plan.hosts)
+    agents = [plan.field.agents_of(host) if plan.field else [0] for host in hosts]
     noted = (line for host in hosts for line in read_lines(run.notes(host)))
     faults = sorted([*noted, *more_faults], key=lambda fault: fault["at"])
     _write_lines(run.root / "ledger.jsonl", (record.to_json() for record in records))
@@ -66,51 +72,39 @@ def gather(
     gates_at = np.array([record.gate_closed_at for record in records])
     done_at = np.array([record.committed_at for record in records])
     (run.root / "setpoints").mkdir(exist_ok=True)
-    with ThreadPoolExecutor(min(_MOST_THREADS, len(os.sched_getaffinity(0)))) as pool:
-        for acted_at in pool.map(lambda host: _gather_host(run, host, absent), hosts):
+    with _pool(in_processes=bool(plan.field) and rows_of is journalled_rows) as pool:
+        for acted_at in pool.map(partial(_gather_host, run, rows_of, absent), hosts, agents):
             done_at = np.fmax(done_at, acted_at)
     clearing_s: Floats = done_at - gates_at
     return clearing_s
 
 
-def _gather_host(run: RunFolder, host: int, absent: Sequence[Index]) -> Floats:
+def _pool(in_processes: bool) -> Executor:
+    """Emulated homes' entries are tiny, so reading them is all Python, and threads would only take turns."""
+    cores = len(os.sched_getaffinity(0))
+    if in_processes:
+        return ProcessPoolExecutor(cores, get_context("fork"))
+    return ThreadPoolExecutor(min(_MOST_THREADS, cores))
+
+
+def _gather_host(
+    run: RunFolder, rows_of: RowsOf, absent: Sequence[Index], host: int, agents: list[int]
+) -> Floats:
     """Returns when, in each interval, the last of the host's agents that are not `absent` acted."""
     acted_at = np.full(len(absent), np.nan)
     path = run.root / "setpoints" / f"host-{host}.parquet"
     encoded = ["interval", "device", "acted_at", "hash"]
-    journal = FileJournal(run.journal(host), None)
     # Without the stored Arrow schema, readers see plain strings and not dictionaries.
     with pq.ParquetWriter(path, _SCHEMA, use_dictionary=encoded, store_schema=False) as writer:
-        for group in _groups(journal):
-            writer.write_table(
-                pa.concat_tables(_table(each, _own_prices(journal, each)) for each in group).combine_chunks()
-            )
-            for setpoints in group:
-                if setpoints.interval < len(absent):
-                    present = ~np.isin(setpoints.agent, absent[setpoints.interval], kind="table")
-                    acted_at[setpoints.interval] = np.fmax.reduce(setpoints.acted_at[present], initial=np.nan)
+        for group in rows_of(run, host, agents):
+            writer.write_table(pa.concat_tables(_table(*each) for each in group).combine_chunks())
+            for setpoints, _ in group:
+                if (interval := setpoints.interval) < len(absent):
+                    present = ~np.isin(setpoints.agent, absent[interval], kind="table")
+                    acted_at[interval] = np.fmax.reduce(
+                        setpoints.acted_at[present], initial=acted_at[interval]
+                    )
     return acted_at
-
-
-def _groups(journal: FileJournal) -> Iterator[list[Setpoints]]:
-    group, rows = [], 0
-    for interval in sorted(journal.intervals("setpoints")):
-        with suppress(Damaged):
-            if (data := journal.load("setpoints", interval)) is not None:
-                group.append(Setpoints.from_bytes(data))
-                rows += len(group[-1].agent)
-        if rows >= _GROUP_ROWS:
-            yield group
-            group, rows = [], 0
-    if rows:
-        yield group
-
-
-def _own_prices(journal: FileJournal, setpoints: Setpoints) -> Floats:
-    with suppress(Damaged):
-        if (data := journal.load("prices", setpoints.interval)) is not None:
-            return OwnPrices.from_bytes(data).of(setpoints.agent)
-    return np.full(len(setpoints.agent), np.nan)
 
 
 def _table(setpoints: Setpoints, own_price: Floats) -> pa.Table:

@@ -7,7 +7,7 @@
         summary = launcher.finish()
 
 Leaving the block stops every process and deletes the feeds, whatever happened inside it. Every wait is
-bounded. The launcher only watches the ledger and the journals: it is no part of the clearing path.
+bounded. The launcher only watches the ledger and the journals, and stands in for the grid's meter.
 """
 
 import math
@@ -26,15 +26,16 @@ from hushgrid.ledger.location import LedgerConfig, LedgerFile, open_reader
 from hushgrid.protocol.ledger import Unavailable
 from hushgrid.protocol.record import Record
 from hushgrid.services.auditor.config import AuditorConfig
-from hushgrid.services.host.journal import FileJournal
 from hushgrid.system.config import load_table
 from hushgrid.system.process import allow_open_files
 from hushgrid.transport.config import load_config
-from hushgrid_testbed.cluster.brokers import broker_argv
+from hushgrid_testbed.cluster.brokers import FEW_THREADS, broker_argv
+from hushgrid_testbed.cluster.disks import HostDisk
 from hushgrid_testbed.cluster.etcd import MEMBERS, EtcdCluster, provision_etcd
 from hushgrid_testbed.cluster.folders import new_folder
 from hushgrid_testbed.cluster.gather import gather
-from hushgrid_testbed.cluster.node import node_argv
+from hushgrid_testbed.cluster.grid_meter import GridMeter
+from hushgrid_testbed.cluster.node import HUGE_PAGES, node_argv
 from hushgrid_testbed.cluster.openings import Openings
 from hushgrid_testbed.cluster.outages import Outages
 from hushgrid_testbed.cluster.ports import Ports, check_free
@@ -51,6 +52,7 @@ from hushgrid_testbed.cluster.roles import StoreRole
 from hushgrid_testbed.cluster.run_folder import RunFolder
 from hushgrid_testbed.cluster.summary import Summary, measure_usage, write_summary
 from hushgrid_testbed.cluster.supervisor import Program, Supervisor
+from hushgrid_testbed.scenario.grid import Meter
 from hushgrid_testbed.scenario.placement import place_agents
 from hushgrid_testbed.scenario.scenario import Scenario
 from hushgrid_testbed.transcripts.files import convert_logs
@@ -59,6 +61,8 @@ _POLL_S = 0.1
 _RECORDS_AT_ONCE = 256
 _CRASHES_AT_START = 3
 _LOADING_S = 600.0
+_CONNECTING_S = 5.0
+_CONNECTING_S_A_HOME = 0.04  # in the largest emulator
 _OWN_PRICES_S = 5.0
 _DELIVERY_S = 120.0
 _LOG_BACK_S = 20.0
@@ -73,14 +77,14 @@ class RunFailed(Exception):
 class Launcher:
     def __init__(self, scenario: Scenario, out: Path, options: Options):
         self.scenario, self.options, self.run = scenario, options, RunFolder(out.absolute())
-        self.host = place_agents(scenario, options.hosts)
+        self.host = place_agents(scenario, options.hosts, field=options.field)
         self.hosts = int(self.host.max()) + 1
         self.records: list[Record] = []
         """What the ledger has shown so far."""
         self.programs: dict[str, Program] = {}
         """By node name. They, and the nodes' configs, may be changed before `start`."""
         self.faults: list[dict[str, Any]] = []
-        """Lines for `faults.jsonl` beyond the kills, pauses and wipes of hosts, which are seen anyway."""
+        """Lines for `faults.jsonl` beyond the kills, pauses and wipes of nodes, which are seen anyway."""
         self.first_gate_at: float | None = None
         self.etcds: dict[StoreRole, EtcdCluster] = {}
         self.ports = Ports()
@@ -92,11 +96,16 @@ class Launcher:
             self.ports.close()
             raise
         self.nodes = Supervisor(self.run, list(self.programs.values()))
+        self._disks = [HostDisk(self.run, host) for host in range(self.hosts)]
         self._reader = open_reader(self.ledger)
         self._audit_reader = open_audit_reader(self.audit_log)
         self._openings = Openings(self._audit_reader)
         self._log_created_at: float | None = None
         self._progress_s = time.monotonic()
+        self._grid_meter: GridMeter | None = None
+        if scenario.grid:
+            meter = Meter(scenario.grid, self.prepared.provisioned.directory.fleet, scenario.each_interval())
+            self._grid_meter = GridMeter(meter, scenario.settings.intervals, self.ledger, self.run.metered)
 
     @property
     def stores_serve(self) -> bool:
@@ -118,7 +127,11 @@ class Launcher:
         if period_s := self.options.period_s:
             # Loading shows how quick this machine is. Building the graph and connecting are still to come.
             ready_in_s = 2 + (time.monotonic() - started_s) + self.scenario.agents / 100_000
+            if self.options.field:
+                ready_in_s += _CONNECTING_S + _CONNECTING_S_A_HOME * np.bincount(self.host).max()
             self.first_gate_at = math.ceil((time.time() + ready_in_s) / period_s) * period_s
+        if self._grid_meter:
+            self._grid_meter.start()
         release(self.run, self.first_gate_at)
         self._progress_s = time.monotonic()
 
@@ -169,12 +182,14 @@ class Launcher:
 
     def _await_own_prices(self, record: Record) -> None:
         """They may follow the setpoints by a moment. A host that has restarted since the pass has none."""
-        hosts = [p.index for p in self.programs.values() if not np.isin(p.agents, record.left_out).all()]
-        journals = [FileJournal(self.run.journal(host), None) for host in hosts if record.status == "fresh"]
+        hosts = [p for p in self.programs.values() if p.agents and record.status == "fresh"]
+        owing = [(self._disks[p.index], np.setdiff1d(p.agents, record.left_out).tolist()) for p in hosts]
 
         def saved() -> bool:
-            journals[:] = [each for each in journals if record.interval not in each.intervals("prices")]
-            return not journals
+            owing[:] = [
+                (disk, own) for disk, own in owing if not disk.all_hold(own, "prices", record.interval)
+            ]
+            return not owing
 
         self._wait_until(saved, _OWN_PRICES_S)
 
@@ -186,8 +201,12 @@ class Launcher:
         self.close()
         outages = Outages(self.run, self.records, self.nodes.deaths, self.nodes.pauses)
         seen = [fault for host in self.programs.values() if host.agents for fault in outages.faults(host)]
-        seen += outages.broker_faults(self.brokers, self.programs.values())
-        seen += outages.auditor_faults(new_log_at)
+        seen += outages.server_faults(self.nodes.started_at)
+        seen += outages.broker_faults(
+            self.brokers, self.programs.values(), self.nodes.started_at, self.options.field
+        )
+        seen += outages.concentrator_faults(self.prepared.provisioned.directory, self.nodes.started_at)
+        seen += outages.auditor_wipes(new_log_at)
         clearing_s = gather(self.run, self.records, self._openings.lines, self.faults + seen)
         provisioned = self.prepared.provisioned
         convert_logs(
@@ -205,12 +224,15 @@ class Launcher:
         return self.collect()
 
     def close(self) -> None:
+        if self._grid_meter:
+            self._grid_meter.close()
         self._reader.close()
         self._audit_reader.close()
         self.nodes.close()
         self.ports.close()
         for host in range(self.hosts):
             self.run.feed(host).unlink(missing_ok=True)
+            self._disks[host].close()
 
     def _prepare(self) -> None:
         options = self.options
@@ -220,24 +242,26 @@ class Launcher:
             self._add_etcd("ledger") if options.ledger == "etcd" else sqlite_ledger(options.coordinators),
             self._add_etcd("auditor_store") if options.auditors > 1 else sqlite_audit_log(),
         )
-        nodes = peers(self.hosts, options.coordinators, options.auditors)
+        hosts = self.scenario.agents if options.field else self.hosts
+        nodes = peers(self.hosts, options.coordinators, options.auditors, options.concentrator_count(hosts))
         self.addresses = {peer: f"127.0.0.1:{self.ports.reserve()}" for peer in nodes}
-        self.brokers = [self._add_broker(number) for number in range(options.brokers)]
+        self.brokers = [self._add_broker(number) for number in range(options.broker_count(hosts))]
         self.prepared = prepare(
             self.run, self.scenario, self.host, self.addresses, stores, options, self.brokers
         )
         self.ledger = load_table(self.run.config("coordinator-0"), LedgerFile).ledger
         self.audit_log = load_config(self.run.config("auditor-0"), AuditorConfig).log
-        fleet = self.prepared.provisioned.directory.fleet
         for peer in nodes:
-            agents = fleet.agents_of(peer.number).tolist() if peer.role == "host" else []
+            agents = np.flatnonzero(self.host == peer.number).tolist() if peer.role == "host" else []
             name = peer_name(peer)
-            self.programs[name] = Program(peer.role, peer.number, node_argv(self.run, name), agents)
+            env = HUGE_PAGES if options.field and peer.role == "host" else {}
+            self.programs[name] = Program(peer.role, peer.number, node_argv(self.run, name), agents, env)
 
     def _add_broker(self, number: int) -> Server:
         name = server_name(number)
         config = self.run.setup / name / SERVER_CONFIG_FILE
-        self.programs[name] = Program("broker", number, broker_argv(config))
+        env = FEW_THREADS if self.options.field else {}
+        self.programs[name] = Program("broker", number, broker_argv(config), env=env)
         return Server(f"127.0.0.1:{self.ports.reserve()}", f"127.0.0.1:{self.ports.reserve()}")
 
     def _add_etcd(self, role: StoreRole) -> LedgerConfig:
@@ -267,7 +291,7 @@ class Launcher:
 
     def _journalled(self, host: int, interval: int) -> bool:
         """Setpoints are the last thing that a host saves."""
-        return FileJournal(self.run.journal(host), None).load("setpoints", interval) is not None
+        return self._disks[host].all_hold(self.programs[f"host-{host}"].agents, "setpoints", interval)
 
     def _read_back(self) -> None:
         """Afresh, and not from `records`: the files must show it if the ledger has lost or changed any."""
@@ -289,6 +313,8 @@ class Launcher:
         while not done():
             if self.nodes.failure is not None:
                 raise RunFailed(f"the nodes could not be kept running: {self.nodes.failure}")
+            if self._grid_meter and self._grid_meter.failure:
+                raise RunFailed(f"the grid connection's meter failed: {self._grid_meter.failure!r}")
             # Later on a node may fail for a while, on a full disk say, and the others carry on.
             if not self.records and (report := self.nodes.crash_loop(_CRASHES_AT_START)):
                 raise RunFailed(report)

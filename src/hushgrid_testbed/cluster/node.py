@@ -1,4 +1,4 @@
-"""`python -m hushgrid_testbed.cluster.node RUN NAME`: one host, coordinator or auditor of a prepared run.
+"""`python -m hushgrid_testbed.cluster.node RUN NAME`: one node of a prepared run.
 
 It is the deployed service, with the scenario's faults around its logic and a feed for its equipment. Each
 role imports only its own code, and does so before it says that it is loaded.
@@ -15,10 +15,15 @@ from hushgrid.protocol.world import Membership, Node, World
 from hushgrid.services.host.equipment import Equipment
 from hushgrid.system.errors import BadInput
 from hushgrid.transport.config import load_config
-from hushgrid_testbed.cluster.run_folder import RunFolder
+from hushgrid_testbed.cluster.run_folder import Plan, RunFolder
 from hushgrid_testbed.faults.injection import FaultyCoordinator, FaultyHost
+from hushgrid_testbed.field.faults import Returns
 from hushgrid_testbed.transcripts.recorder import LogWriter, Recorder, thinning
 
+# An emulator keeps turning to homes that are in no cache. It pays for each small page that it touches, and
+# for each block that is not the one last freed.
+_MALLOC = "glibc.malloc.hugetlb=1:glibc.malloc.tcache_count=1000:glibc.malloc.mxfast=0"
+HUGE_PAGES = {"GLIBC_TUNABLES": _MALLOC, "PYTHONMALLOC": "malloc"}
 _LOGGED_WHOLE_UP_TO = 400  # homes: tests of an operator that cheats read every column from the logs
 
 Watched = Callable[[Equipment], Equipment]
@@ -36,7 +41,7 @@ def _serve_host(run: RunFolder, name: str, watched: Watched, altered: Altered) -
     from hushgrid_testbed.cluster.feed import Feed
     from hushgrid_testbed.cluster.stage import ProcessStage, note_start
 
-    _await_release(run, name)
+    await_release(run, name)
     plan, config = run.read_plan(), load_config(run.config(name), HostConfig)
     number = config.number
 
@@ -49,34 +54,75 @@ def _serve_host(run: RunFolder, name: str, watched: Watched, altered: Altered) -
         return node
 
     serve(
-        config, lambda world, member: _recorded(run, name, world, lambda seen: build(altered(seen), member))
+        config,
+        lambda world, member: _recorded(run, plan, name, world, lambda seen: build(altered(seen), member)),
     )
+
+
+def _serve_emulator(run: RunFolder, name: str) -> None:
+    from hushgrid_testbed.field.emulator import serve
+
+    await_release(run, name)
+    serve(run, parse_peer(name).number, partial(_recorded, run, run.read_plan()))
 
 
 def _serve_coordinator(run: RunFolder, name: str) -> None:
     from hushgrid.services.coordinator.config import CoordinatorConfig
     from hushgrid.services.coordinator.service import serve
 
-    _await_release(run, name)
-    faults = run.read_plan().faults
+    await_release(run, name)
+    plan = run.read_plan()
+    faults = plan.faults
+    returns = None if plan.concentrators else _returns(plan)
 
     def wrap(world: World, build: Callable[[World], Node]) -> Node:
         number = parse_peer(name).number
-        return _recorded(run, name, world, lambda seen: FaultyCoordinator(seen, faults, number, build))
+        node = _recorded(run, plan, name, world, lambda seen: FaultyCoordinator(seen, faults, number, build))
+        return returns.around(node) if returns else node
 
-    serve(load_config(run.config(name), CoordinatorConfig), wrap)
+    config = load_config(run.config(name), CoordinatorConfig)
+
+    def may_close_gate(interval: int) -> bool:
+        is_metered = config.grid is None or run.is_metered(interval)
+        return is_metered and (returns is None or returns.may_close_gate(interval))
+
+    serve(config, wrap, may_close_gate)
+
+
+def _serve_concentrator(run: RunFolder, name: str) -> None:
+    from hushgrid.services.concentrator.concentrator import ConcentratorNode
+    from hushgrid.services.concentrator.config import ConcentratorConfig
+    from hushgrid.services.concentrator.service import serve
+
+    await_release(run, name)
+    plan = run.read_plan()
+    number, returns = plan.coordinators + parse_peer(name).number, _returns(plan)
+
+    def build(world: World, membership: Membership) -> Node:
+        def faulty(seen: World) -> Node:
+            return FaultyCoordinator(
+                seen, plan.faults, number, partial(ConcentratorNode, membership=membership)
+            )
+
+        node = _recorded(run, plan, name, world, faulty)
+        return returns.around(node, membership.fleet) if returns else node
+
+    serve(load_config(run.config(name), ConcentratorConfig), build)
+
+
+def _returns(plan: Plan) -> Returns | None:
+    return Returns(plan.faults, plan.field.homes()) if plan.field and plan.period_s is None else None
 
 
 def _serve_auditor(run: RunFolder, name: str) -> None:
     from hushgrid.services.auditor.config import AuditorConfig
     from hushgrid.services.auditor.service import serve
 
-    _await_release(run, name)
+    await_release(run, name)
     serve(load_config(run.config(name), AuditorConfig))
 
 
-def _recorded(run: RunFolder, name: str, world: World, build: Callable[[World], Node]) -> Node:
-    plan = run.read_plan()
+def _recorded(run: RunFolder, plan: Plan, name: str, world: World, build: Callable[[World], Node]) -> Node:
     if not plan.record_transcripts:
         return build(world)
     log = LogWriter(run.message_logs, name)
@@ -85,7 +131,7 @@ def _recorded(run: RunFolder, name: str, world: World, build: Callable[[World], 
     )
 
 
-def _await_release(run: RunFolder, name: str) -> None:
+def await_release(run: RunFolder, name: str) -> None:
     run.loaded(name).touch()
     while not run.released.exists():
         time.sleep(0.05)
@@ -102,9 +148,13 @@ def main(
         "host": partial(_serve_host, watched=watched, altered=altered),
         "coordinator": _serve_coordinator,
         "auditor": _serve_auditor,
+        "concentrator": _serve_concentrator,
     }
+    run = RunFolder(Path(root))
+    if run.read_plan().field:
+        serve["host"] = _serve_emulator
     try:
-        serve[parse_peer(name).role](RunFolder(Path(root)), name)
+        serve[parse_peer(name).role](run, name)
     except BadInput as error:
         sys.exit(f"{name}: {error}")
 

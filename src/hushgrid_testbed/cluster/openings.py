@@ -45,6 +45,7 @@ def lines_of(log: IntervalLog) -> list[Line]:
             "pass": opened.pass_number,
             "price": opened.price,
             "homes": homes[opened.pass_number],
+            "exact": opened.exact,
             "countersigned": log.record is not None,
         }
         for opened in log.openings

@@ -16,9 +16,10 @@ class Ports:
     def __init__(self) -> None:
         self._held: list[socket.socket] = []
 
-    def reserve(self) -> int:
+    def reserve(self, port: int = 0) -> int:
+        """By default, any that is free."""
         self._held.append(held := socket.socket())
-        held.bind(("127.0.0.1", 0))
+        held.bind(("127.0.0.1", port))
         held.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         return int(held.getsockname()[1])
 

@@ -3,10 +3,12 @@
 The folder is `prepare`d, its nodes are started (here or on other machines), and then it is `release`d.
 """
 
+import dataclasses
+import math
 import secrets
 import tomllib
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal, NamedTuple
 
@@ -16,25 +18,32 @@ import tomli_w
 
 from hushgrid.console.settings import HttpConfig, mint_token, split_listen
 from hushgrid.fleet.broker_servers import Server
+from hushgrid.fleet.cells import CELLS_A_PAIR, LARGEST_CELL
+from hushgrid.fleet.directory import CELL_HOSTS
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.names import Peer, Role, peer_name
 from hushgrid.ledger.location import LedgerConfig
+from hushgrid.market.terms import HomeTerms
 from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import Index
 from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid.services.auditor.config import AuditorConfig
-from hushgrid.services.coordinator.config import CoordinatorConfig
+from hushgrid.services.concentrator.config import ConcentratorConfig
+from hushgrid.services.coordinator.config import CoordinatorConfig, GridConfig
 from hushgrid.services.host.config import HostConfig
 from hushgrid.system.errors import BadInput
 from hushgrid.transport.config import NodeConfig
 from hushgrid_testbed.cluster.feed import write_feeds
 from hushgrid_testbed.cluster.provision import Provisioned, provision
-from hushgrid_testbed.cluster.run_folder import Plan, RunFolder
+from hushgrid_testbed.cluster.run_folder import Field, Plan, RunFolder
 from hushgrid_testbed.scenario.scenario import Scenario
 
 _MAX_REPLICAS = 16
-_MAX_BROKERS = 64
+_MAX_BROKERS = 256
+_MAX_CONCENTRATORS = 1000
 _MAX_SECONDS = 86_400
+_PAIR = 2
+_SMALLEST_CELL = 5
 
 
 @dataclass(frozen=True)
@@ -48,9 +57,12 @@ class Options:
     period_s: float | None = None
     record_transcripts: bool = False
     http: str | None = None
-    tuning: Tuning = field(default_factory=Tuning)
+    tuning: Tuning = dataclasses.field(default_factory=Tuning)
     auditors: int = 1
     brokers: int = 0
+    field: bool = False
+    concentrators: int | None = None
+    cell_hosts: int = CELL_HOSTS
 
     def __post_init__(self) -> None:
         if not 1 <= self.coordinators <= _MAX_REPLICAS:
@@ -59,9 +71,30 @@ class Options:
             raise BadInput(f"--auditors must be from 1 to {_MAX_REPLICAS}: only an auditor can open a total")
         if not 0 <= self.brokers <= _MAX_BROKERS:
             raise BadInput(f"--brokers must be from 0 to {_MAX_BROKERS}")
+        if not 0 <= (self.concentrators or 0) <= _MAX_CONCENTRATORS:
+            raise BadInput(f"--concentrators must be from 0 to {_MAX_CONCENTRATORS}")
+        if self.concentrators and not (self.brokers or self.field):
+            raise BadInput(
+                "--concentrators needs --brokers or --field: they reach hosts only through brokers"
+            )
+        if self.cell_hosts < _SMALLEST_CELL:
+            raise BadInput(f"--cell-hosts must be at least {_SMALLEST_CELL}")
         for flag, seconds in (("--deadline-s", self.deadline_s), ("--period-s", self.period_s)):
             if seconds is not None and not 0 < seconds <= _MAX_SECONDS:
                 raise BadInput(f"{flag} is {seconds}, and must be above 0 and at most {_MAX_SECONDS}")
+
+    def cells_of_homes(self, hosts: int) -> int:
+        """About how many a fleet of so many hosts will have. None if it is one cell."""
+        return round(hosts / self.cell_hosts) if hosts > LARGEST_CELL * self.cell_hosts else 0
+
+    def broker_count(self, hosts: int) -> int:
+        """Emulated homes have no direct links. Cell 0 has a pair to itself."""
+        pairs = 1 + math.ceil(self.cells_of_homes(hosts) / (CELLS_A_PAIR - 1))
+        return self.brokers or (_PAIR * pairs if self.field else 0)
+
+    def concentrator_count(self, hosts: int) -> int:
+        usual = self.cells_of_homes(hosts) if self.broker_count(hosts) else 0
+        return usual if self.concentrators is None else self.concentrators
 
 
 @dataclass(frozen=True)
@@ -78,8 +111,13 @@ class Stores(NamedTuple):
     audit_log: LedgerConfig
 
 
-def peers(hosts: int, coordinators: int, auditors: int) -> list[Peer]:
-    counts: dict[Role, int] = {"auditor": auditors, "coordinator": coordinators, "host": hosts}
+def peers(hosts: int, coordinators: int, auditors: int, concentrators: int = 0) -> list[Peer]:
+    counts: dict[Role, int] = {
+        "auditor": auditors,
+        "coordinator": coordinators,
+        "concentrator": concentrators,
+        "host": hosts,
+    }
     return [Peer(role, number) for role, count in counts.items() for number in range(count)]
 
 
@@ -100,38 +138,67 @@ def prepare(
     stores: Stores,
     options: Options,
     brokers: Sequence[Server] = (),
+    *,
+    with_hosts: bool = True,
 ) -> Prepared:
-    """`host` is by agent. This reads every bid, and so raises `BadInput` for a bad one."""
-    settings, fleet = scenario.settings, _fleet(scenario, host)
+    """`host` is each agent's process. This reads every bid, and so raises `BadInput` for a bad one.
+
+    Emulators on other machines make their own homes' folders and feeds, and are prepared without hosts.
+    """
+    settings, processes = scenario.settings, int(host.max()) + 1
+    fleet = _fleet(scenario, np.arange(scenario.agents, dtype=np.int32) if options.field else host)
     timetable = Timetable(options.period_s, deadline_s=options.deadline_s, intervals=settings.intervals)
     consoles, links = _consoles(options)
     nodes: list[tuple[str, NodeConfig]] = []
-    for peer in peers(fleet.hosts, options.coordinators, options.auditors):
+    has_cells = options.cells_of_homes(fleet.hosts) > 0 and fleet.links is None
+    if has_cells and options.tuning.consensus == "gossip":
+        raise BadInput(
+            f"gossip needs a fleet of one cell, and {fleet.hosts:,} hosts make several: use the tree"
+        )
+    concentrators = options.concentrator_count(fleet.hosts)
+    for peer in peers(
+        fleet.hosts if with_hosts else 0, options.coordinators, options.auditors, concentrators
+    ):
         config: NodeConfig
         if peer.role == "host":
             config = HostConfig(number=peer.number, keep_intervals=None)
+        elif peer.role == "concentrator":
+            config = ConcentratorConfig(number=peer.number)
         elif peer.role == "auditor":
             config = AuditorConfig(number=peer.number, log=stores.audit_log)
         else:
             http = msgspec.to_builtins(consoles[peer.number]) if consoles else None
             config = CoordinatorConfig(
-                number=peer.number, ledger=stores.ledger, tuning=options.tuning, http=http
+                number=peer.number,
+                ledger=stores.ledger,
+                tuning=options.tuning,
+                grid=GridConfig.of(settings.grid),
+                http=http,
             )
-        placed = msgspec.structs.replace(config, data_dir=_disk(peer_name(peer)), timetable=timetable)
-        nodes.append((addresses[peer], placed))
-    provisioned = provision(run.setup, fleet, nodes, brokers)
-    feeds = [run.feed(number) for number in range(fleet.hosts)]
-    write_feeds(feeds, host, settings.intervals, scenario.each_interval())
+        emulated = options.field and peer.role == "host"
+        disk = _disk(f"host-{host[peer.number]}") / peer_name(peer) if emulated else _disk(peer_name(peer))
+        placed = msgspec.structs.replace(config, data_dir=disk, timetable=timetable)
+        nodes.append(("" if emulated else addresses[peer], placed))
+    provisioned = provision(
+        run.setup, fleet, nodes, brokers, _PAIR if has_cells else None, options.cell_hosts
+    )
+    if with_hosts:
+        feeds = [run.feed(number) for number in range(processes)]
+        for feed in feeds:
+            feed.parent.mkdir(exist_ok=True)
+        write_feeds(feeds, host, settings.intervals, scenario.each_interval())
     plan = Plan(
         faults=settings.faults,
         record_transcripts=options.record_transcripts,
-        hosts=fleet.hosts,
+        hosts=processes,
         coordinators=options.coordinators,
         auditors=options.auditors,
+        concentrators=concentrators,
         homes=int(fleet.homes.sum()),
         intervals=settings.intervals,
         deadline_s=options.deadline_s,
         period_s=options.period_s,
+        field=Field(host.tolist(), np.flatnonzero(scenario.generator).tolist()) if options.field else None,
     )
     run.plan.write_bytes(msgspec.json.encode(plan))
     return Prepared(provisioned, links)
@@ -141,7 +208,8 @@ def release(run: RunFolder, first_gate_at: float | None) -> None:
     """Let the nodes begin. Only a run with a period has a time for its first gate."""
     if first_gate_at is not None:
         plan = run.read_plan()
-        for peer in peers(plan.hosts, plan.coordinators, plan.auditors):
+        hosts = len(plan.field.emulator) if plan.field else plan.hosts
+        for peer in peers(hosts, plan.coordinators, plan.auditors):
             path = run.config(peer_name(peer))
             config = tomllib.loads(path.read_text())
             config["timetable"]["first_gate_at"] = first_gate_at
@@ -168,6 +236,7 @@ def _fleet(scenario: Scenario, host: Index) -> Fleet:
         cohort=np.zeros(scenario.agents, np.int32),
         links=scenario.links,
         min_share=scenario.settings.min_share,
+        terms=(HomeTerms(version=1).with_envelopes(*scenario.envelopes_kw),),
     )
 
 

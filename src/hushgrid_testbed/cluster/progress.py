@@ -87,12 +87,18 @@ def interval_line(record: Record, clearing_s: float | None, agents: int) -> str:
     effort = f"{record.passes:7} {record.rounds:7} {took:>9}"
     if record.status == "fresh":
         taking_part = f"{agents - len(record.left_out):,}/{agents:,}"
-        return (
-            f"{record.interval:8} {record.price:10,.2f} {record.homes_kw:13,.1f} {taking_part:>17} {effort}"
-        )
+        figures = f"{record.interval:8} {record.price:10,.2f} {record.homes_kw:13,.1f}"
+        return f"{figures} {taking_part:>17} {effort}{_import(record)}"
     size = "" if record.imbalance_kw is None else f" of {abs(record.imbalance_kw):,.1f} kW"
     line = f"{record.interval:8} {f' *** STALE: {record.reason}{size} ***':42} {effort}"
     return f"\x1b[1;31m{line}\x1b[0m" if sys.stdout.isatty() else line
+
+
+def _import(record: Record) -> str:
+    if record.import_kw is None:
+        return ""
+    over = f", *** {abs(record.over_limit_kw):,.1f} kW OVER THE LIMIT ***" if record.over_limit_kw else ""
+    return f"   import {record.import_kw:,.1f} kW{over}{', no meter' if record.meter_stale else ''}"
 
 
 def summary_lines(summary: Summary) -> Iterator[str]:
@@ -107,4 +113,6 @@ def summary_lines(summary: Summary) -> Iterator[str]:
             f"For each home and interval: {summary.bytes_per_home_mean / 1000:.1f} kB sent, "
             f"{usage.cpu_ms_per_home_interval:.3f} ms of CPU."
         )
+        if summary.messages_per_home_mean is not None:
+            yield f"A home sent {summary.messages_per_home_mean:.1f} messages in an interval."
         yield f"Peak memory: {usage.peak_memory_bytes / 1e9:.2f} GB."

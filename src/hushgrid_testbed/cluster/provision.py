@@ -1,6 +1,7 @@
 """Keys, a directory and configs for a whole fleet at once, for runs and benchmarks.
 
     FOLDER/directory.signed          shared by every node, and watched by them
+    FOLDER/cell-2.signed             likewise, by the hosts of one of several cells
     FOLDER/host-3/node.toml          with node.key, node.crt and authority.crt beside it
     FOLDER/auditor-0/node.toml       likewise, and with auditor.key
     FOLDER/broker-0/nats.conf        if there are brokers
@@ -9,22 +10,34 @@ The authority's key is never written. Nothing is synced: a deployment that must 
 """
 
 import dataclasses
+from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 import msgspec
+import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from hushgrid.fleet.authority import Authority
 from hushgrid.fleet.broker_access import BrokerAccess
 from hushgrid.fleet.broker_servers import Server, write_servers
-from hushgrid.fleet.directory import AuditorListing, Directory, RecordKey, sign_directory
+from hushgrid.fleet.cells import divide
+from hushgrid.fleet.directory import (
+    CELL_HOSTS,
+    AuditorListing,
+    Directory,
+    RecordKey,
+    sign_cells,
+    sign_directory,
+)
 from hushgrid.fleet.exchange import ExchangeKey
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.key_files import write_auditor_key, write_keys
-from hushgrid.fleet.names import Peer, peer_name
+from hushgrid.fleet.names import Peer, Role, peer_name
 from hushgrid.system.files import replace_file
+from hushgrid.system.forks import map_in_forks
 from hushgrid.transport.config import CONFIG_FILE, DIRECTORY_FILE, NodeConfig, write_config
 
 
@@ -45,6 +58,9 @@ class Provisioned:
 
     def publish(self, directory: Directory) -> None:
         """Put a directory in place. Running nodes adopt it if its fleet's version is higher."""
+        directory = sign_cells(directory, self.authority.key)
+        for cell, signed in enumerate(directory.signed_cells):
+            replace_file(self.folder / _cell_file(cell), signed, durable=False)
         replace_file(
             self.folder / DIRECTORY_FILE, sign_directory(directory, self.authority.key), durable=False
         )
@@ -55,53 +71,96 @@ class Provisioned:
 
 
 def provision(
-    folder: Path, fleet: Fleet, nodes: Sequence[tuple[str, NodeConfig]], brokers: Sequence[Server] = ()
+    folder: Path,
+    fleet: Fleet,
+    nodes: Sequence[tuple[str, NodeConfig]],
+    brokers: Sequence[Server] = (),
+    pair_size: int | None = None,
+    cell_hosts: int = CELL_HOSTS,
 ) -> Provisioned:
-    """`nodes` holds the advertised address and the config of every host, coordinator and auditor.
+    """`nodes` holds the advertised address and the config of every node. A large fleet is divided into cells.
 
     Each config's `keys` and `directory` are filled in. A relative path in it is relative to its own folder.
-    With `brokers`, all but the auditors use them.
+    With `brokers`, all but the auditors use them. They are all one cluster, or so many to each.
+    If `nodes` has no hosts, they are listed all the same, and their folders are left to `write_nodes`.
     """
     authority = Authority.create()
     auditor_key = authority.auditor_key(0)
     access = BrokerAccess(authority)
-    write_servers(folder, access, brokers)
-    addresses: dict[str, list[str]] = {"host": [], "coordinator": [], "auditor": []}
-    record_keys = []
-    exchange_keys = []
-    for address, config in sorted(nodes, key=lambda node: node[1].peer):
+    pair_size = pair_size or len(brokers) or 1
+    pairs = {first: brokers[first : first + pair_size] for first in range(0, len(brokers), pair_size)}
+    for first, pair in pairs.items():
+        write_servers(folder, access, pair, first)
+    nodes = sorted(nodes, key=lambda node: node[1].peer)
+    addresses: defaultdict[Role, list[str]] = defaultdict(list)
+    for address, config in nodes:
         if config.number != len(addresses[config.role]):
             raise ValueError(f"{config.role}s must be numbered from 0 with no gaps")
         addresses[config.role].append(address)
-        key, home = Ed25519PrivateKey.generate(), folder / peer_name(config.peer)
-        certificate = authority.issue(config.peer, key.public_key())
-        write_keys(home, authority, certificate, key, durable=False)
-        placed = msgspec.structs.replace(config, keys=Path(), directory=Path("..", DIRECTORY_FILE))
-        if brokers and config.role != "auditor":
-            access.write_token(
-                home,
-                config.peer,
-                certificate.serial_number,
-                certificate.not_valid_after_utc.timestamp(),
-                durable=False,
-            )
-            placed = msgspec.structs.replace(placed, broker=tuple(server.address for server in brokers))
-        write_config(home / CONFIG_FILE, placed, durable=False)
-        match config.role:
-            case "host":
-                exchange_keys.append(ExchangeKey(key).public)
-            case "coordinator":
-                record_keys.append((RecordKey(key.public_key().public_bytes_raw()),))
-            case "auditor":
-                write_auditor_key(home, auditor_key, durable=False)
     directory = Directory(
         fleet=fleet,
-        hosts=tuple(addresses["host"]),
+        hosts=tuple(addresses["host"]) or ("",) * fleet.hosts,
         coordinators=tuple(addresses["coordinator"]),
-        record_keys=tuple(record_keys),
+        record_keys=((),) * len(addresses["coordinator"]),
         auditor=AuditorListing(tuple(addresses["auditor"])).with_key(auditor_key),
+        concentrators=tuple(addresses["concentrator"]),
+        brokers=tuple(tuple(server.address for server in pair) for pair in pairs.values()),
+        cell_hosts=cell_hosts,
+    )
+    directory = divide(directory, np.random.default_rng())
+    configs = [config for _, config in nodes]
+    keys = write_nodes(folder, authority, directory, configs)
+    by_role = {
+        role: [key for key, config in zip(keys, configs, strict=True) if config.role == role]
+        for role in addresses
+    }
+    exchange_keys = by_role["host"] or map_in_forks(
+        lambda host: ExchangeKey(_host_key(authority, host)).public, range(fleet.hosts)
+    )
+    directory = dataclasses.replace(
+        directory,
+        record_keys=tuple((RecordKey(key),) for key in by_role["coordinator"]),
         exchange_keys=b"".join(exchange_keys),
     )
     provisioned = Provisioned(folder, authority, directory)
     provisioned.publish(directory)
     return provisioned
+
+
+def write_nodes(
+    folder: Path, authority: Authority, directory: Directory, configs: Sequence[NodeConfig]
+) -> list[bytes]:
+    return map_in_forks(partial(_write_node, folder, authority, BrokerAccess(authority), directory), configs)
+
+
+def _host_key(authority: Authority, host: int) -> Ed25519PrivateKey:
+    """Derived, so that a machine can make its own hosts' folders from the authority's key alone."""
+    return authority.derived_key(b"testbed host %d" % host)
+
+
+def _cell_file(cell: int) -> str:
+    return f"cell-{cell}.signed"
+
+
+def _write_node(
+    folder: Path, authority: Authority, access: BrokerAccess, directory: Directory, config: NodeConfig
+) -> bytes:
+    """Returns the public key that the directory lists."""
+    key = _host_key(authority, config.number) if config.role == "host" else Ed25519PrivateKey.generate()
+    home = folder / peer_name(config.peer)
+    certificate = authority.issue(config.peer, key.public_key())
+    write_keys(home, authority, certificate, key, durable=False)
+    in_a_cell = config.role == "host" and len(directory.fleet.cells) > 1
+    file = _cell_file(directory.fleet.cell_of(config.number)) if in_a_cell else DIRECTORY_FILE
+    write_config(
+        home / CONFIG_FILE,
+        msgspec.structs.replace(config, keys=Path(), directory=Path("..", file)),
+        durable=False,
+    )
+    if config.role == "auditor":
+        write_auditor_key(home, authority.auditor_key(0), durable=False)
+    elif directory.brokers:
+        expires_at = certificate.not_valid_after_utc.timestamp()
+        agents = directory.fleet.size_of(config.number)
+        access.write_token(home, config.peer, certificate.serial_number, expires_at, agents, durable=False)
+    return ExchangeKey(key).public if config.role == "host" else key.public_key().public_bytes_raw()

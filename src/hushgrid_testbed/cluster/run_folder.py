@@ -11,8 +11,24 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
+import numpy as np
 
+from hushgrid.market.units import Index
 from hushgrid_testbed.faults.injection import Faults
+
+
+class Field(msgspec.Struct, frozen=True):
+    """With `--field`, agent n is host n of the directory, and the run's `host` processes emulate them."""
+
+    emulator: list[int]
+    """By agent."""
+    generators: list[int]
+
+    def homes(self) -> Index:
+        return np.setdiff1d(np.arange(len(self.emulator)), self.generators).astype(np.int32)
+
+    def agents_of(self, emulator: int) -> list[int]:
+        return [agent for agent, each in enumerate(self.emulator) if each == emulator]
 
 
 class Plan(msgspec.Struct, frozen=True):
@@ -27,6 +43,8 @@ class Plan(msgspec.Struct, frozen=True):
     deadline_s: float | None = None
     period_s: float | None = None
     auditors: int = 1
+    concentrators: int = 0
+    field: Field | None = None
 
 
 @dataclass(frozen=True)
@@ -49,6 +67,14 @@ class RunFolder:
     def released(self) -> Path:
         """Nodes wait for this to exist before they read their configs."""
         return self.setup / "released"
+
+    @property
+    def metered(self) -> Path:
+        """With a grid connection, it holds the newest interval whose gate may close."""
+        return self.setup / "metered"
+
+    def is_metered(self, interval: int) -> bool:
+        return self.metered.exists() and int(self.metered.read_text()) >= interval
 
     @property
     def message_logs(self) -> Path:

@@ -35,6 +35,7 @@ class Summary(msgspec.Struct, frozen=True):
     period_s: float | None
     bytes_per_home_mean: float
     bytes_per_home_max: float
+    messages_per_home_mean: float | None
     clearing_s_median: float
     clearing_s_p99: float
     clearing_s_worst: float
@@ -49,7 +50,7 @@ def write_summary(
     run: RunFolder, records: Sequence[Record], clearing_s: Floats, usage: Usage | None
 ) -> Summary:
     plan = run.read_plan()
-    bytes_mean, bytes_max = _bytes_per_home(run, plan.hosts)
+    bytes_mean, bytes_max, messages_mean = _sent_by_a_home(run, plan.hosts)
     openings = Counter(line["interval"] for line in read_lines(run.root / "openings.jsonl"))
     summary = Summary(
         homes=plan.homes,
@@ -60,6 +61,7 @@ def write_summary(
         period_s=plan.period_s,
         bytes_per_home_mean=bytes_mean,
         bytes_per_home_max=bytes_max,
+        messages_per_home_mean=messages_mean if plan.field else None,
         clearing_s_median=float(np.quantile(clearing_s, 0.5, method="inverted_cdf")),
         clearing_s_p99=float(np.quantile(clearing_s, 0.99, method="inverted_cdf")),
         clearing_s_worst=float(clearing_s.max()),
@@ -89,16 +91,20 @@ def measure_usage(
     )
 
 
-def _bytes_per_home(run: RunFolder, hosts: int) -> tuple[float, float]:
-    """A host that was restarted counts one interval in several lines, whose bytes add up."""
-    total = home_intervals = most = 0
+def _sent_by_a_home(run: RunFolder, hosts: int) -> tuple[float, float, float]:
+    """The mean bytes, the most bytes, and the mean messages, in an interval.
+
+    A host that was restarted counts one interval in several lines, whose bytes add up.
+    """
+    total = home_intervals = most = messages = 0
     for host in range(hosts):
         homes: dict[int, int] = {}
         busiest: Counter[int] = Counter()
         for line in read_lines(run.counts(host)):
             total += line["bytes"]
+            messages += line.get("messages", 0)
             homes[line["interval"]] = line["homes"]
             busiest[line["interval"]] += line["bytes_max"]
         home_intervals += sum(homes.values())
         most = max([most, *busiest.values()])
-    return total / max(1, home_intervals), most
+    return total / max(1, home_intervals), most, messages / max(1, home_intervals)

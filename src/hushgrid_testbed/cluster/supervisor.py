@@ -91,6 +91,8 @@ class Supervisor:
         self.meter = Meter()
         self.deaths: list[Death] = []
         self.pauses: list[Pause] = []
+        self.started_at: dict[str, list[float]] = {name: [] for name in self._slots}
+        """By name, in Unix seconds."""
         self.failure: Exception | None = None
         """What stopped the supervisor, and with it every process."""
 
@@ -183,6 +185,7 @@ class Supervisor:
         due = [slot for slot in self._slots.values() if not (slot.alive or slot.held or slot.due_s > now_s)]
         for slot in due:
             slot.pid, slot.alive, slot.started_s = self._spawn(slot.program), True, time.monotonic()
+            self.started_at[slot.program.name].append(time.time())
         if due:
             self._publish()
 

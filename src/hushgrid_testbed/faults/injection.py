@@ -14,7 +14,7 @@ import itertools
 from collections import deque
 from collections.abc import Callable, Iterable
 from concurrent.futures import Future
-from typing import Protocol, TypeVar
+from typing import Protocol, TypeGuard, TypeVar
 
 import msgspec
 import numpy as np
@@ -33,9 +33,6 @@ from hushgrid.services.host.host import Host
 from hushgrid.services.host.journal import Journal
 
 T = TypeVar("T")
-
-ByEdge = m.Shares | m.Ratio
-"""Frames that batch a message for each of their edges."""
 
 _FIRST_WINDOW_S = 1.0
 _CRASH_EVERY_S = 0.005
@@ -58,6 +55,8 @@ class Faults(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     jitter_ms: float = 0.0
     slow_hosts: int = 0
     slow_delay_ms: float = 0.0
+    far_homes: float = 0.0
+    far_ms: float = 600.0
 
     def generator(self, *purpose: int) -> np.random.Generator:
         return np.random.default_rng([self.seed % 2**63, *purpose])
@@ -92,7 +91,7 @@ class Relay:
 
     def __init__(self, world: World) -> None:
         self.world, self.now, self.wall = world, world.now, world.wall
-        self.entropy, self.prepare = world.entropy, world.prepare
+        self.entropy, self.prepare, self.serve = world.entropy, world.prepare, world.serve
 
     def submit(self, work: Callable[[], T]) -> Future[T]:
         return self.world.submit(work)
@@ -125,9 +124,12 @@ class _SlowWire(Relay):
         self._queue = sorted(entry for entry in self._queue if entry[2] != peer)
 
     def flush(self) -> float:
-        while self._queue and self._queue[0][0] <= self.now():
-            _, _, peer, message = heapq.heappop(self._queue)
-            self.world.send([peer], message)
+        now, queue = self.now(), self._queue
+        while queue and queue[0][0] <= now:
+            message, peers = queue[0][3], []
+            while queue and queue[0][0] <= now and queue[0][3] is message:  # so that it is encoded once
+                peers.append(heapq.heappop(queue)[2])
+            self.world.send(peers, message)
         return max(1e-4, self._queue[0][0] - self.now()) if self._queue else np.inf
 
 
@@ -144,7 +146,7 @@ class _ControlWire(Relay):
 
     def send(self, peers: Iterable[Peer], message: m.Message) -> None:
         faults = self._faults
-        if isinstance(message, ByEdge) and faults.late:
+        if _is_by_edge(message) and faults.late:
             for peer in peers:
                 self._send_shares(peer, message)
         elif faults.control_loss or faults.control_duplicate or faults.late:
@@ -170,7 +172,7 @@ class _ControlWire(Relay):
             return copies - 1
         return copies
 
-    def _send_shares(self, peer: Peer, shares: ByEdge) -> None:
+    def _send_shares(self, peer: Peer, shares: m.Shares) -> None:
         late = self._draw.random(len(shares.edges) // 4) < self._faults.late
         if not late.all():
             self.world.send([peer], _some(shares, ~late))
@@ -185,10 +187,10 @@ class _LossyWire(Relay):
     def __init__(self, world: World, faults: Faults, draw: np.random.Generator) -> None:
         super().__init__(world)
         self._faults, self._draw = faults, draw
-        self._held: dict[Peer, deque[tuple[float, tuple[int, int, int], ByEdge]]] = {}
+        self._held: dict[Peer, deque[tuple[float, tuple[int, int, int], m.Shares]]] = {}
 
     def send(self, peers: Iterable[Peer], message: m.Message) -> None:
-        if isinstance(message, ByEdge):
+        if _is_by_edge(message):
             for peer in peers:
                 self._send_shares(peer, message)
         else:
@@ -203,7 +205,7 @@ class _LossyWire(Relay):
                 self.world.send([peer], held.popleft()[2])
         return _OVERTAKE_WITHIN_S / 2 if any(self._held.values()) else np.inf
 
-    def _send_shares(self, peer: Peer, shares: ByEdge) -> None:
+    def _send_shares(self, peer: Peer, shares: m.Shares) -> None:
         edges, faults = m.view(shares.edges, np.int32), self._faults
         arriving = ~self._hit(faults.loss, len(edges))
         late, twice = (
@@ -213,7 +215,8 @@ class _LossyWire(Relay):
             if chosen.any():
                 self.world.send([peer], _some(shares, chosen))
         held = self._held.setdefault(peer, deque())
-        while held and held[0][1] <= (shares.pass_id, shares.round, int(edges[-1])):
+        place = shares.pass_id, shares.round, int(edges[-1])
+        while held and (held[0][1] <= place or held[0][1][0] != shares.pass_id):  # ids are in no order
             self.world.send([peer], held.popleft()[2])
         if late.any():
             overtaken_by = shares.pass_id, shares.round + 1, int(edges[late][-1])
@@ -223,18 +226,21 @@ class _LossyWire(Relay):
         return self._draw.random(count) < share
 
 
-def _some(frame: ByEdge, chosen: Flags) -> ByEdge:
+def _is_by_edge(message: m.Message) -> TypeGuard[m.Shares]:
+    """Whether it batches a message for each of its edges."""
+    return isinstance(message, m.Shares) and len(message.edges) > 0
+
+
+def _some(frame: m.Shares, chosen: Flags) -> m.Shares:
     if chosen.all():
         return frame
     rows = np.flatnonzero(chosen)
     edges = m.pack(m.view(frame.edges, np.int32)[rows])
-    if isinstance(frame, m.Ratio):
-        return msgspec.structs.replace(frame, edges=edges)
     totals = m.view(frame.totals, np.int64, len(chosen), -1)
     return msgspec.structs.replace(frame, edges=edges, totals=m.pack(totals.take(rows, axis=0)))
 
 
-def _reaching(commit: m.Commit, interval: int) -> list[Record]:
+def reaching(commit: m.Commit, interval: int) -> list[Record]:
     """Its last record, unless it is a late copy of an earlier commit."""
     return [
         record for signed in commit.records[-1:] if (record := parse_record(signed.body)).interval >= interval
@@ -253,16 +259,13 @@ class _Meter(Relay):
 
     def send(self, peers: Iterable[Peer], message: m.Message) -> None:
         peers = list(peers)
-        if isinstance(message, m.Shares) and self.device.current:
+        if _is_by_edge(message) and self.device.current:
             out, edges = self.device.current.wiring.out, m.view(message.edges, np.int32)
-            local_indices = out.local_index[out.links[peers[0].number]].take(edges)
+            link = out.links[self.device.current.wiring.fleet.own_host[peers[0].number]]
+            local_indices = out.local_index[link].take(edges)
             if len(self.own_bytes) == len(self.device.current.alive):  # or agents have just joined or left
                 np.add.at(self.own_bytes, local_indices, 4.0 + len(message.totals) // len(edges))
             self.shared_bytes += _FRAME_BYTES + 22 * (len(message.totals) >> 14)
-        elif isinstance(message, m.Ratio):  # each home would send a copy of its own
-            self.shared_bytes += _FRAME_BYTES + len(message.edges) // 4 * len(
-                msgspec.msgpack.encode(message.ratio)
-            )
         else:
             self.shared_bytes += len(peers) * (26 + len(m.encode(message)))
         self.world.send(peers, message)
@@ -270,7 +273,7 @@ class _Meter(Relay):
 
 
 class FaultyCoordinator:
-    """A coordinator, with the scenario's faults on what it sends."""
+    """A coordinator or a concentrator, with the scenario's faults on what it sends."""
 
     def __init__(self, world: World, faults: Faults, number: int, build: Callable[[World], Node]) -> None:
         self._slow_wire = _SlowWire(world, faults, faults.generator(3))
@@ -297,7 +300,10 @@ class FaultyHost:
         timetable: Timetable,
         journal: Journal,
         equipment: Equipment,
+        whole: Fleet | None = None,
     ) -> None:
+        """Victims are drawn from the `whole` fleet, if the host's directory is only its cell's."""
+        self._whole = whole if whole and len(whole.cells) > 1 else None
         self._world, self._stage, self._faults = world, stage, faults
         self._number, self._membership = number, membership
         self._slow_wire = _SlowWire(world, faults, faults.generator(4, number))
@@ -307,7 +313,7 @@ class FaultyHost:
         self.host = Host(self._meter, number, membership, timetable, journal, equipment)
         self.device = self._meter.device = self.host.device
         self.connected = self.host.connected
-        self._slow = number in faults.slow(membership.fleet)
+        self._slow = number in faults.slow(self._fleet)
         self._stalled_for: tuple[int, int] | None = None
         self._interval: int | None = None
         self._opened_at = self._crashed_at = 0.0
@@ -316,21 +322,18 @@ class FaultyHost:
         self._kill_moment = np.inf
         self._settling = False
 
+    @property
+    def _fleet(self) -> Fleet:
+        return self._whole or self._membership.fleet
+
     def disconnected(self, peer: Peer) -> None:
         self._slow_wire.drop(peer)
         self.host.disconnected(peer)
 
     def receive(self, peer: Peer, message: m.Message) -> None:
-        current = self.device.current
         if isinstance(message, m.Commit) and self._interval is not None:
-            for record in _reaching(message, self._interval):  # they have done nothing since it was committed
+            for record in reaching(message, self._interval):  # they have done nothing since it was committed
                 self._crash(1.0, record.committed_at)
-        elif (
-            isinstance(message, m.Propose | m.Ratio)
-            and current
-            and message.pass_id == current.announce.pass_id
-        ):
-            self._crash(1.0)
         self.host.receive(peer, message)
         if self._interval is not None and self.device.next_interval > self._interval:
             self._close()
@@ -361,7 +364,7 @@ class FaultyHost:
             self._settling |= len(current.announce.probes) == len(price_grid(self._membership.fleet.limits))
 
     def _open(self, announce: m.Announce) -> None:
-        fleet, faults, interval = self._membership.fleet, self._faults, announce.interval
+        fleet, faults, interval = self._fleet, self._faults, announce.interval
         self._interval, self._opened_at, self._settling = interval, self._world.now(), False
         self._meter.own_bytes = np.zeros(len(self.device.agents))
         victims, moments = faults.victims(
@@ -399,7 +402,7 @@ class FaultyHost:
         self._lengths_s.append(max(0.01, self._world.now() - self._opened_at))
         agents, meter = self.device.agents, self._meter
         sent = meter.own_bytes[: len(agents)] + meter.shared_bytes / max(1, len(agents))
-        sent = sent[self._membership.fleet.homes[agents[: len(sent)]]]
+        sent = sent[self._fleet.homes[agents[: len(sent)]]]
         traffic = {"homes": len(sent), "bytes": float(sent.sum()), "bytes_max": float(sent.max(initial=0))}
         self._stage.count({"interval": self._interval, **traffic})
         meter.shared_bytes = 0  # what is sent from now on, such as the rest of the ratio, counts in the next

@@ -9,7 +9,6 @@ from typing import Literal, get_args
 import numpy as np
 from msgspec.structs import replace
 
-from hushgrid.consensus.masks import SECRET_ROUNDS
 from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.world import Node, World
@@ -19,17 +18,24 @@ Misdeed = Literal[
     "never_sends", "never_answers", "never_reports", "holds_up_the_rounds", "never_acknowledges",
     "spoils_every_edge", "spoils_one_link", "spoils_open_rounds", "spoils_and_hides", "false_masked_input",
     "false_answer", "false_report", "short_arrays", "claims_a_replay", "accuses_everyone", "false_hello",
+    "cuts_itself_off", "false_repair", "false_canaries",
 ]  # fmt: skip
 MISDEEDS: tuple[Misdeed, ...] = get_args(Misdeed)
 
 Build = Callable[[World], Node]
 
 _NOISE = 0x1234_5678_9ABC
-_STUCK_AT_ROUND: dict[Misdeed | None, int] = {"never_sends": 0, "holds_up_the_rounds": SECRET_ROUNDS + 1}
+_STUCK_AT_ROUND: dict[Misdeed | None, int] = {
+    "never_sends": 0,
+    "cuts_itself_off": 0,
+    "holds_up_the_rounds": m.FIRST_OPEN_ROUND,
+}
 _SPOILED_PHASE: dict[Misdeed | None, str] = {
     "spoils_every_edge": "secret",
     "spoils_one_link": "secret",
     "spoils_and_hides": "secret",
+    "false_repair": "secret",
+    "false_canaries": "secret",
     "false_masked_input": "masked_input",
     "spoils_open_rounds": "open",
 }
@@ -56,16 +62,14 @@ class Misbehaving(Relay):
         match message:
             case m.Shares():
                 return self._alter_shares(peer, message)
-            case m.Heartbeat() if misdeed in _STUCK_AT_ROUND:
-                return replace(message, rounds_sent=min(message.rounds_sent, _STUCK_AT_ROUND[misdeed]))
             case m.Present():
                 return _altered_present(misdeed, message)
             case m.Report():
                 return _altered_report(misdeed, message)
             case m.RecoveryReply() if misdeed == "false_answer":
                 return replace(message, rows=[_spoiled(rows) for rows in message.rows])
-            case m.Statement() if misdeed == "spoils_and_hides":
-                return replace(message, alive=_zeros(message.alive))
+            case m.RepairReply():
+                return _altered_repair(misdeed, message)
             case m.Acted() if misdeed == "never_acknowledges":
                 return None
             case m.Hello() if misdeed == "false_hello":
@@ -90,8 +94,8 @@ def _altered_present(misdeed: Misdeed | None, present: m.Present) -> m.Message |
             return None
         case "claims_a_replay":
             return m.Refusal(present.pass_id, "replayed_announcement", 2**31 - 1)
-        case "accuses_everyone":
-            return replace(present, too_slow=[*range(64)] * 3)
+        case "accuses_everyone" | "cuts_itself_off":
+            return replace(present, heard=_zeros(present.heard))
     return present
 
 
@@ -102,12 +106,23 @@ def _altered_report(misdeed: Misdeed | None, report: m.Report) -> m.Message | No
         case "false_masked_input":  # so that its masked input is used
             return replace(report, alive=_zeros(report.alive))
         case "false_answer":  # so that it is asked for its mass
-            return replace(report, weight=m.pack(np.ones(len(report.alive), np.float32)))
+            return replace(report, holding=m.pack(np.ones(len(report.alive), np.bool_)))
         case "false_report":
-            return replace(report, weight=_zeros(report.weight), heard=_zeros(report.heard))
+            return replace(report, holding=_zeros(report.holding), heard=_zeros(report.heard))
         case "short_arrays":
             return replace(report, sent=report.sent[1:])
     return report
+
+
+def _altered_repair(misdeed: Misdeed | None, reply: m.RepairReply) -> m.Message | None:
+    match misdeed:
+        case "spoils_and_hides":
+            return None
+        case "false_repair":
+            return replace(reply, masked_inputs=_spoiled(reply.masked_inputs))
+        case "false_canaries":  # as its neighbours heard them, so that no edge is in dispute
+            return replace(reply, sent=_spoiled(reply.sent))
+    return reply
 
 
 def misbehaving(liar: Peer, misdeed: Misdeed) -> Callable[[Peer, World, Build], Node]:

@@ -1,4 +1,4 @@
-"""A scenario's `bids.parquet`, read and written an interval at a time.
+"""A scenario's table of bids, read and written an interval at a time.
 
 Every row is checked as it is read. Rows may come in any order, and the file may be far larger than memory:
 a sweep collects a window of intervals, and gives each up as soon as it is complete. A file in interval
@@ -17,13 +17,14 @@ import pyarrow.parquet as pq
 from hushgrid.market.bids import Bids
 from hushgrid.market.units import MAX_AGENT_KW, MAX_FLEET_KW, Index, Ints
 from hushgrid.system.errors import BadInput
-from hushgrid_testbed.scenario.columns import Chunk, ColumnFile, Kind
+from hushgrid_testbed.scenario.columns import Chunk, ColumnFile, Kind, table_path
 
 WINDOW_ROWS = 24_000_000  # about 1 GB
 
 _NUMBERS = ("p_max_kw", "p_min_kw", "price_lo", "price_hi")
-_KINDS: dict[str, Kind] = {"interval": "int32", "agent": "int32", "device": "string"}
-_KINDS.update(dict.fromkeys(_NUMBERS, "float64"))
+BID_KINDS: dict[str, Kind] = {"agent": "int32", "device": "string"}
+BID_KINDS.update(dict.fromkeys(_NUMBERS, "float64"))
+_KINDS: dict[str, Kind] = {"interval": "int32", **BID_KINDS}
 _NO_ROWS = [np.empty(0, np.int32)] * 2 + [np.empty(0, np.float64)] * 4
 
 Columns = list[np.ndarray]
@@ -33,6 +34,7 @@ class BidFile:
     def __init__(self, path: Path, intervals: int, agents: int):
         self._file = ColumnFile(path, _KINDS)
         self._intervals, self._agents = intervals, agents
+        self._agents_file = table_path(path.parent, "agents").name
         self._names: dict[str, int] = {}
 
     def read(self, first: int, stop: int) -> Iterator[Bids]:
@@ -79,13 +81,8 @@ class BidFile:
                 yield from self._file.chunks(group)
 
     def _columns(self, chunk: Chunk) -> Columns:
-        agent = _within(chunk, "agent", self._agents, "agents.parquet has agents")
-        names, device = chunk.strings("device")
-        numbers = np.array([self._names.setdefault(name, len(self._names)) for name in names], np.int32)
-        p_max, p_min, low, high = (chunk.floats(name) for name in _NUMBERS)
-        chunk.refuse(p_min > p_max, lambda at: f"p_min_kw {p_min[at]} is above p_max_kw {p_max[at]}")
-        chunk.refuse(low > high, lambda at: f"price_lo {low[at]} is above price_hi {high[at]}")
-        return [agent, numbers[device], p_max, p_min, low, high]
+        agent = _within(chunk, "agent", self._agents, f"{self._agents_file} has agents")
+        return [agent, *bid_columns(chunk, self._names)]
 
     def _check_range(self, interval: int, bids: Bids) -> None:
         size_kw = np.maximum(bids.p_max_kw, -bids.p_min_kw)
@@ -110,6 +107,16 @@ class BidFile:
             bad &= np.maximum(chunk.floats("p_max_kw"), -chunk.floats("p_min_kw")) == size_kw
             chunk.refuse(bad, lambda _: problem)
         raise BadInput(f"{self._file.path}: {problem}")
+
+
+def bid_columns(chunk: Chunk, known: dict[str, int]) -> Columns:
+    """Those of `Bids` after the agent, checked. New device names are numbered and added to `known`."""
+    names, device = chunk.strings("device")
+    numbers = np.array([known.setdefault(name, len(known)) for name in names], np.int32)
+    p_max, p_min, low, high = (chunk.floats(name) for name in _NUMBERS)
+    chunk.refuse(p_min > p_max, lambda at: f"p_min_kw {p_min[at]} is above p_max_kw {p_max[at]}")
+    chunk.refuse(low > high, lambda at: f"price_lo {low[at]} is above price_hi {high[at]}")
+    return [numbers[device], p_max, p_min, low, high]
 
 
 def _within(chunk: Chunk, name: str, count: int, source: str) -> Index:

@@ -1,6 +1,7 @@
-"""Reads a Parquet file as typed NumPy columns, and refuses bad cells by file and row.
+"""Reads a Parquet or CSV file as typed NumPy columns, and refuses bad cells by file and row.
 
 Any stored type is accepted if every value survives the cast. Rows count from 0. Other columns are ignored.
+A CSV file is held in memory whole, and its empty cells are null.
 """
 
 from collections.abc import Callable, Iterator, Sequence
@@ -10,6 +11,7 @@ from typing import Literal
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.csv
 import pyarrow.parquet as pq
 
 from hushgrid.market.units import Flags, Floats, Index
@@ -24,7 +26,7 @@ _ROWS_AT_ONCE = 1 << 19
 class Chunk:
     """Consecutive rows of a file."""
 
-    path: Path
+    path: Path | str
     first_row: int
     batch: pa.RecordBatch
 
@@ -45,6 +47,15 @@ class Chunk:
     def floats(self, name: str) -> Floats:
         values = self._numbers(name).astype(np.float64, copy=False)
         self.refuse(~np.isfinite(values), lambda at: f"{name} is {values[at]}, not a finite number")
+        return values
+
+    def limits(self, name: str) -> Floats:
+        """Infinite where the cell is null, or the column is missing."""
+        if name not in self.batch.schema.names:
+            return np.full(self.batch.num_rows, np.inf)
+        column = self.batch.column(name).cast(pa.float64(), safe=False).fill_null(np.inf)
+        values: Floats = column.to_numpy()
+        self.refuse(~(values >= 0), lambda at: f"{name} is {values[at]}, and must be at least 0, or null")
         return values
 
     def strings(self, name: str) -> tuple[list[str], Index]:
@@ -72,14 +83,17 @@ class ColumnFile:
         self.path = path
         if not path.is_file():
             raise BadInput(f"{path}: no such file")
+        is_csv = path.suffix == ".csv"
         try:
-            schema = pq.read_schema(path)
+            source = _csv_as_parquet(path, required, optional or {}) if is_csv else path
+            schema = pq.read_schema(source)
             kinds = required | {name: kind for name, kind in (optional or {}).items() if name in schema.names}
-            for name, kind in kinds.items():
-                self._check_column(schema, name, kind)
-            self._file = pq.ParquetFile(path, read_dictionary=[n for n in kinds if kinds[n] == "string"])
-        except (pa.ArrowException, OSError) as error:
-            raise BadInput(f"{path}: not a readable Parquet file: {error}") from error
+            check_columns(path, schema, kinds)
+            self._file = pq.ParquetFile(source, read_dictionary=[n for n in kinds if kinds[n] == "string"])
+        except (pa.ArrowException, OSError, UnicodeDecodeError) as error:
+            raise BadInput(
+                f"{path}: not a readable {'CSV' if is_csv else 'Parquet'} file: {error}"
+            ) from error
         self.names = list(kinds)
         self.groups = int(self._file.num_row_groups)
         sizes = [self._file.metadata.row_group(group).num_rows for group in range(self.groups)]
@@ -103,9 +117,19 @@ class ColumnFile:
             return None
         return Chunk(self.path, 0, pa.Table.from_batches(batches).combine_chunks().to_batches()[0])
 
-    def _check_column(self, schema: pa.Schema, name: str, kind: Kind) -> None:
+
+def table_path(folder: Path, name: str) -> Path:
+    """The CSV file if there is one, or else the Parquet file, which need not exist."""
+    csv, parquet = folder / f"{name}.csv", folder / f"{name}.parquet"
+    if csv.exists() and parquet.exists():
+        raise BadInput(f"{parquet}: {csv.name} is there too; remove one of them")
+    return csv if csv.exists() else parquet
+
+
+def check_columns(source: Path | str, schema: pa.Schema, kinds: dict[str, Kind]) -> None:
+    for name, kind in kinds.items():
         if (found := schema.names.count(name)) != 1:
-            raise BadInput(f"{self.path}: column {name} ({kind}) is {'repeated' if found else 'missing'}")
+            raise BadInput(f"{source}: column {name} ({kind}) is {'repeated' if found else 'missing'}")
         stored = schema.field(name).type
         stored = stored.value_type if pa.types.is_dictionary(stored) else stored
         if kind == "string":
@@ -113,4 +137,17 @@ class ColumnFile:
         else:
             fits = pa.types.is_integer(stored) or pa.types.is_floating(stored)
         if not fits and not pa.types.is_null(stored):
-            raise BadInput(f"{self.path}: column {name} is {stored}, and must be {kind}")
+            raise BadInput(f"{source}: column {name} is {stored}, and must be {kind}")
+
+
+def _csv_as_parquet(path: Path, required: dict[str, Kind], optional: dict[str, Kind]) -> pa.BufferReader:
+    """So that there is one reader. Whole numbers are read as floats, which it then checks row by row."""
+    kinds = required | optional
+    types = {name: pa.string() if kind == "string" else pa.float64() for name, kind in kinds.items()}
+    convert = pyarrow.csv.ConvertOptions(column_types=types, null_values=[""], strings_can_be_null=True)
+    in_order = pyarrow.csv.ReadOptions(use_threads=False)  # or an error would name no row
+    table = pyarrow.csv.read_csv(path, in_order, convert_options=convert)
+    check_columns(path, table.schema, required)
+    parquet = pa.BufferOutputStream()
+    pq.write_table(table, parquet)
+    return pa.BufferReader(parquet.getvalue())

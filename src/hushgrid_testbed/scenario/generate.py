@@ -7,6 +7,7 @@ import numpy as np
 from hushgrid.market.units import Index
 from hushgrid.system.errors import BadInput
 from hushgrid_testbed.faults.injection import Faults
+from hushgrid_testbed.scenario.grid import sample_grid
 from hushgrid_testbed.scenario.placement import spread
 from hushgrid_testbed.scenario.recipe import PRICE_CAP, PRICE_FLOOR, Recipe, sample_bids
 from hushgrid_testbed.scenario.scenario import MAX_HOSTS, Settings, check_settings, write_scenario
@@ -44,7 +45,10 @@ def generate(folder: Path, recipe: Recipe) -> None:
     if recipe.hosts is not None:
         host = spread(generator, recipe.hosts, recipe.uneven)
         links = None if recipe.diameter is None else ring_of_layers(recipe.hosts, recipe.diameter)
-    write_scenario(folder, settings, generator, sample_bids(recipe), host, links)
+    grid = (
+        sample_grid(recipe.homes, recipe.intervals, recipe.start_hour, recipe.seed) if recipe.grid else None
+    )
+    write_scenario(folder, settings, generator, sample_bids(recipe), host, links, grid=grid)
 
 
 def ring_of_layers(hosts: int, diameter: int) -> Index:
@@ -62,6 +66,7 @@ def _check(recipe: Recipe) -> None:
         f"--generators must be from {fewest_generators} to 100000": (
             fewest_generators <= recipe.generators <= 100_000
         ),
+        "--grid takes at most 6000000 --homes": not recipe.grid or recipe.homes <= 6_000_000,
         "--start-hour must be from 0 to 24": 0 <= recipe.start_hour <= 24,
         "--seed must not be negative": recipe.seed >= 0,
         "--uneven must be from 1 to 1e9": 1 <= recipe.uneven <= 1e9,

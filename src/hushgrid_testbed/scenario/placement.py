@@ -7,31 +7,57 @@ import numpy as np
 
 from hushgrid.market.units import Flags, Index
 from hushgrid.system.errors import BadInput
+from hushgrid_testbed.field.faults import HOMES_A_SLOW_HOST
+from hushgrid_testbed.scenario.columns import table_path
 from hushgrid_testbed.scenario.scenario import MAX_HOSTS, Scenario
 
 _FEWEST_HOSTS = 12  # a home's neighbours can be on different hosts, with some to spare for a stalled one
 _MOST_HOSTS = 32
 _AGENTS_WORTH_A_CORE = 1500
+_EMULATED_AGENTS_WORTH_A_CORE = 100
 
 
-def place_agents(scenario: Scenario, hosts: int | None) -> Index:
-    """Each agent's host. Without a host column, never more hosts than agents."""
+def place_agents(scenario: Scenario, hosts: int | None, *, field: bool = False) -> Index:
+    """Each agent's host, or in the `field` its emulator. Without a host column, never more than agents."""
     if hosts is not None and not 1 <= hosts <= MAX_HOSTS:
         raise BadInput(f"--hosts is {hosts}, and must be from 1 to {MAX_HOSTS}")
     if scenario.host is None:
-        host = spread(scenario.generator, min(hosts or _default_hosts(scenario.agents), scenario.agents))
+        default = _default_emulators(scenario.agents) if field else _default_hosts(scenario.agents)
+        host = spread(scenario.generator, min(hosts or default, scenario.agents))
     else:
         host = scenario.host
         if hosts not in (None, host.max() + 1):
             raise BadInput(
-                f"--hosts {hosts} disagrees with the host column of {scenario.folder / 'agents.parquet'}, "
+                f"--hosts {hosts} disagrees with the host column of {table_path(scenario.folder, 'agents')}, "
                 f"which has {host.max() + 1} hosts: leave --hosts out"
             )
-    if (slow := scenario.settings.faults.slow_hosts) > host.max() + 1:
-        raise BadInput(
-            f"{scenario.folder / 'scenario.toml'}: slow_hosts is {slow}, but there are {host.max() + 1} hosts"
-        )
+    if field:
+        _check_for_the_field(scenario)
+    else:
+        _check_for_hosts(scenario, int(host.max()) + 1)
     return host
+
+
+def _check_for_hosts(scenario: Scenario, hosts: int) -> None:
+    faults, source = scenario.settings.faults, scenario.folder / "scenario.toml"
+    if faults.slow_hosts > hosts:
+        raise BadInput(f"{source}: slow_hosts is {faults.slow_hosts}, but there are {hosts} hosts")
+    if faults.far_homes:
+        raise BadInput(f"{source}: far_homes needs each home on a line of its own: run it with --field")
+
+
+def _check_for_the_field(scenario: Scenario) -> None:
+    if scenario.links is not None:
+        raise BadInput(
+            f"{table_path(scenario.folder, 'links')}: with --field every agent is a host of its own, "
+            "so links between hosts mean nothing: remove the file, or leave --field out"
+        )
+    slow, homes = scenario.settings.faults.slow_hosts, int((~scenario.generator).sum())
+    if slow * HOMES_A_SLOW_HOST > homes:
+        raise BadInput(
+            f"{scenario.folder / 'scenario.toml'}: slow_hosts is {slow}, and with --field each is "
+            f"{HOMES_A_SLOW_HOST} homes, but there are {homes}"
+        )
 
 
 def spread(generator: Flags, hosts: int, ratio: float = 1.0) -> Index:
@@ -63,6 +89,10 @@ def _sizes(agents: int, hosts: int, ratio: float) -> Index:
     while spare := agents - int(sizes.sum()):
         sizes[np.flatnonzero(sizes > (spare < 0))[-abs(spare) :]] += np.sign(spare)
     return sizes
+
+
+def _default_emulators(agents: int) -> int:
+    return min(len(os.sched_getaffinity(0)), math.ceil(agents / _EMULATED_AGENTS_WORTH_A_CORE))
 
 
 def _default_hosts(agents: int) -> int:

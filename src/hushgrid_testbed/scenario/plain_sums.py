@@ -3,9 +3,9 @@
 It plays thousands of intervals a minute, and shows exactly what an honest operator would have seen.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
-from random import Random
+from types import MappingProxyType
 from typing import NamedTuple
 
 import numpy as np
@@ -15,21 +15,29 @@ from hushgrid.market.bids import Bids
 from hushgrid.market.bracket import Bracket
 from hushgrid.market.crossing import Imbalance
 from hushgrid.market.price_grid import price_grid
-from hushgrid.market.search import Search, Turnout
-from hushgrid.market.units import Flags, Floats, Limits
+from hushgrid.market.search import Search
+from hushgrid.market.units import UNITS_PER_KW, Flags, Floats, Limits
 from hushgrid.protocol.auditor import rules
 from hushgrid.protocol.auditor.log import Begun, IntervalLog
 from hushgrid.protocol.messages import Announce
-from hushgrid.protocol.record import unpack_flags
 from hushgrid_testbed.scenario.recipe import PRICE_CAP, PRICE_FLOOR
 
-_MOST_DROPPED_PASSES = 2
 _MOST_PASSES = 20
-_FIXED_S, _PASS_S, _COLUMN_S, _OPENING_S = 0.6, 0.33, 0.029, 0.01
-"""Measured at 400,000 homes. At other sizes only their proportions mean anything."""
-_OTHER_COLUMNS = 3
 _SET_IS_FIXED = 0.7  # of the way through a pass
-_FIRST_WINDOW_S = 3.0
+
+
+class PassCost(NamedTuple):
+    """Measured at 400,000 homes. At other sizes only their proportions mean anything."""
+
+    fixed_s: float
+    column_s: float
+
+    def seconds(self, probes: list[int]) -> float:
+        """Of passes with so many probes each."""
+        return self.fixed_s * len(probes) + self.column_s * sum(probes)
+
+
+SHARED_HOSTS = PassCost(0.5, 0.012)
 
 
 class Outage(NamedTuple):
@@ -41,8 +49,9 @@ class Outage(NamedTuple):
 
 class OpenedSet(NamedTuple):
     participants: Flags
-    totals_kw: dict[float, float]
-    """By price, in the order opened."""
+    totals_kw: Mapping[float, float]
+    """The exact ones, by price, in the order opened."""
+    blurred_kw: Mapping[float, float] = MappingProxyType({})
 
 
 @dataclass
@@ -50,28 +59,24 @@ class Cleared:
     """One interval."""
 
     bids: Bids
+    log: IntervalLog
+    """The auditor's, up to the record."""
     probes: list[int] = field(default_factory=list)
-    """How many each pass had, whether or not it was opened."""
+    """How many each pass had."""
     sets: list[OpenedSet] = field(default_factory=list)
-    """One for each pass that was opened."""
+    """One for each pass. Only the last has exact totals."""
     finding: Bracket | Imbalance | None = None
-    """None if sets or openings ran out."""
-    price: float | None = None
-    kw_a_home: float = 0.0
-    """With the price, of the newest schedule: an earlier interval's, if this has none."""
+    """None if passes or openings ran out."""
+    schedule: Bracket | None = None
+    """The newest: an earlier interval's, if this has none."""
 
     @property
-    def openings(self) -> int:
-        return sum(len(opened.totals_kw) for opened in self.sets)
+    def price(self) -> float | None:
+        return self.schedule.price if self.schedule else None
 
     @property
     def seconds(self) -> float:
-        """By the cost model."""
-        return _FIXED_S + sum(map(_pass_s, self.probes)) + _OPENING_S * self.openings
-
-
-def _pass_s(probes: int) -> float:
-    return _PASS_S + _COLUMN_S * (probes + _OTHER_COLUMNS)
+        return SHARED_HOSTS.seconds(self.probes)
 
 
 def plain_fleet(homes: int, generators: int, hosts: int = 32) -> Fleet:
@@ -128,7 +133,6 @@ class PlainMarket:
     def __init__(self, fleet: Fleet, bids: Bids) -> None:
         self._fleet = fleet
         self._bids = bids
-        self._grid = price_grid(fleet.limits)
         self._everyone_kw = curve_kw(bids, fleet.limits)
 
     def totals_kw(self, participants: Flags) -> Floats:
@@ -141,92 +145,84 @@ class PlainMarket:
     ) -> Cleared:
         """A share `churn` of the homes crash, at uniform moments of a time as long as `last` took."""
         fleet = self._fleet
-        cleared = (
-            Cleared(self._bids, price=last.price, kw_a_home=last.kw_a_home) if last else Cleared(self._bids)
-        )
+        homes = np.flatnonzero(fleet.homes)
+        audit = PlainAuditor(fleet, last.log.interval + 1 if last else 0, draw.bytes(32))
+        cleared = Cleared(self._bids, audit.log, schedule=last.schedule if last else None)
         fall_kw = last.finding.fall_kw if last and isinstance(last.finding, Bracket) else 0.0
-        search = Search(fleet.limits, int(fleet.homes.sum()), cleared.price, cleared.kw_a_home, fall_kw)
-        audit = _Audit(fleet, Random(int(draw.integers(2**63))))
-        victims = draw.choice(np.flatnonzero(fleet.homes), round(churn * fleet.homes.sum()), replace=False)
-        moments = draw.uniform(0, last.seconds - _FIXED_S if last else _FIRST_WINDOW_S, len(victims))
-        present = fleet.active
+        search = Search(fleet.limits, len(homes), cleared.price, fall_kw)
+        victims = draw.choice(homes, round(churn * len(homes)), replace=False)
+        moments = draw.uniform(0, last.seconds if last else SHARED_HOSTS.fixed_s, len(victims))
         for number in range(1, _MOST_PASSES + 1):
-            invited = audit.allowed()
-            probes = search.ladder(self._turnout(present & invited), audit.sets_left(), audit.openings_left())
-            fixed_at_s = cleared.seconds - _FIXED_S + _SET_IS_FIXED * _pass_s(len(probes))
+            probes = search.ladder(audit.left(exact=False))
+            fixed_at_s = cleared.seconds + _SET_IS_FIXED * SHARED_HOSTS.seconds([len(probes)])
             cleared.probes.append(len(probes))
-            present = invited & ~outage.agents if outage and number in outage.passes else invited
+            present = fleet.active.copy()
             present[victims[moments < fixed_at_s]] = False
-            turnout = self._turnout(present)
-            dropped = number - 1 - len(cleared.sets)
-            if dropped < _MOST_DROPPED_PASSES and search.would_miss(probes, turnout):
-                continue
-            crossing = search.crossing(probes, turnout, 0.0)
-            totals_kw = self.totals_kw(present)[np.searchsorted(self._grid, probes)]
-            cleared.sets.append(OpenedSet(present, {}))
-            announce = _announce(fleet, number, probes)
-            while (rung := crossing.next_rung(audit.openings_left())) is not None:
-                audit.open(announce, present, rung)
-                crossing.opened(rung, float(totals_kw[rung]))
-                cleared.sets[-1].totals_kw[float(probes[rung])] = float(totals_kw[rung])
-            cleared.finding = crossing.finding()
-            if cleared.finding or not audit.sets_left() or not audit.openings_left():
+            if outage and number in outage.passes:
+                present &= ~outage.agents
+            audit.begin_pass(probes, present, self.totals_kw(present))
+            search.begin(search.window, probes)
+            opened, cleared.finding = _open_pass(search, audit, present)
+            cleared.sets.append(opened)
+            if opened.totals_kw:
                 break
+            search.move_window()
+        cleared.log = audit.log
         if isinstance(cleared.finding, Bracket):
-            cleared.price = cleared.finding.price
-            cleared.kw_a_home = self._kw_a_home(cleared.finding, present)
+            cleared.schedule = cleared.finding
         return cleared
 
-    def _turnout(self, present: Flags) -> Turnout:
-        generators = np.flatnonzero(present & self._fleet.generator)
-        return Turnout(int(np.count_nonzero(present)) - len(generators), frozenset(generators.tolist()))
 
-    def _kw_a_home(self, bracket: Bracket, present: Flags) -> float:
-        """Homes take what the generators give."""
-        generators = self._bids.select((present & self._fleet.generator)[self._bids.agent])
-        ends = bracket.price_lo, bracket.price_hi
-        low_kw, high_kw = (generators.power_kw(price, self._fleet.limits).sum() for price in ends)
-        return float(-(low_kw + bracket.fill * (high_kw - low_kw)) / self._turnout(present).homes)
+class PlainAuditor:
+    """One interval's openings. The real rules raise `Refused` if one is not allowed."""
 
-
-def _announce(fleet: Fleet, number: int, probes: Floats) -> Announce:
-    return Announce(
-        interval=0,
-        number=number,
-        pass_id=number,
-        version=fleet.version,
-        gate_closed_at=0.0,
-        off_roster=[],
-        backups=False,
-        probes=probes.tolist(),
-        fanout=0,
-        timeout_s=1.0,
-    )
-
-
-class _Audit:
-    """The auditor's log of one interval. Its rules raise `Refused` if the search breaks one."""
-
-    def __init__(self, fleet: Fleet, draw: Random) -> None:
+    def __init__(self, fleet: Fleet, interval: int, secret: bytes) -> None:
+        self.log = IntervalLog((Begun(interval, b"", 0.0),))
         self._fleet = fleet
-        self._draw = draw
-        self._log = IntervalLog((Begun(0, b"", 0.0),))
+        self._secret = secret
+        self._passes = 0
 
-    def open(self, announce: Announce, participants: Flags, column: int) -> None:
-        entries = rules.open_column(self._log, self._fleet, announce, participants, column, self._draw)
-        self._log = IntervalLog((*self._log.entries, *entries))
+    def begin_pass(self, probes: Floats, participants: Flags, totals_kw: Floats) -> None:
+        """`totals_kw` are at every price of the grid."""
+        self._passes += 1
+        self._participants = participants
+        self._totals_kw = totals_kw[np.searchsorted(price_grid(self._fleet.limits), probes)]
+        self._announce = Announce(
+            interval=self.log.interval,
+            number=self._passes,
+            pass_id=self._passes,
+            version=self._fleet.version,
+            gate_closed_at=0.0,
+            off_roster=[],
+            backups=False,
+            probes=probes.tolist(),
+            fanout=0,
+            silence_s=1.0,
+        )
 
-    def allowed(self) -> Flags:
-        """Who may be in the next set."""
-        if not self._log.sets:
-            return self._fleet.active.copy()
-        last = self._log.sets[-1]
-        before, bench = (unpack_flags(flags, self._fleet.agents) for flags in (last.participants, last.bench))
-        return (before & ~bench) | (self._fleet.generator & self._fleet.active)
+    def open(self, price: float, *, exact: bool) -> float:
+        """The total, in kW."""
+        column = self._announce.probes.index(price)
+        about = self._fleet, self._announce, self._participants, column
+        self.log = IntervalLog((*self.log.entries, *rules.open_column(self.log, *about, exact)))
+        blur_kw = 0.0 if exact else rules.blur(self._secret, *about) / UNITS_PER_KW
+        return float(self._totals_kw[column]) + blur_kw
 
-    def sets_left(self) -> int:
-        enrolled = int(self._fleet.homes.sum())
-        return 1 + rules.benches_allowed(enrolled, rules.bench_size(enrolled)) - len(self._log.sets)
+    def left(self, *, exact: bool) -> int:
+        used = sum(each.exact == exact for each in self.log.openings)
+        return (rules.MAX_EXACT if exact else rules.MAX_BLURRED) - used
 
-    def openings_left(self) -> int:
-        return rules.MAX_OPENINGS - len(self._log.openings)
+
+def _open_pass(
+    search: Search, audit: PlainAuditor, present: Flags
+) -> tuple[OpenedSet, Bracket | Imbalance | None]:
+    """As `protocol.coordinator.unsealing` does."""
+    totals_kw, blurred_kw = dict[float, float](), dict[float, float]()
+    crossing = search.crossing(int(np.count_nonzero(present)))
+    while (price := search.next_blurred(audit.left(exact=False))) is not None:
+        blurred_kw[price] = audit.open(price, exact=False)
+        search.opened_blurred(price, blurred_kw[price])
+    while search.is_proven and (price := crossing.next_price(audit.left(exact=True))) is not None:
+        totals_kw[price] = audit.open(price, exact=True)
+        crossing.opened(price, totals_kw[price])
+    return OpenedSet(present, totals_kw, blurred_kw), crossing.finding()

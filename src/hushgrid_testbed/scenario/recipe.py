@@ -19,6 +19,8 @@ PRICE_FLOOR, PRICE_CAP = -1000.0, 17500.0
 
 _DEVICES = ("base", "solar", "battery", "heat_pump", "ev", "unit")
 _INTERVALS_AN_HOUR = 12
+_OWN_SHARE = 0.3
+"""With a grid connection, the fleet's generators are this much of what an island needs."""
 
 
 @dataclass(frozen=True)
@@ -36,6 +38,7 @@ class Recipe:
     """Imposes a host graph."""
     price_jumps: bool = False
     inelastic: bool = False
+    grid: bool = False
     faults: Faults = field(default_factory=Faults)
 
 
@@ -43,7 +46,8 @@ def sample_bids(recipe: Recipe) -> Iterator[Bids]:
     rng = np.random.default_rng(recipe.seed)
     homes = Homes(rng, recipe.homes)
     numbers = np.arange(recipe.homes, recipe.homes + recipe.generators, dtype=np.int32)
-    generators = Generators(rng, numbers, homes.peak_kw, PRICE_CAP)
+    own_share = _OWN_SHARE if recipe.grid else 1.0
+    generators = Generators(rng, numbers, own_share * homes.peak_kw, PRICE_CAP)
     for now in _weather(recipe):
         blocks = homes.blocks(now)
         if recipe.inelastic:
@@ -51,7 +55,7 @@ def sample_bids(recipe: Recipe) -> Iterator[Bids]:
             continue
         least_kw = sum(float(np.maximum(block.p_min_kw, 0).sum()) for block in blocks)
         most_kw = sum(float(block.p_max_kw.sum()) for block in blocks)
-        yield _join(blocks + generators.blocks(now, least_kw, most_kw))
+        yield _join(blocks + generators.blocks(now, own_share * least_kw, own_share * most_kw))
 
 
 def _weather(recipe: Recipe) -> Iterator[Conditions]:

@@ -18,11 +18,13 @@ from scipy.sparse import csr_array
 from scipy.sparse.csgraph import connected_components
 
 from hushgrid.market.bids import Bids
-from hushgrid.market.units import MAX_PRICE, Flags, Index
+from hushgrid.market.connection import Terms
+from hushgrid.market.units import MAX_PRICE, Flags, Floats, Index
 from hushgrid.system.errors import BadInput
 from hushgrid_testbed.faults.injection import Faults
 from hushgrid_testbed.scenario.bid_file import BidFile, write_bids
-from hushgrid_testbed.scenario.columns import Chunk, ColumnFile
+from hushgrid_testbed.scenario.columns import Chunk, ColumnFile, Kind, table_path
+from hushgrid_testbed.scenario.grid import Grid, read_grid, write_grid
 
 MAX_HOSTS = 100_000
 MAX_INTERVALS = 10_000_000
@@ -36,9 +38,11 @@ _SHARES = (
     "control_loss",
     "control_duplicate",
     "late",
+    "far_homes",
     "min_share",
 )
 _MAX_DELAY_MS = 3_600_000
+_ENVELOPE: dict[str, Kind] = {"import_kw": "float64", "export_kw": "float64"}
 
 
 class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
@@ -50,6 +54,7 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=
     price_cap: float
     min_homes: int = 1
     min_share: float = 0.0
+    grid: Terms | None = None
     faults: Faults = msgspec.field(default_factory=Faults)
 
 
@@ -64,10 +69,17 @@ class Scenario:
     links: Index | None
     """Distinct rows of (source host, destination host), without loops."""
     _bid_file: BidFile
+    envelopes_kw: Floats
+    """The import limits by agent number, and then the export limits. Infinite where there is none."""
+    grid: Grid | None = None
 
     @property
     def agents(self) -> int:
         return len(self.generator)
+
+    @property
+    def has_envelopes(self) -> bool:
+        return bool(np.isfinite(self.envelopes_kw).any())
 
     def bids(self, interval: int) -> Bids:
         return next(self._bid_file.read(interval, interval + 1))
@@ -81,10 +93,12 @@ def load_scenario(folder: Path) -> Scenario:
     if not folder.is_dir():
         raise BadInput(f"{folder}: no such scenario folder")
     settings = _read_settings(folder / "scenario.toml")
-    generator, host = _read_agents(folder / "agents.parquet")
-    links = _read_links(folder / "links.parquet", host) if (folder / "links.parquet").exists() else None
-    bid_file = BidFile(folder / "bids.parquet", settings.intervals, len(generator))
-    return Scenario(folder, settings, generator, host, links, bid_file)
+    generator, host, envelopes_kw = _read_agents(table_path(folder, "agents"))
+    links_path = table_path(folder, "links")
+    links = _read_links(links_path, host) if links_path.exists() else None
+    bid_file = BidFile(table_path(folder, "bids"), settings.intervals, len(generator))
+    grid = read_grid(folder, settings.grid, settings.intervals)
+    return Scenario(folder, settings, generator, host, links, bid_file, envelopes_kw, grid)
 
 
 def write_scenario(
@@ -94,6 +108,8 @@ def write_scenario(
     bids: Iterable[Bids],
     host: Index | None = None,
     links: Index | None = None,
+    envelopes_kw: Floats | None = None,
+    grid: Grid | None = None,
 ) -> None:
     """`generator` and `host` are by agent number, and `bids` has one item for each interval."""
     folder.mkdir(parents=True, exist_ok=True)
@@ -103,15 +119,22 @@ def write_scenario(
     }
     if host is not None:
         agents["host"] = np.asarray(host, np.int32)
+    if envelopes_kw is not None:
+        for name, limit_kw in zip(_ENVELOPE, envelopes_kw, strict=True):
+            agents[name] = pa.array(limit_kw, mask=np.isinf(limit_kw))
     pq.write_table(pa.table(agents), folder / "agents.parquet")
     if links is not None:
         source, destination = np.asarray(links, np.int32).reshape(-1, 2).T
         pq.write_table(pa.table({"src": source, "dst": destination}), folder / "links.parquet")
     write_bids(folder / "bids.parquet", bids)
+    if grid is not None:
+        write_grid(folder, grid)
+        settings = msgspec.structs.replace(settings, grid=grid.terms)
     # Last, so that an interrupted write is not taken for a scenario.
     market = msgspec.to_builtins(settings)
-    faults = market.pop("faults")
-    (folder / "scenario.toml").write_text(f"{_toml_keys(market)}\n[faults]\n{_toml_keys(faults)}", "utf-8")
+    tables = {name: market.pop(name) for name in ("grid", "faults")}
+    text = "".join(f"\n[{name}]\n{_toml_keys(table)}" for name, table in tables.items() if table)
+    (folder / "scenario.toml").write_text(_toml_keys(market) + text, "utf-8")
 
 
 def check_settings(settings: Settings, source: str) -> None:
@@ -124,7 +147,9 @@ def check_settings(settings: Settings, source: str) -> None:
         "slow_hosts": (0, MAX_HOSTS),
     }
     limits |= dict.fromkeys(_SHARES, (0, 1))
-    limits |= dict.fromkeys(("delay_ms", "jitter_ms", "slow_delay_ms", "late_ms"), (0, _MAX_DELAY_MS))
+    limits |= dict.fromkeys(
+        ("delay_ms", "jitter_ms", "slow_delay_ms", "late_ms", "far_ms"), (0, _MAX_DELAY_MS)
+    )
     values = msgspec.structs.asdict(settings) | msgspec.structs.asdict(settings.faults)
     for key, (low, high) in limits.items():
         if not low <= values[key] <= high:
@@ -149,8 +174,8 @@ def _read_settings(path: Path) -> Settings:
     return settings
 
 
-def _read_agents(path: Path) -> tuple[Flags, Index | None]:
-    file = ColumnFile(path, {"agent": "int32", "role": "string"}, optional={"host": "int32"})
+def _read_agents(path: Path) -> tuple[Flags, Index | None, Floats]:
+    file = ColumnFile(path, {"agent": "int32", "role": "string"}, optional={"host": "int32", **_ENVELOPE})
     if (rows := file.whole()) is None:
         raise BadInput(f"{path}: there are no agents")
     order = _agent_order(rows)
@@ -158,12 +183,16 @@ def _read_agents(path: Path) -> tuple[Flags, Index | None]:
     unknown = np.array([name not in ("home", "generator") for name in roles])[role]
     rows.refuse(unknown, lambda at: f"role is {roles[role[at]]!r}, and must be 'home' or 'generator'")
     generator = np.array([name == "generator" for name in roles])[role[order]]
+    envelopes_kw = np.stack([rows.limits(name) for name in _ENVELOPE])[:, order]
+    misplaced = np.zeros(len(order), np.bool_)
+    misplaced[order] = generator & np.isfinite(envelopes_kw).any(axis=0)
+    rows.refuse(misplaced, lambda _: "only a home has an envelope; leave a generator's null")
     if "host" not in file.names:
-        return generator, None
+        return generator, None, envelopes_kw
     host = rows.integers("host")
     unknown = (host < 0) | (host >= MAX_HOSTS)
     rows.refuse(unknown, lambda at: f"host is {host[at]}, and must be from 0 to {MAX_HOSTS - 1}")
-    return generator, host[order]
+    return generator, host[order], envelopes_kw
 
 
 def _agent_order(rows: Chunk) -> Index:
@@ -184,16 +213,15 @@ def _agent_order(rows: Chunk) -> Index:
 
 
 def _read_links(path: Path, host: Index | None) -> Index:
+    agents_file = table_path(path.parent, "agents").name
     if host is None:
-        raise BadInput(f"{path}: links need a host column in agents.parquet")
+        raise BadInput(f"{path}: links need a host column in {agents_file}")
     links = np.empty((0, 2), np.int32)
     if rows := ColumnFile(path, {"src": "int32", "dst": "int32"}).whole():
         ends, last = np.stack([rows.integers("src"), rows.integers("dst")], axis=1), int(host.max())
         rows.refuse(
             (ends.min(axis=1) < 0) | (ends.max(axis=1) > last),
-            lambda at: (
-                f"unknown host in {ends[at, 0]} -> {ends[at, 1]}: agents.parquet has hosts 0 to {last}"
-            ),
+            lambda at: f"unknown host in {ends[at, 0]} -> {ends[at, 1]}: {agents_file} has hosts 0 to {last}",
         )
         links = np.unique(ends[ends[:, 0] != ends[:, 1]], axis=0)
     _check_connected(path, links, np.bincount(host) > 0)

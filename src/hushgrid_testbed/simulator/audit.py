@@ -2,19 +2,24 @@
 
 from collections import defaultdict
 from collections.abc import Iterator
+from functools import partial
 
 import msgspec
 import numpy as np
 
+from hushgrid.consensus.cover import home_edges_needed
+from hushgrid.consensus.roll_call import MAY_SIT_OUT, call_roll
+from hushgrid.fleet.fleet import Fleet
+from hushgrid.fleet.graph import draw_edges, to_bitmap
+from hushgrid.fleet.wiring import Graph
 from hushgrid.market.units import Flags
 from hushgrid.protocol.auditor.log import Begun, Countersigned, Entry, IntervalLog
-from hushgrid.protocol.auditor.rules import MAX_OPENINGS
+from hushgrid.protocol.auditor.rules import MAX_BLURRED, MAX_EXACT
 from hushgrid.protocol.record import parse_record, unpack_flags
+from hushgrid_testbed.check.envelopes import Envelopes
 from hushgrid_testbed.check.evidence import Acts, Fault, Terms
 from hushgrid_testbed.check.judge import judge
 from hushgrid_testbed.simulator.cluster import Cluster
-
-_FEWEST_TO_BENCH = 5000
 
 
 def audit(cluster: Cluster) -> list[str]:
@@ -28,6 +33,9 @@ def audit(cluster: Cluster) -> list[str]:
             timetable.deadline_s,
             period_s=timetable.period_s,
             min_share=fleet.min_share,
+            grid=cluster.setup.grid,
+            lacks_cover=partial(_lacks_cover, fleet),
+            envelopes=Envelopes(*fleet.terms[0].envelopes_of(fleet.agent_numbers)) if fleet.terms else None,
         ),
         records=[record.to_json() for record in cluster.ledger.records],
         bids_of=cluster.bids_of,
@@ -45,6 +53,18 @@ def audit(cluster: Cluster) -> list[str]:
         *_countersignatures(cluster),
     ]
     return [*map(str, verdict.findings), *wrong, *witnessed]
+
+
+def _lacks_cover(whole: Fleet, healthy: Flags) -> bool:
+    """Even with every message heard, and backup neighbours in place of all homes and hosts that are down."""
+    sitting_out = 0
+    for fleet in map(whole.cell, whole.cells):
+        up = healthy[fleet.agent_numbers]
+        hosts_down = sorted(fleet.carrying - set(fleet.host[up].tolist()))
+        graph = Graph(fleet, draw_edges(fleet, hosts_down, to_bitmap(fleet.homes & ~up)))
+        needed = home_edges_needed(fleet, fleet.generator, Graph(fleet, draw_edges(fleet)).home_degree)
+        sitting_out += call_roll(graph, up, np.ones(len(graph), np.bool_), needed, 0).sitting_out
+    return bool(sitting_out > MAY_SIT_OUT * healthy.sum())
 
 
 def _false_alarms(cluster: Cluster) -> Iterator[str]:
@@ -66,15 +86,16 @@ def _audit_history(cluster: Cluster) -> Iterator[str]:
         bound_to_a_token[fault.agents] &= not fault.kind.startswith("disk_")
     opened: defaultdict[int, Flags] = defaultdict(lambda: np.zeros_like(fleet.homes))
     for log in (IntervalLog(tuple(entries)) for entries in logs):
-        sets = [unpack_flags(each.participants, fleet.agents) & fleet.homes for each in log.sets]
-        if fleet.agents < _FEWEST_TO_BENCH and len({homes.tobytes() for homes in sets}) > 1:
-            yield f"interval {log.interval}: two sets of homes were opened"
-        if len(log.openings) > MAX_OPENINGS:
+        exact = [each.pass_number for each in log.openings if each.exact]
+        if len(set(exact)) > 1:
+            yield f"interval {log.interval}: two passes were opened exactly"
+        if len(exact) > MAX_EXACT or len(log.openings) - len(exact) > MAX_BLURRED:
             yield f"interval {log.interval}: too many columns were opened"
-        for first in sets[:1]:
-            if (first & opened[log.interval] & bound_to_a_token).any():
+        if log.sets:
+            homes = np.any([unpack_flags(each.participants, fleet.agents) for each in log.sets], axis=0)
+            if (homes & opened[log.interval] & bound_to_a_token).any():
                 yield f"interval {log.interval}: a home was opened again after the log was lost"
-            opened[log.interval] |= first
+            opened[log.interval] |= homes
 
 
 def _countersignatures(cluster: Cluster) -> Iterator[str]:

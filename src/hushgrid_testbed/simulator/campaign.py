@@ -14,7 +14,7 @@ from unittest.mock import patch
 import numpy as np
 from msgspec.structs import replace
 
-from hushgrid.consensus.certificate import TREE_CANARIES, Columns, Totals, certify
+from hushgrid.consensus.certificate import is_exact
 from hushgrid.consensus.open_rounds import USUAL_FANOUT
 from hushgrid.fleet.names import Peer
 from hushgrid.market.timetable import Timetable
@@ -26,6 +26,7 @@ from hushgrid_testbed.faults.misdeeds import MISDEEDS, SPOILERS, Misdeed, misbeh
 from hushgrid_testbed.scenario.markets import nasty_market
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.cluster import LEDGER, Cluster, Setup, make_fleet
+from hushgrid_testbed.simulator.grid import use_controls, with_grid
 from hushgrid_testbed.simulator.machines import EPOCH
 
 _INTERVALS = 5
@@ -33,6 +34,7 @@ _FANOUTS = (0, 0, USUAL_FANOUT)  # 0 is the tree
 _LONGEST_S = 14.0
 _OUTAGE_S = 70.0  # several periods, and deadlines
 _HOSTS_TO_OUTVOTE_ONE = 4
+_FEWEST_HOSTS_A_CELL = 5
 _AFTERMATH_S = 10.0  # for dead links to be noticed
 _FOR_WANT_OF_A_NODE = ("deadline", "no_auditor", "auditor_refused")
 _RARE_MOMENTS = (
@@ -40,7 +42,7 @@ _RARE_MOMENTS = (
     "acting",
     "saving",
     "Commit",
-    "Propose",
+    "GeneratorSeals",
     "RecoveryRequest",
     "RecoveryReply",
     "RollCall",
@@ -96,6 +98,27 @@ def draw_setup(
     )
 
 
+def in_cells(seed: int, setup: Setup) -> Setup:
+    """The same story with its generators in cell 0, and its homes on a few hosts in each of 1 to 3 others."""
+    draw, fleet = random.Random(f"cells {seed}"), setup.fleet
+    homes, generators = np.flatnonzero(fleet.homes).tolist(), np.flatnonzero(fleet.generator)
+    cells = draw.randint(1, min(3, len(homes) // _FEWEST_HOSTS_A_CELL))
+    hosts = draw.randint(cells * _FEWEST_HOSTS_A_CELL, min(len(homes), 2 * cells * _FEWEST_HOSTS_A_CELL))
+    draw.shuffle(homes)
+    host = np.empty(fleet.agents, np.int32)
+    host[homes] = np.arange(len(homes)) % hosts
+    host[generators] = hosts + np.arange(len(generators)) % draw.randint(1, 3)
+    host_cell = np.zeros(host.max() + 1, np.int32)
+    host_cell[:hosts] = 1 + np.arange(hosts) % cells
+    divided = {"host_cell": host_cell, "cell_versions": (1,) * (cells + 1), "links": None}
+    return dataclasses.replace(
+        setup,
+        fleet=dataclasses.replace(fleet, hosts=len(host_cell), host=host, **divided),  # type: ignore[arg-type]
+        tuning=replace(_tuning(0), spread_s=seed % 3),
+        concentrators=draw.choice([0, 1, 2, 2]),
+    )
+
+
 def _tuning(fanout: int) -> Tuning:
     return Tuning("gossip" if fanout else "tree", fanout or None, rejoin_s=5.0)
 
@@ -124,8 +147,9 @@ class Nemesis:
     def _moment(self, peer: Peer, name: str) -> None:
         cluster, now = self._cluster, self._cluster.network.now
         self._open = [(note, ends_at) for note, ends_at in self._open if now < ends_at]
-        for note, _ in self._open:
-            note["until"] = cluster.interval
+        newest_gate = cluster.setup.timetable.interval_at(EPOCH + now) or 0
+        for note, _ in self._open:  # while the market is down, gates close that have no record yet
+            note["until"] = cluster.interval if note["agents"] else max(cluster.interval, newest_gate)
         if peer.role == "host" and self._draw.random() < 0.01:
             self._snapshots[peer] = dict(cluster.disks[peer].entries)
         chance = (
@@ -151,7 +175,7 @@ class Nemesis:
             strike(peer, seconds)
 
     def _strikes(self, peer: Peer) -> list[Callable[[Peer, float], None]]:
-        either = [
+        either: list[Callable[[Peer, float], None]] = [
             self._kill,
             self._pause,
             self._power_loss,
@@ -161,6 +185,8 @@ class Nemesis:
         ]
         if peer.role == "host":
             return [*either, self._wipe, self._roll_back, self._fill_disk, self._cut_one_way]
+        if peer.role == "concentrator":
+            return either
         if peer.role == "auditor":
             return [*either, self._wipe_log, self._roll_back_log, self._lose_log_quorum]
         return [
@@ -174,6 +200,9 @@ class Nemesis:
 
     def _excuse(self, peers: list[Peer], kind: str, seconds: float) -> None:
         cluster = self._cluster
+        if any(peer.role == "concentrator" for peer in peers):
+            self._excuse([], kind, seconds)
+            peers = [host for host in cluster.hosts if cluster.setup.fleet.cell_of(host.number)]
         agents = [
             a for p in peers if p.role == "host" for a in cluster.setup.fleet.agents_of(p.number).tolist()
         ]
@@ -265,12 +294,15 @@ class Nemesis:
             self._cluster.kill(auditor, seconds)
 
     def _expire_lease(self, _: Peer, seconds: float) -> None:
+        self._excuse([], "lease_expired", seconds)
         self._cluster.ledger.lease = None, self._cluster.network.now + seconds
 
     def _lose_answers(self, _: Peer, seconds: float) -> None:
+        self._excuse([], "answers_lost", seconds)
         self._cluster.ledger.unsure_until = self._cluster.network.now + seconds
 
     def _isolate(self, peer: Peer, seconds: float) -> None:
+        self._excuse([], "cut", seconds)
         self._cluster.network.cut([(peer, LEDGER)], seconds)
 
     def _roll_back_ledger(self, _: Peer, seconds: float) -> None:
@@ -279,35 +311,47 @@ class Nemesis:
         held = all(("record", cluster.interval - 1) in disk.synced for disk in cluster.disks.values())
         if held and len(self.struck) == 1:
             self._left = 0
+            self._excuse([], "ledger_rollback", seconds)
             for coordinator in cluster.coordinators:
                 cluster.kill(coordinator, seconds)
             del cluster.ledger.records[self._draw.randint(0, cluster.interval) :]
 
 
-def _watched_certify(inexact: list[str], columns: Columns, *arguments: Any) -> Totals:
-    """Gathering is exact whatever fails, so an error is a bug, even though a retry would hide it."""
-    totals = certify(columns, *arguments)
-    if totals.bound_kw and columns.canaries == TREE_CANARIES:
-        inexact.append("a pass that gathered failed its certificate")
-    return totals
+def _watched_certificate(inexact: list[str], *arguments: Any) -> bool:
+    """The sum is exact whatever fails, so an error is a bug, even though a repair would hide it."""
+    exact = is_exact(*arguments)
+    if not exact:
+        inexact.append("a pass failed its certificate")
+    return exact
 
 
 def play(
-    seed: int, plain: bool = False, fanouts: Sequence[int] = _FANOUTS, homes: int | None = None
+    seed: int,
+    plain: bool = False,
+    fanouts: Sequence[int] = _FANOUTS,
+    homes: int | None = None,
+    cells: bool = False,
+    grid: bool = False,
 ) -> tuple[Cluster, list[str], list[str]]:
     """The finished cluster, the faults that struck it, and every promise that it broke.
 
     A `plain` story has no lost or late control messages, liar, damaged disk or long outage.
     """
-    setup = draw_setup(seed, plain, fanouts, homes)
+    if cells:
+        setup = in_cells(seed, draw_setup(seed, plain, fanouts, homes or (15, 30, 60)[seed % 3]))
+    else:
+        setup = draw_setup(seed, plain, fanouts, homes)
+    setup = with_grid(seed, setup) if grid else setup
     liar = None if plain else draw_liar(seed, setup)
     cluster = Cluster(dataclasses.replace(setup, wrap=misbehaving(*liar)) if liar else setup, seed)
     nemesis = Nemesis(cluster, seed, plain)
+    if grid:
+        use_controls(seed, cluster)
     if liar:
         agents = setup.fleet.agents_of(liar[0].number).tolist()
         cluster.notes.append({"interval": 0, "until": _INTERVALS, "kind": "misbehaving", "agents": agents})
     inexact: list[str] = []
-    with patch("hushgrid.protocol.coordinator.coordinator_pass.certify", partial(_watched_certify, inexact)):
+    with patch("hushgrid.protocol.cell.cell_pass.is_exact", partial(_watched_certificate, inexact)):
         cluster.run(limit_s=600.0)
     findings = audit(cluster) + ([] if liar and liar[1] in SPOILERS else inexact)
     if any(record.reason == "no_certificate" for record in cluster.ledger.records):

@@ -1,5 +1,6 @@
 """A whole virtual cluster: it starts the nodes, restarts those that die, and plays all the intervals."""
 
+import itertools
 from collections import Counter
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
@@ -18,8 +19,11 @@ from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid.protocol.messages import Message
 from hushgrid.protocol.world import Node, World
 from hushgrid.services.auditor.auditor import Auditor
+from hushgrid.services.concentrator.concentrator import ConcentratorNode
+from hushgrid.services.coordinator.config import GridConfig
 from hushgrid.services.coordinator.coordinator import Coordinator
 from hushgrid_testbed.faults.injection import Faults, FaultyCoordinator, FaultyHost, Relay
+from hushgrid_testbed.scenario.grid import Grid, Meter
 from hushgrid_testbed.simulator.machines import EPOCH, Killed, Network, Process
 from hushgrid_testbed.simulator.stores import (
     Act,
@@ -62,6 +66,8 @@ class Setup:
     coordinators: int = 1
     wrap: Callable[[Peer, World, Build], Node] = lambda _, world, build: build(world)
     auditors: int = 1
+    concentrators: int = 0
+    grid: Grid | None = None
 
 
 class Cluster:
@@ -71,7 +77,9 @@ class Cluster:
         self.hosts = [Peer("host", number) for number in np.flatnonzero(setup.fleet.host_sizes).tolist()]
         self.coordinators = [Peer("coordinator", number) for number in range(setup.coordinators)]
         self.auditors = [Peer("auditor", number) for number in range(setup.auditors)]
-        self.nodes = self.auditors + self.coordinators + self.hosts
+        self.concentrators = [Peer("concentrator", number) for number in range(setup.concentrators)]
+        self.nodes = self.auditors + self.coordinators + self.concentrators + self.hosts
+        self.network.cell_of = setup.fleet.cell_of
         self.audit_log = SharedAuditLog(lambda: EPOCH + self.network.now, EPOCH)
         self.disks = {peer: Disk() for peer in self.hosts}
         self.clock_offsets_s: Counter[Peer] = Counter()
@@ -79,6 +87,8 @@ class Cluster:
         self.notes: list[dict[str, object]] = []
         self.traffic: list[dict[str, object]] = []
         self.on_moment: Callable[[Peer, str], None] = lambda peer, name: None
+        each_interval = map(self.bids_of, itertools.count())
+        self._meter = Meter(setup.grid, setup.fleet, each_interval) if setup.grid else None
         for peer in self.nodes:
             self._start(peer)
 
@@ -113,10 +123,22 @@ class Cluster:
 
     def _start(self, peer: Peer) -> None:
         process = Process(self.network, peer, lambda: self.clock_offsets_s[peer])
-        build = {"host": self._host, "coordinator": self._coordinator, "auditor": self._auditor}[peer.role]
+        build = getattr(self, f"_{peer.role}")
         process.start(lambda world: self.setup.wrap(peer, world, partial(build, process)))
-        for callee in {"host": self.coordinators, "coordinator": self.auditors}.get(peer.role, []):
+        callees = {
+            "host": self.coordinators + self.concentrators,
+            "coordinator": self.auditors + self.concentrators,
+        }
+        for callee in callees.get(peer.role, []):
             self.network.dial(process, callee)
+
+    def _read_the_meter(self, interval: int) -> bool:
+        """As a gate is about to close."""
+        if meter := self._meter:
+            for record in self.ledger.records[meter.interval : interval]:
+                meter.follow(record)
+            self.ledger.notices["grid"] = meter.post(self.ledger.notices.get("grid", b""))
+        return True
 
     def _moment(self, process: Process, name: str) -> None:
         self.on_moment(process.peer, name)
@@ -130,10 +152,11 @@ class Cluster:
             _Stage(self, process),
             setup.faults,
             number,
-            FixedMembership(setup.fleet, number),
+            FixedMembership(setup.fleet.cell(setup.fleet.cell_of(number)), number),
             setup.timetable,
             VirtualJournal(self.disks[process.peer], process.now, moment),
             VirtualEquipment(number, self.bids_of, self.ledger, self.acts, moment),
+            setup.fleet,
         )
 
     def _coordinator(self, process: Process, world: World) -> Node:
@@ -141,12 +164,26 @@ class Cluster:
         ledger = VirtualLedger(
             self.ledger, process.now, partial(self.network.is_cut, process.peer, LEDGER), moment
         )
-        membership = FixedMembership(setup.fleet, number, auditors=setup.auditors)
+        grid = GridConfig.of(setup.grid.terms if setup.grid else None)
+        membership = FixedMembership(
+            setup.fleet, number, auditors=setup.auditors, concentrators=range(setup.concentrators)
+        )
         return FaultyCoordinator(
             _Momentous(world, moment),
             setup.faults,
             number,
-            lambda slow: Coordinator(slow, number, membership, setup.timetable, ledger, setup.tuning),
+            lambda slow: Coordinator(
+                slow, number, membership, setup.timetable, ledger, setup.tuning, self._read_the_meter, grid
+            ),
+        )
+
+    def _concentrator(self, process: Process, world: World) -> Node:
+        number, membership = process.peer.number, FixedMembership(self.setup.fleet, process.peer.number)
+        return FaultyCoordinator(
+            _Momentous(world, partial(self._moment, process)),
+            self.setup.faults,
+            self.setup.coordinators + number,
+            lambda slow: ConcentratorNode(slow, membership),
         )
 
     def _auditor(self, process: Process, world: World) -> Node:

@@ -26,7 +26,7 @@ EPOCH = 1_800_000_000.0
 _LINK_TIMEOUT_S = 8.0
 _REDIAL_S = 0.5
 _STEP_S = 1e-4
-_DIALLING_ORDER = ("host", "coordinator", "auditor")
+_DIALLING_ORDER = ("host", "coordinator", "concentrator", "auditor")
 
 
 class Killed(BaseException):
@@ -51,6 +51,8 @@ class Network:
         self._links: dict[tuple[Peer, Peer], _Link] = {}
         self._events: list[tuple[float, int, Callable[[], object]]] = []
         self._serial = itertools.count()
+        self.cell_of: Callable[[int], int] = lambda host: 0
+        self._served: dict[Peer, set[int]] = {}
 
     def after(self, seconds: float, event: Callable[[], object]) -> None:
         heapq.heappush(self._events, (self.now + seconds, next(self._serial), event))
@@ -83,8 +85,20 @@ class Network:
         else:
             self._carry(link, source, frame)
 
+    def serve(self, runner: "Process", cells: set[int]) -> None:
+        """The hosts of these cells dial it, and others are let go."""
+        self._served[runner.peer] = cells
+        for peer, process in list(self.processes.items()):
+            if peer.role == "host" and self.cell_of(peer.number) in cells:
+                self.after(0.001, partial(self.dial, process, runner.peer))
+            elif peer.role == "host" and (peer, runner.peer) in self._links:
+                self._break(self._links[peer, runner.peer], 0.002)
+
     def dial(self, caller: "Process", callee: Peer) -> None:
         if not caller.alive or (caller.peer, callee) in self._links:
+            return
+        served = self._served.get(callee, {0} if callee.role == "coordinator" else set())
+        if caller.peer.role == "host" and self.cell_of(caller.peer.number) not in served:
             return
         other = self.processes.get(callee)
         blocked = self.is_cut(caller.peer, callee) or self.is_cut(callee, caller.peer)
@@ -97,6 +111,7 @@ class Network:
 
     def remove(self, process: "Process", silently: bool) -> None:
         del self.processes[process.peer]
+        self._served.pop(process.peer, None)
         for link in [link for link in self._links.values() if process in link.ends]:
             self._break(link, _LINK_TIMEOUT_S if silently else 0.002)
 
@@ -132,7 +147,7 @@ class Network:
 
 
 def _key(source: Peer, target: Peer) -> tuple[Peer, Peer]:
-    """Whoever dials comes first: a host dials coordinators, and a coordinator auditors."""
+    """Whoever dials comes first: a host dials whoever runs its cell, and a coordinator the other roles."""
     return (
         (target, source)
         if _DIALLING_ORDER.index(source.role) > _DIALLING_ORDER.index(target.role)
@@ -182,6 +197,9 @@ class Process:
 
     def prepare(self, peers: Iterable[Peer], callers: Iterable[Peer]) -> None:
         """Virtual links need no warming."""
+
+    def serve(self, cells: Iterable[int]) -> None:
+        self._network.serve(self, set(cells))
 
     def submit(self, work: Callable[[], T]) -> Future[T]:
         future: Future[T] = Future()

@@ -12,21 +12,25 @@ from weakref import WeakKeyDictionary
 
 import numpy as np
 
-from hushgrid.consensus.certificate import Totals, certify
 from hushgrid.consensus.recovery import Fact, Recovery
-from hushgrid.protocol.coordinator.handover import StartOver
+from hushgrid.protocol.coordinator.jobs import Work
 from hushgrid.protocol.coordinator.leader import Leader
+from hushgrid.protocol.coordinator.resources import StartOver
+from hushgrid.protocol.messages import Deliver
 from hushgrid.protocol.record import Record
+from hushgrid.protocol.signing import sign_record
 from hushgrid.services.host.store import Store
 
 
 def _sign_before_commit() -> AbstractContextManager[object]:
     append = Leader._append
 
-    def hasty(leader: Leader, record: Callable[[], Record]) -> None:
+    def hasty(leader: Leader, record: Callable[[], Record]) -> Work[Record]:
         chosen = record()
-        leader.delivery.broadcast(chosen, dict(leader.delivery.hosts), newest=True)
-        append(leader, lambda: chosen)
+        signed = [sign_record(chosen, leader._resources.number, leader._resources.membership)]
+        for cell in leader._resources.concentrator.cells.values():
+            cell.delivery.broadcast(Deliver(signed, newest=True, greeted=2**62))
+        return append(leader, lambda: chosen)
 
     return patch.object(Leader, "_append", hasty)
 
@@ -47,23 +51,22 @@ def _answer_before_saving() -> AbstractContextManager[object]:
 
         return run
 
-    return patch.multiple(
-        Store, note=put_off, quote=saving_first(Store.quote), follow=saving_first(Store.follow)
-    )
+    return patch.multiple(Store, note=put_off, follow=saving_first(Store.follow))
 
 
 def _ignore_the_fencing() -> AbstractContextManager[object]:
     """A leader whose append the ledger has refused carries on as if it had been accepted."""
-    appended = Leader._appended
+    append = Leader._append
 
-    def deaf(leader: Leader) -> bool:
+    def deaf(leader: Leader, record: Callable[[], Record]) -> Work[Record]:
+        chosen = record()
         try:
-            return appended(leader)
+            return (yield from append(leader, record))
         except StartOver:
-            leader.head = leader._tried[-1]
-            return True
+            leader._cells.head = chosen
+            return chosen
 
-    return patch.object(Leader, "_appended", deaf)
+    return patch.object(Leader, "_append", deaf)
 
 
 def without_facts(*dropped: Fact) -> AbstractContextManager[object]:
@@ -74,11 +77,7 @@ def without_facts(*dropped: Fact) -> AbstractContextManager[object]:
 
 
 def without_certificate() -> AbstractContextManager[object]:
-    def trusting(*arguments: Any) -> Totals:
-        totals = certify(*arguments)
-        return Totals(totals.at_probes, 0.0)
-
-    return patch("hushgrid.protocol.coordinator.coordinator_pass.certify", trusting)
+    return patch("hushgrid.protocol.cell.cell_pass.is_exact", lambda *_: True)
 
 
 BUGS: dict[str, Callable[[], AbstractContextManager[object]]] = {

@@ -12,6 +12,7 @@ from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.bids import Bids
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.units import Index
+from hushgrid.protocol.auditor.auditor import Secrets
 from hushgrid.protocol.auditor.log import Entry, IntervalLog, Newest
 from hushgrid.protocol.ledger import Conflict, Topic, Unavailable
 from hushgrid.protocol.record import Record
@@ -50,7 +51,12 @@ class VirtualJournal:
     now: Callable[[], float]
     moment: Moment
 
-    def save(self, kind: Kind, interval: int, data: bytes) -> None:
+    def prepare(self) -> None:
+        """It has no drafts."""
+
+    def save(self, kind: Kind, interval: int, data: bytes, bids: bytes | None = None) -> None:
+        if bids is not None:
+            self.save("bids", interval, bids)
         self.moment(f"before saving {kind}")
         if self.now() < self.disk.full_until:
             raise OSError(errno.ENOSPC, "no space left")
@@ -141,7 +147,7 @@ class VirtualLedger:
             raise Unavailable("no quorum")
 
 
-@dataclass(frozen=True)
+@dataclass(eq=False)
 class FixedMembership:
     """One directory, and a keyed hash in place of signatures: no virtual node forges."""
 
@@ -151,6 +157,7 @@ class FixedMembership:
     key_problem: str | None = None
     certificate: bytes = b""
     auditors: int = 1
+    concentrators: range = range(0)
 
     @property
     def seal_key(self) -> bytes | None:
@@ -158,6 +165,9 @@ class FixedMembership:
 
     def verify_auditor(self, interval: int, data: bytes, signature: bytes) -> bool:
         return signature == FixedAuditorKeys().countersign(data)
+
+    def signed_for(self, cell: int) -> bytes:
+        return self.signed
 
     def adopt(self, signed: bytes) -> None:
         """There is never a newer one."""
@@ -173,6 +183,12 @@ class FixedMembership:
 
 
 class FixedAuditorKeys:
+    def secrets(self) -> Secrets:
+        return Secrets(self.seal_key, _stamp(-1, b"blur key"))
+
+    def kept(self, version: int) -> None:
+        return None
+
     def seal_key(self, host: int) -> bytes:
         return _stamp(host, b"seal key")
 

@@ -14,7 +14,7 @@ import pyarrow.parquet as pq
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.names import peer_name
 from hushgrid.protocol import messages as m
-from hushgrid_testbed.transcripts.decoding import SealKey, decode_pass
+from hushgrid_testbed.transcripts.decoding import SealKey, announcement, decode_pass
 from hushgrid_testbed.transcripts.recorder import NO_PASS, Entry, read_log
 from hushgrid_testbed.transcripts.tables import Transcript
 
@@ -26,8 +26,8 @@ def convert_logs(logs: Path, fleet: Fleet, seal_key: SealKey, folder: Path) -> N
     """Turn the nodes' logs into tables, a pass at a time, and delete them."""
     for pass_logs in sorted(logs.iterdir()) if logs.exists() else []:
         entries = [entry for path in sorted(pass_logs.iterdir()) for entry in read_log(path)]
-        name = "between-passes"
-        if int(pass_logs.name) != NO_PASS:
+        name = "between-passes" if int(pass_logs.name) == NO_PASS else f"unannounced-{pass_logs.name}"
+        if announcement(entries):
             name = write_transcript(folder, decode_pass(fleet, entries, seal_key))
         _write(folder / "messages", name, _messages(entries))
         shutil.rmtree(pass_logs)

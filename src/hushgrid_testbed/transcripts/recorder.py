@@ -35,7 +35,11 @@ class Entry(NamedTuple):
 
     @property
     def pass_id(self) -> int:
-        return int(getattr(self.message, "pass_id", self.asked_about))
+        return int(getattr(self.unhurried().message, "pass_id", self.asked_about))
+
+    def unhurried(self) -> "Entry":
+        """A `Hurry` stands for its request, whose first copy may have been lost."""
+        return self._replace(message=self.message.request) if isinstance(self.message, m.Hurry) else self
 
 
 Sink = Callable[[Entry], None]
@@ -63,7 +67,7 @@ class _Tapped(Relay):
     def __init__(self, world: World, name: Peer, sink: Sink) -> None:
         super().__init__(world)
         self._name, self._sink = name, sink
-        self._asked: m.AskCanarySeals | m.AskOpening | None = None
+        self._asked: m.AskAboutSeals | None = None
 
     def asked_about(self, message: m.Message) -> int:
         """A coordinator has one request open at a time, and ignores replies to earlier ones."""
@@ -73,7 +77,7 @@ class _Tapped(Relay):
 
     def send(self, peers: Iterable[Peer], message: m.Message) -> None:
         listed = list(peers)
-        if isinstance(message, m.AskCanarySeals | m.AskOpening):
+        if isinstance(message, m.AskAboutSeals):
             self._asked = message
         for peer in listed:
             self._sink(Entry(self.wall(), self._name, True, peer, message, self.asked_about(message)))

@@ -15,13 +15,21 @@ class Agents:
     """What the coordinator heard from each agent and decided about it, in agent order."""
 
     agent: Index
+    host: Index
+    cell: Index
     answered: Flags
     present: Flags
     route: Index
     reported: Flags
-    weight: np.ndarray
+    holding: Flags
+    late: Flags
+    restated: Index
     evicted: Flags
     opened: Flags
+
+    @property
+    def in_a_repaired_cell(self) -> Flags:
+        return np.isin(self.cell, self.cell[self.restated > 0])
 
 
 @dataclass(frozen=True, eq=False)
@@ -31,10 +39,12 @@ class Edges:
     edge: Index
     src: Index
     dst: Index
-    counted: np.ndarray
+    secret_round: np.ndarray
+    counted: Flags
     masked_input_held: Flags
     open_sent: np.ndarray
     open_heard: np.ndarray
+    taken_off: Flags
 
 
 @dataclass(frozen=True, eq=False)
@@ -63,8 +73,18 @@ class RecoveryReplies:
 
 
 @dataclass(frozen=True, eq=False)
+class RepairReplies:
+    """What hosts handed in during a repair: each time, the sum of their agents' masked inputs."""
+
+    host: Index
+    step: Index
+    received: Flags
+    values: Ints
+
+
+@dataclass(frozen=True, eq=False)
 class Inputs:
-    """What each device that sent a masked input had put in, before its seal. Only it knows this."""
+    """What each device that gave a masked input had put in, before its seal. Only it knows this."""
 
     agent: Index
     values: Ints
@@ -83,6 +103,8 @@ class Openings:
     """The auditor's replies, in order: the sum of the seals of the `opened` agents, on one column."""
 
     column: Ints
+    exact: Flags
+    """Or else `seals` includes a blur."""
     seals: Ints
     canary_seals: Ints
 
@@ -96,6 +118,7 @@ class Transcript:
     masked_inputs: Shares
     open_shares: Shares
     replies: RecoveryReplies
+    repairs: RepairReplies
     inputs: Inputs
     seals: AgentSeals
     openings: Openings

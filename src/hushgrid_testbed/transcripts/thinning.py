@@ -1,7 +1,7 @@
 """Which columns of neighbours' messages a transcript keeps.
 
-A small fleet sums the whole grid of prices, which would take 450 kB a home to record. Every column is masked
-alike, so some of them, evenly spread, are as good to attack as all.
+A ladder may have the whole grid of prices. Every column is masked alike, so some of them, evenly spread, are
+as good to attack as all.
 """
 
 import numpy as np

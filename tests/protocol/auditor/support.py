@@ -6,6 +6,7 @@ from random import Random
 
 import numpy as np
 
+from hushgrid.consensus.seals import FleetSeals
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.names import Peer
 from hushgrid.market.price_grid import price_grid
@@ -15,7 +16,7 @@ from hushgrid.protocol.auditor.auditor import AuditorMachine
 from hushgrid.protocol.auditor.jobs import AppendToLog
 from hushgrid.protocol.auditor.log import Begun, Countersigned, IntervalLog, Opened, SetFixed
 from hushgrid.protocol.ledger import Conflict, Unavailable
-from hushgrid.protocol.record import Record, pack_agents, pack_flags, unpack_flags
+from hushgrid.protocol.record import Record, pack_flags
 from hushgrid.protocol.step import Done, Received
 from hushgrid_testbed.simulator.stores import FixedAuditorKeys, SharedAuditLog
 
@@ -72,6 +73,9 @@ class Replica:
         self.jobs = deque()
         self.sent = []
 
+    def verify_auditor(self, interval: int, data: bytes, signature: bytes) -> bool:
+        return signature == FixedAuditorKeys().countersign(data)
+
     def step(self, event):
         step = self.machine.step(event)
         self.jobs += step.save + step.do
@@ -115,22 +119,28 @@ class Replica:
             backups=False,
             probes=probes,
             fanout=0,
-            timeout_s=1.0,
+            silence_s=1.0,
             token=self.standing(interval).token,
         )
 
-    def open(self, announce: m.Announce, participants, column: int = 0):
-        return self.ask(opening(announce, participants, column))
+    def open(self, announce: m.Announce, participants, column: int = 0, exact: bool = True):
+        return self.ask(opening(announce, participants, column, exact))
+
+    def open_generators(self, announce: m.Announce, participants, columns=(0, 1)):
+        return self.ask(
+            m.AskGeneratorSeals(1, announce.interval, announce, pack_flags(participants), columns)
+        )
 
     def countersign(self, record: Record):
         return self.ask(m.AskCountersignature(1, record.interval, record.body))
 
-    def bench(self, interval: int = 0):
-        return unpack_flags(self.standing(interval).bench, self.fleet.agents)
+
+def opening(announce: m.Announce, participants, column: int = 0, exact: bool = True) -> m.AskOpening:
+    return m.AskOpening(1, announce.interval, announce, pack_flags(participants), column, exact)
 
 
-def opening(announce: m.Announce, participants, column: int = 0) -> m.AskOpening:
-    return m.AskOpening(1, announce.interval, announce, pack_flags(participants), column)
+def seals_of(fleet: Fleet, announce: m.Announce, participants) -> FleetSeals:
+    return FleetSeals(fleet, FixedAuditorKeys().seal_key, announce.digest, participants)
 
 
 def without(participants, *agents: int):
@@ -158,16 +168,18 @@ def refused(reply) -> str | None:
     return reply.reason if isinstance(reply, m.AuditRefusal) else None
 
 
-def log_of(interval: int, *sets, prices=(LADDER[0],), bracket=None, bench=()) -> IntervalLog:
-    """A pass for each set, of which the last opens `prices`. It has a record if it has a `bracket`."""
+def log_of(interval: int, *sets, prices=(LADDER[0],), bracket=None, blurred=(), fleet=None) -> IntervalLog:
+    """A pass for each set. The last opens `prices` exactly. It has a record if it has a `bracket`."""
     entries = [Begun(interval, b"token", 1e9 + 300 * interval)]
     for number, agents in enumerate(sets, 1):
-        drawn = pack_agents(np.array(bench if number == 1 else (), np.int32))
         packed = pack_flags(agents), pack_flags(~agents)
-        entries.append(SetFixed(interval, number, number, b"", *packed, int(agents.sum()), drawn))
-        entries += [
-            Opened(interval, number, price) for price in (prices if number == len(sets) else prices[:1])
-        ]
+        entries.append(SetFixed(interval, number, number, b"", *packed, int(agents.sum()), len(agents)))
+        if fleet:
+            announce = m.Announce(interval, number, number, fleet.version, 0.0, [], False, [0.0], 0, 1.0)
+            entries[-1] = SetFixed.of(fleet, announce, agents)
+        is_last = number == len(sets)
+        entries += [Opened(interval, number, price, False) for price in (blurred if is_last else prices[:1])]
+    entries += [Opened(interval, len(sets), price, True) for price in prices]
     if bracket:
         low, high = bracket
         times = {"gate_closed_at": 0.0, "committed_at": 0.0}

@@ -16,6 +16,7 @@ from hushgrid.protocol.auditor.jobs import AppendToLog
 from hushgrid.protocol.ledger import Unavailable
 from hushgrid.protocol.record import pack_flags
 from hushgrid.protocol.step import Done
+from hushgrid_testbed.simulator.stores import FixedAuditorKeys
 from tests.protocol.auditor.support import (
     LADDER,
     TIMETABLE,
@@ -105,7 +106,7 @@ def test_a_repeat_is_answered_alike_by_any_replica_and_logged_once():
     first, entries = auditor.open(announce, EVERYONE, 2), list(auditor.log.entries)
     for replica in (auditor, Replica(FLEET, twin=auditor)):
         assert replica.open(announce, EVERYONE, 2) == first
-        standing = m.AuditStanding(1, announce.token, 1, pack_flags(EVERYONE), b"", [LADDER[2]], openings=1)
+        standing = m.AuditStanding(1, announce.token, [m.OpenedPrice(1, LADDER[2], exact=True)])
         assert replica.standing() == standing
     assert auditor.log.entries == entries
 
@@ -130,6 +131,7 @@ def test_a_log_put_back_to_before_the_interval_leaves_its_seals_shut(timetable):
     auditor.log.entries = backup
     assert refused(auditor.open(announce, without(EVERYONE, 7))) == "log_lost"
     assert refused(auditor.countersign(record_of(FLEET, announce, EVERYONE, (0, 0)))) == "log_lost"
+    assert refused(auditor.open(replace(announce, token=backup[0].token), EVERYONE)) == "log_lost"
     assert auditor.standing(1).token != announce.token
     assert refused(auditor.open(announce, without(EVERYONE, 7))) == "log_lost"
 
@@ -164,12 +166,21 @@ def test_racing_replicas_open_one_set(order):
 
 
 @each_order
-def test_racing_replicas_give_one_last_opening(order):
+@pytest.mark.parametrize("exact", [True, False])
+def test_racing_replicas_give_one_last_opening(order, exact):
     auditor, announce = begun()
-    for column in range(23):
-        auditor.open(announce, EVERYONE, column)
-    replies = race(auditor, order, opening(announce, EVERYONE, 23), opening(announce, EVERYONE, 24))
+    for column in range(15):
+        auditor.open(announce, EVERYONE, column, exact)
+    replies = race(auditor, order, *(opening(announce, EVERYONE, column, exact) for column in (15, 16)))
     assert set(map(refused, replies)) == {None, "too_many_openings"}
+
+
+@each_order
+def test_racing_replicas_open_one_pass_exactly(order):
+    auditor, announce = begun()
+    second = opening(auditor.announce(2), without(EVERYONE, 7))
+    replies = race(auditor, order, opening(announce, EVERYONE), second)
+    assert set(map(refused, replies)) == {None, "second_exact_pass"}
 
 
 @each_order
@@ -185,49 +196,66 @@ def test_racing_replicas_countersign_one_record(order):
 # A new directory in mid-interval.
 
 
-def test_a_set_is_not_summed_again_under_a_directory_that_lacks_one_of_its_homes():
-    """The two answers would differ by that home's seal. The operator chooses when the directory arrives."""
+def test_an_opened_pass_keeps_its_directory_although_a_newer_one_lacks_one_of_its_homes():
+    """Two answers would differ by that home's seal. The operator chooses when the directory arrives."""
     auditor, announce = begun()
     first = auditor.open(announce, EVERYONE)
-    auditor.fleet = fleet_of(200, version=2, gone=[7])
-    assert auditor.open(announce, EVERYONE).total == first.total  # from the seals that it still holds
-    auditor.ask(m.AskCanarySeals(1, 0, replace(announce, version=2), pack_flags(auditor.fleet.active)))
-    assert refused(auditor.open(announce, EVERYONE)) == "other_directory"
-    assert auditor.sent[-2] == m.NewDirectory(auditor.signed)
+    fleet = auditor.fleet = fleet_of(200, version=2, gone=[7])
+    auditor.ask(m.AskCanarySeals(1, 0, replace(announce, version=2)))
+    assert auditor.open(announce, EVERYONE) == first
+    assert refused(auditor.open(replace(announce, version=2), fleet.active)) == "second_ladder"
+    assert not refused(auditor.open(announce, EVERYONE, 1))
+    assert not refused(auditor.open_generators(announce, EVERYONE))
+    assert not refused(auditor.countersign(record_of(FLEET, announce, EVERYONE)))
 
 
-def test_nor_if_the_directory_arrives_while_the_opening_is_being_logged():
-    auditor, announce = begun()
+def test_also_if_the_directory_arrives_while_the_opening_is_being_logged():
+    twin, announce = begun()
+    auditor, _ = begun()
     auditor.receive(opening(announce, EVERYONE))
     auditor.do_a_job()
     auditor.fleet = fleet_of(200, version=2, gone=[7])
-    assert refused(auditor.finish()) == "other_directory"
+    assert auditor.finish() == twin.open(announce, EVERYONE)
 
 
-def test_a_home_that_leaves_in_mid_interval_needs_a_bench_like_any_other():
+@pytest.mark.parametrize("exact", [True, False])
+def test_a_pass_is_first_opened_under_the_newest_directory(exact):
+    """An older one may ask for fewer homes, or list a key that has been revoked."""
     auditor, announce = begun()
-    auditor.open(announce, EVERYONE)
+    auditor.open(announce, EVERYONE, exact=False)
+    outdated = auditor.announce(2)
     auditor.fleet = fleet_of(200, version=2, gone=[7])
-    assert refused(auditor.open(auditor.announce(2), auditor.fleet.active)) == "bench_not_left_out"
+    assert refused(auditor.open(outdated, EVERYONE, 0, exact)) == "other_directory"
+    assert auditor.sent[-2] == m.NewDirectory(auditor.signed)
 
 
-def test_a_home_that_joins_in_mid_interval_waits_for_the_next():
+@pytest.mark.parametrize("changed", [fleet_of(200, 2, gone=[7]), fleet_of(201, 2)], ids=["leaves", "joins"])
+def test_a_new_directory_brings_no_second_exact_pass(changed):
     auditor, announce = begun()
     auditor.open(announce, EVERYONE)
-    fleet = auditor.fleet = fleet_of(201, version=2)
-    announce, as_before = auditor.announce(2), without(fleet.active, 202)
-    assert refused(auditor.open(announce, fleet.active)) == "set_grew"
-    assert not refused(auditor.open(announce, as_before))
-    assert not refused(auditor.countersign(record_of(fleet, announce, as_before, (0, 0))))
+    auditor.fleet = changed
+    assert refused(auditor.open(auditor.announce(2), changed.active)) == "second_exact_pass"
+    assert not refused(auditor.open(auditor.announce(2), changed.active, exact=False))
 
 
-def test_a_replica_with_an_older_directory_than_the_last_set_refuses():
-    ahead = Replica(fleet_of(201, version=2))
-    announce = ahead.announce()
-    ahead.open(announce, ahead.fleet.active)
-    behind = Replica(FLEET, twin=ahead)
-    assert refused(behind.open(announce, ahead.fleet.active)) == "other_directory"
-    assert refused(behind.open(behind.announce(2), EVERYONE)) == "other_directory"
+@pytest.mark.parametrize("versions", [(2, 1), (1, 2)], ids=["behind", "started since"])
+def test_a_replica_that_lacks_a_passes_directory_refuses(versions):
+    one = Replica(fleet_of(201, versions[0]))
+    announce = one.announce()
+    one.open(announce, one.fleet.active)
+    other = Replica(fleet_of(201, versions[1], gone=[7]), twin=one)
+    assert refused(other.open(announce, one.fleet.active)) == "other_directory"
+    assert refused(other.open(other.announce(2), other.fleet.active)) == "second_exact_pass"
+
+
+def test_a_replica_that_restarts_with_a_newer_directory_ends_the_pass_under_the_one_that_it_kept(monkeypatch):
+    before, announce = begun()
+    first = before.open(announce, EVERYONE)
+    monkeypatch.setattr(FixedAuditorKeys, "kept", lambda keys, version: (before.fleet, keys.secrets()))
+    after = Replica(fleet_of(200, version=2, gone=[7]), twin=before)
+    assert after.open(announce, EVERYONE) == first
+    assert not refused(after.open(announce, EVERYONE, 1))
+    assert refused(after.open(replace(announce, number=2), EVERYONE, exact=False)) == "other_directory"
 
 
 # Nonsense.
@@ -248,6 +276,13 @@ def test_a_malformed_opening_is_refused(change):
     auditor, announce = begun()
     assert refused(auditor.ask(replace(opening(announce, EVERYONE), **change))) == "malformed"
     assert not refused(auditor.open(announce, EVERYONE))
+
+
+@pytest.mark.parametrize("columns", [(0, len(LADDER)), (2**31 - 1, 0)])
+def test_generators_are_not_opened_beyond_the_ladder(columns):
+    auditor, announce = begun()
+    auditor.open(announce, EVERYONE)
+    assert refused(auditor.open_generators(announce, EVERYONE, columns)) == "malformed"
 
 
 def test_a_request_is_about_the_interval_that_it_names():
@@ -274,8 +309,10 @@ def test_every_damaged_request_that_decodes_gets_one_reply():
         record = record_of(FLEET, announce, EVERYONE, (0, 0))
         requests = [
             m.AskStanding(1, 0),
-            m.AskCanarySeals(1, 0, announce, pack_flags(EVERYONE), one_by_one=True),
+            m.AskCanarySeals(1, 0, announce),
             opening(announce, EVERYONE),
+            opening(announce, EVERYONE, exact=False),
+            m.AskGeneratorSeals(1, 0, announce, pack_flags(EVERYONE), (0, 0)),
             m.AskCountersignature(1, 0, record.body),
         ]
         for request in draw.choices(requests, k=60):

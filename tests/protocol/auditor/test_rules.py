@@ -1,285 +1,293 @@
-"""The four rules, each tried as a cheating operator would try it."""
+"""The five rules, each tried as a cheating operator would try it."""
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from hushgrid.consensus.seals import FleetSeals
-from hushgrid.market.timetable import Timetable
+from hushgrid.consensus.certificate import signed
+from hushgrid.market.outlook import HOUR, outlook_from
+from hushgrid.market.units import UNITS_PER_KW
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.auditor import rules
-from hushgrid.protocol.record import pack_agents, pack_flags, parse_record
+from hushgrid.protocol.record import pack_flags, parse_record
 from hushgrid_testbed.simulator.stores import FixedAuditorKeys
-from tests.protocol.auditor.support import GRID, LADDER, Replica, fleet_of, record_of, refused, without
+from tests.protocol.auditor.support import (
+    GRID,
+    LADDER,
+    Replica,
+    fleet_of,
+    record_of,
+    refused,
+    seals_of,
+    without,
+)
 
-SMALL = fleet_of(200)
-LARGE = fleet_of(10_000)
-"""It may spend two benches of twenty."""
+FLEET = fleet_of(200)
+EVERYONE = FLEET.active
+LESS_VICTIM = without(EVERYONE, 7)
+
+either_way = pytest.mark.parametrize("exact", [True, False], ids=["exact", "blurred"])
 
 
-def opened_once(fleet, participants=None):
-    auditor = Replica(fleet)
+def opened_once(participants=EVERYONE, exact=True):
+    auditor = Replica(FLEET)
     announce = auditor.announce()
-    assert not refused(auditor.open(announce, fleet.active if participants is None else participants))
+    assert not refused(auditor.open(announce, participants, 0, exact))
     return auditor, announce
-
-
-def off_the_bench(auditor, participants) -> int:
-    return int(np.flatnonzero(participants & auditor.fleet.homes & ~auditor.bench())[0])
 
 
 # Rule 1.
 
 
-def test_an_opening_is_the_sum_of_the_participants_seals():
-    auditor, participants = Replica(SMALL), without(SMALL.active, 7, 8)
-    announce = auditor.announce()
-    seals = FleetSeals(SMALL, FixedAuditorKeys().seal_key, announce.digest, participants)
-    assert auditor.open(announce, participants, 3) == m.Opening(1, seals.total(3), seals.total(len(LADDER)))
-
-
+@either_way
+@pytest.mark.parametrize("first_exact", [True, False])
 @pytest.mark.parametrize("column", [0, 1])
 @pytest.mark.parametrize("agent", [0, 7], ids=["generator", "home"])
-def test_a_pass_has_one_set(column, agent):
-    auditor, announce = opened_once(SMALL)
-    assert refused(auditor.open(announce, without(SMALL.active, agent), column)) == "second_set"
+def test_a_pass_has_one_set(agent, column, first_exact, exact):
+    auditor, announce = opened_once(exact=first_exact)
+    assert refused(auditor.open(announce, without(EVERYONE, agent), column, exact)) == "second_set"
 
 
+@either_way
 @pytest.mark.parametrize("change", [{"probes": LADDER[:5]}, {"pass_id": 5}, {"fanout": 3}])
-def test_a_pass_has_one_announcement(change):
-    auditor, announce = opened_once(SMALL)
-    assert refused(auditor.open(replace(announce, **change), SMALL.active)) == "second_ladder"
+def test_a_pass_has_one_announcement(change, exact):
+    auditor, announce = opened_once(exact=exact)
+    assert refused(auditor.open(replace(announce, **change), EVERYONE, 0, exact)) == "second_ladder"
 
 
-@pytest.mark.parametrize(("min_share", "fewest"), [(0.5, 100), (0.0, 10)])
-def test_a_set_needs_enough_homes_and_generators_do_not_count(min_share, fewest):
+@either_way
+@pytest.mark.parametrize(("min_share", "fewest"), [(0.75, 150), (0.5, 100), (0.0, 10)])
+def test_a_set_needs_enough_homes_and_generators_do_not_count(min_share, fewest, exact):
     fleet = fleet_of(200, min_share=min_share)
     auditor, homes_so_far = Replica(fleet), np.cumsum(fleet.homes)
-    assert refused(auditor.open(auditor.announce(), homes_so_far < fewest)) == "too_few_homes"
-    assert not refused(auditor.open(auditor.announce(), homes_so_far <= fewest))
+    assert refused(auditor.open(auditor.announce(), homes_so_far < fewest, 0, exact)) == "too_few_homes"
+    assert not refused(auditor.open(auditor.announce(), homes_so_far <= fewest, 0, exact))
+    assert refused(auditor.open(auditor.announce(2), homes_so_far < fewest, 0, False)) == "too_few_homes"
 
 
-def test_a_set_can_not_be_padded_with_agents_that_have_left():
+@either_way
+def test_a_set_can_not_be_padded_with_agents_that_have_left(exact):
     auditor = Replica(fleet_of(200, gone=[9]))
-    assert refused(auditor.open(auditor.announce(), SMALL.active)) == "not_enrolled"
+    assert refused(auditor.open(auditor.announce(), EVERYONE, 0, exact)) == "not_enrolled"
+
+
+@either_way
+@pytest.mark.parametrize("price", [np.nextafter(LADDER[0], 0).item(), 0.0, 3000.0, GRID[-1] * 2])
+def test_a_price_off_the_grid_is_not_opened_and_fixes_no_set(price, exact):
+    auditor = Replica(FLEET)
+    assert refused(auditor.open(auditor.announce(probes=[price]), EVERYONE, 0, exact)) == "off_the_grid"
+    assert not auditor.log.newest().log.sets
+
+
+@either_way
+def test_a_ladder_that_repeats_a_price_gets_no_opening_for_free(exact):
+    auditor = Replica(FLEET)
+    assert refused(auditor.open(auditor.announce(probes=[LADDER[0]] * 2), EVERYONE, 0, exact)) == "malformed"
+
+
+def test_sets_may_shrink_and_grow_from_pass_to_pass():
+    auditor, _ = opened_once(LESS_VICTIM, exact=False)
+    assert not refused(auditor.open(auditor.announce(2), without(EVERYONE, 0, 7, 8), exact=False))
+    assert not refused(auditor.open(auditor.announce(3), EVERYONE))
+
+
+def test_the_canary_is_not_counted_fixes_no_set_and_is_no_probes_column():
+    auditor = Replica(FLEET)
+    announce = auditor.announce()
+    reply = auditor.ask(m.AskCanarySeals(1, 0, announce))
+    seals = seals_of(FLEET, announce, EVERYONE)
+    hiding = {seals.one_by_one(column)[7] for column in range(len(LADDER))}
+    assert np.array_equal(m.view(reply.each, np.int64), seals.one_by_one(len(LADDER)))
+    assert len(auditor.log.entries) == 1
+    for length in range(1, len(LADDER) + 1):  # a shorter ladder has its canary where this has a probe
+        shorter = replace(announce, probes=LADDER[:length])
+        assert m.view(auditor.ask(m.AskCanarySeals(1, 0, shorter)).each, np.int64)[7] not in hiding
 
 
 # Rule 2.
 
 
-@pytest.mark.parametrize("a_pass", [24, 5, 1])
-def test_an_interval_has_24_openings_however_many_passes_share_them(a_pass):
-    auditor = Replica(SMALL)
-    replies = [auditor.open(auditor.announce(1 + n // a_pass), SMALL.active, n) for n in range(25)]
-    assert list(map(refused, replies)) == [None] * 24 + ["too_many_openings"]
-    assert auditor.open(auditor.announce(1), SMALL.active, 0) == replies[0]
-    auditor.clock.time += 300
-    assert not refused(auditor.open(auditor.announce(interval=1), SMALL.active))
+def test_an_exact_opening_is_the_sum_of_the_participants_seals():
+    auditor, announce = opened_once(LESS_VICTIM)
+    seals = seals_of(FLEET, announce, LESS_VICTIM)
+    assert auditor.open(announce, LESS_VICTIM, 3) == m.Opening(1, seals.total(3), seals.total(len(LADDER)))
 
 
-@pytest.mark.parametrize("price", [np.nextafter(LADDER[0], 0).item(), 0.0, 3000.0, GRID[-1] * 2])
-def test_a_price_off_the_grid_is_not_opened_and_fixes_no_set(price):
-    auditor = Replica(SMALL)
-    assert refused(auditor.open(auditor.announce(probes=[price]), SMALL.active)) == "off_the_grid"
-    assert auditor.standing().pass_number == 0
+@pytest.mark.parametrize("blurred_first", [False, True])
+@pytest.mark.parametrize("number", [1, 3], ids=["earlier", "later"])
+@pytest.mark.parametrize("participants", [EVERYONE, LESS_VICTIM], ids=["same set", "another"])
+def test_one_pass_is_opened_exactly(participants, number, blurred_first):
+    auditor = Replica(FLEET)
+    exact, other = auditor.announce(2), auditor.announce(number)
+    assert not refused(auditor.open(exact, EVERYONE))
+    if blurred_first:
+        assert not refused(auditor.open(other, participants, exact=False))
+    assert refused(auditor.open(other, participants)) == "second_exact_pass"
+    assert not refused(auditor.open(exact, EVERYONE, 1))
 
 
-def test_the_canary_is_not_counted_fixes_no_set_and_is_no_probes_column():
-    auditor = Replica(SMALL)
+def test_it_is_opened_at_16_prices_and_a_repeat_is_free():
+    auditor = Replica(FLEET)
     announce = auditor.announce()
-    alone = pack_agents(np.array([7], np.int32))
-    reply = auditor.ask(m.AskCanarySeals(1, 0, announce, alone, one_by_one=True))
-    seals = FleetSeals(SMALL, FixedAuditorKeys().seal_key, announce.digest, SMALL.active)
-    hiding = {seals.one_by_one(column)[7] for column in range(len(LADDER))}
-    assert m.view(reply.each, np.int64)[7] == reply.total == seals.one_by_one(len(LADDER))[7]
-    assert (auditor.standing().openings, auditor.standing().pass_number) == (0, 0)
-    for length in range(1, len(LADDER) + 1):  # a shorter ladder has its canary where this has a probe
-        shorter = replace(announce, probes=LADDER[:length])
-        assert auditor.ask(m.AskCanarySeals(1, 0, shorter, alone)).total not in hiding
+    replies = [auditor.open(announce, EVERYONE, column) for column in range(17)]
+    assert list(map(refused, replies)) == [None] * 16 + ["too_many_openings"]
+    assert auditor.open(announce, EVERYONE, 0) == replies[0]
+    assert not refused(auditor.open(announce, EVERYONE, 16, exact=False))
+    assert refused(auditor.open(announce, EVERYONE, 16)) == "too_many_openings"
+    auditor.clock.time += 300
+    assert not refused(auditor.open(auditor.announce(interval=1), LESS_VICTIM))
+
+
+def opened_at_three_prices(participants=EVERYONE):
+    auditor, announce = opened_once(participants)
+    auditor.open(announce, participants, 1)
+    auditor.open(announce, participants, 2)
+    return auditor, announce
+
+
+@pytest.mark.parametrize(("absent", "generators"), [(7, [0, 1]), (0, [1])])
+def test_the_generators_of_the_exact_set_are_opened_one_by_one_and_no_home_is(absent, generators):
+    participants = without(EVERYONE, absent)
+    auditor, announce = opened_at_three_prices(participants)
+    seals = seals_of(FLEET, announce, participants)
+    each = m.view(auditor.open_generators(announce, participants, (1, 2)).each, np.int64)
+    assert each.tolist() == [seals.one_by_one(column)[agent] for agent in generators for column in (1, 2)]
+
+
+def test_generators_are_opened_at_one_pair_of_prices_which_may_be_repeated():
+    auditor, announce = opened_at_three_prices()
+    first = auditor.open_generators(announce, EVERYONE, (0, 1))
+    assert refused(auditor.open_generators(announce, EVERYONE, (1, 2))) == "too_many_openings"
+    assert Replica(FLEET, twin=auditor).open_generators(announce, EVERYONE, (0, 1)) == first
+
+
+@pytest.mark.parametrize("columns", [(0, 3), (3, 0), (0, 4)])
+def test_generators_are_opened_only_at_prices_that_were_opened_exactly(columns):
+    auditor, announce = opened_at_three_prices()
+    auditor.open(announce, EVERYONE, 3, exact=False)
+    assert refused(auditor.open_generators(announce, EVERYONE, columns)) == "prices_not_opened"
+
+
+def test_generators_are_opened_only_in_the_exact_pass():
+    auditor, blurred = opened_once(exact=False)
+    assert refused(auditor.open_generators(blurred, EVERYONE, (0, 0))) == "not_the_exact_pass"
+    exact = auditor.announce(2)
+    auditor.open(exact, LESS_VICTIM)
+    assert not refused(auditor.open_generators(exact, LESS_VICTIM, (0, 0)))
+    assert refused(auditor.open_generators(blurred, LESS_VICTIM, (0, 0))) == "second_ladder"
+    assert refused(auditor.open_generators(exact, EVERYONE, (0, 0))) == "second_set"
 
 
 # Rule 3.
 
 
-@pytest.mark.parametrize(
-    ("homes", "size", "benches"),
-    [(200, 20, 0), (4_999, 20, 0), (5_000, 20, 1), (10_000, 20, 2), (50_000, 100, 2), (400_000, 200, 8)],
-)
-def test_benches_are_a_fifth_of_a_percent_and_total_at_most_twice_that(homes, size, benches):
-    assert (rules.bench_size(homes), rules.benches_allowed(homes, size)) == (size, benches)
-
-
-def test_a_small_fleet_gets_one_set_of_homes():
-    auditor, _ = opened_once(SMALL)
-    assert not auditor.bench().any()
-    smaller = without(SMALL.active, *range(10, 60))
-    assert refused(auditor.open(auditor.announce(2), smaller)) == "bench_not_left_out"
-    assert not refused(auditor.open(auditor.announce(2), SMALL.active))
-
-
-def test_generators_may_come_and_go():
-    auditor, _ = opened_once(SMALL, without(SMALL.active, 0))
-    assert not refused(auditor.open(auditor.announce(2), without(SMALL.active, 1)))
-    assert auditor.standing().benches_used == 0
-
-
-def test_a_smaller_set_lacks_the_whole_bench():
-    auditor, _ = opened_once(LARGE)
-    bench, victim = auditor.bench(), off_the_bench(auditor, LARGE.active)
-    assert bench.sum() == (bench & LARGE.homes).sum() == 20
-    all_but_one = without(bench, np.flatnonzero(bench)[0])
-    for participants in (LARGE.active, ~all_but_one):
-        assert (
-            refused(auditor.open(auditor.announce(2), without(participants, victim))) == "bench_not_left_out"
-        )
-    assert not refused(auditor.open(auditor.announce(2), without(~bench, victim)))
-
-
-def test_a_later_set_gains_no_home_even_if_it_lacks_the_bench():
-    """The second draft lost to this: the victim is out of the first set, and in the second."""
-    auditor, _ = opened_once(LARGE, without(LARGE.active, 7))
-    assert refused(auditor.open(auditor.announce(2), ~auditor.bench())) == "set_grew"
-
-
-def test_a_bench_never_comes_back():
-    """The first draft lost to three totals, since it forgot the last bench."""
-    auditor, _ = opened_once(LARGE)
-    first = auditor.bench()
-    auditor.open(auditor.announce(2), ~first)
-    assert not (auditor.bench() & first).any()
-    assert refused(auditor.open(auditor.announce(3), ~auditor.bench())) == "set_grew"
-
-
-def test_the_bench_can_not_be_drawn_again():
-    auditor, _ = opened_once(LARGE)
-    bench = auditor.bench()
-    auditor.open(auditor.announce(2), without(LARGE.active, 0))
-    restarted = Replica(LARGE, twin=auditor)
-    restarted.open(restarted.announce(3), LARGE.active)
-    assert (restarted.bench() == bench).all()
-    assert restarted.standing().benches_used == 0
-
-
-def test_each_interval_draws_its_own_bench():
-    auditor, _ = opened_once(LARGE)
-    bench = auditor.bench()
+@pytest.mark.parametrize("a_pass", [16, 5, 1])
+def test_an_interval_has_16_blurred_openings_however_many_passes_share_them(a_pass):
+    auditor = Replica(FLEET)
+    replies = [auditor.open(auditor.announce(1 + n // a_pass), EVERYONE, n, exact=False) for n in range(17)]
+    assert list(map(refused, replies)) == [None] * 16 + ["too_many_openings"]
+    assert auditor.open(auditor.announce(1), EVERYONE, 0, exact=False) == replies[0]
+    assert not refused(auditor.open(auditor.announce(20), LESS_VICTIM))
     auditor.clock.time += 300
-    auditor.open(auditor.announce(interval=1), LARGE.active)
-    assert (auditor.bench(1) != bench).any()
-
-
-def test_benches_run_out():
-    auditor, _ = opened_once(LARGE)
-    participants = LARGE.active
-    for number in (2, 3):
-        participants = participants & ~auditor.bench()
-        assert not refused(auditor.open(auditor.announce(number), participants))
-    assert auditor.standing().benches_used == 2
-    smaller = without(participants, *range(100))
-    assert refused(auditor.open(auditor.announce(4), smaller)) == "bench_not_left_out"
-
-
-def test_there_is_no_bench_if_too_few_homes_would_remain():
-    auditor, _ = opened_once(LARGE, np.cumsum(LARGE.homes) <= 5_019)
-    assert not auditor.bench().any()
-
-
-def test_an_earlier_pass_gets_nothing_new():
-    auditor, first = opened_once(LARGE)
-    auditor.open(auditor.announce(3), ~auditor.bench())
-    assert refused(auditor.open(first, LARGE.active, 1)) == "earlier_pass"
-    assert refused(auditor.open(auditor.announce(2), LARGE.active)) == "earlier_pass"
-    assert not refused(auditor.open(first, LARGE.active, 0))
+    assert not refused(auditor.open(auditor.announce(interval=1), EVERYONE, exact=False))
 
 
 # Rule 4.
 
+SECRET = FixedAuditorKeys().secrets().blur_key
+ANNOUNCE = Replica(FLEET).announce()
+
+
+def test_a_blurred_opening_carries_the_blur_and_every_replica_gives_the_same():
+    auditor, announce = opened_once(exact=False)
+    reply, seals = auditor.open(announce, EVERYONE, 3, exact=False), seals_of(FLEET, announce, EVERYONE)
+    assert signed(reply.total - seals.total(3)) == rules.blur(SECRET, FLEET, announce, EVERYONE, 3) != 0
+    assert reply.canary_total == seals.total(len(LADDER))
+    assert Replica(FLEET, twin=auditor).open(announce, EVERYONE, 3, exact=False) == reply
+
+
+def test_a_blur_follows_from_the_secret_the_pass_the_set_and_the_column():
+    """If two totals shared one, their difference would be exact."""
+    blurs = [
+        rules.blur(SECRET, FLEET, ANNOUNCE, EVERYONE, 0),
+        rules.blur(b"another secret", FLEET, ANNOUNCE, EVERYONE, 0),
+        rules.blur(SECRET, FLEET, replace(ANNOUNCE, pass_id=1), EVERYONE, 0),
+        rules.blur(SECRET, FLEET, ANNOUNCE, LESS_VICTIM, 0),
+        rules.blur(SECRET, FLEET, ANNOUNCE, without(EVERYONE, 8), 0),
+        rules.blur(SECRET, FLEET, ANNOUNCE, EVERYONE, 1),
+    ]
+    assert len(set(blurs)) == len(blurs)
+
+
+@pytest.mark.parametrize(("homes", "most_kw"), [(200, 400), (10_000, 1200)])
+def test_a_blur_is_the_mean_of_three_draws_to_the_last_unit_whoever_is_absent(homes, most_kw):
+    fleet = fleet_of(homes)
+    half = np.arange(fleet.agents) <= homes // 2
+    blurs = np.array([rules.blur(SECRET, fleet, ANNOUNCE, half, column) for column in range(4000)])
+    shares = blurs / (most_kw * UNITS_PER_KW)
+    assert np.abs(shares).max() <= 1
+    assert shares.mean() == pytest.approx(0, abs=0.03)
+    assert shares.std() == pytest.approx(1 / 3, rel=0.05)
+    assert len(set((blurs % 16).tolist())) == 16
+
+
+# Rule 5.
+
 
 def ready_to_countersign():
-    """After two passes, of which the second has a smaller set."""
-    auditor, first = opened_once(LARGE)
-    auditor.open(first, LARGE.active, 1)
-    participants = without(~auditor.bench(), off_the_bench(auditor, LARGE.active))
+    """After two passes, of which the second has a smaller set and is the exact one."""
+    auditor, _ = opened_once(exact=False)
     second = auditor.announce(2)
-    auditor.open(second, participants, 1)
-    auditor.open(second, participants, 2)
-    return auditor, second, participants, record_of(LARGE, second, participants, (1, 2))
+    auditor.open(second, LESS_VICTIM, 0, exact=False)
+    auditor.open(second, LESS_VICTIM, 1)
+    auditor.open(second, LESS_VICTIM, 2)
+    return auditor, second, record_of(FLEET, second, LESS_VICTIM, (1, 2))
 
 
 def test_one_record_is_countersigned_and_whoever_asks_later_gets_that_one():
-    auditor, _, _, record = ready_to_countersign()
+    auditor, _, record = ready_to_countersign()
     body = auditor.countersign(record).record
-    signature = FixedAuditorKeys().countersign(record.countersigned_part).hex()
-    assert parse_record(body) == replace(record, countersignature=signature)
+    sign, outlook = FixedAuditorKeys().countersign, outlook_from([], HOUR)
+    record = replace(record, outlooks=[outlook._replace(signature=sign(outlook.signed_part).hex())])
+    assert parse_record(body) == replace(record, countersignature=sign(record.countersigned_part).hex())
     assert auditor.countersign(replace(record, homes_kw=5.0)).record == body
-    assert Replica(LARGE, twin=auditor).standing().record == body
+    assert Replica(FLEET, twin=auditor).standing().record == body
 
 
 def test_nothing_new_is_opened_after_the_record():
-    auditor, announce, participants, record = ready_to_countersign()
+    auditor, announce, record = ready_to_countersign()
     auditor.countersign(record)
-    assert refused(auditor.open(announce, participants, 3)) == "countersigned"
-    assert refused(auditor.open(auditor.announce(3), participants)) == "countersigned"
-    assert not refused(auditor.open(announce, participants, 2))
+    assert refused(auditor.open(announce, LESS_VICTIM, 3)) == "countersigned"
+    assert refused(auditor.open(auditor.announce(3), EVERYONE, exact=False)) == "countersigned"
+    assert refused(auditor.open_generators(announce, LESS_VICTIM, (1, 2))) == "countersigned"
+    assert not refused(auditor.open(announce, LESS_VICTIM, 2))
 
 
 @pytest.mark.parametrize(
     ("change", "reason"),
     [
-        ({"status": "stale"}, "not_the_last_pass"),
-        ({"pass_id": 101}, "not_the_last_pass"),
-        ({"packed_left_out": b""}, "not_the_last_set"),
-        ({"homes": 10_000}, "not_the_last_set"),
+        ({"status": "stale"}, "not_the_exact_pass"),
+        ({"pass_id": 101}, "not_the_exact_pass"),
+        ({"packed_left_out": b""}, "not_the_exact_set"),
+        ({"packed_left_out": pack_flags(~without(EVERYONE, 8))}, "not_the_exact_set"),
+        ({"homes": 200}, "not_the_exact_set"),
         ({"price_lo": LADDER[0]}, "prices_not_opened"),
+        ({"price_hi": LADDER[3]}, "prices_not_opened"),
         ({"price_hi": None}, "prices_not_opened"),
         ({"price_hi": float("nan")}, "prices_not_opened"),
+        ({"price": None}, "prices_not_opened"),
+        ({"price": float("nan")}, "prices_not_opened"),
+        ({"price": LADDER[0]}, "prices_not_opened"),
+        ({"price": LADDER[3]}, "prices_not_opened"),
         ({"version": 2}, "malformed"),
     ],
 )
-def test_the_record_names_the_last_set_and_prices_opened_on_it(change, reason):
-    auditor, _, _, record = ready_to_countersign()
+def test_the_record_names_the_exact_set_and_lies_between_prices_opened_exactly(change, reason):
+    auditor, _, record = ready_to_countersign()
     assert refused(auditor.countersign(replace(record, **change))) == reason
     assert not refused(auditor.countersign(record))
 
 
-def test_the_record_can_not_blame_another_home_for_the_one_left_out():
-    auditor, _ = opened_once(SMALL, without(SMALL.active, 7))
-    record = record_of(SMALL, auditor.announce(), without(SMALL.active, 7), (0, 0))
-    swapped = replace(record, packed_left_out=pack_flags(~without(SMALL.active, 8)))
-    assert refused(auditor.countersign(swapped)) == "not_the_last_set"
-    assert not refused(auditor.countersign(record))
-
-
-def test_no_record_is_countersigned_before_an_opening():
-    auditor = Replica(SMALL)
-    assert (
-        refused(auditor.countersign(record_of(SMALL, auditor.announce(), SMALL.active)))
-        == "not_the_last_pass"
-    )
-
-
-# Found from outside.
-
-
-def test_a_ladder_that_repeats_a_price_gets_no_opening_for_free():
-    auditor = Replica(SMALL)
-    assert refused(auditor.open(auditor.announce(probes=[LADDER[0]] * 2), SMALL.active)) == "malformed"
-
-
-def test_no_home_is_benched_again_until_a_tenth_of_the_homes_have_been():
-    auditor, times_benched = Replica(LARGE, Timetable(None)), np.zeros(LARGE.agents, np.int64)
-    for interval in range(50):
-        auditor.open(auditor.announce(1, interval=interval), LARGE.active)
-        bench = auditor.bench(interval)
-        assert not refused(auditor.open(auditor.announce(2, interval=interval), LARGE.active & ~bench))
-        times_benched += bench
-    assert (times_benched.sum(), times_benched.max()) == (1000, 1)
-
-
-@pytest.mark.parametrize("price", [float("nan"), None, 5000.0])
-def test_a_record_whose_price_is_not_between_its_two_is_not_countersigned(price):
-    auditor, announce = opened_once(SMALL)
-    auditor.open(announce, SMALL.active, 1)
-    record = record_of(SMALL, announce, SMALL.active)
-    assert refused(auditor.countersign(replace(record, price=price))) == "prices_not_opened"
-    assert not refused(auditor.countersign(record))
+def test_no_record_is_countersigned_before_an_exact_opening():
+    auditor, announce = opened_once(exact=False)
+    assert refused(auditor.countersign(record_of(FLEET, announce, EVERYONE, (0, 0)))) == "not_the_exact_pass"

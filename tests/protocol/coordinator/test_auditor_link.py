@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from hushgrid.protocol import messages as m
-from hushgrid.protocol.coordinator.auditor_link import AuditorLink
+from hushgrid.protocol.coordinator.auditor_link import AuditorLink, Refused
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.step import Context
 from hushgrid.protocol.timeouts import AUDITOR_ANSWERS_WITHIN_S, FIRST_RESEND_S
@@ -29,7 +29,7 @@ class Link(AuditorLink):
         fleet = make_fleet(np.zeros(3, bool), np.arange(3), 0, 1)
         super().__init__(self.context, FixedMembership(fleet, 0, signed=b"directory", auditors=3))
         for replica in connected:
-            self.connected(replica)
+            self.note_link(replica, is_up=True)
 
     def sent(self, message=REQUEST):
         """The replicas that it has been sent to, since this was last called."""
@@ -68,10 +68,10 @@ def test_it_does_not_wait_for_a_replica_that_it_knows_to_be_away():
     link = Link(1, 2)
     link.ask(REQUEST)
     assert link.sent() == [1, 2]
-    link.disconnected(1)
+    link.note_link(1, is_up=False)
     link.tick()
     assert link.sent() == [2]
-    link.connected(0)
+    link.note_link(0, is_up=True)
     link.tick()
     assert link.sent() == [0, 2]
 
@@ -81,14 +81,12 @@ def test_a_late_answer_to_an_earlier_request_is_not_taken_for_this_ones():
     link.receive(1, STANDING)
     link.receive(1, m.AuditRefusal(1, "log_lost"))
     assert link.waiting
-    assert link.take_refusal() is None
 
 
 def test_the_first_answer_stands():
     link = asking(0, 1)
     link.receive(0, STANDING)
     link.receive(1, m.AuditRefusal(1, "log_lost"))
-    assert link.take_refusal() is None
     assert link.take(m.AuditStanding) == STANDING
 
 
@@ -116,7 +114,7 @@ def test_a_record_that_devices_would_hold_on_is_not_taken(request_, reply, body)
 def test_one_replicas_own_trouble_does_not_end_the_request(reason):
     link = asking(0, 1)
     link.receive(0, m.AuditRefusal(1, reason))
-    assert link.take_refusal() is None
+    assert link.waiting
     assert link.health().problem is None
     assert link.has_other_directory == (reason == "other_directory")
     assert link.sent(m.NewDirectory(b"directory")) == [0] * link.has_other_directory
@@ -124,11 +122,12 @@ def test_one_replicas_own_trouble_does_not_end_the_request(reason):
     assert link.take(m.AuditStanding) == STANDING
 
 
-def test_a_refusal_by_the_rules_is_final_is_taken_once_and_shows_until_the_next_request():
+def test_a_refusal_by_the_rules_is_final_and_shows_until_the_next_request():
     link = asking(0, 1)
     link.receive(0, m.AuditRefusal(1, "log_lost"))
     assert not link.waiting
-    assert [link.take_refusal(), link.take_refusal()] == ["log_lost", None]
+    with pytest.raises(Refused, match="log_lost"):
+        link.take(m.AuditStanding)
     assert "lost its log" in link.health().problem
     link.ask(REQUEST)
     link.receive(0, STANDING)
@@ -158,7 +157,6 @@ def test_only_an_auditor_that_has_long_held_an_interval_up_is_blamed(connected, 
 def test_an_auditor_that_has_fallen_silent_is_not_blamed_for_what_it_refused_an_interval_ago():
     link = asking(0)
     link.receive(0, m.AuditRefusal(1, "log_lost"))
-    link.take_refusal()
     link.ask(replace(REQUEST, interval=1))
     link.wait(2 * AUDITOR_ANSWERS_WITHIN_S)
     assert link.stale_reason == "no_auditor"
@@ -174,4 +172,6 @@ def test_a_dropped_request_leaves_nothing_for_the_next_interval(refused):
     link.wait(60)
     assert not link.waiting
     assert link.sent() == []
-    assert link.take_refusal() is None
+    link.ask(replace(REQUEST, nonce=2))
+    link.receive(0, replace(STANDING, nonce=2))
+    assert link.take(m.AuditStanding).nonce == 2

@@ -5,7 +5,7 @@ from unittest import mock
 
 import numpy as np
 
-from hushgrid.protocol.coordinator.lost_records import LostRecords
+from hushgrid.protocol.cell.lost_records import LostRecords
 from hushgrid.protocol.messages import SignedRecord
 from hushgrid.protocol.record import Record
 from hushgrid_testbed.simulator.cluster import make_fleet
@@ -22,12 +22,12 @@ def membership_whose_key_signs_up_to(last: float):
 def test_one_host_is_enough_under_a_current_key():
     lost = LostRecords(membership_whose_key_signs_up_to(np.inf))
     lost.offer(0, [SIGNED])
-    assert lost.from_interval(7) == {7: RECORD}
+    assert lost.from_interval(7) == {7: SIGNED}
     assert lost.from_interval(8) == {}
 
 
 def test_a_revoked_key_needs_two_hosts_and_counts_only_for_its_own_time():
-    for last, believed in [(7, {7: RECORD}), (6, {})]:
+    for last, believed in [(7, {7: SIGNED}), (6, {})]:
         lost = LostRecords(membership_whose_key_signs_up_to(last))
         for host in (0, 0):
             lost.offer(host, [SIGNED])

@@ -6,7 +6,7 @@ from hushgrid.fleet.graph import draw_edges
 from hushgrid.fleet.wiring import Graph, Wiring
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
-from hushgrid.protocol.coordinator.neighbourhood import by_neighbour
+from hushgrid.protocol.cell.neighbourhood import by_neighbour
 from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid_testbed.faults.injection import Relay
 from hushgrid_testbed.scenario.generate import PRICE_CAP, PRICE_FLOOR, Recipe, sample_bids
@@ -66,8 +66,7 @@ def test_a_fleet_clears_though_each_host_hears_only_of_its_neighbours():
     assert record.status == "fresh"
     assert set(record.left_out.tolist()) == down | {stalled}
     first = [(host, announce) for host, announce in sent_of(m.Announce) if announce.number == 1]
-    assert len(first) == fleet.hosts - len(down)
+    assert {host for host, _ in first} == set(range(fleet.hosts)) - down
     for host, announce in first:
         assert announce.off_roster == sorted(down & neighbours(fleet, host))
-    told = {host for host, gone in sent_of(m.Gone) if stalled in gone.hosts}
-    assert told == {stalled} | neighbours(fleet, stalled) - down
+    assert {host for host, _ in sent_of(m.Hurry)} <= {stalled} | neighbours(fleet, stalled) - down

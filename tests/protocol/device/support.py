@@ -14,7 +14,9 @@ from hushgrid.fleet.graph import draw_edges
 from hushgrid.fleet.names import Peer
 from hushgrid.fleet.wiring import Wiring
 from hushgrid.market.timetable import Timetable
+from hushgrid.market.units import Flags
 from hushgrid.protocol import messages as m
+from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid.protocol.world import World
 from hushgrid.system.errors import Rejected
 from hushgrid_testbed.scenario.recipe import PRICE_CAP, PRICE_FLOOR, Recipe, sample_bids
@@ -39,9 +41,10 @@ class Withhold:
         self.messages: list[m.Message] = []
 
     def __call__(self, sender: Peer, message: m.Message) -> m.Message | None:
-        if sender == HOST or not isinstance(message, self.kinds):
+        inner = message.request if isinstance(message, m.Hurry) else message
+        if sender == HOST or not isinstance(inner, self.kinds):
             return message
-        self.messages.append(message)
+        self.messages.append(inner)
         return None
 
 
@@ -70,6 +73,7 @@ class Stopped:
         intervals: int = 1,
         period_s: float | None = None,
         generators: int = 2,
+        consensus: m.Consensus = "tree",
     ) -> None:
         timetable = Timetable(None, intervals=intervals)
         if period_s:
@@ -83,6 +87,7 @@ class Stopped:
             self.fleet,
             bids.__getitem__,
             timetable,
+            tuning=Tuning(consensus),
             wrap=partial(_Tampered, tamper, self.entries.append),
         )
         self.cluster = Cluster(setup, seed=1)
@@ -149,6 +154,18 @@ class Stopped:
         return m.RecoveryRequest(
             self.all(m.Announce)[-1].pass_id, step, m.pack(np.array(evicted, np.int32)), arrays
         )
+
+    def ask_to_repair(self, step: int, lost_in: Flags, lost_out: Flags) -> m.RepairRequest:
+        everyone = np.ones(len(self.wiring.agents), np.bool_)
+        pass_id = self.all(m.Announce)[-1].pass_id
+        return m.RepairRequest(pass_id, step, m.pack(everyone), m.pack(~lost_in), m.pack(~lost_out))
+
+    def ignores(self, message: m.Message) -> None:
+        """It may only repeat what it has already said."""
+        logged = len(self.entries)
+        self.tell(message)
+        said = [e.message for e in self.entries[:logged] if e.node == HOST and e.sent]
+        assert all(e.message in said for e in self.entries[logged:] if e.sent)
 
     def next_announcement(self, **changes: object) -> m.Announce:
         last = self.all(m.Announce)[-1]

@@ -2,6 +2,7 @@
 
 import dataclasses
 from collections.abc import Callable
+from unittest import mock
 
 import msgspec
 import numpy as np
@@ -12,6 +13,7 @@ from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.record import Record, pack_agents, parse_record
 from hushgrid.protocol.signing import sign_record
+from hushgrid.services.host import store
 from hushgrid.services.host.journal_entry import wrap
 from hushgrid_testbed.simulator.stores import FixedAuditorKeys, FixedMembership
 from tests.protocol.device.support import HOST, LEADER, Stopped, Withhold
@@ -139,3 +141,10 @@ def test_a_leader_does_not_restore_a_forged_record_that_a_host_hands_it() -> Non
     host = Stopped(m.Hello, hand_in)
     host.play_for(5.0)
     assert forged.body not in [record.body for record in host.cluster.ledger.confirmed]
+
+
+def test_a_host_verifies_a_records_countersignature_once() -> None:
+    with mock.patch.object(store, "is_countersigned", wraps=store.is_countersigned) as verified:
+        host = Stopped(m.Commit)
+        host.cluster.run()
+    assert verified.call_count == len(host.cluster.hosts)

@@ -9,14 +9,16 @@ from hushgrid.fleet.names import Peer
 from hushgrid.market.units import MAX_AGENT_KW, UNITS_PER_KW
 from hushgrid.protocol import messages as m
 from hushgrid_testbed.simulator.stores import FixedAuditorKeys, FixedMembership
-from hushgrid_testbed.transcripts.decoding import decode_pass, graph_of
+from hushgrid_testbed.transcripts.cells import graph_of
+from hushgrid_testbed.transcripts.decoding import decode_pass
 from hushgrid_testbed.transcripts.thinning import kept_columns
 from tests.protocol.device.support import HOST, LEADER, Stopped
 
 
 def test_every_probe_and_the_first_canary_carry_a_seal_that_only_the_auditors_key_gives() -> None:
     host = Stopped(m.Commit)
-    (announce,) = host.all(m.Announce)
+    announce, copy = host.all(m.Announce)
+    assert copy == announce
     entries = [entry for entry in host.entries if entry.pass_id == announce.pass_id]
     transcript = decode_pass(host.fleet, entries, FixedAuditorKeys().seal_key)
     agents, seals = transcript.inputs.agent, transcript.seals.values
@@ -50,20 +52,30 @@ def test_a_host_with_no_seal_key_sends_its_neighbours_nothing(monkeypatch: pytes
         {"probes": [1.0, 3.0]},
         {"fanout": 4},
         {"token": b"another"},
+        {"outlook": b"another"},
+        {"reader": 1},
         {"off_roster": [2]},
+        {"backups": False},
+        {"cell_version": 2},
+        {"crashed": b"\x01"},
     ],
     ids=lambda change: next(iter(change)),
 )
-def test_the_digest_covers_whatever_decides_an_input_or_the_graph(change: dict[str, object]) -> None:
-    announce = m.Announce(0, 1, 0, 1, 0.0, [1], backups=True, probes=[1.0, 2.0], fanout=0, timeout_s=1.0)
-    assert replace(announce, **change).digest != announce.digest
+def test_seals_are_bound_to_all_that_cells_share_and_edges_to_everything(change: dict[str, object]) -> None:
+    announce = m.Announce(0, 1, 0, 1, 0.0, [1], backups=True, probes=[1.0, 2.0], fanout=0, silence_s=1.0)
+    changed, is_the_cells_own = (
+        replace(announce, **change),
+        {*change} < {"off_roster", "backups", "cell_version", "crashed"},
+    )
+    assert changed.cell_digest != announce.cell_digest
+    assert (changed.digest == announce.digest) == is_the_cells_own
 
 
 @pytest.mark.parametrize("shown_another_ladder", [False, True])
 def test_an_edge_counts_only_if_both_ends_were_shown_the_same_ladder(shown_another_ladder: bool) -> None:
     def shift_the_ladder(sender: Peer, message: m.Message) -> m.Message:
         if shown_another_ladder and sender == LEADER and isinstance(message, m.Announce):
-            return replace(message, probes=[price + 1 for price in message.probes])
+            return replace(message, probes=message.probes[1:])
         return message
 
     host = Stopped(m.Present, shift_the_ladder)
@@ -75,8 +87,8 @@ def test_an_edge_counts_only_if_both_ends_were_shown_the_same_ladder(shown_anoth
 
     host.play_until(all_are_present)
     graph = graph_of(host.fleet, ())
-    heard = np.empty(len(graph), np.int8)
+    heard = np.empty(len(graph), np.bool_)
     for node, present in presents.items():
-        heard[graph.into_host.of(node.number)] = m.view(present.heard, np.int8)
+        heard[graph.into_host.of(node.number)] = m.view(present.heard, np.bool_)
     crossing = (host.fleet.host[graph.src] == HOST.number) != (host.fleet.host[graph.dst] == HOST.number)
-    assert np.array_equal(heard < 0, crossing & shown_another_ladder)
+    assert np.array_equal(~heard, crossing & shown_another_ladder)

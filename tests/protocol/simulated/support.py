@@ -12,7 +12,7 @@ TUNINGS = {"tree": Tuning(), "gossip": Tuning("gossip"), "wide gossip": Tuning("
 
 def cluster_for(market: Market, hosts: int = 4, seed: int = 0, deadline_s: float = 60.0, **setup) -> Cluster:
     generator = np.array(market.roles) == "generator"
-    host = np.arange(len(generator)) % hosts
+    host = setup.pop("host", np.arange(len(generator)) % hosts)
     fleet = make_fleet(generator, host, market.price_floor, market.price_cap, seed, **setup.pop("fleet", {}))
     timetable = setup.pop("timetable", Timetable(None, 0.0, deadline_s, len(market.rows)))
     return Cluster(Setup(fleet, market.bids, timetable, **setup), seed)

@@ -10,8 +10,8 @@ from hushgrid.fleet.names import Peer
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.auditor.log import SetFixed
-from hushgrid.protocol.record import unpack_agents
 from hushgrid_testbed.faults.injection import Faults, Relay
+from hushgrid_testbed.faults.misdeeds import misbehaving
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.machines import EPOCH
 from hushgrid_testbed.simulator.stores import FixedMembership
@@ -23,7 +23,7 @@ BACK_TO_BACK = Timetable(None, 0.0, 25.0, 2)
 
 
 def small_fleet(timetable=PERIODIC, **setup):
-    """It gets one set, and loses homes all the time, so no second pass could have the same."""
+    """It loses homes all the time, so no second pass could have the same set."""
     return cluster_for(steady(40, 2), faults=Faults(1, agent_churn=0.1), timetable=timetable, **setup)
 
 
@@ -91,6 +91,7 @@ def test_an_auditor_that_has_lost_its_log_opens_no_second_set_and_serves_the_nex
     def wipe(cluster, peer):
         cluster.audit_log.entries = []
         cluster.audit_log.created_at = EPOCH + cluster.network.now + 1
+        cluster.notes.append({"interval": 0, "kind": "log_lost"})
         cluster.kill(peer, down_s=1)
 
     for cluster in struck_at_every_step(lambda: small_fleet(timetable), "auditor", wipe):
@@ -136,12 +137,15 @@ def test_with_no_auditor_intervals_are_stale_and_health_says_why():
     assert health(cluster).auditor.problem is None
 
 
-@pytest.mark.parametrize(("crashes", "reason"), [(0, None), (1, "out_of_sets"), (12, "out_of_sets")])
-def test_a_new_leader_without_the_sealed_totals_opens_no_set_that_lacks_a_few_homes(crashes, reason):
+@pytest.mark.parametrize("crashes", [0, 1, 12])
+@pytest.mark.parametrize(
+    ("moment", "reason"), [("AskOpening", None), ("AskGeneratorSeals", "auditor_refused")]
+)
+def test_a_new_leader_without_the_sealed_totals_sums_again_unless_they_were_opened(moment, reason, crashes):
     cluster = cluster_for(steady(200, 1), coordinators=3, fleet={"min_homes": 100})
 
     def strike(peer, name):
-        if name == "sending Propose":
+        if name == f"sending {moment}":
             cluster.on_moment = lambda *_: None
             device = cluster.network.processes[Peer("host", 3)].node.device
             device.lose(device.agents[-crashes:][:crashes])
@@ -151,25 +155,33 @@ def test_a_new_leader_without_the_sealed_totals_opens_no_set_that_lacks_a_few_ho
     cluster.on_moment = strike
     cluster.run()
     assert reasons(cluster) == [reason]
+    assert sum(isinstance(entry, SetFixed) for entry in cluster.audit_log.entries) == 1
 
 
-@pytest.mark.parametrize(("down_s", "reason"), [(3, None), (25, "out_of_sets")])
-def test_a_generator_that_dies_after_the_only_set_is_opened_is_waited_for(down_s, reason):
+@pytest.mark.parametrize("down_s", [3, 25])
+def test_a_generator_that_dies_once_the_openings_have_begun_stays_in_the_record(down_s):
     cluster = small_fleet()
     once_at(cluster, "sending AskOpening", 0, lambda: cluster.kill(cluster.hosts[0], down_s))
     cluster.run()
-    assert reasons(cluster) == [reason, None]
+    assert reasons(cluster) == [None, None]
+    assert (0 in cluster.ledger.records[0].generators, cluster.ledger.records[0].passes) == (True, 1)
 
 
-def test_a_later_set_lacks_the_bench_as_well_as_those_that_dropped_out():
+@pytest.mark.parametrize("misdeed", ["never_reports", "false_masked_input", "short_arrays"])
+def test_a_generator_that_never_gives_its_row_costs_one_more_pass(misdeed):
+    cluster = cluster_for(steady(40, 1), hosts=43, wrap=misbehaving(Peer("host", 1), misdeed))
+    play_until(cluster, 30)
+    (record,) = cluster.ledger.records
+    assert (record.status, record.passes, record.left_out.tolist()) == ("fresh", 2, [1])
+
+
+def test_a_later_set_lacks_only_those_that_dropped_out():
     cluster = cluster_for(steady(5000, 1), hosts=40)
     once_at(cluster, "sending AskOpening", 0, lambda: cluster.kill(cluster.hosts[20], down_s=30))
     cluster.run()
     first, second = (entry for entry in cluster.audit_log.entries if isinstance(entry, SetFixed))
-    lost = np.union1d(unpack_agents(first.bench), cluster.setup.fleet.agents_of(20))
-    assert reasons(cluster) == [None]
-    assert np.array_equal(cluster.ledger.records[0].left_out, lost)
-    assert (len(unpack_agents(first.bench)), second.bench) == (20, b"")
+    assert (reasons(cluster), first.homes, second.homes) == ([None], 5000, 4875)
+    assert np.array_equal(cluster.ledger.records[0].left_out, cluster.setup.fleet.agents_of(20))
 
 
 def test_a_home_with_the_wrong_seal_key_is_found_before_anything_is_opened(monkeypatch):

@@ -2,15 +2,18 @@
 
 import itertools
 from dataclasses import replace
+from unittest.mock import patch
 
 import numpy as np
 import pytest
 from msgspec import structs
 
 from hushgrid.consensus.recovery import Fact
+from hushgrid.consensus.repair import Repair
 from hushgrid.fleet.names import Peer
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
+from hushgrid.protocol.cell.exchange import Exchange
 from hushgrid_testbed.faults.injection import Faults, Relay
 from hushgrid_testbed.scenario.markets import HARD_MARKETS, Market, one_after_another
 from hushgrid_testbed.simulator.audit import audit
@@ -18,6 +21,9 @@ from hushgrid_testbed.simulator.machines import EPOCH
 from hushgrid_testbed.simulator.planted import without_certificate, without_facts
 from hushgrid_testbed.transcripts.recorder import Recorder
 from tests.protocol.simulated.support import STANDARD, TUNINGS, cluster_for
+
+STALLED_HOST_S = 3.2
+"""Virtual seconds, if it is a neighbour of every host: they wait a patience for it, which makes t 1.1."""
 
 
 def ordinary(homes: int, intervals: int) -> Market:
@@ -88,7 +94,11 @@ def churning(consensus: str):
         relay.node = build(relay)
         return relay.node
 
-    return cluster_for(ordinary(100, 1), wrap=wrap, tuning=structs.replace(TUNINGS[consensus], max_passes=4))
+    cluster = cluster_for(
+        ordinary(100, 1), wrap=wrap, tuning=structs.replace(TUNINGS[consensus], max_passes=4)
+    )
+    cluster.notes.append({"interval": 0, "kind": "sabotage"})  # so that the interval may be stale
+    return cluster
 
 
 @pytest.mark.parametrize("consensus", TUNINGS)
@@ -98,6 +108,11 @@ def test_without_recovery_churn_makes_a_phantom_imbalance_and_the_certificate_ca
     assert reasons(settled) == [None]
 
     with without_facts(*corrections):
+        (repaired := churning(consensus)).run()
+    assert [(record.status, record.consensus) for record in repaired.ledger.records] == [("fresh", "sum")]
+    assert audit(repaired) == []
+
+    with without_facts(*corrections), patch.object(Repair, "total", lambda _: 0):
         (unsettled := churning(consensus)).run()
     assert reasons(unsettled) == ["no_certificate"]
     assert unsettled.ledger.records[0].price is None
@@ -109,7 +124,7 @@ def test_without_recovery_churn_makes_a_phantom_imbalance_and_the_certificate_ca
     assert audit(fooled)
 
 
-def test_a_stalled_host_is_waited_for_once_and_is_back_when_it_recovers():
+def test_a_stalled_host_is_waited_for_once_an_interval_and_is_back_when_it_recovers():
     faults = Faults(slow_hosts=1, slow_delay_ms=2000)
     cluster = cluster_for(
         ordinary(200, 4), hosts=8, faults=faults, timetable=Timetable(4.0, EPOCH + 1, 4.0, 4)
@@ -120,7 +135,8 @@ def test_a_stalled_host_is_waited_for_once_and_is_back_when_it_recovers():
     cluster.run()
     assert audit(cluster) == []
     assert [len(record.left_out) > 0 for record in cluster.ledger.records] == [True, True, True, False]
-    assert times_s(cluster)[0] > 1.0 > 2 * max(times_s(cluster)[1:])  # virtual seconds
+    assert all(1.0 < seconds < STALLED_HOST_S for seconds in times_s(cluster)[:3])
+    assert times_s(cluster)[3] < 0.5
 
 
 def test_when_every_host_is_slow_nobody_is_left_out():
@@ -169,6 +185,7 @@ def test_with_no_quorum_devices_mark_themselves_stale_then_expire_and_the_record
     cluster = cluster_for(ordinary(10, 17), hosts=2, timetable=Timetable(10.0, EPOCH + 1, 5.0, 17))
     cluster.network.run_until(lambda: False, 5)
     cluster.ledger.down_until = 159
+    cluster.notes.append({"interval": 1, "until": 15, "kind": "no_quorum"})
     cluster.run()
     assert audit(cluster) == []
     assert reasons(cluster) == [None, *["deadline"] * 15, None]
@@ -177,8 +194,8 @@ def test_with_no_quorum_devices_mark_themselves_stale_then_expire_and_the_record
     assert [bool(setpoints.expired.all()) for setpoints in held] == [False] * 12 + [True] * 3
 
 
-def test_suspicion_does_not_lapse_while_a_host_keeps_stalling():
-    timetable = Timetable(2.5, EPOCH + 1, 10.0, 16)
+def test_a_host_that_keeps_stalling_costs_no_more_as_time_goes_on():
+    timetable = Timetable(4.0, EPOCH + 1, 10.0, 16)
     cluster = cluster_for(
         ordinary(60, 16), 8, faults=Faults(slow_hosts=1, slow_delay_ms=2000), timetable=timetable
     )
@@ -187,7 +204,7 @@ def test_suspicion_does_not_lapse_while_a_host_keeps_stalling():
         1.5, lambda: cluster.network.processes[slow].pause(1.503)
     )  # the first stall is the longest
     cluster.run()
-    assert max(times_s(cluster)[1:]) < 0.5
+    assert max(times_s(cluster)[1:]) < STALLED_HOST_S
 
 
 @pytest.mark.parametrize("name", ["inelastic_on_steep_supply", "range_of_prices"])
@@ -204,7 +221,7 @@ def test_a_large_fleet_with_a_flat_curve_needs_few_passes_and_no_huge_ladder(nam
     cluster.run()
     assert audit(cluster) == []
     assert reasons(cluster) == [None]
-    assert cluster.ledger.records[0].passes <= 7 and max(widths) <= 700
+    assert cluster.ledger.records[0].passes <= 2 and max(widths) <= 900
 
 
 def test_the_rest_clear_without_hosts_that_reach_only_the_coordinator():
@@ -217,17 +234,35 @@ def test_the_rest_clear_without_hosts_that_reach_only_the_coordinator():
     assert np.array_equal(cluster.ledger.records[0].left_out, np.flatnonzero(cluster.setup.fleet.host >= 8))
 
 
-def test_gossip_that_would_miss_the_deadline_gives_way_to_the_tree():
+def test_gossip_that_would_miss_the_deadline_gives_way_to_the_sum():
     far_apart = Faults(delay_ms=300)
     cluster = cluster_for(ordinary(40, 1), deadline_s=20.0, faults=far_apart, tuning=TUNINGS["gossip"])
     cluster.run()
-    assert [(record.status, record.consensus) for record in cluster.ledger.records] == [("fresh", "tree")]
+    assert [(record.status, record.consensus) for record in cluster.ledger.records] == [("fresh", "sum")]
+    assert cluster.ledger.records[0].passes == 1
+    assert audit(cluster) == []
 
 
 def test_after_an_outage_passes_that_take_a_whole_period_still_catch_up():
     timetable = Timetable(0.6, EPOCH + 1, 5.0, 40)
     cluster = cluster_for(ordinary(10, 40), hosts=2, faults=Faults(delay_ms=30), timetable=timetable)
     cluster.kill(cluster.coordinators[0], down_s=12)
+    cluster.notes.append({"interval": 0, "until": 24, "kind": "coordinator_kill"})
     cluster.run()
     assert audit(cluster) == []
     assert reasons(cluster)[-15:] == [None] * 15
+
+
+def test_gossip_is_spent_only_on_a_window_that_a_tree_has_placed(monkeypatch):
+    announced, begin = [], Exchange.__init__
+
+    def noting(exchange, *arguments):
+        begin(exchange, *arguments)
+        announced.append(exchange.announce.consensus)
+
+    monkeypatch.setattr(Exchange, "__init__", noting)
+    cluster = cluster_for(ordinary(2000, 2), hosts=4, tuning=TUNINGS["gossip"])
+    cluster.run()
+    assert announced == ["tree", "gossip"] * 2
+    assert [record.consensus for record in cluster.ledger.records] == ["gossip"] * 2
+    assert audit(cluster) == []

@@ -14,7 +14,7 @@ from hushgrid_testbed.faults.injection import Faults, Relay
 from hushgrid_testbed.faults.misdeeds import misbehaving
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.machines import EPOCH
-from hushgrid_testbed.transcripts.decoding import graph_of
+from hushgrid_testbed.transcripts.cells import graph_of
 from tests.findings.simulated import health, once_at, outcomes, play_until, sending_through, steady
 from tests.protocol.simulated.support import cluster_for
 
@@ -47,7 +47,7 @@ def test_a_running_sum_on_a_void_edge(lie):
             if isinstance(message, m.Shares) and peer.number == victim:
                 return
             if isinstance(message, m.Report) and lie:
-                own.open.rounds.sent[edges.start] = 1 << 40
+                own.open.rounds.sent[np.array([edges.start])] = 1 << 40
                 sent = m.view(message.sent, np.int16).copy()
                 sent[edges.start] = 0
                 message = replace(message, sent=m.pack(sent))
@@ -64,11 +64,12 @@ def test_balanced_running_sums_with_a_negative_weight():
     def send(cluster, world, peer, message):
         if isinstance(message, m.Report):
             rounds = pass_of(cluster, LIAR).open.rounds
-            rounds.sent[0, -1] += 1 << 62
+            (place,) = rounds.sent.places(np.array([0]))
+            rounds.sent.stored[place, -1] += 1 << 62
             rounds.mass[0, -1] -= 1 << 62
             sent = m.view(message.sent, np.int16).copy()
             sent[0] = 999
-            message = replace(message, sent=m.pack(sent), weight=m.pack(np.ones(1, np.float32)))
+            message = replace(message, sent=m.pack(sent), holding=m.pack(np.ones(1, np.bool_)))
         world.send([peer], message)
 
     cluster = start(send)

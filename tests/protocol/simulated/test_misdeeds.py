@@ -3,11 +3,9 @@
 import pytest
 
 from hushgrid.fleet.names import Peer
-from hushgrid.protocol.coordinator.neighbourhood import receivers_of
 from hushgrid_testbed.faults.injection import Faults
 from hushgrid_testbed.faults.misdeeds import MISDEEDS, misbehaving
 from hushgrid_testbed.simulator.audit import audit
-from hushgrid_testbed.transcripts.decoding import graph_of
 from tests.findings.simulated import health, outcomes, steady
 from tests.protocol.simulated.support import TUNINGS, cluster_for
 
@@ -35,10 +33,6 @@ def test_the_interval_is_fresh_and_a_liar_that_is_left_out_is_named(misdeed, hom
     if len(cluster.ledger.records[-1].left_out):
         named = {host.host: host.complaint for host in health(cluster).hosts if host.complaint}
         assert named.pop(LIAR)
-        if misdeed == "false_masked_input":  # one neighbour hands it in, so it is one word against another
-            neighbour, complaint = named.popitem()
-            assert neighbour in receivers_of(graph_of(cluster.setup.fleet, ()), LIAR)
-            assert complaint == "disputed_a_sum"
         assert not named
 
 

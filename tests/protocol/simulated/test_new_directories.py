@@ -5,6 +5,7 @@ import dataclasses
 import numpy as np
 import pytest
 
+from benchmarks.clearing.never_stale import Updated
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
 from hushgrid_testbed.faults.injection import Faults, Relay
@@ -110,7 +111,9 @@ def test_agents_that_are_enrolled_after_the_bids_were_frozen_take_part_with_thei
     assert (cluster.ledger.records[0].homes, audit(cluster)) == (120, [])
 
 
-@pytest.mark.parametrize("moment", ["sending Announce", "sending RollCall", "sending Progress"])
+@pytest.mark.parametrize(
+    "moment", ["Announce", "Present", "RollCall", "Report", "RecoveryRequest", "AskCanarySeals", "AskOpening"]
+)
 def test_a_directory_that_resets_links_in_mid_clearing_costs_nobody_its_place(monkeypatch, moment):
     """As one that revokes the leader's old certificate does."""
     timetable = Timetable(10.0, EPOCH + 1, 9.0, 2)
@@ -118,13 +121,17 @@ def test_a_directory_that_resets_links_in_mid_clearing_costs_nobody_its_place(mo
         monkeypatch, lambda: cluster_for(steady(120, 2), _HOSTS, timetable=timetable)
     )
 
+    revoked = []
+
     def revoke():
         publish()
+        revoked.append(moment)
         for host in cluster.hosts[5:7]:
             cluster.network.reset(host, cluster.coordinators[0], redial_after_s=0.3)
 
-    once_at(cluster, moment, 1, revoke)
+    once_at(cluster, f"sending {moment}", 1, revoke)
     cluster.run()
+    assert revoked
     assert [(record.status, len(record.left_out)) for record in cluster.ledger.records] == [("fresh", 0)] * 2
 
 
@@ -142,6 +149,26 @@ def test_a_directory_that_comes_after_the_only_set_is_opened_does_not_cost_it(mo
     once_at(cluster, "sending Opening", 0, retire)
     cluster.run()
     assert [(record.status, record.passes) for record in cluster.ledger.records] == [("fresh", 1)]
+
+
+@pytest.mark.parametrize("moment", ["AskOpening", "AskGeneratorSeals", "AskCountersignature"])
+def test_a_successor_that_lacks_the_directory_of_the_exact_pass_still_finishes_it(monkeypatch, moment):
+    published, memberships = [], []
+
+    def remembered(*arguments, **named):
+        memberships.append(Updated(published, *arguments, **named))
+        return memberships[-1]
+
+    monkeypatch.setattr("hushgrid_testbed.simulator.cluster.FixedMembership", remembered)
+    cluster = cluster_for(steady(120, 2), coordinators=2, timetable=Timetable(30.0, EPOCH + 1, 25.0, 2))
+    published += [cluster.setup.fleet, dataclasses.replace(cluster.setup.fleet, version=2)]
+    play_until(cluster, 20)
+    leader = leader_of(cluster)
+    memberships[cluster.nodes.index(leader)].adopt((2).to_bytes())
+    once_at(cluster, f"sending {moment}", 1, lambda: cluster.kill(leader, down_s=100))
+    play_until(cluster, 60)
+    assert leader not in cluster.network.processes
+    assert ([record.status for record in cluster.ledger.records], audit(cluster)) == (["fresh"] * 2, [])
 
 
 def test_replicas_that_are_never_asked_get_a_new_directory_too(monkeypatch):

@@ -1,18 +1,17 @@
 """Each device reaches the price from what its neighbours sent, and holds the record against it."""
 
-from dataclasses import replace as changed
-
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from hushgrid.consensus.certificate import Totals
 from hushgrid.fleet.names import Peer
 from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import UNITS_PER_KW, price_tolerance
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.auditor import rules
+from hushgrid.protocol.cell.cell_pass import CellPass
 from hushgrid.protocol.coordinator import leader
-from hushgrid.protocol.coordinator.coordinator_pass import CoordinatorPass
 from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid_testbed.faults.injection import Faults, Relay
 from hushgrid_testbed.scenario.markets import HARD_MARKETS
@@ -37,6 +36,14 @@ def cluster_of(consensus: str, intervals: int = 1, hosts: int = 4, **setup) -> C
 
 def play(cluster: Cluster, intervals: int = 1) -> None:
     play_until(cluster, intervals * PERIOD_S)
+
+
+def checks_of_the_first_interval(cluster: Cluster):
+    """Unless they raise an alarm, hosts tell of them with the next record."""
+    play(cluster, 2)
+    checks = health(cluster).price_checks
+    assert checks.interval == 0
+    return checks
 
 
 def own_prices(cluster: Cluster, interval: int = 0) -> dict[int, float]:
@@ -73,7 +80,7 @@ def test_in_a_hard_market_every_participant_reaches_the_price(name, consensus):
 @in_both_modes
 def test_the_record_names_the_weighting_and_the_leader_hears_that_all_agree(consensus):
     play(cluster := cluster_of(consensus))
-    checks = health(cluster).price_checks
+    checks = checks_of_the_first_interval(cluster)
     assert cluster.ledger.records[0].consensus == consensus
     assert (checks.agreeing, checks.differing, checks.unknown) == (cluster.setup.fleet.agents, 0, 0)
 
@@ -87,7 +94,7 @@ def test_a_device_from_which_the_ratio_is_withheld_acts_and_says_that_it_has_no_
     play(cluster := cluster_of("tree", hosts=agents, wrap=lambda _, world, build: build(Withholding(world))))
     assert [agent for agent, price in own_prices(cluster).items() if np.isnan(price)] == [OUTSIDER.number]
     assert stale(cluster, 0) == {False}
-    checks = health(cluster).price_checks
+    checks = checks_of_the_first_interval(cluster)
     assert (checks.agreeing, checks.differing, checks.unknown) == (agents - 1, 0, 1)
 
 
@@ -104,7 +111,7 @@ def test_a_home_that_alters_the_ratio_on_its_way_fools_nobody():
     agents = len(steady(HOMES, 1).roles)
     play(cluster := cluster_of("tree", hosts=agents, wrap=sending_through(OUTSIDER, send)))
     assert altered
-    assert health(cluster).price_checks.agreeing == agents
+    assert checks_of_the_first_interval(cluster).agreeing == agents
 
 
 def off_the_ladder(record):
@@ -162,13 +169,16 @@ def test_a_host_that_restarts_does_not_take_up_a_record_that_it_refused(monkeypa
 
 @in_both_modes
 def test_devices_act_on_forged_totals_and_all_raise_the_alarm(monkeypatch, consensus):
-    honest = CoordinatorPass.certify
+    honest = CellPass.certify
 
-    def certify(self, canary_seals):
-        totals = honest(self, canary_seals)
-        return changed(totals, at_probes=[total + 5 * UNITS_PER_KW for total in totals.at_probes])
+    def certify(*arguments):
+        totals = honest(*arguments)
+        forged, probes = np.frombuffer(totals.total, np.int64).copy(), len(arguments[0].announce.probes)
+        forged[:probes] += 5 * UNITS_PER_KW
+        gossiped = totals.gossiped and Totals(forged[:probes].tolist(), 0.0)
+        return replace(totals, total=forged.tobytes(), gossiped=gossiped)
 
-    monkeypatch.setattr(CoordinatorPass, "certify", certify)
+    monkeypatch.setattr(CellPass, "certify", certify)
     play(cluster := cluster_of(consensus))
     checks = health(cluster).price_checks
     assert stale(cluster, 0) == {False}
@@ -194,5 +204,5 @@ def test_a_host_is_not_believed_about_the_future_or_about_more_agents_than_it_ha
         world.send([peer], replace(message, **lie) if isinstance(message, m.Acted) else message)
 
     play(cluster := cluster_of("tree", wrap=sending_through(Peer("host", 3), send)))
-    checks = health(cluster).price_checks
+    checks = checks_of_the_first_interval(cluster)
     assert checks.agreeing and (checks.differing, checks.holding) == (0, {})

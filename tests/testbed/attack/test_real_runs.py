@@ -17,6 +17,7 @@ import pytest
 from hushgrid.fleet.names import Peer
 from hushgrid.market.units import UNITS_PER_KW, Floats, to_units
 from hushgrid.protocol import messages as m
+from hushgrid_testbed.attack.controls import ON_THE_RUN
 from hushgrid_testbed.attack.recorded_run import read_run
 from hushgrid_testbed.attack.totals import opened_sets
 from hushgrid_testbed.cluster.launcher import Launcher
@@ -38,7 +39,7 @@ FIELDS = {"attack", "control", "victims", "hit_rate", "baseline_hit_rate", "pass
 def test_runs_with_killed_hosts_are_recorded_whole_with_fresh_masks_and_hold(tmp_path: Path) -> None:
     scenario, runs = tmp_path / "scenario", [tmp_path / "first", tmp_path / "second"]
     faults = Faults(seed=1, agent_churn=0.02, host_churn=0.2, loss=0.01, duplicate=0.01)
-    generate(scenario, Recipe(500, 10, intervals=2, hosts=5, faults=faults))
+    generate(scenario, Recipe(800, 10, intervals=5, hosts=5, faults=faults))
     for run in runs:
         assert hushgrid("run", scenario, "--out", run, "--record-transcripts").returncode == 0
     assert any(line["kind"] == "host_kill" for line in lines(runs[0] / "faults.jsonl"))
@@ -47,7 +48,7 @@ def test_runs_with_killed_hosts_are_recorded_whole_with_fresh_masks_and_hold(tmp
         inputs, probes = played.decisive.inputs, played.decisive.kept_probes
         due_kw = np.bincount(played.bids.agent, played.bids.power_kw(probes[90]))[inputs.agent]
         assert len(due_kw) > 300 and np.abs(inputs.values[:, 90] / UNITS_PER_KW - due_kw).max() < 1e-5
-        for participants, totals_kw in opened_sets(played.transcripts):
+        for participants, totals_kw, _ in opened_sets(played.transcripts):
             theirs = played.bids.select(participants[played.bids.agent])
             assert totals_kw == pytest.approx({at: theirs.power_kw(at).sum() for at in totals_kw}, abs=1e-3)
 
@@ -67,13 +68,40 @@ def test_runs_with_killed_hosts_are_recorded_whole_with_fresh_masks_and_hold(tmp
         outcome["passed"] and outcome.keys() >= FIELDS for outcome in outcomes
     )
     assert {outcome["control"] for outcome in outcomes} == {True, False}
+    assert any(outcome["attack"].startswith(ON_THE_RUN) and outcome["victims"] > 50 for outcome in outcomes)
     assert {"operator and auditor", "operator"} <= {outcome["attacker"] for outcome in outcomes}
     assert {"regression", "kinks"} <= {outcome["estimator"] for outcome in outcomes if not outcome["control"]}
 
 
+def test_a_run_of_several_cells_behind_concentrators_is_recorded_and_attacked(tmp_path: Path) -> None:
+    scenario, run = tmp_path / "scenario", tmp_path / "run"
+    faults = Faults(seed=1, agent_churn=0.02, loss=0.01)
+    generate(scenario, Recipe(900, 2, intervals=2, hosts=12, faults=faults))
+    options = "--brokers", 2, "--cell-hosts", 5, "--record-transcripts"
+    assert hushgrid("run", scenario, "--out", run, *options).returncode == 0
+    assert "concentrator-0" in pq.read_table(run / "transcripts" / "messages")["node"].to_pylist()
+
+    for played in read_run(load_scenario(scenario), run):
+        agents, edges, inputs = played.decisive.agents, played.decisive.edges, played.decisive.inputs
+        assert set(agents.cell[inputs.agent]) == {0, 1, 2}
+        assert (agents.cell[edges.src] == agents.cell[edges.dst]).all()
+        due_kw = np.bincount(played.bids.agent, played.bids.power_kw(played.decisive.kept_probes[90]))
+        assert np.abs(inputs.values[:, 90] / UNITS_PER_KW - due_kw[inputs.agent]).max() < 1e-5
+        participants, totals_kw, _ = opened_sets(played.transcripts)[-1]
+        theirs = played.bids.select(participants[played.bids.agent])
+        assert totals_kw and totals_kw == pytest.approx(
+            {at: theirs.power_kw(at).sum() for at in totals_kw}, abs=1e-3
+        )
+
+    attacked = hushgrid("attack", scenario, run, "--json", "--top-up", 0, "--games", 0)
+    on_the_run = [each for each in json.loads(attacked.stdout) if each["attack"].startswith(ON_THE_RUN)]
+    assert attacked.returncode == 0 and on_the_run and all(each["hit_rate"] > 0.95 for each in on_the_run)
+
+
 def test_a_log_that_a_kill_cut_short_keeps_its_whole_entries(tmp_path: Path) -> None:
     entries = [
-        Entry(1.5, Peer("host", 1), True, Peer("host", 2), m.Heartbeat(7, number)) for number in range(3)
+        Entry(1.5, Peer("host", 1), True, Peer("host", 2), m.Refusal(7, "no_bids", number))
+        for number in range(3)
     ]
     for entry in entries:
         LogWriter(tmp_path, "host-1")(entry)

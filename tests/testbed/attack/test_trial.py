@@ -1,19 +1,21 @@
 """The reduced form of benchmarks/privacy."""
 
 from dataclasses import replace
+from unittest.mock import patch
 
 import numpy as np
 import pytest
 
 from hushgrid.consensus.masks import Masks
+from hushgrid.consensus.open_rounds import OpenRounds
 from hushgrid.fleet.wiring import Wiring
-from hushgrid.market.units import UNITS_PER_KW, Ints
-from hushgrid.protocol.auditor.rules import SMALLEST_BENCH
+from hushgrid.market.search import blur_kw
+from hushgrid.market.units import UNITS_PER_KW, Index, Ints
 from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid_testbed.attack import plots, report, trial
 from hushgrid_testbed.attack.coalitions import ALL_BUT_ONE, ATTACKERS, ONE_NEIGHBOUR, OPERATOR, ranks
 from hushgrid_testbed.attack.controls import CONTROLS, no_masks, run_control, weakened
-from hushgrid_testbed.attack.exposures import Exposure
+from hushgrid_testbed.attack.exposures import Exposure, exposures
 from hushgrid_testbed.attack.mishaps import Mishap
 from hushgrid_testbed.attack.rehearsal import Rehearsal, Scene
 from hushgrid_testbed.attack.running_sums import group_sums
@@ -24,8 +26,6 @@ from hushgrid_testbed.attack.victims import CRASHED, LARGEST, ORDINARY, STALLED,
 from hushgrid_testbed.attack.view import everyones_view, target_prices
 from hushgrid_testbed.faults.injection import Faults
 from hushgrid_testbed.scenario.generate import STANDARD_FAULTS
-
-RETRY = Rehearsal(600, 2, 8, plot=plots.one_crashes_before_a_retry)
 
 
 def failures(scores: Scores) -> list[str]:
@@ -69,7 +69,7 @@ def test_a_coalition_sees_only_its_own_edges() -> None:
 
 def test_thin_masks_are_averaged_away() -> None:
     def thin(masks: Masks, wiring: Wiring, round_number: int, columns: int) -> Ints:
-        noise = masks.for_round(round_number, slice(0, len(wiring.out)), columns)
+        noise = masks.for_round(round_number, len(wiring.out), columns)
         return (noise / np.abs(noise).max() * 0.5 * UNITS_PER_KW).astype(np.int64)
 
     effort = Effort((ONE_NEIGHBOUR,), victims=300, unions=4, classes=(ORDINARY,))
@@ -82,21 +82,48 @@ def test_thin_masks_are_averaged_away() -> None:
     assert averaged.verdict == "gains" and averaged.gain > once.gain
 
 
-def test_the_operator_reads_no_device_whose_masked_inputs_were_all_lost() -> None:
-    """They crash once they have passed their mass on, so their open running sums could give them away."""
+def read_in_a_storm() -> list[Exposure]:
+    """Single homes, by the operator. They crash once they have passed their mass on, and half is lost."""
 
     def late_crashes(scene: Scene) -> list[Mishap]:
         return [Mishap("crash", scene.draw.choice(1500, 75), "after its report", CRASHED)]
 
-    storm, evicted = Rehearsal(1500, 2, 8, faults=Faults(loss=0.5), plot=late_crashes), 0
+    storm, evicted, read = Rehearsal(1500, 2, 8, faults=Faults(loss=0.5), plot=late_crashes), 0, []
     fleet = storm.fleet(1)
     for played in storm.play(fleet, storm.bids(1), 1):
         for transcript in played.transcripts:
             everything = everyones_view(transcript, fleet.homes, target_prices(50, played.decisive))
-            groups = group_sums(everything.narrowed_to(np.zeros_like(fleet.homes)))
-            assert not ((groups.homes == 1) & (groups.error_kw < 1)).any()
+            view = everything.narrowed_to(np.zeros_like(fleet.homes))
+            groups = group_sums(view)
+            read += exposures(view, groups)[(groups.homes == 1) & (groups.error_kw < 1)].tolist()
             evicted += transcript.agents.evicted.sum()
     assert evicted
+    return read
+
+
+def test_the_operator_reads_no_device_whose_masked_input_was_lost() -> None:
+    assert not read_in_a_storm()
+
+
+def test_the_attack_would_notice_a_device_that_took_an_open_sum_without_its_copy() -> None:
+    def hear(rounds: OpenRounds, round_number: int, edges: Index, totals: Ints) -> None:
+        rounds.heard.hear(round_number, edges, totals, rounds.mass)
+
+    with patch.object(OpenRounds, "hear", hear):
+        assert Exposure.UNEXPLAINED in read_in_a_storm()
+
+
+@pytest.mark.parametrize("tuning", [Tuning(), Tuning("gossip")])
+def test_a_repair_exposes_only_homes_that_it_evicts(tuning: Tuning) -> None:
+    effort = Effort((OPERATOR, "random 50%"), classes=(ORDINARY, CRASHED))
+    scores = Rehearsal(800, 2, 8, tuning=tuning, plot=plots.crashes_and_a_repair, effort=effort).attack(
+        seed=1
+    )
+    assert not failures(scores)
+    assert scores.exposures["random 50%", CRASHED, Exposure.REPAIR]
+    assert {
+        kind for attacker, victims, kind in scores.exposures if (attacker, victims) == (OPERATOR, ORDINARY)
+    } == {Exposure.NONE}
 
 
 def test_a_stalled_host_keeps_its_masked_inputs_but_a_delayed_masked_input_is_a_known_exposure() -> None:
@@ -120,31 +147,28 @@ def test_seals_hide_even_a_home_whose_neighbours_all_collude() -> None:
 
 
 @pytest.mark.parametrize("tuning", [Tuning(), Tuning("gossip")])
-def test_the_opened_totals_follow_from_the_coordinators_transcript(tuning: Tuning) -> None:
-    rehearsal = Rehearsal(
-        300, 2, 8, faults=Faults(loss=0.05), tuning=tuning, plot=plots.crashes_in_each_round
-    )
+@pytest.mark.parametrize("repaired", [False, True])
+def test_the_opened_totals_follow_from_the_coordinators_transcript(tuning: Tuning, repaired: bool) -> None:
+    plot = plots.crashes_and_a_repair if repaired else plots.crashes_in_each_round
+    rehearsal = Rehearsal(300, 2, 8, faults=Faults(loss=0.05), tuning=tuning, plot=plot)
     for played in rehearsal.play(rehearsal.fleet(1), rehearsal.bids(1), 1):
-        ((participants, totals_kw),) = opened_sets(played.transcripts)
+        assert played.decisive.agents.restated.any() == repaired
+        ((participants, totals_kw, _),) = opened_sets(played.transcripts)
         theirs = played.bids.select(participants[played.bids.agent])
         assert totals_kw == pytest.approx({at: theirs.power_kw(at).sum() for at in totals_kw}, abs=0.01)
 
 
-def homes_opened(rehearsal: Rehearsal) -> list[list[int]]:
-    """By interval and set. A generator dies at the first proposal, and the leader at the second."""
-    fleet = rehearsal.fleet(1)
-    intervals = rehearsal.play(fleet, rehearsal.bids(1), 1)
-    sets = (opened_sets(played.transcripts) for played in intervals)
-    return [[int((each.participants & fleet.homes).sum()) for each in opened] for opened in sets]
-
-
-def test_a_second_set_lacks_a_whole_bench() -> None:
-    (sizes,) = homes_opened(replace(RETRY, homes=5000, intervals=1))
-    assert len(set(sizes)) == 2 and max(sizes) - min(sizes) >= SMALLEST_BENCH
-
-
-def test_a_small_fleet_never_has_a_second_set() -> None:
-    assert [len(set(sizes)) for sizes in homes_opened(RETRY)] == [1, 1]
+def test_a_transcript_tells_blurred_totals_from_the_one_exact_set() -> None:
+    rehearsal = Rehearsal(8000, 1, faults=STANDARD_FAULTS)
+    (played,) = rehearsal.play(rehearsal.fleet(1), rehearsal.bids(1), 1)
+    sets = opened_sets(played.transcripts)
+    assert [bool(each.totals_kw) for each in sets] == [False] * (len(sets) - 1) + [True]
+    blurs_kw = [
+        abs(total_kw - played.bids.power_kw(price)[each.participants[played.bids.agent]].sum())
+        for each in sets
+        for price, total_kw in each.blurred_kw.items()
+    ]
+    assert 1 < max(blurs_kw) <= blur_kw(8000)
 
 
 def test_a_swap_shows_only_without_masks() -> None:

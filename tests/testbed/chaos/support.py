@@ -9,10 +9,7 @@ from hushgrid_testbed.scenario.generate import Recipe, generate
 from hushgrid_testbed.scenario.scenario import load_scenario
 
 
-def small_campaign(
-    folder: Path, intervals: int, options: Options, delay_ms: float = 0.0, agents: tuple[int, int] = (300, 60)
-) -> Campaign:
-    """`agents` are homes and generators."""
+def small_campaign(folder: Path, intervals: int, options: Options, delay_ms: float = 0.0) -> Campaign:
     (folder / "scenario").mkdir()
-    generate(folder / "scenario", Recipe(*agents, intervals=intervals, faults=Faults(delay_ms=delay_ms)))
+    generate(folder / "scenario", Recipe(300, 60, intervals=intervals, faults=Faults(delay_ms=delay_ms)))
     return Campaign(load_scenario(folder / "scenario"), folder / "run", options, print)

@@ -11,8 +11,8 @@ from hushgrid_testbed.cluster.prepare import Options
 from tests.testbed.chaos.support import small_campaign
 
 _HOSTS, _INTERVALS, _EXPIRE_AFTER = 4, 70, 12
-_AGENTS = 60, 12
-"""So few that a busy core sums the whole price grid within a period. This is no test of speed."""
+_PERIOD_S = 1.0
+"""The two cases take 1.3 s of CPU an interval. At 0.6 s two cores never catch up, and at 0.8 s only just."""
 _NO_COORDINATOR = Blow("kill", ("coordinator-0",), lasts_s=1e9)
 _NO_QUORUM = Blow("cut", ("ledger-0", "ledger-1"), lasts_s=1e9, peers=("ledger-1", "ledger-2"))
 
@@ -21,8 +21,10 @@ _NO_QUORUM = Blow("cut", ("ledger-0", "ledger-1"), lasts_s=1e9, peers=("ledger-1
 def test_devices_hold_then_expire_and_each_missed_interval_gets_a_stale_record(
     tmp_path: Path, blow: Blow
 ) -> None:
-    options = Options(_HOSTS, 1, "etcd" if blow is _NO_QUORUM else "sqlite", deadline_s=12.5, period_s=1.5)
-    with small_campaign(tmp_path, _INTERVALS, options, agents=_AGENTS) as campaign:
+    options = Options(
+        _HOSTS, 1, "etcd" if blow is _NO_QUORUM else "sqlite", deadline_s=8.0, period_s=_PERIOD_S
+    )
+    with small_campaign(tmp_path, _INTERVALS, options) as campaign:
         launcher = campaign.launcher
 
         def told(host: int) -> list[Setpoints]:

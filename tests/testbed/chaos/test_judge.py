@@ -179,7 +179,7 @@ def test_losing_the_whole_auditor_may_make_intervals_stale(auditors: int, victim
 )
 def test_only_a_lone_auditors_lost_disk_excuses_missing_openings(auditors, kind, excused) -> None:
     history = History(Timetable(), [Struck(Blow(kind, ("auditor-0",)), 1.0, 1.0, 2.0)], auditors=auditors)
-    assert [line["kind"] for line in excuses(history, 2, {})] == excused
+    assert [line["kind"] for line in excuses(history, 2, {})] == ["server_fault", *excused]
 
 
 def test_only_hosts_that_were_hit_are_excused() -> None:

@@ -10,6 +10,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from hushgrid.market.outlook import SignedOutlook
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.protocol.record import Record, pack_agents
 from hushgrid_testbed.check.central import Curves, Imbalance, dispatch_kw, solve
@@ -40,6 +41,7 @@ def with_hash(line: dict) -> dict:
     """Hashes a line of the ledger as the product does, which the judge must agree with."""
     fields = {name: value for name, value in line.items() if name not in ("hash", "left_out", "not_acted")}
     fields["generators"] = {int(agent): kw for agent, kw in line["generators"].items()}
+    fields["outlooks"] = [SignedOutlook(*each) for each in line["outlooks"]]
     fields["packed_not_acted"] = pack_agents(np.array(line["not_acted"], np.int32))
     return Record(**fields, packed_left_out=pack_agents(np.array(line["left_out"], np.int32))).to_json()
 
@@ -107,12 +109,14 @@ def _entry(row: dict) -> Setpoints:
 def correct_run(
     market: Market, left_out: Mapping[int, Sequence[int]] | None = None, late: Sequence[int] = ()
 ) -> Run:
-    """Agents that are left out have crashed, and `late` intervals miss their deadline."""
+    """Agents that are left out have crashed, and `late` intervals have no leader until their deadline."""
     run, held = Run(market), {}
     for interval, rows in enumerate(market.rows):
         absent = list((left_out or {}).get(interval, ()))
         if absent:
             run.faults.append(Fault(interval, "agent_crash", absent))
+        if interval in late:
+            run.faults.append(Fault(interval, "coordinator_kill"))
         fresh_kw = _commit(run, interval, absent, interval in late)
         held = _hold(rows, fresh_kw, held)
         acted = {"acted_at": run.records[-1]["committed_at"] + 0.5, "hash": run.records[-1]["hash"]}

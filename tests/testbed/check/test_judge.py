@@ -159,6 +159,11 @@ def test_every_field_of_a_record_is_under_its_hash(run):
         "version": 1,
         "prev_hash": "x",
         "countersignature": "x",
+        "outlooks": [[12, 100.0, 112.0, "x"]],
+        "lists_root": "x",
+        "meter_stale": True,
+        "grid_terms": {},
+        "controls": {"changes": [{"number": 1, "by": "x", "at": 0.0, "what": "x"}]},
         "hash": "x",
     }
     for name, value in list(run.records[TIE].items()):
@@ -232,6 +237,8 @@ def test_only_a_later_loss_of_its_disk_excuses_a_missing_row(run, kind):
 def test_stale_rows_may_be_skipped_and_late_ones_never_acted_on(run):
     run.rows = [row for row in run.rows if (row["agent"], row["interval"]) != (CRASHED, ABSENT)]
     run.row(SLOPE, 2, "base")["acted_at"] = None
+    assert_breaks(run, 3, SLOPE, "never acted")
+    run.faults.append(Fault(SLOPE, "coordinator_kill"))
     assert_clean(run)
     assert run.judge().never_acted == [SLOPE]
 
@@ -262,9 +269,12 @@ def test_a_participant_may_hold_only_if_its_record_came_too_late():
     run = without({}, intervals=2)
     row = run.row(1, 400, "base")
     row["stale"] = True
+    run.faults.append(Fault(1, "coordinator_kill"))
     assert_breaks(run, 3, 1, "ignored its setpoint", deadline_s=240.0, period_s=300.0)
     row["acted_at"] = run.records[1]["gate_closed_at"] + 301
     assert_clean(run, deadline_s=240.0, period_s=300.0)
+    run.faults.clear()
+    assert_breaks(run, 3, 1, "no fault to explain it", deadline_s=240.0, period_s=300.0)
 
 
 def test_the_certified_totals_must_be_the_true_ones(run):

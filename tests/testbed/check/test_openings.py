@@ -11,11 +11,10 @@ from hushgrid_testbed.check.records import Entry
 from hushgrid_testbed.check.verdict import Findings
 
 HOMES = 10_000
-"""A bench is 20 homes, and there may be two."""
 TERMS = Terms(np.arange(HOMES + 1) == HOMES, 6, -1000.0, 17500.0, min_share=0.5)
 INTERVAL = 3
-LAST_PASS = [(3, 40.0, 9_950), (3, 41.0, 9_950)]
-RIGHT = [(0, 10.0, 9_995), (1, 20.0, 9_995), (2, None, 9_975), *LAST_PASS]
+EXACT_PASS = [(3, 40.0, 9_950, True), (3, 41.0, 9_950, True)]
+RIGHT = [(1, 10.0, 9_900, False), (2, None, 9_995, False), (3, 20.0, 9_950, False), *EXACT_PASS]
 
 
 def findings(opened, faults=(), countersigned=True, **changes):
@@ -32,23 +31,23 @@ def findings(opened, faults=(), countersigned=True, **changes):
 
 def test_openings_up_to_every_limit_pass():
     assert findings(RIGHT) == []
-    assert findings(LAST_PASS * 12) == []
-    assert findings([(0, 40.0, HOMES // 2)], status="stale", countersignature=None) == []
+    assert findings(RIGHT[:2] * 8 + EXACT_PASS * 8) == []
+    assert findings([(0, 40.0, HOMES // 2, True)], status="stale", countersignature=None) == []
 
 
 @pytest.mark.parametrize(
     ("opened", "changes", "words"),
     [
-        (LAST_PASS * 12 + LAST_PASS[:1], {}, "25 columns were opened"),
-        ([(0, 40.0, HOMES // 2 - 1)], {"status": "stale"}, "too few"),
-        ([(3, 39.0, 9_990), *LAST_PASS], {}, "two sets"),
-        ([(4, 39.0, 9_950), *LAST_PASS], {}, "pass 3 was opened after pass 4"),
-        ([(0, 39.0, 9_949), *LAST_PASS], {}, "must lack a bench of 20"),
-        ([(0, 39.0, 9_969), *LAST_PASS], {}, "must lack a bench of 20"),
-        ([(n, 39.0, 9_990 - 20 * n) for n in range(4)], {"status": "stale"}, "3 benches of 20"),
+        (EXACT_PASS * 8 + EXACT_PASS[:1], {}, "17 columns were opened exactly"),
+        (RIGHT[:2] * 7 + RIGHT, {}, "17 columns were opened blurred"),
+        ([(0, 40.0, HOMES // 2 - 1, True)], {"status": "stale"}, "too few"),
+        ([(0, 40.0, HOMES // 2 - 1, False), *EXACT_PASS], {}, "too few"),
+        ([(3, 39.0, 9_990, False), *EXACT_PASS], {}, "two sets"),
+        ([(2, 39.0, 9_950, True), *EXACT_PASS], {}, "2 passes were opened exactly"),
         (RIGHT, {"countersignature": None}, "no countersignature"),
-        ([(3, 40.0, 9_951), (3, 41.0, 9_951)], {}, "the last set that was opened has 9951"),
-        (RIGHT, {"price_lo": 20.0}, "not both opened"),
+        ([(3, 40.0, 9_951, True), (3, 41.0, 9_951, True)], {}, "opened exactly has 9951"),
+        (RIGHT, {"price_lo": 20.0}, "not both opened exactly"),
+        (RIGHT[:3], {}, "does not lead up to"),
         (RIGHT, {"countersigned": False}, "does not lead up to"),
         ([], {}, "does not lead up to"),
     ],

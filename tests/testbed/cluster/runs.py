@@ -11,6 +11,8 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
+import psutil
+
 from hushgrid_testbed.faults.injection import Faults
 from hushgrid_testbed.scenario.generate import Recipe, generate
 from tests.support import eventually
@@ -69,3 +71,10 @@ def wipe_and_kill(out: Path, name: str) -> dict[str, Any]:
 def assert_checks_clean(scenario: Path, out: Path) -> None:
     verdict = hushgrid("check", scenario, out)
     assert verdict.returncode == 0, verdict.stdout + verdict.stderr
+
+
+def callers(broker: psutil.Process) -> list[Any]:
+    """Its ends of all its connections but its guard's."""
+    ends = [end for end in broker.net_connections() if end.status == "ESTABLISHED"]
+    guards = {end.laddr for guard in broker.children() for end in guard.net_connections()}
+    return [end for end in ends if end.raddr not in guards]

@@ -36,6 +36,7 @@ def test_an_auditor_that_an_outsider_wipes_and_kills_comes_back_and_serves(tmp_p
         wipe_and_kill(out, "auditor-0")
         assert launcher.wait(2 * PATIENCE_S) == 0
     assert_checks_clean(scenario, out)
-    assert {fault["kind"] for fault in lines(out / "faults.jsonl")} == {"auditor_kill", "auditor_wipe"}
+    kinds = {fault["kind"] for fault in lines(out / "faults.jsonl")}
+    assert kinds - {"auditor_stall"} == {"auditor_kill", "auditor_wipe"}  # it is paused while it is wiped
     assert [record["status"] for record in lines(out / "ledger.jsonl")].count("stale") <= 1
     assert lines(out / "openings.jsonl")[0]["interval"] == 0

@@ -17,7 +17,7 @@ class Selection:
     first: int | None = None
     last: int | None = None
     agent: int | None = None
-    """Only intervals in which it was left out or benched, or that warn of it."""
+    """Only intervals in which it was left out, or that warn of it."""
     warnings: bool = False
     """Only intervals with warnings."""
 
@@ -25,12 +25,11 @@ class Selection:
 class OpenedSet(msgspec.Struct, frozen=True, rename={"pass_number": "pass"}):
     pass_number: int
     homes: int
+    blurred: list[float]
     prices: list[float]
-    """In the order opened."""
+    """Those opened exactly. Both are in the order opened."""
     left_out: list[int]
-    """Enrolled agents that are not in the set, other than the benched."""
-    benched: list[int]
-    """Homes that are not in it because the auditor drew them."""
+    """Enrolled agents that are not in the set."""
 
 
 class AuditedInterval(msgspec.Struct, frozen=True):
@@ -56,24 +55,22 @@ def selected(reviewed: Iterable[Reviewed], selection: Selection) -> Iterator[Aud
         if log.interval < (selection.first or 0) or (selection.warnings and not warnings):
             continue
         sets = list(_sets(log, agent))
-        if agent is None or warnings or any(each.left_out or each.benched for each in sets):
+        if agent is None or warnings or any(each.left_out for each in sets):
             price = parse_record(log.record).price if log.record else None
             yield AuditedInterval(log.interval, log.begun.at, sets, bool(log.record), price, warnings)
 
 
 def _sets(log: IntervalLog, agent: int | None) -> Iterator[OpenedSet]:
-    drawn: set[int] = set()
     for fixed in log.sets:
         absent = unpack_agents(fixed.left_out)
-        named = (absent if agent is None else absent[absent == agent]).tolist()
+        opened = [each for each in log.openings if each.pass_number == fixed.pass_number]
         yield OpenedSet(
             pass_number=fixed.pass_number,
             homes=fixed.homes,
-            prices=log.prices_opened(fixed.pass_number),
-            left_out=[each for each in named if each not in drawn],
-            benched=[each for each in named if each in drawn],
+            blurred=[each.price for each in opened if not each.exact],
+            prices=[each.price for each in opened if each.exact],
+            left_out=(absent if agent is None else absent[absent == agent]).tolist(),
         )
-        drawn.update(unpack_agents(fixed.bench).tolist())
 
 
 def as_json(audited: AuditedInterval) -> str:
@@ -101,13 +98,15 @@ def _nothing_found(selection: Selection) -> str:
     if selection.warnings:
         return "There are no warnings in these intervals.\n"
     if selection.agent is not None:
-        return f"Agent {selection.agent} was not left out or benched in these intervals.\n"
+        return f"Agent {selection.agent} was not left out in these intervals.\n"
     return "The log holds none of these intervals.\n"
 
 
 def _describe(opened: OpenedSet, agent: int | None) -> str:
     if agent is not None:
-        part = "was benched" if opened.benched else "was left out" if opened.left_out else "took part"
-        return f"agent {agent} {part}"
-    absent = f"{len(opened.left_out):,} agents left out, {len(opened.benched):,} benched"
-    return f"{opened.homes:,} homes, {absent}; opened {', '.join(f'{price:g}' for price in opened.prices)}"
+        return f"agent {agent} {'was left out' if opened.left_out else 'took part'}"
+    parts = [f"{opened.homes:,} homes, {len(opened.left_out):,} agents left out"]
+    for how, prices in (("blurred", opened.blurred), ("exactly", opened.prices)):
+        if prices:
+            parts.append(f"opened {how} at {', '.join(f'{price:g}' for price in prices)}")
+    return "; ".join(parts)

@@ -1,37 +1,18 @@
 // Polls the API and fills the page. It polls, rather than streams, because a request that times out is what
 // tells a frozen or unreachable console from a quiet one.
 
-import { drawGenerators, drawHistory } from "./charts.js";
+import { showAlarmList, showBanners } from "./alarms.js";
+import { get, givenName, loadNames, nameOf } from "./api.js";
+import { drawForecast, drawGenerators } from "./charts.js";
+import { showControls } from "./controls.js";
+import { showHistory } from "./history.js";
 import { showHosts } from "./hosts.js";
-import { byId, clock, element, number, power, seconds } from "./text.js";
+import { showServices } from "./services.js";
+import { byId, clock, dated, number, power, seconds } from "./text.js";
 
 const POLL_MS = 1000;
-const PATIENCE_MS = 8000;
 const DOUBTS = ["ledger_unreachable", "ledger_diverged", "overdue", "record_refused", "price_disputed"];
-const LOUD_WARNINGS = ["auditor_replica", "hosts_cut_off", "price_unchecked"]; // the hosts' panel shows the rest
-let drawn, heardAt, alarmed;
-
-async function get(path, patienceMs = PATIENCE_MS) {
-  const response = await fetch(`api/${path}`, { signal: AbortSignal.timeout(patienceMs) });
-  if (response.status === 401) location.reload();
-  const body = await response.json();
-  if (!response.ok) throw new Error(body.detail);
-  return body;
-}
-
-function deservesAlarm(problem) {
-  return problem.severity === "critical" || LOUD_WARNINGS.includes(problem.code);
-}
-
-function showAlarms(problems) {
-  const key = JSON.stringify(problems);
-  if (key === alarmed) return; // a screen reader announces every change
-  alarmed = key;
-  const title = (problem) => problem.code.replaceAll("_", " ");
-  const alarm = (problem) => element("p", "alarm", element("b", "", title(problem)), problem.message);
-  byId("alarms").replaceChildren(...problems.map(alarm));
-  document.title = problems.length ? `${title(problems[0]).toUpperCase()} · hushgrid` : "hushgrid";
-}
+let schedule, heardAt;
 
 function tile(id, value, note) {
   byId(id).querySelector("strong").textContent = value ?? "–";
@@ -71,10 +52,12 @@ function showCoordinator(state) {
   const doing = state && (state.leading ? `leading, ${state.phase}` : state.phase);
   const replicas = state && state.auditor.up.length + state.auditor.gone.length;
   const auditor = state && `auditor ${state.auditor.up.length} of ${replicas} up`;
-  const summary = state && `coordinator ${state.number} · ${doing} · ${auditor}`;
+  const { up = [], gone = [] } = state?.concentrators ?? {};
+  const concentrators = up.length + gone.length ? ` · concentrators ${up.length} of ${up.length + gone.length} up` : "";
+  const summary = state && `${nameOf("coordinator", state.number)} · ${doing} · ${auditor}${concentrators}`;
   byId("coordinator").textContent = summary ?? "coordinator silent";
   byId("clearing-note").textContent = state?.leading ? "from gate closure" : "only the leader knows when all acted";
-  showHosts(state?.hosts);
+  showHosts(state?.hosts, state?.cells);
   showChecks(state?.device_checks, state?.leading);
 }
 
@@ -85,51 +68,54 @@ function showChecks(checks, leading) {
   tile("checks", `${number(share, 1)}%`, `${number(checks.differing)} differ, ${number(checks.unknown)} can't tell`);
 }
 
-function showStale(rows) {
-  const stale = rows.filter((row) => row.status === "stale").reverse();
-  const cells = (row) => [row.interval, clock(row.gate_closed_at), row.reason, row.explanation];
-  const lines = stale.map((row) => element("tr", "", ...cells(row).map((cell) => element("td", "", cell))));
-  byId("stale").hidden = !stale.length;
-  byId("stale").querySelector("tbody").replaceChildren(...lines);
-  byId("stale-note").textContent = `${stale.length} of the last ${rows.length}`;
+function showImport({ import_kw, over_limit_kw, target_kw, limit_kw, export_limit_kw }) {
+  byId("import").hidden = import_kw === null;
+  if (import_kw === null) return;
+  const isIsland = !limit_kw && !export_limit_kw;
+  byId("import").querySelector("h2").textContent = isIsland ? "Load to shed" : import_kw < 0 ? "Export" : "Import";
+  byId("import").dataset.level = over_limit_kw ? "critical" : import_kw > 1.001 * target_kw ? "warning" : "";
+  const aim = import_kw < 0 ? `limit ${power(export_limit_kw)}` : `target ${power(target_kw)}`;
+  const note = over_limit_kw ? `${power(Math.abs(over_limit_kw))} over the limit` : aim;
+  tile("import", power(Math.abs(import_kw)), isIsland ? "an island" : note);
 }
 
-function generatorsNote(schedule) {
+function generatorsNote() {
   const outputs = Object.values(schedule.generators);
   const running = outputs.filter((kw) => kw < 0).length;
-  const note = `${running} running, ${outputs.length - running} idle`;
-  if (schedule.status === "stale") return `held: ${note}`;
-  const leftOut = schedule.left_out.length - schedule.homes_left_out;
-  return leftOut ? `${note}, ${leftOut} left out` : note;
+  return `${schedule.status === "stale" ? "held: " : ""}${running} running, ${outputs.length - running} idle`;
 }
 
-async function showRecords(health) {
-  const key = `${health.newest.hash} ${health.newest.clearing_s}`;
-  if (key === drawn) return;
-  const [history, schedule] = await Promise.all([get("history"), get("schedule")]);
-  drawHistory(history.intervals, health.deadline_s);
+async function showSchedule({ newest }) {
+  if (newest.hash === schedule?.hash) return;
+  const [found, forecast] = await Promise.all([get("schedule?agents=false"), get("forecast"), loadNames()]);
+  schedule = found;
+  drawForecast(forecast);
   drawGenerators(schedule);
-  showStale(history.intervals);
-  byId("generators-note").textContent = generatorsNote(schedule);
-  drawn = key;
+  byId("generators-note").textContent = generatorsNote();
 }
 
 async function poll() {
   try {
+    if (!heardAt) await loadNames();
     const health = await get("health");
     heardAt = Date.now() / 1000;
-    showAlarms(health.problems.filter(deservesAlarm));
+    byId("market").textContent = givenName("market") ?? "";
+    showBanners(health.problems);
     showState(health);
     showCoordinator(health.coordinator);
+    showServices(health);
     if (health.newest) {
       showTiles(health);
-      await showRecords(health);
+      showImport(health.newest);
+      await showSchedule(health);
+      await showHistory(health).catch((error) => (byId("shown").textContent = `That history can't be read: ${error.message}`));
     }
+    await Promise.all([showControls(schedule), showAlarmList(health)]);
     document.body.classList.remove("cut-off");
   } catch (error) {
-    const age = heardAt ? `What is shown is from ${clock(heardAt)}.` : "";
+    const age = heardAt ? `What is shown is from ${dated(heardAt)}.` : "";
     const message = `The console does not answer (${error.message}). Its coordinator may be down; try another. ${age}`;
-    showAlarms([{ code: "no_contact", message }]);
+    showBanners([{ code: "no_contact", severity: "critical", message }]);
     document.body.classList.add("cut-off");
   }
   setTimeout(poll, POLL_MS);

@@ -1,44 +1,66 @@
-// The hosts: a square for each, and the numbers of those in trouble.
+// The hosts: a square for each, or for each of several cells, and the numbers of those in trouble.
 
+import { givenName, nameOf } from "./api.js";
 import { byId, element, number } from "./text.js";
 
 const MOST_SQUARES = 2500;
-const MOST_NAMED = 20;
+const MOST_NAMED = 10;
+const MANY_MISSING = 0.05; // of a cell's hosts
 let shown;
 
-function squares(hosts) {
-  const all = ["gone", "slow", "up"].flatMap((state) => (hosts[state] ?? []).map((host) => ({ host, state })));
-  const some = all.slice(0, MOST_SQUARES).sort((a, b) => a.host - b.host);
-  const columns = Math.max(10, Math.ceil(Math.sqrt(some.length * 2.4)));
+function squares(things) {
+  const columns = Math.max(10, Math.ceil(Math.sqrt(things.length * 2.4)));
   byId("hosts").style.cssText = `--columns: ${columns}; --gap: ${columns > 30 ? 1 : 4}px`;
-  return some.map(({ host, state }) => {
-    const square = element("i", state, columns <= 16 ? host : "");
-    square.title = `host ${host}: ${state}`;
+  return things.map(({ label, state, title }) => {
+    const square = element("i", state, columns <= 16 ? label : "");
+    square.title = title;
+    square.addEventListener("click", () => (byId("chosen").textContent = title));
     return square;
   });
 }
 
-function named(state, numbers) {
-  const more = numbers.length > MOST_NAMED ? ` and ${number(numbers.length - MOST_NAMED)} more` : "";
-  const list = numbers.slice(0, MOST_NAMED).join(", ") + more;
-  return element("p", "", element("b", state, `${number(numbers.length)} ${state}: `), list);
+function eachHost(hosts) {
+  // A viewer gets only the counts.
+  const unnamed = (state) => Array(Math.min(MOST_SQUARES, hosts.counts[state] ?? 0)).fill({ label: "", state, title: state });
+  const listed = (state) => hosts[state].map((host) => ({ label: host, state, title: `${nameOf("host", host)}: ${state}` }));
+  const all = ["gone", "slow", "up"].flatMap((state) => (hosts[state]?.length ? listed(state) : unnamed(state)));
+  return all.slice(0, MOST_SQUARES).sort((a, b) => a.label - b.label);
+}
+
+function eachCell(cells) {
+  return cells.map(({ cell, concentrator, pair, up, slow, gone }) => {
+    const missing = (slow + gone) / (up + slow + gone);
+    const state = missing >= 0.5 ? "gone" : missing > MANY_MISSING ? "slow" : "up";
+    const runner = concentrator === null ? "no concentrator" : nameOf("concentrator", concentrator);
+    return { label: cell, state, title: `${nameOf("cell", cell)}: ${up} up, ${slow} slow, ${gone} gone; ${runner}, pair ${pair}` };
+  });
+}
+
+function named(state, numbers, count) {
+  const some = numbers.slice(0, MOST_NAMED).map((host) => givenName(`host-${host}`) ?? host);
+  const more = some.length && count > some.length ? ` and ${number(count - some.length)} more` : "";
+  return element("p", "", element("b", state, `${number(count)} ${state}${some.length ? ": " : ""}`), some.join(", ") + more);
 }
 
 function notes(hosts) {
-  const lines = ["gone", "slow"].filter((state) => hosts[state]?.length).map((state) => named(state, hosts[state]));
-  if (lines.length) lines.push(element("p", "quiet", `Agents affected: ${number(hosts.agents_missing)}`));
-  if (!hosts.slow) lines.push(element("p", "quiet", "Only the leader's console knows which hosts are slow."));
+  const troubles = ["gone", "slow"].filter((state) => hosts.counts[state]);
+  const lines = troubles.map((state) => named(state, hosts[state], hosts.counts[state]));
+  if (hosts.agents_missing) lines.push(element("p", "quiet", `Agents affected: ${number(hosts.agents_missing)}`));
+  if (!hosts.slow) lines.push(element("p", "quiet", "Only the leader's console knows which hosts are slow, and of any beyond cell 0."));
   return lines;
 }
 
-export function showHosts(hosts) {
-  const key = JSON.stringify(hosts ?? null);
+export function showHosts(hosts, everyCell = []) {
+  const key = JSON.stringify([hosts, everyCell]);
   if (key === shown) return;
   shown = key;
-  byId("hosts").replaceChildren(...(hosts ? squares(hosts) : []));
+  byId("chosen").textContent = "";
+  const cells = everyCell.filter(({ up, slow, gone }) => up + slow + gone);
+  byId("hosts").replaceChildren(...(hosts ? squares(cells.length ? eachCell(cells) : eachHost(hosts)) : []));
   byId("hosts-in-trouble").replaceChildren(...(hosts ? notes(hosts) : []));
-  const total = hosts && hosts.up.length + hosts.gone.length + (hosts.slow?.length ?? 0);
+  const total = hosts && Object.values(hosts.counts).reduce((sum, count) => sum + count);
+  const inCells = cells.length ? `, in ${number(cells.length)} cells` : "";
   byId("hosts-note").textContent = hosts
-    ? `${number(hosts.up.length)} of ${number(total)} ${hosts.slow ? "up" : "connected"}`
+    ? `${number(hosts.counts.up)} of ${number(total)} ${hosts.slow ? "up" : "connected"}${inCells}`
     : "unknown while the coordinator is silent";
 }

@@ -9,6 +9,22 @@ export function element(tag, className, ...children) {
   return made;
 }
 
+export const row = (...cells) => element("tr", "", ...cells.map((cell) => element("td", "", cell)));
+
+export function button(text, onClick) {
+  const made = element("button", "", text);
+  made.addEventListener("click", onClick);
+  return made;
+}
+
+// Replaces an element's children only when what they show has changed, so that a click is not lost.
+const filled = new WeakMap();
+export function fill(parent, shown, makeChildren) {
+  const key = JSON.stringify(shown);
+  if (filled.get(parent) !== key) parent.replaceChildren(...makeChildren());
+  filled.set(parent, key);
+}
+
 export const number = (value, digits = 0) =>
   value.toLocaleString("en", { minimumFractionDigits: digits, maximumFractionDigits: digits });
 
@@ -21,4 +37,10 @@ export function power(kw) {
 
 export const seconds = (value) => `${number(value, value < 10 ? 2 : 0)} s`;
 
-export const clock = (at, timeStyle = "medium") => new Date(at * 1000).toLocaleTimeString("en-GB", { timeStyle });
+export const clock = (at) => new Date(at * 1000).toLocaleTimeString("en-GB");
+
+const DATED = new Intl.DateTimeFormat("en-GB", { dateStyle: "medium", timeStyle: "medium" });
+export const dated = (at) => DATED.format(at * 1000);
+
+// In the browser's time zone, but without naming it, as the charts want their dates.
+export const localTime = (at) => new Date(at * 1000 - new Date(at * 1000).getTimezoneOffset() * 60_000).toISOString().slice(0, -1);

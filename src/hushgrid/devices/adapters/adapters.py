@@ -14,6 +14,8 @@ from hushgrid.devices.adapters.central_system import CentralSystem
 from hushgrid.devices.adapters.mqtt import Bridge
 from hushgrid.devices.adapters.port import POLL_S
 from hushgrid.devices.adapters.settings import Device, MqttConfig, OcppConfig
+from hushgrid.devices.adapters.sunspec import SunSpecLink
+from hushgrid.devices.choices import Choices
 from hushgrid.system.errors import BadInput
 
 _SIGN_OFF_S = 5.0
@@ -27,15 +29,23 @@ class Adapters:
     """`tick` is called several times a second, and returns the status to publish."""
 
     def __init__(
-        self, mqtt: MqttConfig | None, ocpp: OcppConfig, devices: Sequence[Device], tick: Callable[[], bytes]
+        self,
+        mqtt: MqttConfig | None,
+        ocpp: OcppConfig,
+        devices: Sequence[Device],
+        tick: Callable[[], bytes],
+        choices: Choices | None = None,
     ) -> None:
         self.failed = False
         self._tick, self._status = tick, b""
-        self._bridge = Bridge(mqtt, devices, lambda: self._status, _client_tls(mqtt)) if mqtt else None
+        self._bridge = None
+        if mqtt:
+            self._bridge = Bridge(mqtt, devices, lambda: self._status, _client_tls(mqtt), choices)
         self._central_system = None
         if any(device.wiring.ocpp for device in devices):
             tls = _server_tls(ocpp)
             self._central_system = CentralSystem(_listen(ocpp), devices, tls)
+        self._links = [SunSpecLink(wired, device) for device in devices if (wired := device.wiring.sunspec)]
         self._ticked_at = math.inf
         self._closing = threading.Event()
         self._thread = threading.Thread(target=self._run, name="devices", daemon=True)
@@ -72,7 +82,7 @@ class Adapters:
     async def _serve(self) -> None:
         stop = asyncio.Event()
         async with asyncio.TaskGroup() as tasks:
-            for adapter in (self._bridge, self._central_system):
+            for adapter in (self._bridge, self._central_system, *self._links):
                 if adapter is not None:
                     tasks.create_task(adapter.run(stop))
             while not stop.is_set():

@@ -3,6 +3,9 @@
 A setpoint becomes one charging profile, always under the same id so that each replaces the last. It carries
 its own end, so a charger that hears no more from us goes back to its own default. We steer charging and don't
 police it: every tag is accepted.
+
+The charger speaks first, since one that is booting may take no call until we have accepted it. One that has
+only reconnected need say nothing, so we don't wait for ever.
 """
 
 # mypy: disable-error-code="misc, untyped-decorator"
@@ -13,10 +16,11 @@ import itertools
 import logging
 import math
 import time
+from contextlib import suppress
 from typing import Any
 
 from ocpp.exceptions import OCPPError
-from ocpp.routing import on
+from ocpp.routing import after, on
 from ocpp.v16 import ChargePoint, call, call_result
 from websockets.asyncio.server import ServerConnection
 
@@ -26,7 +30,9 @@ from hushgrid.devices.adapters.settings import ChargerConfig
 from hushgrid.devices.models.car import Car
 
 PROFILE_ID = 4847
-_STACK_LEVEL = 1
+_STACK_LEVELS = (1, 0)
+"""1 leaves the owner's own profile in place beneath ours, but some chargers have only 0."""
+_FIRST_WORD_S = 20.0
 _TIMEOUT_S = 10
 _RETRY_S = 30.0
 _HEARTBEAT_S = 60
@@ -41,7 +47,7 @@ _frames_log = logging.getLogger(f"{__name__}.frames")
 _frames_log.setLevel(logging.CRITICAL)
 
 
-def profile(car: Car, command: Command, wall_s: float) -> dict[str, Any]:
+def profile(car: Car, command: Command, wall_s: float, stack_level: int) -> dict[str, Any]:
     start_s = math.floor(wall_s)
     amps, share = car.current(command.setpoint_kw)
     periods = [{"start_period": 0, "limit": round(float(amps), 1) if share > 0 else 0.0}]
@@ -49,7 +55,7 @@ def profile(car: Car, command: Command, wall_s: float) -> dict[str, Any]:
         periods.append({"start_period": max(1, math.ceil(share * (command.ends_at - start_s))), "limit": 0.0})
     return {
         "charging_profile_id": PROFILE_ID,
-        "stack_level": _STACK_LEVEL,
+        "stack_level": stack_level,
         "charging_profile_purpose": "TxDefaultProfile",
         "charging_profile_kind": "Absolute",
         "valid_to": _stamp(command.valid_until),
@@ -72,16 +78,27 @@ class Charger(ChargePoint):
         self._transactions = itertools.count(int(time.time()) % 2**30)
         self._refused_at: float | None = None
         self._holding_back = False
+        self._start_tag = config.start_tag
+        self._may_start_at = 0.0
+        self._stack_levels = list(_STACK_LEVELS)
+        self._has_spoken = False
+        self._needs_setting_up = True
+
+    async def route_message(self, raw_msg: str) -> None:
+        await super().route_message(raw_msg)
+        self._has_spoken = True
 
     async def steer(self, stop: asyncio.Event) -> None:
         """Keep the charger on the port's command until `stop`. Raises `TimeoutError` if it won't answer."""
-        await self._ask(call.TriggerMessage("StatusNotification", self._connector))
-        for key, value in _METERING.items():
-            await self._ask(call.ChangeConfiguration(key, value))
-        sent = self._port.command
-        await self._follow(sent)
+        speak_at = time.monotonic() + _FIRST_WORD_S
+        while not (self._has_spoken or stop.is_set() or time.monotonic() > speak_at):
+            await asyncio.sleep(POLL_S)
         stopping = False
         while not stopping:
+            if self._needs_setting_up:
+                await self._set_up()
+                sent = self._port.command
+                await self._follow(sent)
             await asyncio.sleep(POLL_S)
             stopping = stop.is_set()
             self._session.report(time.time())
@@ -91,6 +108,18 @@ class Charger(ChargePoint):
                 sent = command
             elif self._refused_at is not None and time.monotonic() - self._refused_at > _RETRY_S:
                 await self._follow(command or self._harmless_command())
+            await self._start_a_waiting_car()
+
+    async def _set_up(self) -> None:
+        self._needs_setting_up = False
+        await self._ask(call.TriggerMessage("StatusNotification", self._connector))
+        for key, value in _METERING.items():
+            await self._ask(call.ChangeConfiguration(key, value))
+
+    async def _start_a_waiting_car(self) -> None:
+        if self._start_tag and self._session.status == "Preparing" and time.monotonic() >= self._may_start_at:
+            self._may_start_at = time.monotonic() + _RETRY_S
+            await self._ask(call.RemoteStartTransaction(self._start_tag, self._connector))
 
     def _fault(self) -> str | None:
         if self._refused_at is not None:
@@ -111,8 +140,15 @@ class Charger(ChargePoint):
         if command is None:
             await self._ask(call.ClearChargingProfile(id=PROFILE_ID))
             return
-        request = call.SetChargingProfile(self._connector, profile(self._car, command, time.time()))
-        self._refused_at = None if await self._ask(request) else time.monotonic()
+        for level in self._stack_levels:
+            request = call.SetChargingProfile(
+                self._connector, profile(self._car, command, time.time(), level)
+            )
+            if await self._ask(request):
+                self._stack_levels = [level]
+                self._refused_at = None
+                return
+        self._refused_at = time.monotonic()
 
     async def _ask(self, request: object) -> bool:
         try:
@@ -123,6 +159,11 @@ class Charger(ChargePoint):
     @on("BootNotification")
     def _on_boot(self, **_: object) -> object:
         return call_result.BootNotification(_stamp(time.time()), _HEARTBEAT_S, "Accepted")
+
+    @after("BootNotification")
+    def _after_boot(self, **_: object) -> None:
+        """It may have forgotten its profile."""
+        self._needs_setting_up = True
 
     @on("Heartbeat")
     def _on_heartbeat(self) -> object:
@@ -152,8 +193,14 @@ class Charger(ChargePoint):
     def _on_meter(self, connector_id: int, meter_value: list[dict[str, Any]], **_: object) -> object:
         if connector_id == self._connector:
             for sampled in meter_value:
-                self._session.read_meter(sampled["sampled_value"])
+                self._session.read_meter(sampled["sampled_value"], _seconds(sampled["timestamp"]))
         return call_result.MeterValues()
+
+
+def _seconds(stamp: str) -> float:
+    with suppress(ValueError, OverflowError):
+        return datetime.datetime.fromisoformat(stamp).timestamp()
+    return time.time()
 
 
 def _stamp(wall_s: float) -> str:

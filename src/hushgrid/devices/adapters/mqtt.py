@@ -3,13 +3,13 @@
 Rules:
 - Retained readings are ignored, because their age is unknown. Setpoints are never retained, because they
   would outlive us; they are repeated instead, for a device that has just connected.
+- Retained commands are ignored too, or an old one would undo its owner's later choice at each restart.
 - Every setpoint says when it lapses, and our last will marks us offline.
 - Without the broker we keep dialling, and its devices simply fall silent.
 """
 
 import asyncio
 import logging
-import math
 import ssl
 import time
 from collections.abc import Callable, Sequence
@@ -18,16 +18,19 @@ from contextlib import suppress
 import aiomqtt
 import msgspec
 
-from hushgrid.devices.adapters.discovery import announcements
+from hushgrid.devices.adapters.discovery import announcements, command_topic
 from hushgrid.devices.adapters.port import POLL_S, Command, Port
 from hushgrid.devices.adapters.settings import Device, MqttConfig
+from hushgrid.devices.adapters.sg_ready import Relays
+from hushgrid.devices.adapters.sources import Source
+from hushgrid.devices.choices import Choices
+from hushgrid.system.errors import BadInput
 
 _REDIAL_S = 2.0
 _REPEAT_S = 10.0
 _TIMEOUT_S = 10.0
 _KEEPALIVE_S = 20
 _MAX_QUEUED = 1000
-_MAX_READING_BYTES = 64
 
 log = logging.getLogger(__name__)
 
@@ -39,16 +42,20 @@ class Bridge:
         devices: Sequence[Device],
         status: Callable[[], bytes],
         tls: ssl.SSLContext | None = None,
+        choices: Choices | None = None,
     ) -> None:
         self.problem: str | None = "not connected yet"
         self._config, self._status, self._tls = config, status, tls
-        self._announcements = announcements(config, [device.name for device in devices])
-        self._ports = {device.name: device.port for device in devices if device.wiring.ocpp is None}
-        self._listeners: dict[str, list[tuple[Port, str]]] = {}
+        self._choices = choices
+        controls = list(choices.controls.values()) if choices else []
+        self._controls = {command_topic(config, control): control.key for control in controls}
+        self._announcements = announcements(config, [device.name for device in devices], controls)
+        self._ports = {device.name: device.port for device in devices if device.wiring.steered_over_mqtt}
+        self._relays = [Relays(wired, device.port) for device in devices if (wired := device.wiring.sg_ready)]
+        self._listeners: dict[str, list[tuple[Port, str, Source]]] = {}
         for device in devices:
-            for reading in device.port.ranges if device.name in self._ports else ():
-                topic = device.wiring.topics.get(reading, f"{config.prefix}/{device.name}/{reading}")
-                self._listeners.setdefault(topic, []).append((device.port, reading))
+            for reading, source in (*device.sources, *_own_sources(config, device)):
+                self._listeners.setdefault(source.topic, []).append((device.port, reading, source))
 
     async def run(self, stop: asyncio.Event) -> None:
         """Serve until `stop`, then send the last commands and sign off."""
@@ -82,7 +89,7 @@ class Bridge:
 
     async def _serve(self, client: aiomqtt.Client, stop: asyncio.Event) -> None:
         availability = f"{self._config.prefix}/availability"
-        for topic in self._listeners:
+        for topic in (*self._listeners, *self._controls):
             await client.subscribe(topic)
         for topic, announcement in self._announcements.items():
             await client.publish(topic, msgspec.json.encode(announcement), qos=1, retain=True)
@@ -96,12 +103,24 @@ class Bridge:
 
     async def _listen(self, client: aiomqtt.Client) -> None:
         async for message in client.messages:
-            if not message.retain:
-                for port, reading in self._listeners.get(message.topic.value, ()):
-                    port.report(reading, _number(message.payload))
+            if message.retain:
+                continue
+            for port, reading, source in self._listeners.get(message.topic.value, ()):
+                if (value := source.value(reading, message.payload)) is not None:
+                    port.report(reading, value)
+            if key := self._controls.get(message.topic.value):
+                await self._choose(client, key, message.payload.decode(errors="replace"))
+
+    async def _choose(self, client: aiomqtt.Client, key: str, text: str) -> None:
+        assert self._choices
+        try:
+            await asyncio.to_thread(self._choices.choose, {key: text})
+        except BadInput as error:
+            await client.publish(f"{self._config.prefix}/refused", f"Nothing was changed: {error}")
 
     async def _speak(self, client: aiomqtt.Client, stop: asyncio.Event) -> None:
         sent: dict[str, Command | None] = {}
+        switched: dict[str, str] = {}
         sent_status, repeat_at, stopping = b"", 0.0, False
         while not stopping:
             await asyncio.sleep(POLL_S)
@@ -109,6 +128,8 @@ class Bridge:
             if time.monotonic() >= repeat_at:
                 sent = {name: command for name, command in sent.items() if _is_running_out(command)}
                 sent_status, repeat_at = b"", time.monotonic() + _REPEAT_S
+                switched.clear()
+            await self._switch(client, switched)
             for name, port in self._ports.items():
                 command = port.command
                 if name not in sent or sent[name] != command:
@@ -118,17 +139,28 @@ class Bridge:
                 await client.publish(f"{self._config.prefix}/status", status)
                 sent_status = status
 
+    async def _switch(self, client: aiomqtt.Client, switched: dict[str, str]) -> None:
+        for relays in self._relays:
+            for topic, payload in relays.messages(time.monotonic(), time.time()).items():
+                if switched.get(topic) != payload:
+                    await client.publish(topic, payload, qos=1)
+                    switched[topic] = payload
+
+
+def _own_sources(config: MqttConfig, device: Device) -> list[tuple[str, Source]]:
+    """Our own topic, for each reading that comes from nowhere else."""
+    if not device.wiring.steered_over_mqtt:
+        return []
+    elsewhere = {reading for reading, _ in device.sources}
+    if device.wiring.sg_ready:
+        elsewhere.add("held")
+    readings = [reading for reading in device.port.ranges if reading not in elsewhere]
+    return [(reading, Source(f"{config.prefix}/{device.name}/{reading}")) for reading in readings]
+
 
 def _is_running_out(command: Command | None) -> bool:
     """Its period is over, so to repeat it would pass it off as fresh."""
     return command is not None and not command.stale and time.time() > command.ends_at
-
-
-def _number(payload: bytes) -> float:
-    try:
-        return float(payload) if len(payload) <= _MAX_READING_BYTES else math.nan
-    except ValueError:
-        return math.nan
 
 
 def _payload(command: Command | None) -> bytes:

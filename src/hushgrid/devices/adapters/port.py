@@ -4,6 +4,7 @@ Adapters write readings and watch the command from their own thread. The gate on
 never waits for a broker or a charger. Each field is replaced whole, which is all the locking it needs.
 """
 
+import math
 import time
 from collections.abc import Callable
 from typing import NamedTuple
@@ -47,6 +48,9 @@ class Port:
         """None leaves the device to its own default."""
         self.fault: str | None = None
         """Set by an adapter while the device won't do as it is told."""
+        self.paused = False
+        self.given: dict[str, float] = {}
+        """Readings that its owner's choices stand in for."""
         self._silent_after_s, self._fallback_kw, self._now = silent_after_s, fallback_kw, now
         self._samples: dict[str, _Sample] = {}
         self._last_power: _Sample | None = None
@@ -54,6 +58,10 @@ class Port:
     @property
     def has_reported_power(self) -> bool:
         return self._last_power is not None
+
+    def believe_at_most(self, most_kw: float) -> None:
+        low, high = self.ranges["power_kw"]
+        self.ranges["power_kw"] = max(low, -most_kw), min(high, most_kw)
 
     def report(self, name: str, value: float) -> None:
         """Take a reading. NaN stands for one that was not a number."""
@@ -65,17 +73,27 @@ class Port:
         """Every reading that the model needs. Raises `DeviceProblem` if one is missing, old or nonsense."""
         if fault := self.fault:
             raise DeviceProblem(fault)
-        reading = {}
+        reading = dict(self.given)
         for name, (low, high) in self.ranges.items():
+            if name in reading:
+                continue
             sample = self._samples.get(name)
             if sample is None:
                 raise DeviceProblem(f"silent: no {name} reading yet")
             if self._now() - sample.at > self._silent_after_s:
                 raise DeviceProblem(f"silent: no {name} reading for over {self._silent_after_s:g} s")
             if not low <= sample.value <= high:
-                raise DeviceProblem(f"nonsense: {name} is {sample.value:g}, not from {low:g} to {high:g}")
+                problem = f"nonsense: {name} is {sample.value:g}, not from {low:g} to {high:g}"
+                raise DeviceProblem(problem + "; check its unit and sign" * math.isfinite(sample.value))
             reading[name] = sample.value
         return reading
+
+    def latest(self, name: str) -> float | None:
+        """None if it is missing, old or nonsense."""
+        sample, (low, high) = self._samples.get(name), self.ranges[name]
+        if sample is None or self._now() - sample.at > self._silent_after_s:
+            return None
+        return sample.value if low <= sample.value <= high else None
 
     def fixed_kw(self) -> float:
         """The best guess at what a device with a problem is drawing."""

@@ -5,16 +5,17 @@ import pkgutil
 import re
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated, Any, Literal
 
 import msgspec
 
 from hushgrid.devices.adapters.port import Port
+from hushgrid.devices.adapters.sources import PRESETS, Source, Topic
 from hushgrid.devices.models.base_load import BaseLoad
 from hushgrid.devices.models.battery import Battery
 from hushgrid.devices.models.car import Car
 from hushgrid.devices.models.generator import Generator
-from hushgrid.devices.models.heat_pump import HeatPump
+from hushgrid.devices.models.heat_pump import HeatPump, SwitchedHeatPump
 from hushgrid.devices.models.model import Model
 from hushgrid.devices.models.solar import Solar
 from hushgrid.market.units import MAX_AGENT_KW
@@ -31,7 +32,6 @@ KINDS: dict[str, type[Model]] = {
 _NAME = r"^[A-Za-z0-9_-]{1,48}\Z"
 
 Name = Annotated[str, msgspec.Meta(pattern=_NAME)]
-Topic = Annotated[str, msgspec.Meta(pattern=r"^[^#+\x00-\x1f]{1,256}\Z")]
 PortNumber = Annotated[int, msgspec.Meta(ge=1, le=65535)]
 
 
@@ -67,6 +67,29 @@ class ChargerConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """To deliver each time that the car is plugged in."""
     departure: datetime.time
     connector: Annotated[int, msgspec.Meta(ge=1, le=64)] = 1
+    start_tag: Annotated[str, msgspec.Meta(min_length=1, max_length=20)] | None = None
+    """For a charger that waits for a card: start any car that is plugged in, under this tag."""
+
+
+class SunSpecConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    host: Annotated[str, msgspec.Meta(min_length=1, max_length=253)]
+    port: PortNumber = 502
+    unit: Annotated[int, msgspec.Meta(ge=0, le=255)] = 1
+
+
+class SgReadyConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The label's states are 1 (blocked), 2 (normal), 3 (asked to run) and 4 (told to run)."""
+
+    relays: tuple[Topic, Topic]
+    """The command topics of the relays on its first and second contacts."""
+    closed: str = "on"
+    open: str = "off"
+    on_state: Literal[3, 4] = 3
+    off_state: Literal[1, 2] = 2
+
+    def __post_init__(self) -> None:
+        if self.relays[0] == self.relays[1] or self.closed == self.open:
+            raise ValueError("the two relays must differ, and so must closed and open")
 
 
 class Wiring(msgspec.Struct, frozen=True):
@@ -75,8 +98,15 @@ class Wiring(msgspec.Struct, frozen=True):
     kind: str
     silent_after_s: Annotated[float, msgspec.Meta(gt=0, le=86400)] = 600.0
     fallback_kw: Annotated[float, msgspec.Meta(ge=-MAX_AGENT_KW, le=MAX_AGENT_KW)] = 0.0
-    topics: dict[str, Topic] = {}
+    topics: dict[str, Topic | Source] = {}
+    preset: str | None = None
     ocpp: ChargerConfig | None = None
+    sunspec: SunSpecConfig | None = None
+    sg_ready: SgReadyConfig | None = None
+
+    @property
+    def steered_over_mqtt(self) -> bool:
+        return self.ocpp is None and self.sunspec is None
 
 
 @dataclass(frozen=True)
@@ -84,6 +114,12 @@ class Device:
     name: str
     wiring: Wiring
     port: Port
+    sources: tuple[tuple[str, Source], ...] = ()
+    """The readings that come from topics other than our own."""
+
+    @property
+    def needs_mqtt(self) -> bool:
+        return self.wiring.steered_over_mqtt or bool(self.sources)
 
 
 def parse_device(name: str, table: dict[str, Any], where: str) -> Device:
@@ -94,7 +130,9 @@ def parse_device(name: str, table: dict[str, Any], where: str) -> Device:
     settings = {key: value for key, value in table.items() if key not in Wiring.__struct_fields__}
     try:
         wiring = msgspec.convert(table, Wiring)
-        model = msgspec.convert(settings, _model_class(wiring.kind, where))
+        model_class = _model_class(wiring.kind, where)
+        _check_kind(wiring, where)
+        model: Model = msgspec.convert(settings, SwitchedHeatPump if wiring.sg_ready else model_class)
     except msgspec.ValidationError as error:
         raise BadInput(f"{where}: {error}") from error
     readings = model.readings()
@@ -104,7 +142,40 @@ def parse_device(name: str, table: dict[str, Any], where: str) -> Device:
         raise BadInput(f"{where}: topics names {unknown[0]}, but its readings are {', '.join(readings)}")
     if wiring.ocpp is not None and not isinstance(model, Car):
         raise BadInput(f'{where}: only kind = "car" can have an ocpp table')
-    return Device(name, wiring, Port(model, wiring.silent_after_s, wiring.fallback_kw))
+    if "charge_now" in settings:
+        raise BadInput(f"{where}: charge_now is chosen on the home's page, or in Home Assistant")
+    port = Port(model, wiring.silent_after_s, wiring.fallback_kw)
+    return Device(name, wiring, port, _sources(wiring, where))
+
+
+def _check_kind(wiring: Wiring, where: str) -> None:
+    if wiring.sunspec is not None and wiring.kind not in ("battery", "solar"):
+        raise BadInput(f'{where}: only kind = "battery" or "solar" can have a sunspec table')
+    if wiring.sg_ready is not None and wiring.kind != "heat_pump":
+        raise BadInput(f'{where}: only kind = "heat_pump" can have an sg_ready table')
+    if wiring.ocpp is not None and (wiring.topics or wiring.preset):
+        raise BadInput(f"{where}: its charger gives all its readings, so remove topics and preset")
+
+
+def _sources(wiring: Wiring, where: str) -> tuple[tuple[str, Source], ...]:
+    sources = []
+    for reading, given in wiring.topics.items():
+        source = Source(given) if isinstance(given, str) else given
+        try:
+            source.check(reading)
+        except ValueError as error:
+            raise BadInput(f"{where}: topics.{reading}: {error}") from error
+        sources.append((reading, source))
+    if wiring.preset is not None:
+        if wiring.preset not in PRESETS:
+            raise BadInput(f"{where}: preset must be {' or '.join(PRESETS)}, not {wiring.preset}")
+        kinds = PRESETS[wiring.preset]
+        if wiring.kind not in kinds:
+            raise BadInput(f"{where}: the preset {wiring.preset} is only for {', '.join(kinds)}")
+        sources += [
+            (reading, source) for reading, source in kinds[wiring.kind] if reading not in wiring.topics
+        ]
+    return tuple(sources)
 
 
 def _model_class(kind: str, where: str) -> type[Model]:

@@ -6,8 +6,8 @@ from hushgrid.devices.models.model import Outlook, Positive, Ranges, Reading, Se
 
 
 class BaseLoad(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    max_kw: Positive = 50.0
-    """The most that the connection can carry, either way."""
+    max_kw: Positive = 25.0
+    """The most that the connection can carry, either way: three phases of 35 A."""
 
     def readings(self) -> Ranges:
         return {"power_kw": (-self.max_kw, self.max_kw)}

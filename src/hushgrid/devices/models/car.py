@@ -1,7 +1,8 @@
 """A car on a charger: ready by its departure, as cheaply as that allows.
 
 The part of the bid that is needed to finish in time is fixed, at any price. The rest is worth more as the
-slack shrinks.
+slack shrinks, and as the hours that are left are forecast to be dearer. A car counts on no more of its
+charger than its home's envelope allows, so it starts earlier and seldom has to pass that.
 
 A charger can't run between zero and its least current. That gap is bid as a step, so that only a car on the
 margin lands in it; such a car charges at the least current for part of the interval (see `current`).
@@ -14,6 +15,7 @@ import numpy as np
 
 from hushgrid.devices.models.model import (
     METER_SLACK,
+    Hour,
     NotNegative,
     Numbers,
     Outlook,
@@ -22,6 +24,7 @@ from hushgrid.devices.models.model import (
     Reading,
     Segment,
 )
+from hushgrid.devices.models.planning import planned_worth, share_taken
 
 
 class Car(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -31,6 +34,8 @@ class Car(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     phases: Annotated[int, msgspec.Meta(ge=1, le=3)] = 1
     spare_h: NotNegative = 0.25
     """Aim to be ready this long before leaving."""
+    charge_now: bool = False
+    """Take all that the home's limits allow, at any price."""
 
     def __post_init__(self) -> None:
         if np.any(self.min_amps > self.max_amps):
@@ -50,14 +55,29 @@ class Car(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         now_h = np.minimum(outlook.interval_h, left_h)
         most_kw = np.minimum(full_kw, needed_kwh / now_h)
         lowest_on_kw = np.minimum(self.min_amps * self.kw_per_amp, most_kw)
-        must_kw = (needed_kwh - full_kw * (left_h - now_h)) / now_h
+        later_kw = np.minimum(np.maximum(outlook.import_kw, needed_kwh / left_h), full_kw)
+        must_kw = (needed_kwh - later_kw * (left_h - now_h)) / now_h
+        must_kw = np.maximum(must_kw, self.charge_now * later_kw)
         must_kw = np.where(must_kw > 0, np.clip(must_kw, lowest_on_kw, most_kw), 0.0)
         step_kw = np.maximum(must_kw, lowest_on_kw)
-        worth = outlook.worth(np.minimum(needed_kwh / (full_kw * left_h), 1.0))
+        worth = self._worth(needed_kwh, later_kw, left_h, outlook)
         return [
             Segment(step_kw, must_kw, worth, worth),
             Segment(most_kw - step_kw, 0.0, worth - outlook.ramp, worth),
         ]
+
+    @staticmethod
+    def _worth(needed_kwh: Numbers, later_kw: Numbers, left_h: Numbers, outlook: Outlook) -> Numbers:
+        possible_kwh = np.maximum(later_kw * left_h, 1e-9)
+        urgency = np.minimum(needed_kwh / possible_kwh, 1.0)
+        if not outlook.forecast:
+            return outlook.worth(urgency)
+
+        def course(worths: Numbers, hour: Hour) -> tuple[Numbers, Numbers]:
+            share_of_stay: Numbers = np.clip(left_h - hour.starts_in_h, 0.0, hour.lasts_h) / left_h
+            return 1.0, share_of_stay * share_taken(worths - hour.price - outlook.fee, outlook)
+
+        return planned_worth(outlook, 1 - urgency, course, must_end_full=True)
 
     def current(self, power_kw: Numbers) -> tuple[Numbers, Numbers]:
         """Amps, and the share of the interval to draw them for, that average at least `power_kw`.

@@ -1,4 +1,4 @@
-"""A modulating heat pump that warms a house within a comfort band.
+"""A heat pump that warms a house within a comfort band.
 
 The house is one thermal mass that leaks to the outside, so under steady power its temperature moves
 exponentially, and one way only: if the interval ends in the band, it never left it. Outside the band, the
@@ -10,7 +10,18 @@ from typing import Annotated
 import msgspec
 import numpy as np
 
-from hushgrid.devices.models.model import METER_SLACK, Numbers, Outlook, Positive, Ranges, Reading, Segment
+from hushgrid.devices.models.model import (
+    METER_SLACK,
+    Hour,
+    NotNegative,
+    Numbers,
+    Outlook,
+    Positive,
+    Ranges,
+    Reading,
+    Segment,
+)
+from hushgrid.devices.models.planning import planned_worth, share_taken
 
 _MARGIN_C = 0.1
 """Kept inside the band, because no house is quite its model."""
@@ -38,12 +49,58 @@ class HeatPump(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def bid(self, reading: Reading, outlook: Outlook) -> list[Segment]:
         least_kw = self._power_to_reach(self.min_c + _MARGIN_C, reading, outlook.interval_h)
         most_kw = self._power_to_reach(self.max_c - _MARGIN_C, reading, outlook.interval_h)
-        worth = outlook.worth((self.max_c - reading["indoor_c"]) / (self.max_c - self.min_c))
+        worth = self._worth(reading, outlook)
         return [Segment(most_kw, least_kw, worth - outlook.ramp, worth + outlook.ramp)]
 
-    def _power_to_reach(self, target_c: Numbers, reading: Reading, interval_h: float) -> Numbers:
+    def _worth(self, reading: Reading, outlook: Outlook) -> Numbers:
+        """The weather is taken to stay as it is."""
+        band_c = self.max_c - self.min_c
+        if not outlook.forecast:
+            return outlook.worth((self.max_c - reading["indoor_c"]) / band_c)
+        leak_per_h = self.loss_kw_per_c / self.mass_kwh_per_c
+        coldest_c, band_c = self.min_c + _MARGIN_C, band_c - 2 * _MARGIN_C
+        unheated = (reading["outdoor_c"] - coldest_c) / band_c
+        flat_out = np.minimum(self.max_kw, outlook.import_kw) * self.cop / self.loss_kw_per_c / band_c
+
+        def course(worths: Numbers, hour: Hour) -> tuple[Numbers, Numbers]:
+            # Warmth leaks, so it takes more of it now to stand in for some that is bought later.
+            later_worths = worths + np.abs(worths) * np.expm1(np.minimum(leak_per_h * hour.starts_in_h, 20))
+            steady = unheated + flat_out * share_taken(later_worths - hour.price - outlook.fee, outlook)
+            kept = np.exp(-np.minimum(leak_per_h * hour.lasts_h, 20))
+            return kept, steady * (1 - kept)
+
+        return planned_worth(outlook, (reading["indoor_c"] - coldest_c) / band_c, course)
+
+    def _power_to_reach(self, target_c: Numbers, reading: Reading, interval_h: Numbers) -> Numbers:
         moved = -np.expm1(-interval_h * self.loss_kw_per_c / self.mass_kwh_per_c)
         steady_c = reading["indoor_c"] + (target_c - reading["indoor_c"]) / moved
         heat_kw = (steady_c - reading["outdoor_c"]) * self.loss_kw_per_c
         power_kw: Numbers = np.clip(heat_kw / self.cop, 0, self.max_kw)
         return power_kw
+
+
+class SwitchedHeatPump(HeatPump, frozen=True, forbid_unknown_fields=True):
+    """It draws `max_kw` or nothing, and stays so for `least_run_min`, so it looks that far ahead.
+
+    The choice is bid as a step. Only a pump on the margin lands within it, and that one stays off.
+    """
+
+    least_run_min: NotNegative = 10.0
+
+    def readings(self) -> Ranges:
+        """`held` is 1 while it must stay on, -1 while it must stay off, and otherwise 0."""
+        return {**super().readings(), "held": (-1, 1)}
+
+    def bid(self, reading: Reading, outlook: Outlook) -> list[Segment]:
+        ahead_h = outlook.interval_h + self.least_run_min / 60
+        gets_cold = self._power_to_reach(self.min_c + _MARGIN_C, reading, ahead_h) > 0
+        gets_hot = self._power_to_reach(self.max_c - _MARGIN_C, reading, ahead_h) < self.max_kw
+        must_run = np.where(reading["held"] == 0, gets_cold, reading["held"] > 0)
+        may_run = must_run | ((reading["held"] == 0) & np.logical_not(gets_hot))
+        worth = self._worth(reading, outlook)
+        return [
+            Segment(np.where(may_run, self.max_kw, 0.0), np.where(must_run, self.max_kw, 0.0), worth, worth)
+        ]
+
+    def runs_at(self, setpoint_kw: float) -> bool:
+        return bool(setpoint_kw >= 0.999 * self.max_kw)

@@ -7,6 +7,7 @@ A model holds settings only, and does no I/O. Its numbers are floats for one hom
 it uses NumPy and never branches on them. Consumption is positive, generation negative.
 """
 
+import math
 from collections.abc import Iterable, Mapping
 from typing import TYPE_CHECKING, Annotated, NamedTuple, Protocol
 
@@ -14,6 +15,7 @@ import msgspec
 import numpy as np
 
 from hushgrid.market.bids import Bids
+from hushgrid.market.outlook import HOUR, SignedOutlook
 from hushgrid.market.units import MAX_AGENT_KW, MAX_PRICE, Floats, Index
 
 if TYPE_CHECKING:
@@ -42,6 +44,14 @@ class Segment(NamedTuple):
     price_hi: Numbers
 
 
+class Hour(NamedTuple):
+    """Of the forecast. The first is what is left of the present one."""
+
+    starts_in_h: float
+    lasts_h: float
+    price: float
+
+
 class Outlook(NamedTuple):
     """What a device knows at gate closure, besides its own readings."""
 
@@ -49,13 +59,30 @@ class Outlook(NamedTuple):
     usual_price: float
     spread: float
     """Between what counts as cheap and what counts as dear."""
+    forecast: tuple[Hour, ...] = ()
+    fee: float = 0.0
+    """On imports. A model bids in its home's own price, which includes the fee while the home imports."""
+    import_kw: Numbers = math.inf
+    """The most that the home's devices may draw together."""
+
+    @classmethod
+    def of(cls, signed: SignedOutlook, interval: int, interval_h: float) -> "Outlook":
+        """If it is more than an hour old, the days are taken to repeat."""
+        hours_old, intervals_in = divmod(interval - signed.first_interval, HOUR)
+        forecast = []
+        for ahead in range(len(signed.forecast)):
+            starts = max(ahead * HOUR - intervals_in, 0)
+            lasts = (ahead + 1) * HOUR - intervals_in - starts
+            price = signed.forecast[(hours_old + ahead) % len(signed.forecast)]
+            forecast.append(Hour(starts * interval_h, lasts * interval_h, price))
+        return cls(interval_h, signed.usual_price, signed.spread, tuple(forecast))
 
     def worth(self, urgency: Numbers) -> Numbers:
         """The price of energy to a device that is sated (0), in need (1), or between.
 
         No two devices are in quite the same state, so no two switch at the same price.
         """
-        return self.usual_price + (urgency - 0.5) * self.spread
+        return self.usual_price + self.fee + (urgency - 0.5) * self.spread
 
     @property
     def ramp(self) -> float:

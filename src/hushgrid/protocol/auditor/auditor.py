@@ -7,36 +7,54 @@ nobody has written since the read, and otherwise the request is taken again.
 import logging
 import math
 from collections import deque
-from random import Random
+from collections.abc import Callable, Iterator
+from itertools import islice
 from typing import NamedTuple, Protocol
 
+import numpy as np
 from msgspec.structs import replace
 
-from hushgrid.consensus.seals import FleetSeals
+from hushgrid.consensus.certificate import signed
+from hushgrid.consensus.seals import PassSeals
+from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.names import Peer
+from hushgrid.market.outlook import DayAhead
 from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import Flags
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.auditor import rules
 from hushgrid.protocol.auditor.jobs import AppendToLog, ReadLog
-from hushgrid.protocol.auditor.log import Countersigned, Entry, IntervalLog, Newest
+from hushgrid.protocol.auditor.log import Countersigned, Entry, IntervalLog, Newest, Restarted
 from hushgrid.protocol.ledger import Conflict
-from hushgrid.protocol.record import BadRecord, Record, parse_record, unpack_flags
+from hushgrid.protocol.record import VERSION, BadRecord, Record, parse_record, unpack_flags
+from hushgrid.protocol.signing import is_signed_outlook
 from hushgrid.protocol.step import Context, Done, Event, Received, Senses, Step, Tick
 from hushgrid.protocol.world import Membership
 from hushgrid.system.errors import Rejected
 
 log = logging.getLogger(__name__)
 
+_TOKEN_BYTES = 16
+OLDER_DIRECTORIES = 3
+_KEYS_AT_ONCE = 100
 _MOST_WAITING = 64
 """From each coordinator, so that one can't shut out another."""
 
 
-class AuditorKeys(Protocol):
-    """The same at every replica."""
+class Secrets(NamedTuple):
+    """Under one directory. They are the same at every replica."""
 
-    def seal_key(self, host: int) -> bytes:
-        """What it shares with that host."""
+    seal_key: Callable[[int], bytes]
+    """What the auditor shares with a host."""
+    blur_key: bytes
+
+
+class AuditorKeys(Protocol):
+    def secrets(self) -> Secrets:
+        """Under the newest directory. They stay as they are when a newer one comes."""
+
+    def kept(self, version: int) -> tuple[Fleet, Secrets] | None:
+        """One of the last few directories that it gave `secrets` for, even before a restart."""
 
     def countersign(self, data: bytes) -> bytes: ...
 
@@ -49,39 +67,45 @@ class _Request(NamedTuple):
 class _SealedSet(NamedTuple):
     name: tuple[bytes, bytes]
     """The announcement's digest, and the packed participants."""
-    seals: FleetSeals
+    participants: Flags
+    total: Callable[[int], int]
     canary_total: int
-
-
-class _Unpredictable(Random):
-    """Draws from the machine's own entropy, as `random.SystemRandom` does from the system's."""
-
-    def __init__(self, context: Context) -> None:
-        super().__init__(0)
-        self._entropy = context.entropy
-
-    def getrandbits(self, k: int, /) -> int:
-        return int.from_bytes(self._entropy(k // 8 + 1)) % (1 << k)
 
 
 class AuditorMachine:
     def __init__(
-        self, senses: Senses, membership: Membership, keys: AuditorKeys, timetable: Timetable
+        self,
+        senses: Senses,
+        membership: Membership,
+        keys: AuditorKeys,
+        timetable: Timetable,
+        day_ahead: Callable[[], DayAhead] = dict,
     ) -> None:
         self._context = Context(senses)
         self._membership = membership
         self._keys = keys
         self._timetable = timetable
-        self._draw = _Unpredictable(self._context)
+        self._day_ahead = day_ahead
+        self._started_at = senses.wall()
+        self._directories: dict[int, tuple[Fleet, Secrets]] = {}
+        """By version. A pass that has been opened keeps its own."""
         self._waiting: deque[_Request] = deque()
         """The first is being dealt with."""
+        self._granted: IntervalLog | None = None
+        """The log that grants the first, while its seals are being added up."""
+        self._pass: tuple[bytes, Fleet, Secrets, PassSeals] | None = None
         self._set: _SealedSet | None = None
-        """The last that was asked about."""
+        """The last that were asked about."""
+        self._keys_to_agree: Iterator[bytes] = iter(())
 
     def step(self, event: Event) -> Step:
         match event:
             case Received(Peer("coordinator") as peer, message) if isinstance(message, m.AuditRequest):
                 self._receive(_Request(peer, message))
+            case Received(Peer("coordinator") as peer, m.Ping() as ping):
+                self._context.send([peer], ping)
+            case Received(Peer("coordinator") as peer, m.AskTime(asked_at)):
+                self._context.send([peer], m.Time(asked_at, self._context.wall()))
             case Received(_, m.NewDirectory()):
                 pass  # the membership has it already
             case Received():
@@ -97,7 +121,11 @@ class AuditorMachine:
                 # Again, since the directory may have changed meanwhile. It is now a repeated request.
                 self._decide(Newest(after.created_at, _extended(after.log, entries)))
             case Tick():
-                self._context.step.wake_in_s = math.inf
+                self._note_directory()
+                if self._granted:
+                    self._answer(self._granted)
+                is_busy = self._granted or list(islice(self._keys_to_agree, _KEYS_AT_ONCE))
+                self._context.step.wake_in_s = 0.0 if is_busy else math.inf
         return self._context.end_step()
 
     def _receive(self, request: _Request) -> None:
@@ -110,6 +138,7 @@ class AuditorMachine:
 
     def _decide(self, newest: Newest) -> None:
         peer, request = self._waiting[0]
+        self._note_directory()
         try:
             entries = self._entries_for(request, newest)
         except rules.Refused as refusal:
@@ -117,29 +146,36 @@ class AuditorMachine:
                 self._context.send([peer], m.NewDirectory(self._membership.signed))
             return self._finish(m.AuditRefusal(request.nonce, refusal.reason))
         if entries:
-            self._context.save(AppendToLog(newest, entries))
+            self._context.save(AppendToLog(newest, self._restart(newest.log, request.interval) + entries))
         else:
             assert newest.log
             self._answer(newest.log)
+
+    def _restart(self, audit: IntervalLog | None, interval: int) -> list[Entry]:
+        restart = Restarted(interval, self._started_at)
+        if audit and audit.interval == interval and audit.begun.at < restart.at:
+            return [] if restart in audit.entries else [restart]
+        return []
 
     def _entries_for(self, request: m.AuditRequest, newest: Newest) -> list[Entry]:
         now = self._context.wall()
         rules.check_time(request.interval, newest, self._timetable, now)
         match request:
             case m.AskStanding():
-                return rules.begin(request.interval, newest, now, self._draw)
+                return rules.begin(request.interval, newest, now, self._context.entropy(_TOKEN_BYTES))
             case m.AskCanarySeals():  # they hide nothing, so they are not counted
-                rules.check_token(newest.log, self._announcement(request, newest.log))
-                self._participants(request)
+                self._pass_of(request, newest.log)
                 return []
             case m.AskOpening():
-                audit = rules.check_token(newest.log, self._announcement(request, newest.log))
-                if request.column >= len(request.announce.probes):
-                    raise rules.Refused("malformed")
-                fleet, participants = self._membership.fleet, self._participants(request)
+                audit, fleet = self._pass_of(request, newest.log, request.column)
+                participants = _participants(request, fleet)
                 return rules.open_column(
-                    audit, fleet, request.announce, participants, request.column, self._draw
+                    audit, fleet, request.announce, participants, request.column, request.exact
                 )
+            case m.AskGeneratorSeals():
+                audit, fleet = self._pass_of(request, newest.log, *request.columns)
+                participants = _participants(request, fleet)
+                return rules.open_generators(audit, request.announce, participants, request.columns)
             case m.AskCountersignature():
                 return self._countersign(newest.log, _parsed(request))
 
@@ -150,22 +186,31 @@ class AuditorMachine:
         if audit.record is not None:
             return []
         rules.check_record(audit, record)
-        signed = replace(record, countersignature=self._keys.countersign(record.countersigned_part).hex())
-        return [Countersigned(record.interval, signed.body)]
+        if outlook := rules.next_outlook(audit, self._day_ahead()):
+            outlook = outlook._replace(signature=self._keys.countersign(outlook.signed_part).hex())
+            applying = [each for each in record.outlooks if each.first_interval <= record.interval]
+            record = replace(record, outlooks=[*applying[-1:], outlook])
+        record = replace(record, countersignature=self._keys.countersign(record.countersigned_part).hex())
+        return [Countersigned(record.interval, record.body, outlook)]
 
     def _answer(self, audit: IntervalLog) -> None:
         """The log shows that the request is granted."""
         request = self._waiting[0].message
+        if isinstance(request, m.AskAboutSeals) and not self._seals(request.announce)[-1].add_up():
+            self._granted = audit
+            return
+        self._granted = None
         match request:
             case m.AskStanding():
                 self._finish(_standing(request.nonce, audit))
             case m.AskCanarySeals():
-                seals, canary = self._seals_of(request)
-                each = seals.one_by_one(len(request.announce.probes)).tobytes() if request.one_by_one else b""
-                self._finish(m.CanarySeals(request.nonce, canary, each))
+                self._finish(m.CanarySeals(request.nonce, self._seals(request.announce)[-1].canary.tobytes()))
             case m.AskOpening():
-                seals, canary = self._seals_of(request)
-                self._finish(m.Opening(request.nonce, seals.total(request.column), canary))
+                self._finish(
+                    m.Opening(request.nonce, self._opening(request), self._sealed_set(request).canary_total)
+                )
+            case m.AskGeneratorSeals():
+                self._finish(m.GeneratorSeals(request.nonce, self._generator_seals(request)))
             case m.AskCountersignature():
                 assert audit.record
                 self._finish(m.Countersignature(request.nonce, audit.record))
@@ -175,34 +220,68 @@ class AuditorMachine:
         if self._waiting:
             self._context.do(ReadLog())
 
-    def _announcement(
-        self, request: m.AskCanarySeals | m.AskOpening, audit: IntervalLog | None
-    ) -> m.Announce:
-        if request.announce.interval != request.interval:
+    def _note_directory(self) -> None:
+        fleet = self._membership.fleet
+        if fleet.version not in self._directories:
+            kept = dict(sorted(self._directories.items())[-OLDER_DIRECTORIES:])
+            secrets = self._keys.secrets()
+            self._directories = kept | {fleet.version: (fleet, secrets)}
+            self._keys_to_agree = map(secrets.seal_key, range(fleet.hosts))  # so that no pass waits for them
+
+    def _pass_of(
+        self, request: m.AskAboutSeals, audit: IntervalLog | None, *columns: int
+    ) -> tuple[IntervalLog, Fleet]:
+        """The interval's log, and the fleet of the pass's own directory."""
+        announce = request.announce
+        if announce.interval != request.interval or max(columns, default=0) >= len(announce.probes):
             raise rules.Refused("malformed")
-        if not self._is_being_opened(request, audit):
-            rules.check_directory(self._membership.fleet, request.announce)
-        return request.announce
+        audit = rules.check_token(audit, announce)
+        rules.check_directory(audit, self._membership.fleet, announce)
+        signed = [each for each in audit.begun.outlooks if is_signed_outlook(each, self._membership)]
+        rules.check_outlook(signed, announce)  # homes pass over one whose key has been revoked
+        if (kept := self._directories.get(announce.version) or self._keys.kept(announce.version)) is None:
+            raise rules.Refused("other_directory")
+        self._directories[announce.version] = kept
+        return audit, kept[0]
 
-    def _is_being_opened(self, request: m.AskCanarySeals | m.AskOpening, audit: IntervalLog | None) -> bool:
-        """Its seals were worked out under its own directory, so a new one need not cost it its set."""
+    def _seals(self, announce: m.Announce) -> tuple[Fleet, Secrets, PassSeals]:
+        if self._pass is None or self._pass[0] != announce.digest:
+            fleet, secrets = self._directories[announce.version]
+            seals = PassSeals(fleet, secrets.seal_key, announce.digest, len(announce.probes) + 1)
+            self._pass = announce.digest, fleet, secrets, seals
+        return self._pass[1:]
+
+    def _sealed_set(self, request: m.AskOpening) -> _SealedSet:
         name = request.announce.digest, request.participants
-        fixed = audit is not None and any(each.digest == name[0] for each in audit.sets)
-        return fixed and self._set is not None and self._set.name == name
-
-    def _participants(self, request: m.AskCanarySeals | m.AskOpening) -> Flags:
-        try:
-            return unpack_flags(request.participants, self._membership.fleet.agents)
-        except BadRecord as error:
-            raise rules.Refused("malformed") from error
-
-    def _seals_of(self, request: m.AskCanarySeals | m.AskOpening) -> tuple[FleetSeals, int]:
-        fleet, announce = self._membership.fleet, request.announce
-        name = announce.digest, request.participants
         if self._set is None or self._set.name != name:
-            seals = FleetSeals(fleet, self._keys.seal_key, announce.digest, self._participants(request))
-            self._set = _SealedSet(name, seals, seals.total(len(announce.probes)))
-        return self._set.seals, self._set.canary_total
+            fleet, _, seals = self._seals(request.announce)
+            participants = _participants(request, fleet)
+            canary_total = int(seals.canary[participants].sum())
+            self._set = _SealedSet(name, participants, seals.totals(participants), canary_total)
+        return self._set
+
+    def _opening(self, request: m.AskOpening) -> int:
+        sealed = self._sealed_set(request)
+        total = sealed.total(request.column)
+        if request.exact:
+            return total
+        fleet, secrets, _ = self._seals(request.announce)
+        return signed(
+            total + rules.blur(secrets.blur_key, fleet, request.announce, sealed.participants, request.column)
+        )
+
+    def _generator_seals(self, request: m.AskGeneratorSeals) -> bytes:
+        fleet, _, everybodys = self._seals(request.announce)
+        generators = _participants(request, fleet) & fleet.generator
+        seals = everybodys.of(generators)
+        return np.column_stack([seals.one_by_one(column)[generators] for column in request.columns]).tobytes()
+
+
+def _participants(request: m.AskOpening | m.AskGeneratorSeals, fleet: Fleet) -> Flags:
+    try:
+        return unpack_flags(request.participants, fleet.agents)
+    except BadRecord as error:
+        raise rules.Refused("malformed") from error
 
 
 def _parsed(request: m.AskCountersignature) -> Record:
@@ -210,7 +289,7 @@ def _parsed(request: m.AskCountersignature) -> Record:
         record = parse_record(request.record)
     except BadRecord as error:
         raise rules.Refused("malformed") from error
-    if record.interval != request.interval or not record.takes_a_countersignature:
+    if record.interval != request.interval or record.version != VERSION or record.excerpt:
         raise rules.Refused("malformed")
     return record
 
@@ -221,16 +300,5 @@ def _extended(audit: IntervalLog | None, entries: list[Entry]) -> IntervalLog:
 
 
 def _standing(nonce: int, audit: IntervalLog) -> m.AuditStanding:
-    standing = m.AuditStanding(nonce, audit.begun.token, record=audit.record)
-    if not audit.sets:
-        return standing
-    last = audit.sets[-1]
-    return replace(
-        standing,
-        pass_number=last.pass_number,
-        participants=last.participants,
-        bench=last.bench,
-        prices=audit.prices_opened(last.pass_number),
-        openings=len(audit.openings),
-        benches_used=rules.benches_used(audit),
-    )
+    openings = [m.OpenedPrice(each.pass_number, each.price, each.exact) for each in audit.openings]
+    return m.AuditStanding(nonce, audit.begun.token, openings, audit.record, list(audit.outlooks[-2:]))

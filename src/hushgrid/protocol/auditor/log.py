@@ -3,10 +3,21 @@
 It holds who took part and which prices were opened, and never a total or a seal.
 """
 
+import zlib
 from dataclasses import dataclass
 from typing import Protocol
 
 import msgspec
+import numpy as np
+
+from hushgrid.fleet.fleet import Fleet
+from hushgrid.market.outlook import DAY, NO_DAYS, SignedOutlook, UsualDay, with_price
+from hushgrid.market.units import Flags, Index
+from hushgrid.protocol.messages import Announce
+from hushgrid.protocol.record import pack_flags, parse_record
+
+OUTLOOKS_KEPT = 3
+"""The next, the one that applies, and the one before, which still serves if that one was never committed."""
 
 
 class _Entry(msgspec.Struct, frozen=True, tag=True):
@@ -20,8 +31,18 @@ class Begun(_Entry, frozen=True):
     """Random. Seals depend on it, and a host uses only one in an interval."""
     at: float
     """Unix seconds."""
-    spared: bytes = b""
-    """Homes that have lately sat on a bench, and are not drawn for another. Packed as in a record."""
+    prices: tuple[float, ...] = ()
+    """Of the last day's countersigned records, for the outlook."""
+    outlooks: tuple[SignedOutlook, ...] = ()
+    """The last `OUTLOOKS_KEPT` that were signed."""
+    usual_day: UsualDay = NO_DAYS
+
+
+class Restarted(_Entry, frozen=True):
+    """A replica that started after the interval had begun can't tell whether its log is an older copy."""
+
+    at: float
+    """Unix seconds."""
 
 
 class SetFixed(_Entry, frozen=True):
@@ -36,13 +57,51 @@ class SetFixed(_Entry, frozen=True):
     """The other enrolled agents."""
     homes: int
     """How many of the participants are homes."""
-    bench: bytes
-    """The homes that any smaller set must lack too. Empty if there may be no smaller set."""
+    homes_enrolled: int = 0
+    cell_sizes: tuple[int, ...] = ()
+    """In agents, if there are several cells."""
+    cells: bytes = b""
+    """Then also the cell of each agent that is left out: int32, compressed."""
+
+    @classmethod
+    def of(cls, fleet: Fleet, announce: Announce, participants: Flags) -> "SetFixed":
+        left_out = fleet.active & ~participants
+        fixed = cls(
+            interval=announce.interval,
+            pass_number=announce.number,
+            pass_id=announce.pass_id,
+            digest=announce.digest,
+            participants=pack_flags(participants),
+            left_out=pack_flags(left_out),
+            homes=int((participants & fleet.homes).sum()),
+            homes_enrolled=fleet.home_count,
+        )
+        if fleet.host_cell is None:
+            return fixed
+        cell = fleet.host_cell[fleet.host]
+        return msgspec.structs.replace(
+            fixed,
+            cell_sizes=tuple(np.bincount(cell[fleet.active]).tolist()),
+            cells=zlib.compress(cell[left_out].astype("<i4").tobytes()),
+        )
+
+    @property
+    def cells_of_the_left_out(self) -> Index:
+        return np.frombuffer(zlib.decompress(self.cells), "<i4")
 
 
 class Opened(_Entry, frozen=True):
     pass_number: int
     price: float
+    exact: bool = True
+    """Or else blurred."""
+
+
+class GeneratorsOpened(_Entry, frozen=True):
+    """Each generator of the exact set, at two prices."""
+
+    price_lo: float
+    price_hi: float
 
 
 class Countersigned(_Entry, frozen=True):
@@ -50,9 +109,11 @@ class Countersigned(_Entry, frozen=True):
 
     record: bytes
     """Its body, with the countersignature."""
+    outlook: SignedOutlook | None = None
+    """One that was signed with it."""
 
 
-Entry = Begun | SetFixed | Opened | Countersigned
+Entry = Begun | Restarted | SetFixed | Opened | GeneratorsOpened | Countersigned
 
 
 @dataclass(frozen=True)
@@ -83,8 +144,37 @@ class IntervalLog:
         last = self.entries[-1]
         return last.record if isinstance(last, Countersigned) else None
 
-    def prices_opened(self, pass_number: int) -> list[float]:
-        return [opened.price for opened in self.openings if opened.pass_number == pass_number]
+    @property
+    def prices(self) -> tuple[float, ...]:
+        """As in `Begun`, and with this interval's own."""
+        price = parse_record(self.record).price if self.record else None
+        return self.begun.prices if price is None else (*self.begun.prices, price)[-DAY:]
+
+    @property
+    def usual_day(self) -> UsualDay:
+        """As in `Begun`, and with this interval's price."""
+        usual_day = self.begun.usual_day
+        return with_price(usual_day, self.interval, self.prices[-1]) if self.record else usual_day
+
+    @property
+    def outlooks(self) -> tuple[SignedOutlook, ...]:
+        """As in `Begun`, and with this interval's own."""
+        last = self.entries[-1]
+        signed = [last.outlook] if isinstance(last, Countersigned) and last.outlook else []
+        return (*self.begun.outlooks, *signed)[-OUTLOOKS_KEPT:]
+
+    @property
+    def exact_prices(self) -> list[float]:
+        return [opened.price for opened in self.openings if opened.exact]
+
+    @property
+    def exact_set(self) -> SetFixed | None:
+        return next(
+            (self.set_of(opened.pass_number) for opened in reversed(self.openings) if opened.exact), None
+        )
+
+    def set_of(self, pass_number: int) -> SetFixed | None:
+        return next((each for each in self.sets if each.pass_number == pass_number), None)
 
 
 class Newest(msgspec.Struct, frozen=True):

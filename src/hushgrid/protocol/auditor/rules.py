@@ -1,13 +1,15 @@
 """All that the auditor allows. Everything else about it is plumbing.
 
 Each agent's input carries a *seal*, so the operator's totals mean nothing until the auditor *opens* them: it
-gives the sum of the seals of one set of agents, on one column. Two totals over almost the same homes would
-show the difference. These four rules keep that from happening.
+gives the sum of the seals of one set of agents, on one column. Two exact totals over almost the same homes
+would show the difference. These rules keep that from happening.
 
-1. A pass has one set of participants and one ladder, and the set has enough homes.
-2. An interval has at most 24 openings, each of one price on the public grid.
-3. Sets of homes only shrink, and only by at least a *bench* of homes that the auditor draws.
-4. One record an interval is countersigned. It names the last set, and nothing is opened after it.
+1. A pass has one set, of enough homes, one ladder on the public grid, and one directory.
+2. One pass an interval is opened exactly, at 16 prices at most. At two of them, so is each generator.
+3. Any pass may be opened *blurred*, 16 times an interval in all.
+4. A blur follows from the auditor's own secret, the pass, the set and the column. Asking again gains nothing.
+5. One record an interval is countersigned. It names the exact set, and nothing is opened after it.
+6. One outlook an hour is signed, an hour before it applies. No pass may name one older than the last three.
 
 The auditor also serves each interval only between its gate and its deadline, by its own clock.
 
@@ -15,48 +17,42 @@ Each function here gives the entries that must be in the log before the answer i
 A request that has been granted before needs none, and is answered as it was then.
 """
 
+import hashlib
+import hmac
 import math
-from itertools import pairwise
-from random import Random
+from collections.abc import Sequence
 
 import numpy as np
 
 from hushgrid.fleet.fleet import Fleet
+from hushgrid.market.outlook import HOUR, DayAhead, SignedOutlook, first_interval_of, outlook_from
 from hushgrid.market.price_grid import price_grid
+from hushgrid.market.search import blur_kw
 from hushgrid.market.timetable import Timetable
-from hushgrid.market.units import Flags, price_tolerance
-from hushgrid.protocol.auditor.log import Begun, Entry, IntervalLog, Newest, Opened, SetFixed
+from hushgrid.market.units import UNITS_PER_KW, Flags, price_tolerance
+from hushgrid.protocol.auditor.log import (
+    OUTLOOKS_KEPT,
+    Begun,
+    Entry,
+    GeneratorsOpened,
+    IntervalLog,
+    Newest,
+    Opened,
+    SetFixed,
+)
 from hushgrid.protocol.messages import Announce, AuditRefusalReason
-from hushgrid.protocol.record import Record, pack_agents, pack_flags, unpack_agents, unpack_flags
+from hushgrid.protocol.record import Record, unpack_flags
 
-MAX_OPENINGS = 24
-BENCH_SHARE = 0.002
-SMALLEST_BENCH = 20
-THIN_SET_SHARE = 0.75
-LARGEST_BENCH = 200
-ALL_BENCHES_SHARE = 0.004
-SPARED_SHARE = 0.1
+MAX_EXACT = 16
+MAX_BLURRED = 16
+_DRAWS = 3  # one uniform draw would give a home away at its edges
+_BYTES_A_DRAW = 16
 
 
 class Refused(Exception):
     def __init__(self, reason: AuditRefusalReason) -> None:
         super().__init__(reason)
         self.reason = reason
-
-
-def bench_size(enrolled_homes: int, homes_in_set: float = math.inf) -> int:
-    """An operator can shut out honest homes until most of a set are its own, so a thin set needs more."""
-    smallest = SMALLEST_BENCH * (2 if homes_in_set < THIN_SET_SHARE * enrolled_homes else 1)
-    return min(max(math.floor(BENCH_SHARE * enrolled_homes), smallest), LARGEST_BENCH)
-
-
-def benches_allowed(homes: int, size: int) -> int:
-    return math.floor(round(ALL_BENCHES_SHARE * homes, 6)) // size
-
-
-def benches_used(log: IntervalLog) -> int:
-    """Sets only shrink, so each new size has cost one."""
-    return max(0, len({fixed.homes for fixed in log.sets}) - 1)
 
 
 # Every request.
@@ -75,21 +71,11 @@ def check_time(interval: int, newest: Newest, timetable: Timetable, now: float) 
         raise Refused("log_lost")  # it can't know what it has allowed already
 
 
-def begin(interval: int, newest: Newest, now: float, draw: Random) -> list[Entry]:
+def begin(interval: int, newest: Newest, now: float, token: bytes) -> list[Entry]:
     if newest.log and newest.log.interval == interval:
         return []
-    return [Begun(interval, draw.randbytes(16), now, spared_after(newest.log))]
-
-
-def spared_after(log: IntervalLog | None) -> bytes:
-    """Homes that have sat on a bench are spared for a while, or chance would pick some again and again."""
-    if log is None or not log.sets:
-        return log.begun.spared if log else b""
-    used = [unpack_agents(before.bench) for before, after in pairwise(log.sets) if after.homes < before.homes]
-    earlier = unpack_agents(log.begun.spared)
-    if len(earlier) > SPARED_SHARE * log.sets[0].homes:
-        earlier = earlier[:0]
-    return pack_agents(np.concatenate([earlier, *used]))
+    carried = (newest.log.prices, newest.log.outlooks, newest.log.usual_day) if newest.log else ()
+    return [Begun(interval, token, now, *carried)]
 
 
 def check_token(log: IntervalLog | None, announce: Announce) -> IntervalLog:
@@ -99,51 +85,44 @@ def check_token(log: IntervalLog | None, announce: Announce) -> IntervalLog:
     return log
 
 
-def check_directory(fleet: Fleet, announce: Announce) -> None:
-    """Under two directories one set has two sums of seals, which may differ by a single home's."""
-    if announce.version != fleet.version:
+def check_directory(log: IntervalLog, newest: Fleet, announce: Announce) -> None:
+    """Rule 1. A pass is first opened under the newest directory, and then keeps that one.
+
+    Under two directories one set has two sums of seals, which may differ by a single home's.
+    """
+    if announce.version != newest.version and all(each.digest != announce.digest for each in log.sets):
         raise Refused("other_directory")
 
 
-# Opening a column: rules 1 to 3.
+def check_outlook(signed: Sequence[SignedOutlook], announce: Announce) -> None:
+    """Rule 6. A newer one than the log knows of will do, so a log that is put back stops nothing."""
+    if len(signed) == OUTLOOKS_KEPT and first_interval_of(announce.outlook) < signed[0].first_interval:
+        raise Refused("old_outlook")
+
+
+# Opening a column: rules 1 to 4.
 
 
 def open_column(
-    log: IntervalLog, fleet: Fleet, announce: Announce, participants: Flags, column: int, draw: Random
+    log: IntervalLog, fleet: Fleet, announce: Announce, participants: Flags, column: int, exact: bool
 ) -> list[Entry]:
-    price = announce.probes[column]
-    if announce.probes.count(price) > 1:
+    """`fleet` is that of the announcement's directory."""
+    opened = Opened(log.interval, announce.number, announce.probes[column], exact)
+    if announce.probes.count(opened.price) > 1:
         raise Refused("malformed")  # its second column would pass for a repeat
-    fixed = next((each for each in log.sets if each.pass_number == announce.number), None)
-    if fixed:
+    if fixed := log.set_of(announce.number):
         check_same_set_and_ladder(fixed, announce, participants)
-        if price in log.prices_opened(announce.number):
+        if opened in log.openings:
             return []
     check_not_countersigned(log)
-    check_newest_pass(log, announce)
-    check_count(log)
-    check_on_the_grid(fleet, price)
-    opened = Opened(log.interval, announce.number, price)
-    return [opened] if fixed else [fix_set(log, fleet, announce, participants, draw), opened]
-
-
-def fix_set(
-    log: IntervalLog, fleet: Fleet, announce: Announce, participants: Flags, draw: Random
-) -> SetFixed:
-    homes = participants & fleet.homes
+    check_on_the_grid(fleet, opened.price)
+    check_count(log, exact)
+    if exact:
+        check_one_exact_pass(log, announce)
+    if fixed:
+        return [opened]
     check_enough_homes(fleet, participants)
-    if log.sets:
-        check_shrinks(log.sets[-1], fleet, participants)
-    return SetFixed(
-        interval=log.interval,
-        pass_number=announce.number,
-        pass_id=announce.pass_id,
-        digest=announce.digest,
-        participants=pack_flags(participants),
-        left_out=pack_flags(fleet.active & ~participants),
-        homes=int(homes.sum()),
-        bench=next_bench(log, fleet, homes, draw),
-    )
+    return [SetFixed.of(fleet, announce, participants), opened]
 
 
 def check_same_set_and_ladder(fixed: SetFixed, announce: Announce, participants: Flags) -> None:
@@ -162,54 +141,54 @@ def check_enough_homes(fleet: Fleet, participants: Flags) -> None:
         raise Refused("too_few_homes")
 
 
-def check_count(log: IntervalLog) -> None:
-    """Rule 2."""
-    if len(log.openings) >= MAX_OPENINGS:
-        raise Refused("too_many_openings")
-
-
 def check_on_the_grid(fleet: Fleet, price: float) -> None:
-    """Rule 2."""
+    """Rule 1."""
     if price not in price_grid(fleet.limits):
         raise Refused("off_the_grid")
 
 
-def check_newest_pass(log: IntervalLog, announce: Announce) -> None:
-    """Rule 3. Or "the set before" would have no meaning."""
-    if log.sets and announce.number < log.sets[-1].pass_number:
-        raise Refused("earlier_pass")
+def check_one_exact_pass(log: IntervalLog, announce: Announce) -> None:
+    """Rule 2."""
+    if log.exact_set and log.exact_set.pass_number != announce.number:
+        raise Refused("second_exact_pass")
 
 
-def check_shrinks(before: SetFixed, fleet: Fleet, participants: Flags) -> None:
-    """Rule 3. Whoever drops out is then hidden in a sum with the whole bench. Generators may come and go."""
-    if (unpack_agents(before.participants) >= fleet.agents).any():
-        raise Refused("other_directory")  # another replica has a newer one
-    homes = participants & ~fleet.generator
-    homes_before = unpack_flags(before.participants, fleet.agents) & ~fleet.generator
-    bench = unpack_flags(before.bench, fleet.agents)
-    if (homes & ~homes_before).any():
-        raise Refused("set_grew")
-    if (homes != homes_before).any() and (not bench.any() or (homes & bench).any()):
-        raise Refused("bench_not_left_out")
+def check_count(log: IntervalLog, exact: bool) -> None:
+    """Rules 2 and 3."""
+    if sum(each.exact == exact for each in log.openings) >= (MAX_EXACT if exact else MAX_BLURRED):
+        raise Refused("too_many_openings")
 
 
-def next_bench(log: IntervalLog, fleet: Fleet, homes: Flags, draw: Random) -> bytes:
-    """Rule 3. It is drawn once for each set of homes, or the operator could draw until it liked one."""
-    if log.sets and log.sets[-1].homes == homes.sum():
-        return log.sets[-1].bench
-    enrolled = int(fleet.homes.sum())
-    size = bench_size(enrolled, int(homes.sum()))
-    used = benches_used(log) + bool(log.sets)
-    bench = np.zeros_like(homes)
-    if used < benches_allowed(enrolled, size) and homes.sum() - size >= fleet.fewest_homes:
-        members = np.flatnonzero(homes)
-        if len(members) >= THIN_SET_SHARE * enrolled:  # or the spared could be most of its honest homes
-            members = np.setdiff1d(members, unpack_agents(log.begun.spared), assume_unique=True)
-        bench[members[draw.sample(range(len(members)), size)]] = True
-    return pack_flags(bench)
+def open_generators(
+    log: IntervalLog, announce: Announce, participants: Flags, columns: tuple[int, int]
+) -> list[Entry]:
+    """Rule 2. Their setpoints are public, but the rest of their bids are not."""
+    opened = GeneratorsOpened(log.interval, announce.probes[columns[0]], announce.probes[columns[1]])
+    if log.exact_set is None:
+        raise Refused("not_the_exact_pass")
+    check_same_set_and_ladder(log.exact_set, announce, participants)
+    if opened in log.entries:
+        return []
+    check_not_countersigned(log)
+    if not {opened.price_lo, opened.price_hi} <= set(log.exact_prices):
+        raise Refused("prices_not_opened")
+    if any(isinstance(entry, GeneratorsOpened) for entry in log.entries):
+        raise Refused("too_many_openings")
+    return [opened]
 
 
-# The record: rule 4.
+def blur(secret: bytes, fleet: Fleet, announce: Announce, participants: Flags, column: int) -> int:
+    """Rule 4. It is drawn to the last integer unit, or the total's last digits would show through."""
+    about = (
+        announce.digest + hashlib.sha256(np.packbits(participants).tobytes()).digest() + column.to_bytes(4)
+    )
+    drawn = hmac.digest(secret, about, "sha512")
+    most = int(blur_kw(int(fleet.homes.sum())) * UNITS_PER_KW)
+    draws = (drawn[_BYTES_A_DRAW * each :][:_BYTES_A_DRAW] for each in range(_DRAWS))
+    return sum(int.from_bytes(draw) % (2 * most + 1) - most for draw in draws) // _DRAWS
+
+
+# The record: rules 5 and 6.
 
 
 def check_not_countersigned(log: IntervalLog) -> None:
@@ -218,16 +197,26 @@ def check_not_countersigned(log: IntervalLog) -> None:
 
 
 def check_record(log: IntervalLog, record: Record) -> None:
-    """So the ledger shows who was missing from the last total, and its prices are ones that were opened."""
-    last = log.sets[-1] if log.sets else None
-    if last is None or record.status != "fresh" or record.pass_id != last.pass_id:
-        raise Refused("not_the_last_pass")
-    if not record.leaves_out(last.left_out) or record.homes != last.homes:
-        raise Refused("not_the_last_set")
-    opened = log.prices_opened(last.pass_number)
-    ends = [price for price in (record.price_lo, record.price_hi) if price in opened and price is not None]
+    """So the ledger shows who was missing from the exact total, and its prices are ones that were opened."""
+    exact = log.exact_set
+    if exact is None or record.status != "fresh" or record.pass_id != exact.pass_id:
+        raise Refused("not_the_exact_pass")
+    if not record.leaves_out(exact.left_out) or record.homes != exact.homes:
+        raise Refused("not_the_exact_set")
+    ends = [
+        price
+        for price in (record.price_lo, record.price_hi)
+        if price is not None and price in log.exact_prices
+    ]
     if len(ends) < 2:
         raise Refused("prices_not_opened")
     hair = price_tolerance(0.0)  # the grid's ends lie just outside the floor and the cap
     if record.price is None or not ends[0] - hair <= record.price <= ends[1] + hair:
         raise Refused("prices_not_opened")  # homes that were left out can't check it
+
+
+def next_outlook(log: IntervalLog, day_ahead: DayAhead) -> SignedOutlook | None:
+    """Rule 6. Any record will do once the last one applies, or the operator could keep that one for ever."""
+    if log.outlooks and log.interval < log.outlooks[-1].first_interval:
+        return None
+    return outlook_from(log.prices, HOUR * math.ceil(log.interval / HOUR) + HOUR, log.usual_day, day_ahead)

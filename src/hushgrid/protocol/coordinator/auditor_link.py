@@ -10,8 +10,9 @@ from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.coordinator.health import AuditorHealth
-from hushgrid.protocol.coordinator.resend import Resend
+from hushgrid.protocol.coordinator.jobs import Work, until
 from hushgrid.protocol.record import BadRecord, parse_record
+from hushgrid.protocol.resend import Resend
 from hushgrid.protocol.signing import is_countersigned
 from hushgrid.protocol.step import Context
 from hushgrid.protocol.world import Membership
@@ -26,15 +27,21 @@ _ADVICE: dict[m.AuditRefusalReason, str] = {
     "log_unavailable": "it can't use its log; check its disk, or its etcd",
     "other_directory": "it has another directory than this coordinator",
     "log_lost": "it has lost its log, and will serve the next gate",
+    "old_outlook": "the ledger lacked its newest outlooks, and it will serve the next gate",
     "interval_is_over": "its log is at a later interval than the ledger",
 }
+
+
+class Refused(Exception):
+    """By the auditor's rules. The argument is its reason."""
 
 
 class AuditorLink:
     def __init__(self, context: Context, membership: Membership) -> None:
         self._context = context
         self._membership = membership
-        self._connected: set[int] = set()
+        self.replicas: set[int] = set()
+        """Those that are connected."""
         self._versions_sent: dict[int, int] = {}
         """Of the directory, by replica, on its present link."""
         self._preferred = 0
@@ -53,11 +60,15 @@ class AuditorLink:
         return self._request is not None
 
     @property
+    def is_overdue(self) -> bool:
+        return self.waiting and self._waited_s() > timeouts.AUDITOR_OVERDUE_S
+
+    @property
     def stale_reason(self) -> str | None:
         """For the record, if the interval runs out while the auditor holds it up."""
         if not (self.waiting and self._unanswered):
             return None
-        return "auditor_refused" if self._refusal and self._connected else "no_auditor"
+        return "auditor_refused" if self._refusal and self.replicas else "no_auditor"
 
     @property
     def has_other_directory(self) -> bool:
@@ -65,61 +76,61 @@ class AuditorLink:
 
     def health(self) -> AuditorHealth:
         problem = None
-        if not self._connected:
+        if not self.replicas:
             problem = "no auditor is connected"
         elif self._refusal and (self._unanswered or self._refusal not in _MAY_PASS):
             problem = f"the auditor refuses: {_ADVICE.get(self._refusal, self._refusal.replace('_', ' '))}"
         elif self._unanswered:
             problem = "the auditor does not answer"
-        return AuditorHealth([each in self._connected for each in range(self._membership.auditors)], problem)
+        return AuditorHealth([each in self.replicas for each in range(self._membership.auditors)], problem)
 
     def ask(self, request: m.AuditRequest) -> None:
         self._request = request
         self._reply = self._refusal = None
         self._asked_at = self._context.now()
         self._again = Resend()
-        self._send({self._preferred} & self._connected or self._connected)
+        self._send({self._preferred} & self.replicas or self.replicas)
 
     def take(self, kind: type[Reply]) -> Reply:
-        assert isinstance(self._reply, kind)
+        """Once it is no longer `waiting`. Raises `Refused`."""
+        if not isinstance(self._reply, kind):
+            raise Refused(self._refusal)
         return self._reply
 
-    def take_refusal(self) -> m.AuditRefusalReason | None:
-        if not isinstance(self._reply, m.AuditRefusal):
-            return None
-        refusal, self._reply = self._reply, None
-        return refusal.reason
+    def answer(self, request: m.AuditRequest, kind: type[Reply]) -> Work[Reply]:
+        self.ask(request)
+        yield from until(lambda: not self.waiting)
+        return self.take(kind)
 
     def drop(self) -> None:
         """Nobody waits for the answer any more."""
         self._request = self._reply = None
 
+    def stand_down(self) -> None:
+        """Each term starts by sending its directory, which a replica answers with any newer one."""
+        self.drop()
+        self._versions_sent.clear()
+
     def tick(self) -> None:
         if self._request is None:
             return
-        self._unanswered |= self._context.now() - self._asked_at > timeouts.AUDITOR_ANSWERS_WITHIN_S
+        self._unanswered |= self._waited_s() > timeouts.AUDITOR_ANSWERS_WITHIN_S
         if self._context.now() >= self._again.due_at:
-            self._send(self._connected)
+            self._send(self.replicas)
 
     def spread_directory(self) -> None:
         """It may revoke a coordinator. Only between intervals: a replica opens no pass of an older one."""
         version = self._membership.fleet.version
-        lacking = sorted(
-            replica for replica in self._connected if self._versions_sent.get(replica) != version
-        )
+        lacking = sorted(replica for replica in self.replicas if self._versions_sent.get(replica) != version)
         self._versions_sent |= dict.fromkeys(lacking, version)
         if lacking:
             self._context.send(
                 [Peer("auditor", each) for each in lacking], m.NewDirectory(self._membership.signed)
             )
 
-    def connected(self, replica: int) -> None:
+    def note_link(self, replica: int, is_up: bool) -> None:
         self._versions_sent.pop(replica, None)
-        self._connected.add(replica)
-        self._again = Resend()
-
-    def disconnected(self, replica: int) -> None:
-        self._connected.discard(replica)
+        self.replicas = self.replicas | {replica} if is_up else self.replicas - {replica}
         self._again = Resend()
 
     def receive(self, replica: int, reply: m.AuditReply) -> None:
@@ -138,6 +149,10 @@ class AuditorLink:
         self._reply = reply
         self._preferred = replica
         self._unanswered = False
+
+    def _waited_s(self) -> float:
+        """Beyond what adding up the hosts' seals may take."""
+        return self._context.now() - self._asked_at - timeouts.SEALS_S_A_HOST * self._membership.fleet.hosts
 
     def _check(self, request: m.AuditRequest, reply: m.AuditReply) -> None:
         """Devices would hold on a record whose countersignature they can't verify."""

@@ -1,28 +1,48 @@
-"""What a coordinator asks of the ledger. Any of these may fail as `Unavailable`."""
+"""What a coordinator asks of the ledger, and how it waits. Any of these jobs may fail as `Unavailable`.
 
-from collections.abc import Callable
+A coordinator's work is a series of waits: for the ledger, the cells and the auditor. So each phase is a
+generator, which yields whenever it must wait and is resumed at the next `Tick`.
+"""
+
+from collections.abc import Callable, Generator
 from dataclasses import dataclass
-from typing import Generic, NamedTuple, TypeVar
+from typing import TypeVar
 
-from hushgrid.protocol import timeouts
-from hushgrid.protocol.ledger import Unavailable
+from hushgrid.market.controls import AtGate
+from hushgrid.protocol.ledger import Topic
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.step import Context, Job
 
 T = TypeVar("T")
+Work = Generator[None, None, T]
+"""It yields while it waits, and then returns its result."""
 
 
-class Page(NamedTuple):
-    head: Record | None
-    records: list[Record]
+def until(is_over: Callable[[], object]) -> Work[None]:
+    while not is_over():
+        yield
 
 
-class Standings(NamedTuple):
-    leading: bool
-    notice: bytes
+def sleep(context: Context, seconds: float, unless: Callable[[], object] = lambda: False) -> Work[None]:
+    wake_at = context.now() + seconds
+    yield from until(lambda: unless() or context.now() >= wake_at)
 
 
-# To save.
+def before(context: Context, at: float, work: Work[T]) -> Work[T | None]:
+    """Its result, or None if it is not done by then."""
+    while context.now() < at:
+        try:
+            next(work)
+        except StopIteration as done:
+            result: T = done.value
+            return result
+        yield
+    return None
+
+
+def result_of(job: Job[T]) -> Work[T]:
+    yield from until(lambda: job.done)
+    return job.result()
 
 
 @dataclass(eq=False)
@@ -33,16 +53,10 @@ class Append(Job[Record | None]):
 
 
 @dataclass(eq=False)
-class SaveSealedTotals(Job[None]):
-    data: bytes
+class ReadControls(Job[AtGate]):
+    """Gives the operator's controls and the grid connection's bid, for the interval after this record."""
 
-
-# To do.
-
-
-@dataclass(eq=False)
-class ReadSealedTotals(Job[bytes]):
-    pass
+    previous: Record | None
 
 
 @dataclass(eq=False)
@@ -51,16 +65,30 @@ class ReadHead(Job[Record | None]):
 
 
 @dataclass(eq=False)
-class ReadPage(Job[Page]):
-    """The head is read first."""
+class ReadPage(Job[tuple[Record | None, list[Record]]]):
+    """Gives the head, which is read first, and the records."""
 
     first: int
     limit: int
 
 
 @dataclass(eq=False)
-class Campaign(Job[Standings]):
-    """Keep the lead, or take it if the notice is still `free_if`: a new notice may be an offer."""
+class Post(Job[None]):
+    topic: Topic
+    data: bytes
+
+
+@dataclass(eq=False)
+class ReadSealedTotals(Job[bytes]):
+    pass
+
+
+@dataclass(eq=False)
+class Campaign(Job[tuple[bool, bytes]]):
+    """Keep the lead, or take it if the notice is still `free_if`: a new notice may be an offer.
+
+    Gives whether this coordinator leads, and the notice.
+    """
 
     leading: bool
     free_if: bytes | None
@@ -69,31 +97,3 @@ class Campaign(Job[Standings]):
 @dataclass(eq=False)
 class Resign(Job[None]):
     pass
-
-
-@dataclass(eq=False)
-class PostNotice(Job[None]):
-    notice: bytes
-
-
-class Retried(Generic[T]):
-    """A job that is started again, after a pause, for as long as the ledger is unavailable."""
-
-    def __init__(self, context: Context, start: Callable[[], Job[T]]) -> None:
-        self._context = context
-        self._start = start
-        self._job = start()
-        self._retry_at: float | None = None
-        self.problem: str | None = None
-
-    def succeeded(self) -> bool:
-        if self._retry_at is not None and self._context.now() >= self._retry_at:
-            self._job = self._start()
-            self._retry_at = None
-        if self._retry_at is None and isinstance(self._job.error, Unavailable):
-            self.problem = f"the ledger is unavailable: {self._job.error}"
-            self._retry_at = self._context.now() + timeouts.LEDGER_RETRY_S
-        return self._job.done and self._retry_at is None
-
-    def result(self) -> T:
-        return self._job.result()

@@ -1,6 +1,6 @@
-"""One spell as leader: take over, then close each gate, clear, commit and deliver, in order.
+"""One term as leader: take over, then close each gate, clear, commit and deliver, in order.
 
-`phases.LEADER_MOVES` is its outline. Each phase has one method, which says whether the phase is over.
+`phases.LEADER_MOVES` is its outline. Each phase has one method, which returns the next phase.
 - A fresh record is countersigned by the auditor before anything else.
 - A record goes into the ledger first. Only then is it signed and sent.
 - Hosts hold signed records, so a ledger that has lost some is healed from them before anything is added.
@@ -12,29 +12,32 @@
 import logging
 import math
 from collections.abc import Callable
-from functools import partial
 from typing import ClassVar
 
 import numpy as np
 
+from hushgrid.market.controls import AtGate
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
-from hushgrid.protocol.coordinator.attendance import Attendance
+from hushgrid.protocol.coordinator.cells import Cells
 from hushgrid.protocol.coordinator.clearing import Clearing
-from hushgrid.protocol.coordinator.conduct import Conduct
-from hushgrid.protocol.coordinator.delivery import Delivery, Standing
-from hushgrid.protocol.coordinator.exchange import FromHost
-from hushgrid.protocol.coordinator.handover import Doubt, StartOver
-from hushgrid.protocol.coordinator.inheritance import Inheritance, has_begun
-from hushgrid.protocol.coordinator.jobs import Append, ReadHead, Retried
-from hushgrid.protocol.coordinator.lost_records import LostRecords
-from hushgrid.protocol.coordinator.office import Office
-from hushgrid.protocol.coordinator.roster import Roster
+from hushgrid.protocol.coordinator.jobs import (
+    Append,
+    ReadControls,
+    ReadHead,
+    T,
+    Work,
+    result_of,
+    sleep,
+    until,
+)
+from hushgrid.protocol.coordinator.market_time import MarketTime
+from hushgrid.protocol.coordinator.resources import Resources, StartOver
 from hushgrid.protocol.coordinator.verdict import Gate, Verdict, record_of
-from hushgrid.protocol.coordinator.waiting import Waiting
-from hushgrid.protocol.phases import LEADER_MOVES, ClearingPhase, LeaderPhase, Phases
+from hushgrid.protocol.ledger import Unavailable
+from hushgrid.protocol.phases import LEADER_MOVES, LeaderPhase, Phases
 from hushgrid.protocol.record import Record
-from hushgrid.system.errors import Rejected
+from hushgrid.protocol.step import Job
 
 log = logging.getLogger(__name__)
 
@@ -42,407 +45,228 @@ _TIMES_KEPT = 288
 
 
 class Leader:
+    _cells: Cells
     _clearing: Clearing
-    """From the first `CLEARING` on."""
-    _waiting: Waiting
-    """In `AWAITING_HOSTS` and `DELIVERING`."""
-    _doubt: Doubt
-    """In `DOUBTING`."""
+    """Each is there from the phase that makes it."""
 
-    def __init__(self, office: Office) -> None:
+    def __init__(self, resources: Resources) -> None:
         self.phase = Phases(LEADER_MOVES)
-        self._office = office
-        self._context = context = office.context
-        self._timetable = office.timetable
-        self._tuning = office.tuning
-        self._attendance = Attendance(
-            context, office.membership, office.tuning, office.connected, office.listening_since
-        )
-        self._lost_records = LostRecords(office.membership)
-        self.delivery = Delivery(context, office.number, office.membership)
-        self.conduct = Conduct(self.delivery, office.tuning)
-        self.head: Record | None = None
+        self._resources = resources
+        self._context = resources.context
+        self._timetable = resources.timetable
+        self.time = MarketTime(resources.context, resources.membership)
+        self.cells: Cells | None = None
         self.clearing_s: dict[int, float] = {}
-        self._ledger = Retried(context, lambda: context.do(ReadHead()))
-        """What it is waiting for the ledger to do, or last was."""
-        self._tried: list[Record] = []
-        """The records that it has tried to append as the next."""
-        self._audience: dict[int, Standing] = {}
-        self._problem: str | None = None
-        self._inherits = True
-        """Until it has cleared an interval itself, an earlier leader may have begun the next."""
-        self._gate_due_at = math.inf
-        self._vote_at = self._tended_at = self._committed_at = context.now()
+        self._ledger_problem: str | None = None
+        self._lost_problem: str | None = None
+        self._has_cleared = False
+        """Until it has, an earlier leader may have begun the next interval."""
+        self._tended_at = self._committed_at = self._context.now()
+        self._work = self._run()
 
-    @property
-    def next_interval(self) -> int:
-        return self.head.interval + 1 if self.head else 0
-
-    @property
     def problem(self) -> str | None:
-        waits_for_ledger = self.phase.now in (
-            LeaderPhase.READING_HEAD,
-            LeaderPhase.HEALING,
-            LeaderPhase.COMMITTING,
-        )
-        return (self._ledger.problem if waits_for_ledger else None) or self._problem
+        clock_problem = self.time.problem if self._timetable.period_s else None
+        return self._ledger_problem or self._lost_problem or clock_problem
 
-    def idle_generators(self) -> list[int]:
+    def idle_generators(self, healths: dict[int, m.HostsHealth]) -> list[int]:
         """Those in the newest schedule that have had time to say that they acted on it, and have not."""
         too_soon = self._context.now() < self._committed_at + timeouts.ACTS_WITHIN_S
-        if self.head is None or self.phase.before(LeaderPhase.AWAITING_GATE) or too_soon:
+        if self.phase.now is LeaderPhase.RECOVERING or too_soon or (head := self._cells.head) is None:
             return []
-        idle = self.delivery.not_acted(self.head) & self._office.membership.fleet.generator
-        return [agent for agent in np.flatnonzero(idle).tolist() if agent in self.head.generators]
+        idle = self._cells.not_acted(healths) & self._resources.membership.fleet.generator
+        return [agent for agent in np.flatnonzero(idle).tolist() if agent in head.generators]
 
     def tick(self) -> float:
         """Returns the seconds until the next is due. Raises `StartOver`."""
-        self._attendance.tick()
-        if self._context.now() - self._tended_at >= timeouts.LEADER_TICK_S:
-            self._tended_at = self._context.now()
+        self.time.tick()
+        if self.cells and self._context.now() - self._tended_at >= timeouts.LEADER_TICK_S:
             self._tend()
-        while self._WORK[self.phase.now](self):
-            pass
-        until_gate_s = self._gate_due_at - self._context.now()
+        next(self._work)
+        until_gate_s = self._until_gate_s() if self.cells else 0.0
         return until_gate_s if 0 < until_gate_s < timeouts.LEADER_TICK_S else timeouts.LEADER_TICK_S
 
+    def _run(self) -> Work[None]:
+        while True:
+            self.phase.enter((yield from self._WORK[self.phase.now](self)))
+
     def _tend(self) -> None:
-        """Keep hosts up to date, whatever else is going on."""
-        self._attendance.summon_again()
-        if self.phase.before(LeaderPhase.AWAITING_GATE):
-            return
-        if self.phase.now is not LeaderPhase.COMMITTING and self._lost_records.from_interval(
-            self.next_interval
-        ):
+        """Keep the cells going, whatever else is going on."""
+        self._tended_at = self._context.now()
+        if self._cells.numbers != self._resources.membership.fleet.cells:
+            raise StartOver("the fleet has gained a cell")
+        if self.phase.now is not LeaderPhase.CLEARING:
+            self._resources.auditor.spread_directory()
+        self._cells.tend(between_intervals=self.phase.before(LeaderPhase.CLEARING))
+        self.time.hosts_offset_s = self._cells.hosts_offset_s()
+        self.time.tick()
+        is_appending = self.phase.now in (LeaderPhase.RECOVERING, LeaderPhase.COMMITTING)
+        if not is_appending and self._cells.lost_records():
             raise StartOver("a host holds records that the ledger has lost")
-        self.delivery.spread_directory()
-        self.delivery.catch_up(self.next_interval)
-        self.delivery.ask_for_price_checks()
-        if self.phase.now in (LeaderPhase.DELIVERING, LeaderPhase.AWAITING_GATE) and not self._inherits:
-            self._office.auditor.spread_directory()
 
-    # Hosts.
+    # The phases.
 
-    def connected(self, host: int) -> None:
-        if self.phase.now is not LeaderPhase.READING_HEAD:
-            self._attendance.summon([host], self.next_interval)
-
-    def disconnected(self, host: int) -> None:
-        self.delivery.forget(host)
-        self._attendance.left(host)
-        self.conduct.forget(host)
-        if self.phase.now is LeaderPhase.CLEARING and self._clearing.current:
-            self._clearing.current.exchange.lose(host, "disconnected")
-
-    def receive(self, host: int, message: FromHost | m.Dispatch | m.Hello | m.Acted) -> None:
-        if isinstance(message, m.Hello):
-            self._greet(host, message)
-        elif isinstance(message, m.Acted):
-            self._acted(host, message)
-        elif self.phase.now is LeaderPhase.CLEARING:
-            self._clearing.receive(host, message)
-
-    def _greet(self, host: int, hello: m.Hello) -> None:
-        if not self._attendance.awaits(host, hello.nonce):
-            return  # a duplicate, or the answer to an earlier summons
-        self._lost_records.offer(host, hello.records)
-        if not self._attendance.answered_promptly(host):
-            return self._attendance.summon([host], self.next_interval)
-        if (
-            self.head
-            and hello.standing.next_interval == self.next_interval
-            and hello.head_hash != self.head.hash
-        ):
-            self.delivery.forked.add(host)
-            raise Rejected("other_chain")
-        self.delivery.greet(host, hello, self.next_interval)
-
-    def _acted(self, host: int, acted: m.Acted) -> None:
-        standing = self.delivery.hosts.get(host)
-        if standing and standing.said.life == acted.life:
-            self.delivery.acted(host, acted)
-            self.conduct.reconsider(host)
-        elif not self._attendance.awaits(host):
-            self.connected(host)
-
-    # The phases of taking over.
-
-    def _read_head(self) -> bool:
-        if not self._ledger.succeeded():
-            return False
-        self.head = self._ledger.result()
-        self._summon_all()
-        return self._enter(LeaderPhase.SUMMONING)
-
-    def _hear_hosts(self) -> bool:
-        if not self._attendance.is_enough(self.delivery.hosts.keys()):
-            return False
-        lost_records = self._lost_records.from_interval(self.next_interval)
-        if not lost_records:
-            self._problem = None
+    def _recover(self) -> Work[LeaderPhase]:
+        head = yield from self._use_ledger(lambda: self._context.do(ReadHead()))
+        self.cells = self._cells = cells = Cells(self._resources, self.time, head)
+        yield from cells.hear_enough_hosts()
+        if self._timetable.period_s is not None:
+            yield from until(lambda: self.time.is_known)  # each `Commit` tells the time
+        self._lost_problem = None
+        if not (records := cells.lost_records()):
             self._committed_at = self._context.now()
-            return self._enter(LeaderPhase.AWAITING_GATE)
-        lost = lost_records.get(self.next_interval)
-        if lost and lost.follows(self.head):
+            cells.is_serving = True
+            return LeaderPhase.WAITING
+        while (lost := records.get(cells.next_interval)) and not lost.excerpt and lost.follows(cells.head):
             log.warning("the ledger had lost interval %d; restoring it from a host", lost.interval)
-            self._append(lambda: lost)
-            return self._enter(LeaderPhase.HEALING)
-        self._problem = (
-            f"hosts hold newer records than the ledger, but not {self.next_interval}; restore a backup"
-        )
-        if self._context.now() - self._attendance.summoned_all_at <= timeouts.SUMMON_EVERY_S:
-            return False
-        log.error(self._problem)
-        self._ledger = Retried(self._context, lambda: self._context.do(ReadHead()))
-        return self._enter(LeaderPhase.READING_HEAD)
+            yield from self._append(lambda: records[cells.next_interval])
+        if cells.head is head:
+            self._lost_problem = (
+                f"hosts hold newer records than the ledger, but not {cells.next_interval}; restore a backup"
+            )
+            log.error(self._lost_problem)
+            yield from sleep(self._context, timeouts.SUMMON_EVERY_S)
+        return LeaderPhase.RECOVERING
 
-    def _heal(self) -> bool:
-        if not self._appended():
-            return False
-        if self.next_interval not in self._lost_records.from_interval(self.next_interval):
-            self._summon_all()
-        return self._enter(LeaderPhase.SUMMONING)
+    def _wait(self) -> Work[LeaderPhase]:
+        while not self._gate_is_due():
+            self._resources.concentrator.draw_graphs()
+            yield
+        self._cells.assign(between_intervals=True)
+        self._cells.ask(dict.fromkeys(self._cells.numbers, m.AwaitHosts(not self._has_cleared)))
+        operator = yield from self._use_ledger(lambda: self._context.do(ReadControls(self._cells.head)))
+        yield from until(self._cells.have_replied)
+        self._tend()
+        self._clearing = Clearing(self._resources, self._cells, self._gate(operator), self._record_of)
+        return LeaderPhase.CLEARING
 
-    # The phases of an interval.
+    def _clear(self) -> Work[LeaderPhase]:
+        if not self._is_better_skipped(self._clearing.gate):
+            yield from until(self._clearing.advance)
+        self._has_cleared = True
+        return LeaderPhase.COMMITTING
 
-    def _await_gate(self) -> bool:
-        if self._timetable.intervals is not None and self.next_interval >= self._timetable.intervals:
-            return False
-        if self._timetable.period_s is not None and not self._gate_has_closed():
-            return False
-        self._waiting = Waiting(lambda: self._office.membership.fleet.carrying, self._worth_waiting_for())
-        return self._enter(LeaderPhase.AWAITING_HOSTS)
-
-    def _await_hosts(self) -> bool:
-        if not self._waiting.is_over():
-            return False
-        self.delivery.spread_directory()
-        gate = self._gate()
-        roster = Roster(gate, partial(self.delivery.ready, gate.interval, gate.fleet.version))
-        self._clearing = Clearing(self._office, gate, roster, self._is_expected_back, self._record_of)
-        return self._enter(LeaderPhase.CLEARING)
-
-    def _clear(self) -> bool:
-        clearing = self._clearing
-        if clearing.is_outdated(self._office.membership.fleet):
-            raise StartOver("starting the interval again, with the new directory")
-        if self._is_better_skipped():
-            return self._begin_commit()
-        if not self._past_the_deadline():
-            clearing.advance()
-        if clearing.phase.now is not ClearingPhase.DECIDED:
-            if not self._past_the_deadline():
-                return False
-            clearing.give_up()
-        elif doubt := clearing.doubt():
-            self._doubt = doubt
-            return self._enter(LeaderPhase.DOUBTING)
-        return self._begin_commit()
-
-    def _await_offers(self) -> bool:
-        return self._doubt.is_over() and self._begin_commit()
-
-    def _commit(self) -> bool:
-        if not self._appended():
-            return False
-        assert self.head
+    def _commit(self) -> Work[LeaderPhase]:
+        audience = self._cells.audience()
+        record = yield from self._append(self._record_to_try)
         self._committed_at = self._context.now()
-        self.delivery.spread_directory()  # it may name the key that is about to sign
-        until_next_gate_s = self._until_gate_s()
-        self.delivery.broadcast(
-            self.head, self._audience, newest=until_next_gate_s >= -self._timetable.deadline_s
+        until_gate_s = self._until_gate_s()
+        self._cells.deliver(
+            record,
+            audience,
+            newest=until_gate_s >= -self._timetable.deadline_s,
+            wait_s=min(self._resources.tuning.delivery_s, until_gate_s),
+            ratios=self._clearing.summing.cell_ratios(record.pass_id),
         )
-        fields = {
-            name: getattr(self.head, name) for name in ("interval", "status", "reason", "price", "passes")
-        }
+        fields = {name: getattr(record, name) for name in ("interval", "status", "reason", "price", "passes")}
         log.info("committed", extra={"fields": fields})
-        give_up_at = self._context.now() + min(self._tuning.delivery_s, until_next_gate_s)
-        self._waiting = Waiting(self._audience.keys, partial(self._owes_an_acknowledgement, give_up_at))
-        return self._enter(LeaderPhase.DELIVERING)
+        return LeaderPhase.DELIVERING
 
-    def _deliver(self) -> bool:
-        if not self._waiting.is_over():
-            return False
-        gate = self._clearing.gate
-        self.clearing_s[gate.interval] = self._context.now() - gate.began_at
+    def _deliver(self) -> Work[LeaderPhase]:
+        yield from until(self._cells.have_replied)
+        gate, acted = self._clearing.gate, self._cells.replies(m.Delivered).values()
+        acted_at = max((each.acted_at for each in acted), default=self.time.read())
+        self.clearing_s[gate.interval] = self._context.now() - gate.began_at - (self.time.read() - acted_at)
         self.clearing_s.pop(gate.interval - _TIMES_KEPT, None)
-        return self._enter(LeaderPhase.AWAITING_GATE)
+        self._cells.pass_on_the_unreached()
+        return LeaderPhase.WAITING
 
-    _WORK: ClassVar[dict[LeaderPhase, Callable[["Leader"], bool]]] = {
-        LeaderPhase.READING_HEAD: _read_head,
-        LeaderPhase.SUMMONING: _hear_hosts,
-        LeaderPhase.HEALING: _heal,
-        LeaderPhase.AWAITING_GATE: _await_gate,
-        LeaderPhase.AWAITING_HOSTS: _await_hosts,
+    _WORK: ClassVar[dict[LeaderPhase, Callable[["Leader"], Work[LeaderPhase]]]] = {
+        LeaderPhase.RECOVERING: _recover,
+        LeaderPhase.WAITING: _wait,
         LeaderPhase.CLEARING: _clear,
-        LeaderPhase.DOUBTING: _await_offers,
         LeaderPhase.COMMITTING: _commit,
         LeaderPhase.DELIVERING: _deliver,
     }
 
-    def _enter(self, phase: LeaderPhase) -> bool:
-        self.phase.enter(phase)
-        return True
-
-    def _summon_all(self) -> None:
-        self.delivery.hosts.clear()
-        self._attendance.summon_all(self.next_interval)
-
     # The gate.
 
-    def _gate_has_closed(self) -> bool:
-        now = self._context.now()
-        if now < self._vote_at:
-            return False
-        _, own = self.delivery.clock()
-        self._problem = None if own else "this machine's clock disagrees with the hosts'; using theirs"
-        every_s = max(timeouts.SUMMON_EVERY_S, timeouts.SUMMON_EVERY_S_A_HOST * len(self._office.connected))
-        if not own and now - self._attendance.summoned_all_at > every_s:
-            self._attendance.summon_all(
-                self.next_interval
-            )  # or their clocks have been set since they last spoke
-        self._gate_due_at = now + self._until_gate_s()
-        self._vote_at = min(self._gate_due_at, now + timeouts.CLOCK_VOTE_S_A_HOST * len(self.delivery.hosts))
-        return self._gate_due_at <= now
-
-    def _until_gate_s(self) -> float:
-        """Of the next interval. Infinite if no clock closes it."""
-        gate_at = self._timetable.gate_at(self.next_interval)
-        intervals = self._timetable.intervals
-        if gate_at is None or (intervals is not None and self.next_interval >= intervals):
-            return math.inf
-        return gate_at - self.delivery.clock()[0]
-
-    def _worth_waiting_for(self) -> Callable[[int], bool]:
-        """With intervals back to back, that includes hosts that have only just gone, or have yet to start."""
-        began_at = self._context.now()
-        rejoin_s = self._tuning.rejoin_s if self.head else self._tuning.start_s
-        begun = any(has_begun(hello, self.next_interval) for hello in self._inherited_hellos().values())
-        behind_since: dict[int, float] = {}
-
-        def worth_waiting_for(host: int) -> bool:
-            if standing := self.delivery.hosts.get(
-                host
-            ):  # a few records behind, it is a moment from being ready
-                behind = standing.told < self.next_interval
-                if behind and self.delivery.cannot_read and self._context.now() < began_at + rejoin_s:
-                    behind_since[host] = self._context.now()  # it is not the host's fault
-                return (
-                    behind
-                    and self._context.now()
-                    < behind_since.setdefault(host, self._context.now()) + self._tuning.takeover_s
-                )
-            if self._timetable.period_s is not None:
-                return self._attendance.may_be_dialling(host)
-            return not begun and self._attendance.has_just_gone(host, rejoin_s, began_at)
-
-        return worth_waiting_for
-
-    def _is_expected_back(self, host: int) -> bool:
-        """With intervals back to back, the gate would have waited for one that went before the first pass."""
-        gate = self._clearing.gate
-        went_at_the_gate = (
-            self._timetable.period_s is None
-            and self._clearing.summing.passes == gate.passes_before
-            and self._attendance.left_since(host, gate.began_at)
-            and self._context.now() < gate.began_at + self._tuning.takeover_s
-        )
-        return went_at_the_gate or self._attendance.may_be_dialling(host)
-
-    def _inherited_hellos(self) -> dict[int, m.Hello]:
+    def _gate_is_due(self) -> bool:
+        is_time = self.time.is_known or self._timetable.period_s is None
         return (
-            {host: standing.hello for host, standing in self.delivery.hosts.items()} if self._inherits else {}
+            is_time
+            and self._until_gate_s(0.0) <= 0
+            and self._resources.may_close_gate(self._cells.next_interval)
         )
 
-    def _gate(self) -> Gate:
-        fleet = self._office.membership.fleet
-        inheritance = Inheritance(self._inherited_hellos(), self.next_interval)
-        self._inherits = False
-        clock, _ = self.delivery.clock()
-        closed_at = self._timetable.gate_at(self.next_interval)
+    def _until_gate_s(self, with_no_period: float = math.inf) -> float:
+        """Of the next interval. Infinite if there is none."""
+        if self._timetable.intervals is not None and self._cells.next_interval >= self._timetable.intervals:
+            return math.inf
+        gate_at = self._timetable.gate_at(self._cells.next_interval)
+        return with_no_period if gate_at is None else gate_at - self.time.read()
+
+    def _gate(self, operator: AtGate) -> Gate:
+        begun = self._cells.replies(m.Begun).values()
+        clock = self.time.read()
+        closed_at = self._timetable.gate_at(self._cells.next_interval)
         if closed_at is None:
-            closed_at = inheritance.gate_closed_at(clock, len(fleet.carrying))
+            closed_at = min([clock, *(each.gate_closed_at or clock for each in begun)])
         return Gate(
-            interval=self.next_interval,
-            fleet=fleet,
-            previous=self.head,
+            interval=self._cells.next_interval,
+            fleet=self._resources.membership.fleet,
+            previous=self._cells.head,
             closed_at=closed_at,
             began_at=self._context.now() - max(0.0, clock - closed_at),
             deadline_s=self._timetable.deadline_s,
-            passes_before=inheritance.passes(self._tuning.max_passes),
-            suspected=self.conduct.suspect(),
+            passes_before=max((each.passes for each in begun), default=0),
+            inherited=not self._has_cleared,
+            operator=operator,
         )
 
-    def _is_better_skipped(self) -> bool:
+    def _is_better_skipped(self, gate: Gate) -> bool:
         """After an outage, if deadlines overlap. Trying each interval at its end would never catch up."""
-        gate = self._clearing.gate
-        if self._clearing.phase.now is not ClearingPhase.BEGINNING or gate.previous is None:
-            return False
         period_s, age_s = self._timetable.period_s, self._context.now() - gate.began_at
         is_last = gate.interval + 1 == self._timetable.intervals
         behind = period_s is not None and age_s > max(period_s, gate.deadline_s / 2)
-        return behind and gate.previous.reason == "deadline" and not is_last
+        return behind and gate.previous is not None and gate.previous.reason == "deadline" and not is_last
 
-    def _past_the_deadline(self) -> bool:
-        return self._context.now() >= self._clearing.gate.deadline_at
-
-    # The commit.
-
-    def _begin_commit(self) -> bool:
-        began_at = self._clearing.gate.began_at
-        self.conduct.note(self._clearing, restarted=lambda host: self._attendance.left_since(host, began_at))
-        self._audience = dict(self.delivery.hosts)
-        self._append(self._record_to_try)
-        return self._enter(LeaderPhase.COMMITTING)
+    # The ledger.
 
     def _record_to_try(self) -> Record:
-        """If the ledger is away until after the deadline, the answer that waited for it is no longer one."""
-        verdict = self._clearing.verdict
-        if (record := verdict.countersigned) and (self._past_the_deadline() or self._is_too_old(record)):
-            verdict = Verdict("deadline")
-        if self._tried and (self._tried[-1].reason == verdict.reason):
-            return self._tried[-1]
-        return self._record_of(verdict)
+        """If the ledger is away until after the deadline, the answer that waited for it is no longer one.
 
-    def _is_too_old(self, record: Record) -> bool:
-        """With no period, an earlier leader's record may know of an earlier gate than this leader does."""
-        return self.delivery.clock()[0] - record.gate_closed_at >= self._timetable.deadline_s
+        With no period, an earlier leader's record may know of an earlier gate than this leader does.
+        """
+        gate, verdict = self._clearing.gate, self._clearing.verdict
+        if record := verdict.countersigned:
+            age_s = max(self._context.now() - gate.began_at, self.time.read() - record.gate_closed_at)
+            verdict = verdict if age_s < gate.deadline_s else Verdict("deadline")
+        return self._record_of(verdict)
 
     def _record_of(self, verdict: Verdict) -> Record:
         clearing = self._clearing
-        not_acted = self.delivery.not_acted(self.head)
+        not_acted = self._cells.not_acted(self._cells.healths())
         return record_of(
             clearing.gate,
             verdict,
             clearing.summing.passes,
             clearing.summing.rounds,
             not_acted,
-            self.delivery.clock()[0],
+            self.time.read(),
         )
 
-    def _append(self, record: Callable[[], Record]) -> None:
-        def start() -> Append:
-            if (chosen := record()) not in self._tried:
-                self._tried.append(chosen)
-            return self._context.save(Append(chosen))
-
-        self._tried = []
-        self._ledger = Retried(self._context, start)
-
-    def _appended(self) -> bool:
+    def _append(self, record_now: Callable[[], Record]) -> Work[Record]:
         """A refusal may be because of our own earlier try, whose answer was lost."""
-        if not self._ledger.succeeded():
-            return False
-        if self._ledger.result() not in self._tried:
-            raise StartOver("the ledger is not as this leader left it")
-        self.head = self._ledger.result()
-        return True
+        tried: dict[str | None, Record] = {}
 
-    def _owes_an_acknowledgement(self, give_up_at: float, host: int) -> bool:
-        standing = self._audience[host]
-        stayed = self.delivery.hosts.get(host) is standing and host not in self.conduct.complaints
-        return (
-            stayed
-            and standing.acted < self.next_interval <= standing.told
-            and self._context.now() < give_up_at
-        )
+        def start() -> Append:
+            record = record_now()
+            return self._context.save(Append(tried.setdefault(record.reason, record)))
+
+        head = yield from self._use_ledger(start)
+        if head is None or head not in tried.values():
+            raise StartOver("the ledger is not as this leader left it")
+        self._cells.head = head
+        return head
+
+    def _use_ledger(self, start: Callable[[], Job[T]]) -> Work[T]:
+        """The job is started again for as long as the ledger is unavailable."""
+        while True:
+            try:
+                result = yield from result_of(start())
+            except Unavailable as error:
+                self._ledger_problem = f"the ledger is unavailable: {error}"
+                yield from sleep(self._context, timeouts.LEDGER_RETRY_S)
+            else:
+                self._ledger_problem = None
+                return result

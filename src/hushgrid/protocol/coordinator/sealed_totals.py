@@ -1,7 +1,7 @@
 """All that is needed of a certified pass to open it, and to make a record of it.
 
 The leader leaves it in the ledger's store before the first opening. Its successor can then finish the
-interval with the same set of homes, which may be the only set that the auditor allows.
+interval with the same pass, which is the only one left once it has been opened exactly.
 """
 
 import hashlib
@@ -10,28 +10,68 @@ from typing import Self
 import msgspec
 import numpy as np
 
-from hushgrid.consensus.certificate import Columns, signed
+from hushgrid.consensus.certificate import Columns, Totals, public_terms, signed
 from hushgrid.consensus.ratio import bracketing
+from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.bracket import Bracket
-from hushgrid.market.units import UNITS_PER_KW
-from hushgrid.protocol.messages import Announce
+from hushgrid.market.controls import AtGate
+from hushgrid.market.search import Window
+from hushgrid.market.units import Ints
+from hushgrid.protocol.messages import Announce, CellTotal, Source, view
+from hushgrid.protocol.record import pack_flags
 
 _DIGEST_BYTES = 32
 
 
 class SealedTotals(msgspec.Struct, frozen=True):
     announce: Announce
+    window: Window
     participants: bytes
     left_out: bytes
     """By the pass's own directory. Both are packed as in a record."""
     at_probes: list[int]
-    bound_kw: float
+    """Exact."""
+    consensus: Source
+    """What gave those."""
+    gossiped: Totals | None
+    """What one gossiping device's ratio gives, if that is near enough to be of use."""
     canary_seals: int
     """As the auditor gave them for the certificate."""
     ratio_terms: list[int]
     """For every column, with the probes' seals still on. Empty if no ratio can be turned into totals."""
-    reader: int | None
-    """In a tree, the agent that is to spread its ratio."""
+    generators: bytes
+    """int64, a row for each generator among the participants: its own power at each probe, sealed."""
+    operator: AtGate = AtGate()
+    """The window has the price only with this grid connection's bid."""
+
+    @classmethod
+    def of(
+        cls, fleet: Fleet, announce: Announce, window: Window, cells: dict[int, CellTotal], canary_seals: Ints
+    ) -> Self | None:
+        """The sum of the cells' totals. None if it has too few homes to be opened."""
+        participants = np.zeros(fleet.agents, np.bool_)
+        for cell, each in cells.items():
+            participants[fleet.cell(cell).agent_numbers] = view(each.participants, np.bool_)
+        if (participants & fleet.homes).sum() < fleet.fewest_homes:
+            return None
+        totals = [cells[cell] for cell in sorted(cells)]
+        total = np.sum([view(each.total, np.int64) for each in totals], axis=0)
+        correction = np.sum([view(each.correction, np.int64) for each in totals], axis=0)
+        columns = Columns.of(len(announce.probes), announce.fanout, fleet.agents)
+        agents = np.flatnonzero(participants).astype(np.int32)
+        has_ratio = any(each.has_ratio for each in totals)
+        return cls(
+            announce=announce,
+            window=window,
+            participants=pack_flags(participants),
+            left_out=pack_flags(fleet.active & ~participants),
+            at_probes=total[: columns.probes].tolist(),
+            consensus="sum" if announce.fanout or any(each.repaired for each in totals) else "tree",
+            gossiped=totals[0].gossiped,
+            canary_seals=int(canary_seals[participants].sum()),
+            ratio_terms=public_terms(columns, announce.pass_id, agents, correction) if has_ratio else [],
+            generators=b"".join(each.generators for each in totals),  # they are all in cell 0
+        )
 
     def to_bytes(self) -> bytes:
         body = msgspec.msgpack.encode(self)
@@ -46,11 +86,8 @@ class SealedTotals(msgspec.Struct, frozen=True):
         except msgspec.DecodeError:
             return None
 
-    def total_kw(self, rung: int, seals: int) -> float:
-        return signed(self.at_probes[rung] - seals) / UNITS_PER_KW
-
     def terms_for(self, bracket: Bracket, seals: dict[int, int], agents: int) -> list[int]:
-        """The record's `ratio_terms`. `seals` are the auditor's openings, by rung."""
+        """The record's `ratio_terms`. `seals` are the auditor's openings, by column."""
         columns = Columns.of(len(self.at_probes), self.announce.fanout, agents)
         needed = bracketing(columns, np.array(self.announce.probes), bracket.price_lo, bracket.price_hi)
         if needed is None or not self.ratio_terms:

@@ -1,396 +1,346 @@
 """Summing the fleet: passes, until one gives certified totals that the auditor may open.
 
-`phases.SUMMING_MOVES` is its outline. Each phase has one method, which is called once the hosts or the
-auditor have replied. The totals are still sealed, so a pass can be dropped at any point, and that costs only
-time.
+The leader asks the cells who is ready. Each then runs its part of a pass, and this adds up what they give.
+The totals are still sealed, so a pass can be dropped at any point, and that costs only time.
 """
 
 import logging
-from collections.abc import Callable, Iterable
-from enum import StrEnum, auto
-from typing import ClassVar
+import math
+from collections import Counter
+from typing import Literal
 
 import numpy as np
+from msgspec.structs import replace
 
 from hushgrid.consensus.open_rounds import USUAL_FANOUT
+from hushgrid.consensus.roll_call import MAY_SIT_OUT
 from hushgrid.market.search import Search
-from hushgrid.market.units import Flags, balance_tolerance_kw
+from hushgrid.market.units import Ints
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
-from hushgrid.protocol.coordinator.allowance import Allowance
-from hushgrid.protocol.coordinator.coordinator_pass import CoordinatorPass
-from hushgrid.protocol.coordinator.failure_detector import Timeouts
-from hushgrid.protocol.coordinator.office import Office
-from hushgrid.protocol.coordinator.roster import Roster, is_too_thin
+from hushgrid.protocol.auditor import rules
+from hushgrid.protocol.coordinator.cells import Cells
+from hushgrid.protocol.coordinator.election import CLEARLY_MORE
+from hushgrid.protocol.coordinator.jobs import Work, before, sleep, until
+from hushgrid.protocol.coordinator.resources import Resources
 from hushgrid.protocol.coordinator.sealed_totals import SealedTotals
-from hushgrid.protocol.coordinator.unsealing import turnout_of
 from hushgrid.protocol.coordinator.verdict import Gate
-from hushgrid.protocol.phases import SUMMING_MOVES, Phases, SummingPhase
-from hushgrid.protocol.record import pack_flags
+from hushgrid.protocol.signing import outlook_for
+from hushgrid.protocol.wait import Wait
 
 log = logging.getLogger(__name__)
 
-_BACKUPS_BEYOND = 0.1  # of the agents off the roster
+Outcome = m.CellFailure | Literal["decided", "price_missed", "window_proven", "hosts_back", "second_token"]
+"""How a pass ended. docs/protocol.md says what each means."""
+Ready = dict[int, m.Mustered]
+"""By cell."""
+
 _TRIES_FOR_STALLED_HOSTS = 3
-_LADDERS_SPARED = 2
-_AMPLE_KW_AN_AGENT = 10.0
-"""Demand is not known before the first opening. Gossip that is too coarse even for this much is dropped."""
-
-
-class Outcome(StrEnum):
-    """How a pass ended. It is logged."""
-
-    DECIDED = auto()
-    PRICE_MISSED = auto()
-    """The ladder does not bracket the price, or not closely enough."""
-    WOULD_MISS = auto()
-    """The fleet has changed too much since the ladder was chosen, so it is not opened."""
-    OVERTAKEN = auto()
-    """Another leader has used this pass's number, or has had a later pass opened."""
-    TOO_FEW_HOMES = auto()
-    TOO_LITTLE_COVER = auto()
-    LINKS_RESET = auto()
-    """By a new directory. The hosts are about to be back."""
-    GENERATOR_SILENT = auto()
-    GENERATOR_BACK = auto()
-    """A generator that missed the pass could prevent an imbalance."""
-    SET_NOT_ALLOWED = auto()
-    """Homes have dropped out of a set that was to be the same as the last."""
-    FAILED_CERTIFICATE = auto()
-    GOSSIP_TOO_SLOW = auto()
+_HELD_BELOW_SHARE = 0.6  # of the agents
 
 
 class Summing:
-    """Lasts for one interval, and is begun again for each set of homes."""
+    """Lasts for one interval, and is run again for each pass that is to be opened."""
 
-    _allowance: Allowance
-    _same_set_until: float
-    """Until when it waits for hosts without which no set is allowed. Both are from the first `begin` on."""
-    _pass: CoordinatorPass
-    """From the first `SECRET_ROUNDS` on."""
-
-    def __init__(
-        self,
-        office: Office,
-        gate: Gate,
-        roster: Roster,
-        search: Search,
-        may_be_dialling: Callable[[int], bool],
-    ) -> None:
-        self.phase = Phases(SUMMING_MOVES)
-        self.sealed: SealedTotals | None = None
-        """What it has come to, once it is `IDLE` again."""
+    def __init__(self, resources: Resources, cells: Cells, gate: Gate, search: Search) -> None:
         self.reason = "deadline"
-        """Why there are none, or what to record if time runs out."""
-        self.current: CoordinatorPass | None = None
+        """Why there are no totals, or what to record if time runs out."""
         self.passes = gate.passes_before
-        self.last_set = False
-        """Whether the auditor is expected to allow none after the present pass's."""
-        self._rounds = 0
+        self._announce: m.Announce | None = None
+        """Of the pass that is running, or has yet to be ended."""
+        self._summed: dict[int, m.Summed] = {}
+        """By cell, of that pass."""
+        self._ended: Counter[Outcome] = Counter()
+        """This leader's earlier passes. They decide how the next is run."""
+        self._earlier_rounds = 0
         self._gate = gate
-        self._roster = roster
         self._search = search
-        self._office = office
-        self._context = office.context
-        self._auditor = office.auditor
-        self._fleet = fleet = gate.fleet
-        self._tuning = tuning = office.tuning
-        self._may_be_dialling = may_be_dialling
-        self._silence_s = max(tuning.silence_s, timeouts.SILENCE_S_A_HOST * len(fleet.carrying))
-        self._fanout = (tuning.fanout or USUAL_FANOUT) if tuning.consensus == "gossip" else 0
-        self._passes_left = tuning.max_passes
-        self._expected = fleet.active
-        """The agents that have not been seen to drop out."""
-        self._sat_out = self._sitting_out = 0
-        """For want of cover: in earlier sets, which they can't rejoin, and in the newest pass."""
-        self._must_bench = False
-        self._ladders_spared = 0
-        self._thin_rolls = 0
-        self._short_rolls = 0
-        self._look_again_at = self._hosts_settled_at = self._context.now()
-        self._hosts_seen: set[int] | None = None
-        """Since it has had too few."""
+        self._resources = resources
+        self._cells = cells
+        self._context = resources.context
+        self._fleet = gate.fleet
+        self._tuning = resources.tuning
 
     @property
     def rounds(self) -> int:
-        return self._rounds + (self.current.rounds if self.current else 0)
+        return self._earlier_rounds + max((each.rounds for each in self._summed.values()), default=0)
 
-    def begin(self, allowance: Allowance) -> None:
-        self._allowance = allowance
-        self._must_bench = False
-        self._sat_out += self._sitting_out
-        self._sitting_out = 0
-        self._same_set_until = self._context.now() + self._tuning.rejoin_s
-        self.sealed = None
-        self.passes = max(self.passes, allowance.standing.pass_number)
-        self.phase.enter(SummingPhase.MUSTERING)
+    @property
+    def may_gossip(self) -> bool:
+        is_whole = len(self._fleet.cells) == 1
+        return self._tuning.consensus == "gossip" and is_whole and self._gossip_left_s() > 0
 
-    def advance(self) -> bool:
-        """Whether it has come to an end."""
-        gossiping = self.phase.now is SummingPhase.OPEN_ROUNDS and self._pass.announce.consensus == "gossip"
-        if gossiping and self._has_used(timeouts.LAST_GOSSIP_SHARE):
-            self._try_again(Outcome.GOSSIP_TOO_SLOW)
-        while (
-            self.phase.now is not SummingPhase.IDLE
-            and self._context.now() >= self._look_again_at
-            and not self._auditor.waiting
-            and (self.current is None or self.current.exchange.is_complete())
-        ):
-            self._WORK[self.phase.now](self)
-        return self.phase.now is SummingPhase.IDLE
+    def cell_ratios(self, pass_id: int | None) -> dict[int, m.CellRatios]:
+        """By the cell that has the fleet's reader."""
+        announce = self._announce
+        if announce is None or announce.reader is None or announce.pass_id != pass_id:
+            return {}
+        ratios = dict(total.ratio for total in self._totals().values() if total.ratio)
+        return {self._fleet.cell_of(announce.reader): m.CellRatios(announce.pass_id, ratios)}
+
+    def run(self, standing: m.AuditStanding) -> Work[SealedTotals | None]:
+        self.passes = max([self.passes, *(each.pass_number for each in standing.openings)])
+        forgive = False
+        while self._ended.total() < self._tuning.max_passes:
+            ready = yield from self._await_enough_hosts(forgive)
+            result = yield from self._run_pass(standing, ready)
+            if isinstance(result, SealedTotals):
+                self.reason = "deadline"
+                hosts_are_back = yield from self._hold_if_thin()
+                return (yield from self._repeat(standing, result)) if hosts_are_back else result
+            may_answer = self._more_may_answer(ready)
+            self.end_pass(result)
+            thin_passes = self._ended["too_little_cover"]
+            forgive = result == "too_few_answered"
+            if result == "second_token":
+                self.reason = "auditor_refused"
+                return None
+            if result == "too_few_answered":
+                self._lack("too_few_homes")
+                if not (may_answer or (yield from self._await_newcomers(ready))):
+                    return None
+            if result == "too_little_cover":
+                self.reason = result
+                # The dropped may be the missing cover, but backups step only over hosts off the roster.
+                forgive = thin_passes % 2 == 0
+                pauses = min(thin_passes - 1, timeouts.LONGEST_MUSTER_PAUSE)  # neighbours may be restarting
+                yield from sleep(self._context, pauses * timeouts.MUSTER_EVERY_S)
+        self.reason = "no_certificate" if self.reason == "deadline" else self.reason
+        return None
 
     def end_pass(self, outcome: Outcome) -> None:
-        if self.current is None:
-            return
         self.log(outcome)
-        exchange = self.current.exchange
-        highest = max(self._roster.seen_later_passes(exchange).values(), default=self.passes)
-        self.passes = min(highest, self.passes + self._tuning.max_passes)
-        self._roster.note_losses(exchange)
-        self._rounds = self.rounds
-        self.current = None
-
-    def give_up_gossip(self) -> None:
-        self._fanout = 0
-
-    def a_generator_is_back(self) -> bool:
-        return self.current is not None and self._roster.welcome_back_generators(self.current.exchange)
+        self._ended[outcome] += self._announce is not None
+        newest = max([self.passes, *(each.newest_pass for each in self._summed.values())])
+        self.passes = min(newest, self.passes + self._tuning.max_passes)
+        self._earlier_rounds = self.rounds
+        self._announce = None
+        self._summed = {}
 
     def log(self, outcome: Outcome) -> None:
+        if self._announce is None:
+            return
+        waits_s = (each.waits_s for each in self._summed.values() if each.waits_s)
         fields = {
             "interval": self._gate.interval,
             "pass": self.passes,
-            "outcome": outcome.value,
-            "probes": len(self._pass.announce.probes),
-            "gone": len(self._pass.exchange.gone),
-            "waits_s": self._pass.exchange.waits_s,
+            "outcome": outcome,
+            "probes": len(self._announce.probes),
+            "cells": len(self._summed),
+            "agents": self._count("staying"),
+            "waits_s": max(waits_s, key=lambda waits: waits[-1][-1], default=[]),  # of the slowest cell
         }
         log.info("pass", extra={"fields": fields})
 
-    # The phases.
+    # Before a pass.
 
-    def _muster(self) -> None:
+    def _await_enough_hosts(self, forgive: bool) -> Work[Ready]:
         """After an outage hosts come back one by one, so do not start with the first few."""
-        if not self._passes_left:
-            return self._fail("no_certificate" if self.reason == "deadline" else self.reason)
-        if not self._allowance.openings_left:
-            return self._fail("out_of_sets")
-        hosts = self._roster.invited()
-        absent = self._fleet.carrying - hosts
-        if not self._allowance.permits(
-            self._allowance.admit(self._without(self._fleet.active, absent), False)
-        ):
-            self.reason = "out_of_sets"
-            self._roster.forgive()
-            return self._pause() if self._context.now() < self._same_set_until else self._fail(self.reason)
-        if (
-            self._hosts_seen is not None and hosts - self._hosts_seen
-        ):  # only once each, so none can put it off
-            self._hosts_seen |= hosts
-            self._hosts_settled_at = self._context.now() + self._tuning.takeover_s
-        if not self._roster.has_enough_homes(hosts) or (
-            absent and self._context.now() < self._hosts_settled_at
-        ):
-            self.reason = "too_few_homes"
-            self._hosts_seen = self._hosts_seen or hosts
-            self._roster.forgive()
-            return self._pause()
-        if any(map(self._may_be_dialling, absent - self._roster.dropped.keys())):
-            return self._pause()
-        self._hosts_seen = None
-        self._announce(hosts)
+        most_hosts, settled_at = math.inf, 0.0
+        while True:
+            ready = yield from self._ask_who_is_ready(forgive)
+            hosts = sum(each.hosts for each in ready.values())
+            if hosts > most_hosts:  # only more than ever, so none can put it off twice
+                most_hosts, settled_at = hosts, self._context.now() + self._tuning.takeover_s
+            if not hosts or sum(each.homes for each in ready.values()) < self._fleet.fewest_homes:
+                self._lack("too_few_homes")
+            elif sum(each.agents for each in ready.values()) < min(2, self._fleet.agent_count):
+                self.reason = "too_little_cover"
+            elif not self._any_are_absent(ready) or self._context.now() >= settled_at:
+                return ready
+            most_hosts = most_hosts if most_hosts < math.inf else hosts
+            forgive = True
+            yield from sleep(self._context, timeouts.MUSTER_EVERY_S)
 
-    def _call_the_roll(self) -> None:
-        """Nothing has been revealed yet, so the pass may be dropped here."""
-        roll = self._pass.take_roll(
-            lambda answered: self._allowance.admit(answered, self._must_bench),
-            self._office.graphs(self._fleet, ()),
+    def _await_newcomers(self, before: Ready) -> Work[bool]:
+        """False if none can come."""
+        while True:
+            ready = yield from self._ask_who_is_ready(forgive=True)
+            if any(_has_newcomers(before.get(cell), now) for cell, now in ready.items()):
+                return True
+            if not self._any_are_absent(ready):
+                return False
+            yield from sleep(self._context, timeouts.MUSTER_EVERY_S)
+
+    def _ask_who_is_ready(self, forgive: bool) -> Work[Ready]:
+        terms = forgive, self._search.may_find_imbalance
+        self._cells.ask({cell: m.Muster(self._gate_of(cell), *terms) for cell in self._fleet.cells})
+        yield from until(self._cells.have_replied)
+        return self._cells.replies(m.Mustered)
+
+    def _any_are_absent(self, ready: Ready) -> bool:
+        return len(ready) < len(self._fleet.cells) or any(each.absent_hosts for each in ready.values())
+
+    def _lack(self, reason: str) -> None:
+        """The leader's links may be up and yet lead nowhere."""
+        if self.reason != reason:
+            self._resources.election.ping("host", "concentrator")
+        self.reason = reason
+
+    def _gate_of(self, cell: int) -> m.CellGate:
+        whole, own = self._fleet, self._fleet.cell(cell)
+        return m.CellGate(
+            interval=self._gate.interval,
+            version=own.version,
+            inherited=self._gate.inherited,
+            homes_needed=whole.fewest_homes - whole.home_count + own.home_count,
+            agents_elsewhere=whole.agent_count - own.agent_count,
+            generators_out=self._gate.operator.generators_out,
         )
-        if self._roster.seen_later_passes(self._pass.exchange):
-            return self._try_again(Outcome.OVERTAKEN)
-        if self._roster.hold_another_token(self._pass.exchange):
-            return self._fail("auditor_refused")
-        if not self._allowance.permits(roll.answered):
-            if self._pass.exchange.reset:
-                return self._try_again(Outcome.SET_NOT_ALLOWED)
-            return self._fail("out_of_sets")
-        if self._too_few_homes(roll.answered):
-            return self._look_for_more_homes()
-        if is_too_thin(roll, self._allowance.spare_homes(roll.answered) - self._sat_out):
-            if self._thin_rolls:
-                self._roster.drop_the_isolated(self._pass.graph, roll)
-                self._pause(
-                    min(self._thin_rolls, timeouts.LONGEST_MUSTER_PAUSE)
-                )  # the missing neighbours may be restarting
-            self._thin_rolls += 1
-            self.reason = "too_little_cover"
-            return self._try_again(Outcome.TOO_LITTLE_COVER)
-        if self._too_few_homes(roll.present):
-            return self._try_again(Outcome.TOO_FEW_HOMES)
-        self.reason = "deadline"
-        self._expected = roll.present
-        self._sitting_out = roll.sitting_out
-        self._pass.send_roll_call(thorough=self.last_set)
-        self.phase.enter(SummingPhase.OPEN_ROUNDS)
 
-    def _await_newcomers(self) -> None:
-        """`_hosts_seen` are those that were asked, and have stayed connected since."""
-        assert self._hosts_seen is not None
-        available = self._roster.available()
-        if available - self._hosts_seen:
-            self._hosts_seen = None
-            return self._try_again(Outcome.TOO_FEW_HOMES)
-        self._hosts_seen &= available
-        if self._hosts_seen == self._fleet.carrying - self._roster.offenders.banned:
-            return self._fail("too_few_homes")
-        self._pause()
+    # A pass.
 
-    def _take_reports(self) -> None:
-        """One gossiping device's ratio may prove too coarse. If no other set can follow, all are read."""
-        silent = self._pass.begin_recovery(one_ratio=bool(self._fanout) and not self.last_set)
-        self._expected = self._expected & ~silent
-        if (silent & self._fleet.generator).any():
-            # It could not report its setpoint, so do not spend a set on a total that can't be used.
-            return self._try_again(Outcome.GENERATOR_SILENT)
-        self.phase.enter(SummingPhase.RECOVERING)
-
-    def _recover(self) -> None:
-        """Before each question, check that the total which it leads to may be opened."""
-        more_to_ask = self._pass.take_recovery_replies()
-        participants = self._pass.recovery.participants
-        if self._too_few_homes(participants):
-            return self._try_again(Outcome.TOO_FEW_HOMES)
-        if not self._allowance.permits(participants):
-            self._must_bench = True
-            return self._try_again(Outcome.SET_NOT_ALLOWED)
-        if self._pass.strips_too_many():
-            return self._try_again(Outcome.TOO_LITTLE_COVER)
-        if more_to_ask and any(map(self._may_be_dialling, self._pass.exchange.reset)):
-            return self._try_again(Outcome.LINKS_RESET)
-        if more_to_ask:
-            return self._pass.ask()
-        self._ask_for_canary_seals(participants, one_by_one=False)
-        self.phase.enter(SummingPhase.CERTIFYING)
-
-    def _certify(self) -> None:
-        """It is the last moment at which a pass can be dropped without costing a set."""
-        canary_seals = self._auditor.take(m.CanarySeals).total
-        totals = self._pass.certify(canary_seals)
-        gossip_kw = balance_tolerance_kw(_AMPLE_KW_AN_AGENT * int(self._expected.sum())) / 2
-        if totals.bound_kw > (gossip_kw if self._fanout and not self.last_set else 0.0):
-            log.warning("pass %d of interval %d failed its certificate", self.passes, self._gate.interval)
-            self._fanout = 0  # if gossip was only too slow on this graph, the tree will not be
-            self._ask_for_canary_seals(self._pass.inspect(), one_by_one=True)
-            return self.phase.enter(SummingPhase.INSPECTING)
-        if self._fanout and self._pass.mixing_error_kw(canary_seals) > gossip_kw:
-            self._fanout = 0
-            return self._try_again(Outcome.GOSSIP_TOO_SLOW)
-        if self.last_set and self.a_generator_is_back():
-            return self._try_again(Outcome.GENERATOR_BACK)
-        turnout = turnout_of(self._fleet, self._pass.recovery.participants)
-        probes = np.array(self._pass.announce.probes)
-        last_after_all = not self.last_set and self._allowance.sets_left(turnout.homes) <= 1
-        if self._ladders_spared < _LADDERS_SPARED and (
-            self._search.would_miss(probes, turnout) or last_after_all
-        ):
-            self._ladders_spared += 1
-            return self._try_again(Outcome.WOULD_MISS)
-        self.sealed = self._pass.sealed(totals, canary_seals)
-        self.phase.enter(SummingPhase.IDLE)
-
-    def _blame(self) -> None:
-        self._roster.offenders.note(
-            self._pass.graph, self._pass.blame(self._auditor.take(m.CanarySeals).each)
-        )
-        self._try_again(Outcome.FAILED_CERTIFICATE)
-
-    _WORK: ClassVar[dict[SummingPhase, Callable[["Summing"], None]]] = {
-        SummingPhase.MUSTERING: _muster,
-        SummingPhase.SECRET_ROUNDS: _call_the_roll,
-        SummingPhase.AWAITING_NEWCOMERS: _await_newcomers,
-        SummingPhase.OPEN_ROUNDS: _take_reports,
-        SummingPhase.RECOVERING: _recover,
-        SummingPhase.CERTIFYING: _certify,
-        SummingPhase.INSPECTING: _blame,
-    }
-
-    # Beginning and ending a pass.
-
-    def _announce(self, hosts: set[int]) -> None:
+    def _run_pass(self, standing: m.AuditStanding, ready: Ready) -> Work[SealedTotals | Outcome]:
+        """The cells begin at once, and get the auditor's seals on the canary when those have come."""
         self.passes += 1
-        self._passes_left -= 1
-        if self._has_used(timeouts.GOSSIP_SHARE):
-            self._fanout = 0
-        fleet = self._fleet
-        off_roster = sorted(fleet.carrying - hosts)
-        missing_share = fleet.host_sizes[off_roster].sum() / fleet.host_sizes.sum()
-        backups = bool(off_roster) and bool(missing_share > _BACKUPS_BEYOND or self._thin_rolls)
-        on_roster = self._without(self._expected, off_roster)
-        turnout = turnout_of(fleet, self._allowance.admit(on_roster, self._must_bench))
-        sets_left = self._allowance.sets_left(turnout.homes)
-        self.last_set = sets_left <= 1
-        announce = m.Announce(
+        self._announce = announce = self._announcement(standing, ready)
+        began_at, auditor = self._context.now(), self._resources.auditor
+        cells = [cell for cell, each in ready.items() if each.hosts]
+        self._cells.ask({cell: self._sum_for(cell, announce, began_at, None) for cell in cells})
+        auditor.ask(m.AskCanarySeals(self._context.nonce(), announce.interval, announce))
+        yield from until(lambda: self._hear_cells() or not auditor.waiting)
+        if auditor.waiting:
+            auditor.drop()
+            return self._failure() or "overtaken"
+        seals = m.view(auditor.take(m.CanarySeals).each, np.int64, self._fleet.agents)
+        self._cells.ask({cell: self._sum_for(cell, announce, began_at, seals) for cell in self._cells.asked})
+        yield from self._await_totals()
+        if failure := self._failure() or self._failure_of_the_sum():
+            return failure
+        sealed = SealedTotals.of(self._fleet, announce, self._search.window, self._totals(), seals)
+        return sealed or "too_few_homes"
+
+    def _announcement(self, standing: m.AuditStanding, ready: Ready) -> m.Announce:
+        """After passes that heard too little, it has backup neighbours, more patience and more copies."""
+        is_whole = len(self._fleet.cells) == 1
+        blurred_left = rules.MAX_BLURRED - sum(not each.exact for each in standing.openings)
+        probes = self._search.ladder(blurred_left).tolist()
+        gossips = self.may_gossip and self._search.is_placed  # its ninety rounds are too dear for a guess
+        readers = (each.reader for _, each in sorted(ready.items()) if each.reader is not None)
+        silences = max(1, self._ended["too_little_cover"]) + self._ended["too_few_answered"]
+        return m.Announce(
             interval=self._gate.interval,
             number=self.passes,
             pass_id=self._context.nonce(),
-            version=fleet.version,
+            version=self._fleet.version,
             gate_closed_at=self._gate.closed_at,
-            off_roster=off_roster,
-            backups=backups,
-            probes=self._search.ladder(turnout, sets_left, self._allowance.openings_left).tolist(),
-            fanout=self._fanout,
-            timeout_s=timeouts.SILENCES_IN_A_TIMEOUT
-            * self._silence_s
-            * min(1 + self._thin_rolls, timeouts.LONGEST_TIMEOUT),
-            heartbeat_s=max(
-                timeouts.SHORTEST_HEARTBEAT_S, self._silence_s / timeouts.HEARTBEATS_IN_A_SILENCE
-            ),
-            token=self._allowance.standing.token,
-        )
-        graph = self._office.graphs(fleet, tuple(off_roster) if backups else ())
-        limits = Timeouts(self._silence_s, self._roster.suspected)
-        self.current = self._pass = CoordinatorPass(
-            self._context, graph, announce, hosts, limits, self._roster.offenders
-        )
-        self.phase.enter(SummingPhase.SECRET_ROUNDS)
-
-    def _look_for_more_homes(self) -> None:
-        """Stalled hosts get two more tries, and those that are down have until the deadline."""
-        self.reason = "too_few_homes"
-        self._short_rolls += 1
-        any_stalled = bool(self._pass.exchange.gone or self._roster.dropped)
-        self._roster.forgive()
-        if any_stalled and self._short_rolls < _TRIES_FOR_STALLED_HOSTS:
-            return self._try_again(Outcome.TOO_FEW_HOMES)
-        self._hosts_seen = set(self._pass.exchange.roster)
-        self.phase.enter(SummingPhase.AWAITING_NEWCOMERS)
-
-    def _ask_for_canary_seals(self, agents: Flags, one_by_one: bool) -> None:
-        announce = self._pass.announce
-        nonce = self._context.nonce()
-        self._auditor.ask(
-            m.AskCanarySeals(nonce, announce.interval, announce, pack_flags(agents), one_by_one)
+            off_roster=[],
+            backups=self._ended["too_little_cover"] > 0,
+            probes=probes,
+            fanout=(self._tuning.fanout or USUAL_FANOUT) if gossips else 0,
+            silence_s=self._tuning.silence_s * min(silences, timeouts.MOST_SILENCE),
+            token=standing.token,
+            outlook=outlook_for(self._gate.interval, self._gate.previous, self._resources.membership).digest,
+            reader=None if is_whole else next(readers),
+            copies=min(max(1, self._ended["too_little_cover"]), m.MOST_COPIES),
         )
 
-    def _try_again(self, outcome: Outcome) -> None:
-        self.end_pass(outcome)
-        self.phase.enter(SummingPhase.MUSTERING)
+    def _sum_for(self, cell: int, announce: m.Announce, began_at: float, seals: Ints | None) -> m.Sum:
+        fleet = self._fleet.cell(cell)
+        left_s = self._gate.deadline_at - self._context.now()
+        share = max(0, cell - 1) / max(1, len(self._fleet.cells) - 2)
+        return m.Sum(
+            announce=replace(announce, cell_version=fleet.version if fleet.part else None),
+            hurry_in_s=self._gossip_left_s(),
+            deadline_in_s=min(left_s, timeouts.CELL_PATIENCE * self._tuning.silence_s) if cell else left_s,
+            may_find_imbalance=self._search.may_find_imbalance,
+            canary_seals=None if seals is None else seals[fleet.agent_numbers].tobytes(),
+            begin_in_s=began_at - self._context.now() + share * self._tuning.spread_s,
+        )
 
-    def _fail(self, reason: str) -> None:
-        self.reason = reason
-        self.phase.enter(SummingPhase.IDLE)
+    def _gossip_left_s(self) -> float:
+        return self._gate.began_at + timeouts.GOSSIP_SHARE * self._gate.deadline_s - self._context.now()
 
-    def _without(self, agents: Flags, hosts: Iterable[int]) -> Flags:
-        kept = agents.copy()
-        for host in hosts:
-            kept[self._fleet.agents_of(host)] = False
-        return kept
+    def _await_totals(self) -> Work[None]:
+        """Cells but the first are waited for by the rule for hosts, with far more patience."""
+        asked, now = self._cells.asked, self._context.now
+        patience_s = timeouts.CELL_PATIENCE * self._tuning.silence_s + self._tuning.spread_s
+        sizes = np.zeros(len(self._fleet.cells), np.int32)
+        wait = Wait(now(), asked.keys() - {0}, sizes, 0.0, patience_s, math.inf)
+        while not self._hear_cells() and (missing := asked.keys() - self._summed.keys()):
+            for cell in wait.missing & self._summed.keys():
+                wait.heard(cell, now())
+            if 0 not in missing and now() > wait.late_at() + wait.full_patience_s:
+                return
+            yield
 
-    def _has_used(self, share_of_deadline: float) -> bool:
-        return self._context.now() > self._gate.began_at + share_of_deadline * self._gate.deadline_s
+    def _hear_cells(self) -> bool:
+        """Whether one has failed."""
+        self._cells.have_replied()
+        self._summed = self._cells.replies(m.Summed)
+        return len(self._totals()) < len(self._summed)
 
-    def _pause(self, times: int = 1) -> None:
-        self._look_again_at = self._context.now() + times * timeouts.MUSTER_EVERY_S
+    # After a pass.
 
-    def _too_few_homes(self, agents: Flags) -> bool:
-        return bool((agents & self._fleet.homes).sum() < self._fleet.fewest_homes)
+    def _totals(self) -> dict[int, m.CellTotal]:
+        results = ((cell, each.result) for cell, each in self._summed.items())
+        return {cell: result for cell, result in results if isinstance(result, m.CellTotal)}
+
+    def _count(self, field: str) -> int:
+        return sum(getattr(each, field) for each in self._summed.values())
+
+    def _failure(self) -> Outcome | None:
+        """Some may have joined before the auditor lost its log. Only after another leader is that likely."""
+        staying = self._count("staying")
+        if self._count("with_another_token") > (
+            max(1, MAY_SIT_OUT * staying) if self._gate.inherited else staying
+        ):
+            return "second_token"
+        return next((each.result for each in self._summed.values() if isinstance(each.result, str)), None)
+
+    def _failure_of_the_sum(self) -> Outcome | None:
+        """Each cell has judged its own losses as if the others had had none."""
+        if self._count("answered_homes") < self._fleet.fewest_homes or not self._summed:
+            return "too_few_answered"
+        return (
+            "too_little_cover" if self._count("sitting_out") > MAY_SIT_OUT * self._count("answered") else None
+        )
+
+    def _more_may_answer(self, ready: Ready) -> bool:
+        """Stalled hosts get two more tries, and the hosts of a cell that was lost will come back."""
+        any_stalled = any(each.any_stalled for each in self._summed.values())
+        lost_a_cell = any(each.hosts and cell not in self._cells.asked for cell, each in ready.items())
+        return lost_a_cell or (any_stalled and self._ended["too_few_answered"] + 1 < _TRIES_FOR_STALLED_HOSTS)
+
+    def _hold_if_thin(self) -> Work[bool]:
+        """If a pass lacks much of the fleet, another coordinator gets a moment to take over and do better.
+
+        Returns whether this one can do better itself, once. Either needs time for a slower pass than this
+        one was for the homes that answered. A better pass would not wait for the cells that did not.
+        """
+        election, now = self._resources.election, self._context.now()
+        agents = election.weighted(
+            self._count("staying"), self._summed[0].staying if 0 in self._summed else 0
+        )
+        took_s = max(each.waits_s[-1][-1] for each in self._summed.values() if each.answered_homes)
+        needed_s = max(timeouts.LONGEST_HOLD_S, 2 * (took_s + self._tuning.spread_s))
+        hold_s = min(timeouts.LONGEST_HOLD_S, self._gate.deadline_at - needed_s - now)
+        if agents >= _HELD_BELOW_SHARE * self._fleet.host_sizes.sum() or hold_s < timeouts.PING_ANSWER_S:
+            return False
+
+        def reaches_more() -> bool:
+            return election.reach() > CLEARLY_MORE * agents
+
+        election.ping("host", "concentrator")
+        yield from sleep(self._context, timeouts.PING_ANSWER_S)
+        yield from sleep(self._context, hold_s - timeouts.PING_ANSWER_S, unless=reaches_more)
+        return reaches_more() and not self._ended["hosts_back"]
+
+    def _repeat(self, standing: m.AuditStanding, thin: SealedTotals) -> Work[SealedTotals]:
+        """One more pass, with the hosts that are back. If it fails or is too slow, the thin one will do."""
+        self.end_pass("hosts_back")
+
+        def better() -> Work[SealedTotals | Outcome]:
+            return (yield from self._run_pass(standing, (yield from self._await_enough_hosts(forgive=True))))
+
+        give_up_at = self._gate.deadline_at - timeouts.SHARE_FOR_OPENING * self._gate.deadline_s
+        result = yield from before(self._context, give_up_at, better())
+        if isinstance(result, SealedTotals):
+            return result
+        self._resources.auditor.drop()
+        self.end_pass(result or "too_few_answered")
+        return thin
+
+
+def _has_newcomers(before: m.Mustered | None, now: m.Mustered) -> bool:
+    return before is None or now.greeted > before.greeted or now.hosts > before.hosts

@@ -5,20 +5,18 @@ from typing import Annotated
 import msgspec
 
 from hushgrid.protocol import timeouts
-from hushgrid.protocol.messages import Consensus
+from hushgrid.protocol.messages import MAX_PASSES_JOINED, Consensus
 
 Positive = Annotated[float, msgspec.Meta(gt=0, le=3600)]
 
 
 class Tuning(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     consensus: Consensus = "tree"
-    """The weighting of the open rounds. Gossip falls back on the tree when it fails, or time is short."""
+    """The weighting of the open rounds. Gossip gives way to the tree when time is short."""
     fanout: Annotated[int, msgspec.Meta(ge=1, le=6)] | None = None
     """How many neighbours a device splits its mass with in each round of gossip."""
     silence_s: Positive = timeouts.SILENCE_S
-    """A host that is silent for about this long, while the others are not, is left out of the interval.
-
-    It is never less than a millisecond for each host in the fleet: see docs/field.md."""
+    """The least patience: for how long a host that is late is asked again, before it is left out."""
     takeover_s: Positive = timeouts.TAKEOVER_S
     """A new leader starts once most hosts have answered it and no more have for this long."""
     rejoin_s: Positive = timeouts.REJOIN_S
@@ -27,7 +25,9 @@ class Tuning(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """With intervals back to back, how long the first gate waits for all hosts."""
     delivery_s: Positive = timeouts.DELIVERY_S
     """How long to wait for hosts to say that they have acted."""
-    max_passes: Annotated[int, msgspec.Meta(ge=1, le=500)] = 40
+    spread_s: Annotated[float, msgspec.Meta(ge=0, le=60)] = 0.0
+    """Cells begin a pass one after another, over so long. It keeps queues short in what they share."""
+    max_passes: Annotated[int, msgspec.Meta(ge=1, le=MAX_PASSES_JOINED)] = MAX_PASSES_JOINED
 
     def __post_init__(self) -> None:
         if self.fanout is not None and self.consensus != "gossip":

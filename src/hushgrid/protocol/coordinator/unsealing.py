@@ -1,58 +1,144 @@
-"""Having one pass's totals opened by the auditor, a column at a time, until they show where the price is."""
+"""Having one pass's totals opened by the auditor, a column at a time, until they show where the price is.
 
-from collections import deque
+First come blurred openings. Only if those prove that the window has the price is the pass opened exactly.
+After gossip it reads one device's ratio, and turns to the exact sum only if that leaves too much in doubt.
+"""
+
+from collections import Counter, deque
 
 import numpy as np
 
+from hushgrid.consensus.certificate import signed
 from hushgrid.fleet.fleet import Fleet
-from hushgrid.market.search import Search, Turnout
-from hushgrid.market.units import Flags
+from hushgrid.market.bracket import Bracket
+from hushgrid.market.crossing import Imbalance
+from hushgrid.market.search import Search
+from hushgrid.market.units import UNITS_PER_KW
 from hushgrid.protocol import messages as m
-from hushgrid.protocol.coordinator.allowance import Allowance
+from hushgrid.protocol.auditor import rules
 from hushgrid.protocol.coordinator.sealed_totals import SealedTotals
+from hushgrid.protocol.coordinator.verdict import Verdict
 from hushgrid.protocol.record import unpack_flags
 
 
 class Unsealing:
-    def __init__(self, fleet: Fleet, sealed: SealedTotals, search: Search, allowance: Allowance) -> None:
+    def __init__(
+        self,
+        fleet: Fleet,
+        sealed: SealedTotals,
+        search: Search,
+        standing: m.AuditStanding,
+        may_gossip: bool = False,
+    ) -> None:
+        """While the next pass `may_gossip`, a tree's pass is only opened blurred, to place its window."""
         self.sealed = sealed
-        self.participants = unpack_flags(sealed.participants, fleet.agents)
-        announce, standing = sealed.announce, allowance.standing
-        self.crossing = search.crossing(
-            np.array(announce.probes), turnout_of(fleet, self.participants), sealed.bound_kw
-        )
-        self.seals: dict[int, int] = {}
-        """By rung."""
-        self._openings_left = allowance.openings_left
-        opened_before = standing.prices if standing.pass_number == announce.number else []
+        self._only_blurred = may_gossip and not sealed.announce.fanout
+        self._fleet = fleet
+        self._participants = unpack_flags(sealed.participants, fleet.agents)
+        self._gossiped = sealed.gossiped
+        self._search = search
+        search.begin(sealed.window, sealed.announce.ladder, self.bound_kw, sealed.operator.bid)
+        self._crossing = search.crossing(int(self._participants.sum()))
+        self._seals: dict[int, int] = {}
+        """By column, of the exact openings."""
+        self._used = Counter(each.exact for each in standing.openings)
         self._repeats = deque(
-            announce.probes.index(price) for price in opened_before if price in announce.probes
+            each
+            for each in standing.openings
+            if each.pass_number == sealed.announce.number
+            and each.price in (self._crossing.probes if each.exact else sealed.announce.probes)
         )
         """What an earlier leader had opened. Asking again is free."""
-        self._rung = -1
+
+    @property
+    def bound_kw(self) -> float:
+        return self._gossiped.bound_kw if self._gossiped else 0.0
 
     def next_request(self, nonce: int) -> m.AskOpening | None:
-        rung = self._repeats.popleft() if self._repeats else self._new_rung()
-        if rung is None:
+        opening = self._repeats.popleft() if self._repeats else self._new_opening()
+        if opening is None:
             return None
-        self._rung = rung
         announce = self.sealed.announce
-        return m.AskOpening(nonce, announce.interval, announce, self.sealed.participants, rung)
+        column = announce.probes.index(opening.price)
+        self._asked = m.AskOpening(
+            nonce, announce.interval, announce, self.sealed.participants, column, opening.exact
+        )
+        return self._asked
 
     def enter(self, opening: m.Opening) -> bool:
-        """False if the auditor has changed to keys that the certificate did not cover."""
+        """False if the auditor has used other keys than the certificate covered."""
         if opening.canary_total != self.sealed.canary_seals:
             return False
-        self.seals[self._rung] = opening.total
-        self.crossing.opened(self._rung, self.sealed.total_kw(self._rung, opening.total))
+        column, price = self._asked.column, self.sealed.announce.probes[self._asked.column]
+        if not self._asked.exact:
+            self._search.opened_blurred(price, self._total_kw(column, opening.total))
+            return True
+        self._seals[column] = opening.total
+        if (
+            self._gossiped
+            and abs(self._crossing.with_grid_kw(price, self._exact_kw(price))) <= 2 * self.bound_kw
+        ):
+            self.read_the_sum()
+        self._crossing.opened(price, self._exact_kw(price))
         return True
 
-    def _new_rung(self) -> int | None:
-        rung = self.crossing.next_rung(self._openings_left)
-        self._openings_left -= 1
-        return rung
+    def read_the_sum(self) -> None:
+        self._gossiped = None
+        self._crossing.sharpen(self._exact_kw)
 
+    def finding(self) -> Bracket | Imbalance | None:
+        return self._crossing.finding()
 
-def turnout_of(fleet: Fleet, agents: Flags) -> Turnout:
-    generators = frozenset(np.flatnonzero(agents & fleet.generator).tolist())
-    return Turnout(int(np.count_nonzero(agents & fleet.homes)), generators)
+    def ask_for_generators(self, nonce: int) -> m.AskGeneratorSeals:
+        announce, bracket = self.sealed.announce, self.finding()
+        assert isinstance(bracket, Bracket)
+        return m.AskGeneratorSeals(
+            nonce, announce.interval, announce, self.sealed.participants, self._columns(bracket)
+        )
+
+    def verdict(self, generator_seals: bytes = b"") -> Verdict:
+        """Of a pass that has a finding. A bracket needs the generators' seals at its two prices."""
+        sealed, finding = self.sealed, self.finding()
+        verdict = Verdict(
+            participants=self._participants,
+            packed_left_out=sealed.left_out,
+            operator=sealed.operator,
+            consensus="gossip" if self._gossiped else sealed.consensus,
+        )
+        if isinstance(finding, Imbalance):
+            return verdict._replace(reason=finding.reason, imbalance_kw=finding.imbalance_kw)
+        assert finding
+        generators = np.flatnonzero(self._participants & self._fleet.generator).tolist()
+        rows = m.view(sealed.generators, np.int64, len(generators), len(sealed.at_probes))
+        seals = m.view(generator_seals, np.int64, len(generators), 2)
+        low_kw, high_kw = (rows[:, self._columns(finding)] - seals).T / UNITS_PER_KW
+        return verdict._replace(
+            bracket=finding,
+            generators=dict(
+                zip(generators, (low_kw + finding.fill * (high_kw - low_kw)).tolist(), strict=True)
+            ),
+            pass_id=sealed.announce.pass_id,
+            bound_kw=self.bound_kw,
+            ratio_terms=sealed.terms_for(finding, self._seals, self._fleet.agents),
+        )
+
+    def _new_opening(self) -> m.OpenedPrice | None:
+        is_due = self._search.is_proven and not self._only_blurred
+        exact = bool(self._seals) or is_due  # a successor's directory may mean another blur
+        if exact:
+            price = self._crossing.next_price(rules.MAX_EXACT - self._used[exact])
+        else:
+            price = self._search.next_blurred(rules.MAX_BLURRED - self._used[exact])
+        self._used[exact] += 1
+        return None if price is None else m.OpenedPrice(self.sealed.announce.number, price, exact)
+
+    def _columns(self, bracket: Bracket) -> tuple[int, int]:
+        probes = self.sealed.announce.probes
+        return probes.index(bracket.price_lo), probes.index(bracket.price_hi)
+
+    def _exact_kw(self, price: float) -> float:
+        column = self.sealed.announce.probes.index(price)
+        return self._total_kw(column, self._seals[column])
+
+    def _total_kw(self, column: int, seals: int) -> float:
+        return signed((self._gossiped or self.sealed).at_probes[column] - seals) / UNITS_PER_KW

@@ -1,15 +1,17 @@
 """What a clearing starts from, what it ends in, and the record that is made of the two."""
 
-from collections.abc import Mapping
-from dataclasses import dataclass, field
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.bracket import Bracket
+from hushgrid.market.controls import AtGate
+from hushgrid.market.outlook import SignedOutlook
 from hushgrid.market.units import Flags
-from hushgrid.protocol.coordinator.health import Complaint
-from hushgrid.protocol.messages import Consensus
+from hushgrid.protocol.messages import Source
 from hushgrid.protocol.record import Record, pack_flags
 
 
@@ -25,16 +27,16 @@ class Gate:
     deadline_s: float
     passes_before: int
     """Run by an earlier leader."""
-    suspected: Mapping[int, Complaint]
-    """It may shrink, since a host's word that it runs freely may come after the gate."""
+    inherited: bool
+    """It is this leader's first, so an earlier one may have begun it."""
+    operator: AtGate
 
     @property
     def deadline_at(self) -> float:
         return self.began_at + self.deadline_s
 
 
-@dataclass(frozen=True, eq=False)
-class Verdict:
+class Verdict(NamedTuple):
     """A bracket, or the reason that there is none."""
 
     reason: str | None = None
@@ -42,11 +44,15 @@ class Verdict:
     imbalance_kw: float | None = None
     participants: Flags | None = None
     packed_left_out: bytes = b""
-    generators: dict[int, float] = field(default_factory=dict)
+    generators: Mapping[int, float] = {}
     pass_id: int | None = None
     bound_kw: float | None = None
-    consensus: Consensus | None = None
-    ratio_terms: list[int] = field(default_factory=list)
+    consensus: Source | None = None
+    ratio_terms: Sequence[int] = ()
+    outlooks: Sequence[SignedOutlook] = ()
+    """In place of the previous record's."""
+    operator: AtGate | None = None
+    """That the pass was opened with. An earlier leader's may differ from this one's."""
     countersigned: Record | None = None
     """The record that has been made of the rest, by this leader or an earlier one."""
 
@@ -56,6 +62,7 @@ def record_of(gate: Gate, verdict: Verdict, passes: int, rounds: int, not_acted:
     if verdict.countersigned:
         return replace(verdict.countersigned, committed_at=float(now))
     fleet, previous = gate.fleet, gate.previous
+    operator = verdict.operator or gate.operator
     record = Record(
         interval=gate.interval,
         status="stale",
@@ -69,9 +76,11 @@ def record_of(gate: Gate, verdict: Verdict, passes: int, rounds: int, not_acted:
         gate_closed_at=float(gate.closed_at),
         committed_at=float(now),
         prev_hash=previous.hash if previous else None,
+        outlooks=list(verdict.outlooks or (previous.outlooks if previous else [])),
         homes_enrolled=int(fleet.homes.sum()),
         consensus=verdict.consensus,
         packed_not_acted=pack_flags(not_acted),
+        **operator.figures(verdict.bracket, fleet.limits, previous.import_kw if previous else None),
     )
     if verdict.participants is not None:
         record = replace(
@@ -79,6 +88,8 @@ def record_of(gate: Gate, verdict: Verdict, passes: int, rounds: int, not_acted:
             packed_left_out=verdict.packed_left_out,
             homes=int((verdict.participants & ~fleet.generator).sum()),
         )
+    if len(fleet.cells) > 1:
+        record = record.with_lists_root()
     bracket = verdict.bracket
     if bracket is None:
         return record
@@ -87,7 +98,7 @@ def record_of(gate: Gate, verdict: Verdict, passes: int, rounds: int, not_acted:
         status="fresh",
         price=float(bracket.price),
         homes_kw=bracket.net_kw - sum(verdict.generators.values()),
-        generators=verdict.generators,
+        generators=dict(verdict.generators),
         price_lo=bracket.price_lo,
         price_hi=bracket.price_hi,
         fill=bracket.fill,
@@ -95,5 +106,5 @@ def record_of(gate: Gate, verdict: Verdict, passes: int, rounds: int, not_acted:
         total_lo_kw=bracket.total_lo_kw,
         total_hi_kw=bracket.total_hi_kw,
         bound_kw=verdict.bound_kw,
-        ratio_terms=verdict.ratio_terms,
+        ratio_terms=list(verdict.ratio_terms),
     )

@@ -1,28 +1,30 @@
 """Which passes a device joins. Its journal keeps these refusals good across a restart."""
 
-import numpy as np
-
 from hushgrid.fleet.fleet import Fleet
-from hushgrid.protocol.messages import MAX_PASSES, Announce, RefusalReason
+from hushgrid.market.price_grid import is_on_grid
+from hushgrid.protocol.messages import MAX_PASSES, MAX_PASSES_JOINED, Announce, RefusalReason
 
 
 def objection(
     announce: Announce, earlier: list[Announce], fleet: Fleet, host: int, next_interval: int
 ) -> RefusalReason | None:
     """`earlier` are the passes of the same interval that the host has joined."""
-    probes = np.array(announce.probes)
-    off_roster = np.unique(announce.off_roster).astype(np.int64)
+    probes, off_roster = announce.ladder, announce.off_roster
     if announce.interval < next_interval or (earlier and announce.number <= earlier[-1].number):
         return "replayed_announcement"
     if announce.interval > next_interval:
         return "not_caught_up"
-    if (np.diff(probes) <= 0).any() or (off_roster >= fleet.hosts).any() or host in off_roster:
+    if (
+        (probes[1:] <= probes[:-1]).any()
+        or max(off_roster, default=-1) >= fleet.hosts
+        or host in announce.absent
+        or len(announce.absent) < len(off_roster)
+        or not is_on_grid(probes, fleet.limits)
+    ):
         return "impossible_announcement"
-    if len(off_roster) < len(announce.off_roster):
-        return "impossible_announcement"
-    if announce.number > MAX_PASSES:
+    if announce.number > MAX_PASSES or len(earlier) >= MAX_PASSES_JOINED:
         return "too_many_passes"
-    if fleet.host_homes.sum() - fleet.host_homes[off_roster].sum() < fleet.fewest_homes:
+    if fleet.home_count - sum(map(fleet.host_homes.item, off_roster)) < fleet.fewest_homes:
         return "too_few_homes"
     if earlier and announce.token != earlier[0].token:
         return "second_token"  # an auditor that had lost its log would open a second set

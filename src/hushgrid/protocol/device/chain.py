@@ -1,7 +1,7 @@
 """A device's own end of the ledger: which records it follows, how old they are, and when it stops waiting.
 
-It follows a record only if a coordinator has signed it and it extends this chain. It acts only on one that
-the leader says is the ledger's newest, and it judges the record's age itself.
+It follows a record only if a coordinator has signed it, its gate has closed, and it extends this chain. It
+acts only on one that the leader says is the ledger's newest, and it judges the record's age itself.
 """
 
 import logging
@@ -53,15 +53,19 @@ class Chain:
 
     def follow(self, commit: Commit, agents: Index, down: Index) -> list[Record]:
         """Returns those that are new."""
+        self._clock.hear(commit)
         new = []
         for signed in commit.records:
             record = open_record(signed, self._membership)
             if record.interval < self.next_interval:
                 continue
+            if (self._timetable.gate_at(record.interval) or 0.0) > self._clock.own() + timeouts.CLOCK_SLACK_S:
+                raise Rejected("record_from_the_future")
+            if not record.speaks_of(agents):
+                raise Rejected("another_homes_excerpt")
             # With no chain of its own yet, a host starts from any record that is signed.
             if self.head and not record.follows(self.head):
                 raise Rejected("record_off_the_chain")
-            self._clock.hear(commit)
             newest = commit.newest and signed is commit.records[-1]
             superseded = self._timetable.period_s is not None and self._overdue() > record.interval
             self._context.do(

@@ -12,7 +12,7 @@ from hushgrid.fleet.graph import draw_edges
 from hushgrid.fleet.names import Peer
 from hushgrid.fleet.wiring import Wiring
 from hushgrid.market.timetable import Timetable
-from hushgrid.market.units import Index
+from hushgrid.market.units import Index, among
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.device.admission import objection
@@ -20,16 +20,12 @@ from hushgrid.protocol.device.chain import Chain
 from hushgrid.protocol.device.device_pass import DevicePass
 from hushgrid.protocol.device.early_frames import EarlyFrames
 from hushgrid.protocol.device.gates import Gates
-from hushgrid.protocol.device.jobs import Account, GiveAccount, Quote, Recover, Recovered
+from hushgrid.protocol.device.jobs import Account, GiveAccount, Recover, Recovered
 from hushgrid.protocol.device.market_clock import MarketClock
-from hushgrid.protocol.device.neighbours import LinkHistory
 from hushgrid.protocol.device.price_checks import PriceChecks
-from hushgrid.protocol.device.stalls import Stalls
 from hushgrid.protocol.step import Context, Disconnected, Done, Event, Received, Senses, Step, Tick
 from hushgrid.protocol.world import Membership
 from hushgrid.system.errors import Rejected
-
-_EARLY_FRAMES, _EARLY_BYTES = 512, 1 << 28  # of a pass that has yet to be announced
 
 
 class Device:
@@ -40,26 +36,29 @@ class Device:
         self._number = number
         self._membership = membership
         self._fleets: deque[Fleet] = deque([membership.fleet], maxlen=2)
+        self._idle_s = max(timeouts.IDLE_TICK_S, timeouts.IDLE_TICK_SHARE * timetable.deadline_s)
         self._wiring = lru_cache(maxsize=3)(
-            lambda fleet, absent: Wiring(fleet, draw_edges(fleet, absent), number)
+            lambda fleet, *absent: Wiring(fleet, draw_edges(fleet, *absent), fleet.own_host[number])
         )
+        self.wiring = self._wiring(membership.fleet, (), b"")
+        """When no host is stepped over."""
         self._life = self._context.nonce()
-        clock = MarketClock(self._context)
-        self._gates = Gates(self._context, timetable, clock)
-        self._chain = Chain(self._context, membership, timetable, clock)
+        self.clock = MarketClock(self._context, timeouts.clock_slack_s(timetable.period_s))
+        self._gates = Gates(self._context, timetable, self.clock)
+        self._chain = Chain(self._context, membership, timetable, self.clock)
         self._chain.start_from(recovered.head)
-        self._last_commit: tuple[Peer, m.Commit] | None = None
-        self._stalls = Stalls(senses.now())
+        self._last_commit: tuple[Peer, int, bool, list[m.SignedRecord]] | None = None
+        self._commit_at = -math.inf
         self._down: Index = np.empty(0, np.int32)
         self._passes = recovered.passes
         """Those that it has joined in the newest interval."""
         self.current: DevicePass | None = None
-        self._quoting: Quote | None = None
-        self._proposals: dict[int, m.Propose] = {}
-        """By pass, in the newest interval."""
-        self._checks = PriceChecks(self._context, finished=self._acknowledge)
-        self._links = LinkHistory()
-        self._early = EarlyFrames(_EARLY_FRAMES, _EARLY_BYTES)
+        self._checks = PriceChecks(
+            self._context, timeouts.RATIO_SHARE * timetable.deadline_s, raise_alarm=self._acknowledge
+        )
+        self._early = EarlyFrames(number)
+        self._clocks_due_at = -math.inf
+        """A pass takes dozens of ticks, and need not look at them in each."""
 
     @property
     def next_interval(self) -> int:
@@ -67,18 +66,14 @@ class Device:
 
     @property
     def agents(self) -> Index:
-        return self._fleets[-1].agents_of(self._number)
-
-    @property
-    def wiring(self) -> Wiring:
-        """When no host is stepped over."""
-        return self._wiring(self._fleets[-1], ())
+        """By their numbers in the whole fleet."""
+        return self.wiring.agent_numbers
 
     def lose(self, agents: Index) -> None:
         """These agents have crashed. Nobody is told, and they do nothing until `regain`."""
         self._down = np.union1d(self._down, agents)
         if self.current:
-            self.current.alive &= ~np.isin(self.current.wiring.agents, agents)
+            self.current.alive &= ~among(self.current.wiring.agent_numbers, agents)
 
     def regain(self) -> None:
         self._down = self._down[:0]
@@ -88,7 +83,6 @@ class Device:
             case Tick():
                 self._context.step.wake_in_s = self._tick()
             case Received(peer, message):
-                self._stalls.due(self._context.now())
                 try:
                     self._receive(peer, message)
                 except (Rejected, m.Malformed) as rejection:
@@ -97,9 +91,6 @@ class Device:
                 job.finish(result, error)
                 if isinstance(job, GiveAccount) and not error:
                     self._give_account(job, result)
-                elif isinstance(job, Quote) and not error:
-                    # Twice, since nothing else would show its loss.
-                    self._context.send([job.leader] * 2, m.Dispatch(job.propose.pass_id, result))
                 elif isinstance(job, Recover) and not error:
                     self._chain.start_from(result.head)
             case Disconnected(peer) if self.current and self.current.leader == peer:
@@ -107,36 +98,44 @@ class Device:
         return self._context.end_step()
 
     def _tick(self) -> float:
-        self._stalls.running(self._context.now())
         self._follow_directory()
-        self._chain.hold_if_overdue(self.agents)
-        wake_in_s = min(timeouts.IDLE_TICK_S, self._gates.tick(self.agents, self.next_interval))
+        wake_in_s = self._clocks_due_at - self._context.now()
+        if wake_in_s <= 0 or not self.current:
+            wake_in_s = self._mind_the_clocks()
         if self.current:
             wake_in_s = min(wake_in_s, self.current.tick())
             self._checks.ratio = self.current.ratio or self._checks.ratio
-        wake_in_s = min(wake_in_s, self._checks.tick())
-        self._stalls.due(self._context.now() + wake_in_s)
+        self._checks.tick()
+        return wake_in_s
+
+    def _mind_the_clocks(self) -> float:
+        if self.clock.tick() and self._last_commit:
+            self._acknowledge()
+        self._chain.hold_if_overdue(self.agents)
+        joined = self._passes[-1].interval if self._passes else None
+        wake_in_s = min(self._idle_s, self._gates.tick(self.agents, self.next_interval, joined))
+        self._clocks_due_at = self._context.now() + wake_in_s
         return wake_in_s
 
     def _receive(self, peer: Peer, message: m.Message) -> None:
-        match peer.role, message:
-            case "host", m.Shares() | m.Heartbeat():
+        match "leader" if peer.runs_cells else peer.role, message:
+            case "host", m.Shares():
                 self._from_neighbour(peer.number, message)
-            case "host", m.Ratio():
-                self._checks.hear(peer.number, message)
-            case "coordinator", m.Announce():
-                self._join(peer, message)
-            case "coordinator", m.Propose():
-                self._quote(peer, message)
-            case "coordinator", m.InPass():
-                self._from_leader(peer, message)
-            case "coordinator", m.Commit():
+            case "host" | "leader", m.Ratio():
+                self._checks.hear(message)
+            case "leader", m.CellRatios() if self._checks.ratio:
+                self._checks.ratio.add_up(message, peer)
+            case "leader", m.Announce() | m.RollCall() | m.RecoveryRequest() | m.RepairRequest():
+                self._from_leader(peer, message, hurry=False)
+            case "leader", m.Hurry(request):
+                self._from_leader(peer, request, hurry=True)
+            case "leader", m.Commit():
                 self._follow(peer, message)
-            case "coordinator", m.Summon():
+            case "leader", m.Summon():
                 self._context.do(GiveAccount(peer, self.next_interval, message))
-            case "coordinator", m.Ping():
+            case "leader", m.Ping():
                 self._context.send([peer], message)
-            case "coordinator", m.NewDirectory():  # the membership has it already
+            case "leader", m.NewDirectory():  # the membership has it already
                 self._follow_directory()
                 self._context.do(GiveAccount(peer, self.next_interval))
             case _:
@@ -147,6 +146,7 @@ class Device:
         if fleet.version == self._fleets[-1].version:
             return
         self._fleets.append(fleet)
+        self.wiring = self._wiring(fleet, (), b"")
         if not self._chain.head_is_genuine():
             self._chain.start_from(None)
             self._life = self._context.nonce()
@@ -155,14 +155,12 @@ class Device:
     # Passes.
 
     def _join(self, leader: Peer, announce: m.Announce) -> None:
-        if self._pass(leader, announce.pass_id):
-            raise Rejected("replayed_announcement")  # only a duplicate, so the leader need not be told
-        if announce.version < self._fleets[-1].version:
+        if announce.version < self._fleets[-1].version and not self._fleets[-1].part:
             self._context.send([leader], m.NewDirectory(self._membership.signed))
         earlier = [other for other in self._passes if other.interval == announce.interval]
-        fleet = next((fleet for fleet in self._fleets if fleet.version == announce.version), None)
+        fleet = next((fleet for fleet in self._fleets if fleet.version == announce.directory_version), None)
         reason = (
-            objection(announce, earlier, fleet, self._number, self.next_interval)
+            objection(announce, earlier, fleet, fleet.own_host[self._number], self.next_interval)
             if fleet
             else "other_directory"
         )
@@ -174,68 +172,49 @@ class Device:
         assert fleet
         if not earlier:
             self._chain.gate_closed()
-            self._proposals.clear()
         self._passes = [*earlier, announce]
-        wiring = self._wiring(fleet, tuple(announce.off_roster) if announce.backups else ())
-        usual = self._wiring(fleet, ())
+        wiring = self._wiring(fleet, *announce.stepped_over)
+        usual = self._wiring(fleet, (), b"")
         read_by = math.inf if wiring.generator.all() else self._gates.read_by(announce.interval)
+        self.current = None  # so that the next pass can use its memory
         self.current = DevicePass(
-            self._context, self._membership, leader, announce, fleet, wiring, usual, self._links, read_by
+            self._context, self._membership, leader, announce, fleet, wiring, usual, read_by
         )
-        self.lose(self._down)
+        self.current.alive &= ~among(wiring.agent_numbers, self._down)
         for host, frame in self._early.take(announce.pass_id):
             with suppress(Rejected, m.Malformed):  # as good as lost
                 self.current.from_neighbour(host, frame)
 
-    def _pass(self, leader: Peer, pass_id: int) -> DevicePass | None:
-        if self.current and self.current.leader == leader and self.current.announce.pass_id == pass_id:
-            return self.current
-        return None
-
     def _has_joined(self, pass_id: int) -> bool:
         return any(announce.pass_id == pass_id for announce in self._passes)
 
-    def _from_neighbour(self, host: int, message: m.Shares | m.Heartbeat) -> None:
-        self._links.dead.discard(host)
-        if self.current and message.pass_id == self.current.announce.pass_id:
-            self.current.from_neighbour(host, message)
-        elif (
-            isinstance(message, m.Shares)
-            and message.phase == "secret"
-            and not self._has_joined(message.pass_id)
+    def _from_neighbour(self, host: int, shares: m.Shares) -> None:
+        if self.current and shares.pass_id == self.current.announce.pass_id:
+            self.current.from_neighbour(host, shares)
+        elif shares.phase == "secret" and not self._has_joined(shares.pass_id):
+            self._early.keep(host, shares, self._fleets[-1])
+
+    def _from_leader(self, leader: Peer, request: m.Request, hurry: bool) -> None:
+        """A host that has only now heard a request is not hurried by it."""
+        if (
+            self.current
+            and self.current.leader == leader
+            and self.current.announce.pass_id == request.pass_id
         ):
-            self._early.keep(host, message)
-
-    def _from_leader(self, leader: Peer, message: m.InPass) -> None:
-        current = self._pass(leader, message.pass_id)
-        match message:
-            case m.Poll() if not current and self._has_joined(message.pass_id):
-                self._context.send([leader], m.Refusal(message.pass_id, "left_the_pass", 0))
-            case m.Poll() if not current:
-                self._context.send([leader], m.Progress(message.pass_id, message.turn, "missing"))
-            case m.Gone() if current and self._number in message.hosts:
-                self.current = None
-            case _ if current:
-                current.from_leader(message)
-
-    def _quote(self, leader: Peer, propose: m.Propose) -> None:
-        """Only generators answer, at one price a pass. Their setpoints are public; a home's never is."""
-        announce = next((each for each in self._passes if each.pass_id == propose.pass_id), None)
-        if announce is None:
-            return self._context.send([leader], m.Dispatch(propose.pass_id, {}))
-        if self._proposals.setdefault(propose.pass_id, propose) != propose:
-            raise Rejected("second_proposal")
-        self._checks.propose(propose)
-        generators = np.setdiff1d(self.agents[self.wiring.generator], self._down)
-        if self._quoting is None or self._quoting.done or self._quoting.propose != propose:
-            self._quoting = self._context.do(Quote(leader, announce.interval, propose, generators))
+            self.current.from_leader(request, hurry)
+        elif isinstance(request, m.Announce) and not self._has_joined(request.pass_id):
+            self._join(leader, request)
+        else:
+            self._context.send([leader], m.Refusal(request.pass_id, "left_the_pass", 0))
+            raise Rejected("left_the_pass")
 
     # Records.
 
     def _follow(self, leader: Peer, commit: m.Commit) -> None:
-        if (leader, commit) == self._last_commit:
-            return  # the second copy
-        self._last_commit = leader, commit
+        same = leader, commit.life, commit.newest, commit.records
+        if same == self._last_commit and self._context.now() < self._commit_at + timeouts.SAME_COMMIT_S:
+            return
+        self._last_commit, self._commit_at = same, self._context.now()
         try:
             if commit.life != self._life:
                 raise Rejected("commit_to_an_earlier_life")
@@ -274,12 +253,11 @@ class Device:
             life=self._life,
             uptime_s=self._context.now(),
             clock=self._context.wall(),
+            gate_clock=self.clock.own(),
             version=self._fleets[-1].version,
             next_interval=next_interval,
-            idle=self.agents[~np.isin(self.agents, account.followed)].tobytes(),
-            stall_s=self._stalls.longest_s,
+            idle=self.agents[~among(self.agents, account.followed)].tobytes(),
             damaged=account.damaged,
             contradiction=account.contradiction,
-            price_check=self._checks.newest,
-            checking=self._checks.busy,
+            price_check=self._checks.to_tell,
         )

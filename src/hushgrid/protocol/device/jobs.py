@@ -4,11 +4,12 @@ import math
 from dataclasses import dataclass
 from typing import NamedTuple
 
+from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.names import Peer
 from hushgrid.market.bids import Bids
 from hushgrid.market.own_prices import OwnPrices
 from hushgrid.market.units import Index
-from hushgrid.protocol.messages import Announce, Contradiction, Propose, SignedRecord, Summon
+from hushgrid.protocol.messages import Announce, Contradiction, SignedRecord, Summon
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.step import Job
 
@@ -24,6 +25,15 @@ class FrozenBids(NamedTuple):
     sound: Bids
     unsound: Index
     """Agents that bid nonsense, and take no part."""
+    outlook: bytes | None = None
+    """The digest of the one that they came from. None at a host that is exempt."""
+    terms: int = 0
+    """The version of the fee and the envelopes that went into them."""
+
+    def came_from(self, announce: Announce, fleet: Fleet) -> bool:
+        """`fleet` is that of the announcement's directory, to which the seals are bound."""
+        same_terms = self.terms == fleet.terms_at(announce.interval).version
+        return same_terms and self.outlook in (None, announce.outlook)
 
 
 class Account(NamedTuple):
@@ -43,11 +53,20 @@ class Account(NamedTuple):
 
 @dataclass(eq=False)
 class CloseGate(Job[None]):
-    """Freeze the bids and put them on disk, although no pass has been announced."""
+    """Freeze the bids, although no pass has been announced."""
 
     interval: int
     agents: Index
     read_by: float
+    confirmed: bool
+    """The market has confirmed the clock that says so. Only then do they go on disk."""
+
+
+@dataclass(eq=False)
+class ForgetBids(Job[None]):
+    """The clock is another. Forget the bids that are not on disk, and unused ones for gates still to come."""
+
+    first_to_come: int
 
 
 @dataclass(eq=False)
@@ -91,16 +110,6 @@ class FollowRecord(Job[None]):
     agents: Index
     down: Index
     """Agents that have crashed, and can't act."""
-
-
-@dataclass(eq=False)
-class Quote(Job[dict[int, float]]):
-    """The setpoints that these generators would take, if the journal shows that they were in the pass."""
-
-    leader: Peer
-    interval: int
-    propose: Propose
-    generators: Index
 
 
 @dataclass(eq=False)

@@ -1,182 +1,130 @@
-"""A host's links to its neighbours in one pass: sending a round, and knowing when one has been heard.
+"""A host's links to its neighbours in one pass: sending a round, and knowing which links have delivered one.
 
-Every link carries something in every open round, so that its receiver need not guess. While a host waits, it
-sends heartbeats instead: a host that is held up then looks different from one that is gone, and one silence
-does not spread through the graph. But heartbeats do not buy time without end: the waiting in each phase has a
-limit, and a neighbour that runs it out is no longer waited for. That never costs exactness. In the secret
-rounds its unheard edges are void, and in the open rounds the recovery collects what is left on them.
+A link carries only the rounds that its edges have a part in, and the receiver knows which those are. Giving
+up on a link never costs exactness: an unheard secret edge is void, and the recovery collects what is left on
+an open one.
+
+A round goes out a piece at a time, because memory, not arithmetic, limits a busy machine. A piece stays in
+cache from its mask to its socket, and between two pieces the host hears its neighbours.
 """
 
-from collections import Counter
-from collections.abc import Collection, Iterable
-from dataclasses import dataclass, field
+from collections.abc import Callable, Iterable
+from functools import partial
+from itertools import pairwise
+from typing import NamedTuple
 
 import numpy as np
 
-from hushgrid.fleet.names import Peer
-from hushgrid.fleet.wiring import Side, Wiring
+from hushgrid.consensus.masks import SECRET_ROUNDS
+from hushgrid.fleet.wiring import Wiring
 from hushgrid.market.units import Flags, Index, Ints
+from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
-from hushgrid.protocol.messages import Announce, Heartbeat, Shares, SharesKind, pack, view
+from hushgrid.protocol.messages import pack, view
 from hushgrid.protocol.step import Context
 from hushgrid.system.errors import Rejected
 
+_PIECE_BYTES = 500_000
+_NOTHING = memoryview(b"")
 
-@dataclass
-class LinkHistory:
-    """Neighbours that have used up this host's timeout, and get little of it in later passes."""
 
-    dead: set[int] = field(default_factory=set)
-    """Their link timed out, and has carried nothing since."""
-    slow: Counter[int] = field(default_factory=Counter)
-    """How often each has run the limit out, since it last got through the secret rounds in time."""
+class _Piece(NamedTuple):
+    place: int
+    """Among its link's pieces."""
+    first: int
+    end: int
+    """Among the round's edges."""
+    host: int
+    last: bool
 
 
 class Neighbours:
-    def __init__(
-        self, context: Context, wiring: Wiring, announce: Announce, history: LinkHistory, step_s: float
-    ) -> None:
-        """`step_s` is how much longer than this host the largest one may need for a step."""
+    def __init__(self, context: Context, wiring: Wiring, announce: m.Announce, alive: Flags) -> None:
+        """Agents that crash are struck from `alive` in place."""
         self._context = context
         self._wiring = wiring
+        self._alive = alive
         self._announce = announce
-        self._digest = announce.digest
-        self._history = history
-        self._step_s = step_s
-        off_roster = set(announce.off_roster)
-        self._out = {host: edges for host, edges in wiring.out.links.items() if host not in off_roster}
-        self._rounds_heard = {host: 0 for host in wiring.into.links if host not in off_roster}
-        self._heard_at = dict.fromkeys(self._rounds_heard, context.now())
+        self._off_roster = announce.absent
+        self._rounds_heard = dict.fromkeys(wiring.into.links, 0)
+        self._rounds_missed: dict[int, int] = {}
+        """By link, since it last carried anything."""
+        self._edges_a_piece = max(1, _PIECE_BYTES // (8 * len(announce.probes)))
+        self.unsent: list[_Piece] = []
+        """The next is last."""
         self.rounds_sent = 0
-        self.sent_at = context.now()
-        self.too_slow: list[int] = []
-        self._blocked_at: float | None = None
-        self._begin_phase()
 
-    def send(self, phase: SharesKind, host: int, edges: Ints, totals: Ints) -> None:
-        """Some of this round's messages on one link. `edges` are out-edges, ascending."""
-        if host in self._out and len(edges):
-            on_link = (edges - self._out[host].start).astype(np.int32)
-            digest = self._digest if phase == "secret" else b""
-            shares = Shares(
-                self._announce.pass_id, phase, self.rounds_sent, pack(on_link), pack(totals), digest
-            )
-            self._context.send([Peer("host", host)], shares)
+    def begin_round(self, edges: Index) -> None:
+        """`edges` are out-edges, ascending. The links take turns."""
+        out, size = self._wiring.out, self._edges_a_piece
+        self._edges = edges
+        bounds = pairwise(edges.searchsorted(out.bounds).tolist())
+        for host, (first, end) in zip(out.links, bounds, strict=True):
+            for at in range(first, end, size):
+                self.unsent.append(_Piece(at - first, at, min(at + size, end), host, at + size >= end))
+        self.unsent.sort(reverse=True)
 
-    def send_open_round(self, sending: Flags, running_sums: Ints) -> None:
-        """One frame a link, which also says that the round is over."""
-        idle = []
-        for host, link in self._out.items():
-            edges = np.flatnonzero(sending[link]) + link.start
-            if len(edges):
-                self.send("open", host, edges, running_sums.take(edges, axis=0))
-            else:
-                idle.append(host)
-        self.rounds_sent += 1
-        self.heartbeat(idle)
+    def send_some(self, rows_of: Callable[[Index], Ints]) -> bool:
+        """About a piece's worth, of pieces that follow each other. Returns whether the round is now out."""
+        unsent, pieces = self.unsent, [self.unsent.pop()] if self.unsent else []
+        while unsent and unsent[-1].first == pieces[-1].end < pieces[0].first + self._edges_a_piece // 2:
+            pieces.append(unsent.pop())
+        if pieces:
+            edges = self._edges[pieces[0].first : pieces[-1].end]
+            self._send(pieces, edges, rows_of(edges))
+        self.rounds_sent += not unsent
+        return not unsent
 
-    def heartbeat(self, hosts: Iterable[int] | None = None) -> None:
-        peers = [Peer("host", host) for host in (self._out if hosts is None else hosts)]
-        if peers:
-            self._context.send(peers, Heartbeat(self._announce.pass_id, self.rounds_sent))
-        self.sent_at = self._context.now()
-
-    def heard(self, host: int, rounds: int) -> None:
-        if host not in self._wiring.into.links:
-            raise Rejected("not_a_neighbour")
-        if host in self._rounds_heard:
-            self._rounds_heard[host] = max(self._rounds_heard[host], rounds)
-            self._heard_at[host] = self._context.now()
-
-    def unpack(self, host: int, shares: Shares, columns: int) -> tuple[Index, Ints]:
+    def hear(self, host: int, shares: m.Shares, columns: int) -> tuple[Index, Ints]:
         """The in-edges that a frame speaks of, and their rows."""
-        if shares.phase == "secret" and shares.digest != self._digest:
+        into = self._wiring.into
+        if (link := into.links.get(host)) is None:
+            raise Rejected("not_a_neighbour")
+        if shares.round < SECRET_ROUNDS and shares.digest != self._announce.cell_digest:
             raise Rejected("other_announcement")
-        edges = edges_of(self._wiring.into, host, shares.edges)
-        return edges, view(shares.totals, np.int64, len(edges), columns)
+        edges = into.edges_at(link, view(shares.edges, np.int32))
+        rows = view(shares.totals, np.int64, len(edges), columns)
+        self._rounds_heard[host] = max(self._rounds_heard[host], shares.round + shares.last)
+        self._rounds_missed.pop(host, 0)
+        return edges, rows
 
-    @property
-    def waiting_for(self) -> list[int]:
-        return [host for host, rounds in self._rounds_heard.items() if rounds < self.rounds_sent]
+    def last_rounds(self, rounds: Index | Flags) -> dict[int, int]:
+        """`rounds` is by in-edge. For each link in the pass, the last of those."""
+        into = self._wiring.into
+        last = zip(into.links, np.maximum.reduceat(rounds, into.bounds[:-1]).tolist(), strict=True)
+        return {host: number for host, number in last if host not in self._off_roster}
 
-    def caught_up(self) -> bool:
-        """Whether every link has delivered as many rounds as this host has sent, or has been given up on."""
-        now = self._context.now()
-        if self._blocked_at is not None:
-            self._waited_s += now - self._blocked_at
-        for host in self.waiting_for:
-            if now - self._heard_at[host] > self._silence_allowed_s(host):
-                self._history.dead.add(host)
-                del self._rounds_heard[host]
-            elif self._waited_s > self._wait_allowed_s(host):
-                self.too_slow.append(host)
-                del self._rounds_heard[host]
-        self._blocked_at = now if self.waiting_for else None
-        return self._blocked_at is None
+    def links_with(self, in_edges: Flags) -> list[int]:
+        """Those worth waiting for: a link that has been silent for a whole patience is not."""
+        return [
+            host
+            for host, is_due in self.last_rounds(in_edges).items()
+            if is_due and self._rounds_missed.get(host, 0) < timeouts.ROUNDS_IN_A_PATIENCE
+        ]
 
-    def end_secret_rounds(self) -> list[int]:
-        """The neighbours that were too slow. It is their own fault: nobody waits in these rounds."""
-        for host in self._rounds_heard:
-            del self._history.slow[host]
-        self._history.slow.update(self.too_slow)
-        return list(self.too_slow)
-
-    def excuse(self, seconds: float) -> None:
-        """This host was not listening for so long, which is no neighbour's fault."""
-        self._heard_at = {host: at + seconds for host, at in self._heard_at.items()}
-        if self._blocked_at is not None:
-            self._blocked_at = min(self._blocked_at + seconds, self._context.now())
-
-    def _silence_allowed_s(self, host: int) -> float:
-        dead = host in self._history.dead
-        return (
-            timeouts.HEARTBEATS_FOR_A_DEAD_LINK * self._announce.heartbeat_s
-            if dead
-            else self._announce.timeout_s
-        )
-
-    def _wait_allowed_s(self, host: int) -> float:
-        rounds = self.rounds_sent - self._first_round
-        own_s = self._context.now() - self._phase_began_at - self._waited_s
-        hurried = self._history.slow[host] % timeouts.FULL_TIMEOUT_EVERY > 0
-        timeout_s = self._announce.timeout_s * (timeouts.SHORT_TIMEOUT if hurried else 1.0)
-        lost_s = (
-            timeouts.HEARTBEATS_A_ROUND * self._announce.heartbeat_s * (rounds if self._first_round else 1)
-        )
-        return (
-            timeout_s
-            + lost_s
-            + timeouts.OWN_TIME_FACTOR * own_s
-            + self._step_s * (timeouts.STEPS_A_PHASE + rounds)
-        )
-
-    def _begin_phase(self) -> None:
-        self._phase_began_at = self._context.now()
-        self._first_round = self.rounds_sent
-        self._waited_s = 0.0
-        self._blocked_at = None
-
-    def forget(self, hosts: Collection[int]) -> None:
+    def note_missed(self, hosts: Iterable[int]) -> None:
         for host in hosts:
-            self._rounds_heard.pop(host, None)
-            self._out.pop(host, None)
+            self._rounds_missed[host] = self._rounds_missed.get(host, 0) + 1
 
-    def keep_counted(self, counted_in: Flags, counted_out: Flags) -> None:
-        """After the roll call, a link with no counted edge is not used."""
-        into = self._wiring.into.links
-        self._out = {host: link for host, link in self._out.items() if counted_out[link].any()}
-        self._rounds_heard = {h: n for h, n in self._rounds_heard.items() if counted_in[into[h]].any()}
-        self._heard_at = dict.fromkeys(self._heard_at, self._context.now())
-        self._begin_phase()
+    def has_delivered(self, host: int, round_number: int) -> bool:
+        return self._rounds_heard[host] > round_number
 
-
-def edges_of(into: Side, host: int, positions: memoryview) -> Index:
-    """The in-edges that a neighbour names by their positions on its link."""
-    if host not in into.links:
-        raise Rejected("not_a_neighbour")
-    link, edges = into.links[host], view(positions, np.int32)
-    in_range = len(edges) and edges[0] >= 0 and edges[-1] < link.stop - link.start
-    if not in_range or (edges[1:] <= edges[:-1]).any():
-        raise Rejected("unknown_edge")
-    named: Index = edges + link.start
-    return named
+    def _send(self, pieces: list[_Piece], edges: Index, rows: Ints) -> None:
+        out, announce, offset = self._wiring.out, self._announce, pieces[0].first
+        places = out.place_on_link[edges]
+        alive = (
+            None if np.count_nonzero(self._alive) == len(self._alive) else self._alive[out.local_index[edges]]
+        )
+        digest = announce.cell_digest if self.rounds_sent < SECRET_ROUNDS else b""
+        frame = partial(m.Shares, announce.pass_id, self.rounds_sent, digest=digest)
+        for _, first, end, host, last in pieces:
+            own = slice(first - offset, end - offset)
+            on_link, totals = places[own], rows[own]
+            if alive is not None:
+                on_link, totals = on_link[alive[own]], totals.compress(alive[own], axis=0)
+            if len(on_link) and host not in self._off_roster:
+                for _ in range(announce.copies - 1 if digest else 0):
+                    self._context.send(out.peers[host], frame(pack(on_link), pack(totals), False))
+                self._context.send(out.peers[host], frame(pack(on_link), pack(totals), last))
+            if last and m.copies(len(self._alive)) > 1 and host not in self._off_roster:
+                self._context.send(out.peers[host], frame(_NOTHING, _NOTHING))  # the round is over

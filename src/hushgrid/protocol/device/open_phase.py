@@ -1,43 +1,34 @@
-"""A host's part in a pass from the roll call on: masked inputs, open rounds, and the report."""
+"""A host's part in a pass from the roll call on: its masked inputs, its report, and what it hands in."""
 
 import numpy as np
 
 from hushgrid.consensus.certificate import Columns
 from hushgrid.consensus.cover import covered
-from hushgrid.consensus.masks import SECRET_ROUNDS
 from hushgrid.consensus.open_rounds import Gossip, OpenRounds, Tree
 from hushgrid.consensus.recovery import Fact
 from hushgrid.consensus.recovery_reply import RecoveryReplies
+from hushgrid.consensus.rows import Rows
 from hushgrid.consensus.secret_rounds import SecretRounds
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.wiring import Wiring
-from hushgrid.market.units import Flags, Index, Ints
+from hushgrid.market.units import Flags, Ints
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.messages import pack, view
 from hushgrid.system.errors import Rejected
-
-FIRST_OPEN_ROUND = SECRET_ROUNDS + 1
 
 
 def check_roll_call(roll: m.RollCall, fleet: Fleet, wiring: Wiring, secret: SecretRounds) -> None:
     """Raises unless it agrees with what this host knows."""
     if roll.homes < fleet.fewest_homes:
         raise Rejected("too_few_homes")
-    agents = len(wiring.agents)
-    view(roll.present, np.bool_, agents)
-    view(roll.start, np.int16, agents)
-    counted_in = view(roll.counted_in, np.int8, len(wiring.into))
-    counted_out = view(roll.counted_out, np.int8, len(wiring.out))
-    route = view(roll.route, np.int32, agents)
-    routed = np.flatnonzero(route >= 0)
+    view(roll.present, np.bool_, len(wiring.agents))
+    counted_in = view(roll.turns_in, np.int16, len(wiring.into)) != m.VOID
+    routed = wiring.out.local_index[view(roll.turns_out, np.int16, len(wiring.out)) >= 0]
     if (
-        ((counted_in >= 0) & (counted_in != secret.heard.round)).any()
-        or (counted_out >= SECRET_ROUNDS).any()
-        or (route >= len(wiring.out)).any()
-        or (wiring.out.local_index[route[routed]] != routed).any()
-        or (counted_out[route[routed]] < 0).any()
+        (counted_in & (secret.heard.round < 0)).any()
+        or np.bincount(routed).max(initial=0) > 1
         or roll.reader >= fleet.agents
-        or FIRST_OPEN_ROUND + roll.rounds >= m.MAX_ROUNDS
+        or m.FIRST_OPEN_ROUND + roll.rounds >= m.MAX_ROUNDS
     ):
         raise Rejected("impossible_roll_call")
 
@@ -49,33 +40,32 @@ class OpenPhase:
         columns: Columns,
         fanout: int,
         secret: SecretRounds,
+        rounds: OpenRounds,
         roll: m.RollCall,
         home_edges_needed: Ints,
     ) -> None:
         self._wiring = wiring
+        self._columns = columns
         self._home_edges_needed = home_edges_needed
         self.roll = roll
-        rounds_in = view(roll.counted_in, np.int8)
-        rounds_out = view(roll.counted_out, np.int8)
-        self.counted_in: Flags = rounds_in >= 0
-        self.counted_out: Flags = rounds_out >= 0
-        self.masked_inputs, secret_sent = secret.close(rounds_in, rounds_out)
-        weighting: Gossip | Tree = Gossip(fanout, self.counted_out)
-        if not fanout:
-            weighting = Tree(view(roll.route, np.int32), view(roll.start, np.int16))
-        mass = np.column_stack([self.masked_inputs, np.full(len(wiring.agents), columns.weight_unit)])
-        self.rounds = OpenRounds(wiring, mass, weighting)
-        self._neighbours_inputs = np.zeros((len(wiring.into), columns.secret), np.int64)
-        self._input_held = np.zeros(len(wiring.into), np.bool_)
-        sums = {
-            Fact.MASS: self.rounds.mass,
-            Fact.OPEN_SENT: self.rounds.sent,
-            Fact.SECRET_SENT: secret_sent,
-            Fact.OPEN_HEARD: self.rounds.heard.total,
+        self.rounds = rounds
+        turns_in, turns_out = view(roll.turns_in, np.int16), view(roll.turns_out, np.int16)
+        self.counted_in: Flags = turns_in != m.VOID
+        self.counted_out: Flags = turns_out != m.VOID
+        counted = self.counted_in, self.counted_out
+        self.masked_inputs = secret.close(*counted)
+        weighting = Gossip(wiring, fanout, *counted) if fanout else Tree(wiring, turns_in, turns_out)
+        rounds.start(self.masked_inputs, columns.weight_unit, weighting)
+        facts: dict[Fact, Rows] = {
+            Fact.MASS: rounds.mass,
+            Fact.OPEN_SENT: rounds.sent,
+            Fact.SECRET_SENT: secret.sent,
+            Fact.OPEN_HEARD: rounds.heard.total,
             Fact.SECRET_HEARD: secret.heard.total,
-            Fact.MASKED_INPUT: self._neighbours_inputs,
+            Fact.MASKED_INPUT: rounds.copies,
+            Fact.OWN_INPUT: self.masked_inputs,
         }
-        self.replies = RecoveryReplies(wiring, sums, (self.counted_in, self.counted_out), home_edges_needed)
+        self._replies = RecoveryReplies(wiring, facts, counted, home_edges_needed)
 
     def taking_part(self, fleet: Fleet) -> Flags:
         """A device checks its own cover, whatever the roll call says."""
@@ -84,28 +74,38 @@ class OpenPhase:
         home_edges = wiring.count_edges(
             self.counted_in & wiring.into.to_home, self.counted_out & wiring.out.to_home
         )
-        return view(self.roll.present, np.bool_) & covered(fleet, edges, home_edges, self._home_edges_needed)
+        is_covered = covered(fleet, wiring.generator, edges, home_edges, self._home_edges_needed)
+        return view(self.roll.present, np.bool_) & is_covered
 
-    def hear(self, shares: m.Shares, edges: Index, rows: Ints) -> None:
-        if not self.counted_in[edges].all():
-            raise Rejected("void_edge")
-        if shares.phase == "masked_input":
-            self._neighbours_inputs[edges] = rows
-            self._input_held[edges] = True
-            return
-        # What a device passed on would expose it, if it were evicted for want of a masked input.
-        if not (has_input := self._input_held[edges]).all():
-            edges, rows = edges[has_input], rows[has_input]
-        self.rounds.hear(shares.round - FIRST_OPEN_ROUND, edges, rows)
-
-    def report(self, alive: Flags) -> m.Report:
+    def report(self, alive: Flags, generators: Ints) -> m.Report:
+        self.rounds.assert_mass_is_conserved()
         senders_alive = alive[self._wiring.out.local_index]
         receivers_alive = alive[self._wiring.into.local_index]
         return m.Report(
             pass_id=self.roll.pass_id,
             alive=pack(alive.copy()),
-            weight=pack((self.rounds.weights() * alive).astype(np.float32)),
-            sent=pack(np.where(senders_alive, self.rounds.changed, -1).astype(np.int16)),
-            heard=pack(np.where(receivers_alive, self.rounds.heard.round, -1).astype(np.int16)),
-            masked_inputs=pack(self._input_held & receivers_alive),
+            holding=pack((self.rounds.mass[:, -1] != 0) & alive),
+            sent=pack(np.where(senders_alive, self.rounds.changed, np.int16(-1))),
+            heard=pack(np.where(receivers_alive, self.rounds.heard.round, np.int16(-1))),
+            masked_inputs=pack(self.rounds.has_copy & receivers_alive),
+            generators=pack(generators * alive[self._wiring.generator, None]),
         )
+
+    def recovery_reply(
+        self, request: m.RecoveryRequest, alive: Flags, ratio: m.SignedRatio | None
+    ) -> m.RecoveryReply:
+        if len(request.wanted) != len(Fact):
+            raise Rejected("impossible_request")
+        wanted = {fact: view(about, np.int32) for fact, about in zip(Fact, request.wanted, strict=True)}
+        given, rows = self._replies.answer(view(request.evicted, np.int32), wanted, alive)
+        return m.RecoveryReply(request.pass_id, request.step, [*map(pack, given)], [*map(pack, rows)], ratio)
+
+    def repair_reply(self, request: m.RepairRequest, alive: Flags) -> m.RepairReply:
+        giving, row = self._replies.restate(
+            view(request.counted_in, np.bool_, len(self._wiring.into)),
+            view(request.counted_out, np.bool_, len(self._wiring.out)),
+            view(request.present, np.bool_, len(alive)) & alive,
+        )
+        sent = self._replies.canaries(Fact.SECRET_SENT, self._columns.first_canary, giving)
+        heard = self._replies.canaries(Fact.SECRET_HEARD, self._columns.first_canary, giving)
+        return m.RepairReply(request.pass_id, request.step, pack(giving), pack(row), pack(sent), pack(heard))

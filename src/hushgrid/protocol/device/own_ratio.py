@@ -1,14 +1,16 @@
 """How each device comes to hold the fleet's ratio, from its neighbours. It outlives its pass.
 
 - In *gossip* it holds one already, when the open rounds end.
-- In a *tree* only the reader does. The reader signs the columns that matter, and each device that hears them
-  passes them on along its own out-edges, once. That happens while the record is being committed.
+- In a *tree* only the reader does. The reader's host signs the columns that matter, and each host that hears
+  them passes them on once. Devices act meanwhile. A single home passes them along its first
+  two edges, and along another for each of those that was void.
+  Any other host passes them along all its links, as does everyone where the links are imposed.
+- With several *cells*, each one's reader signs the row that it hands in. The fleet's reader adds those up and
+  signs, and each cell gives that to a few hosts, which pass it on as before.
 """
 
-import math
 from typing import NamedTuple
 
-import msgspec
 import numpy as np
 
 from hushgrid.consensus.certificate import Columns
@@ -17,17 +19,17 @@ from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.names import Peer
 from hushgrid.fleet.wiring import Wiring
 from hushgrid.market.own_prices import OwnPrices
-from hushgrid.market.units import Flags, Index, Ints
+from hushgrid.market.units import Flags, among
 from hushgrid.protocol import messages as m
-from hushgrid.protocol import timeouts
-from hushgrid.protocol.device.neighbours import edges_of
 from hushgrid.protocol.device.open_phase import OpenPhase
 from hushgrid.protocol.device.record_check import own_prices
-from hushgrid.protocol.messages import pack
 from hushgrid.protocol.record import Record
+from hushgrid.protocol.signing import is_ratio_of, sign_ratio
 from hushgrid.protocol.step import Context
 from hushgrid.protocol.world import Membership
 from hushgrid.system.errors import Rejected
+
+_PASSED_TO = 2
 
 
 class Setting(NamedTuple):
@@ -44,128 +46,89 @@ class Setting(NamedTuple):
 
 
 class OwnRatio:
-    """In gossip. `SpreadRatio` adds what a tree needs."""
-
     def __init__(self, setting: Setting, played: OpenPhase) -> None:
         self.pass_id = setting.announce.pass_id
-        self.wait_s = 0.0
-        """For how long after the record it is worth waiting for."""
         self._setting = setting
+        self._is_tree = setting.announce.consensus == "tree"
         self._mass = played.rounds.mass
+        if self._is_tree:
+            self._mass = self._mass[setting.wiring.agents == played.roll.reader]
+        self._reader_host = setting.fleet.host_numbers[setting.fleet.host[played.roll.reader]]
+        self._to_spread = self._mass
+        """A row, at the reader."""
+        self._also_to: list[Peer] = []
+        if setting.announce.reader is not None:
+            self._reader_host, self._to_spread = setting.announce.reader, self._mass[:0]
+        self._counted_out = played.counted_out
+        self._signed: m.SignedRatio | None = None
 
-    def is_complete(self) -> bool:
-        return True
+    @property
+    def has_come(self) -> bool:
+        return self._signed is not None or not self._is_tree
 
-    def propose(self, propose: m.Propose) -> None:
-        """The leader has named the two prices."""
+    def to_hand_in(self) -> m.SignedRatio | None:
+        """Only a cell's reader has anything."""
+        return self._sign(self._mass[0].tolist()) if len(self._mass) and self._setting.fleet.part else None
 
-    def hear(self, host: int, message: m.Ratio) -> None:
-        raise Rejected("unexpected_message")
+    def add_up(self, cells: m.CellRatios, leader: Peer) -> None:
+        if cells.pass_id != self.pass_id or self._also_to or not cells.ratios:
+            return
+        for host, ratio in cells.ratios.items():
+            self._verify(host, ratio, self._setting.columns.open)
+        self._to_spread = np.array([each.columns for each in cells.ratios.values()]).sum(
+            axis=0, keepdims=True
+        )
+        self._also_to = [leader, leader]  # one loss would cost the whole fleet its check
 
-    def tick(self) -> float:
-        return math.inf
+    def spread(self, record: Record) -> None:
+        """The reader's host begins, once the record has named the two prices."""
+        needed = self._needed(record) if record.ratio_terms else None
+        if needed and len(self._to_spread) and self._setting.alive.any() and not self.has_come:
+            self._pass_on(self._sign(self._to_spread[0, needed].tolist()))
+
+    def hear(self, ratio: m.SignedRatio) -> None:
+        """Only the first that the reader's host has signed."""
+        if not self.has_come and self._setting.alive.any():
+            columns = self._setting.columns
+            self._verify(self._reader_host, ratio, 2 + columns.open - columns.first_canary)
+            self._pass_on(ratio)
 
     def prices(self, record: Record) -> OwnPrices:
-        """As far as the ratio has come by now."""
-        agents = self._setting.wiring.agents
-        rows = np.flatnonzero(self._setting.alive & ~np.isin(agents, record.left_out))
+        agents = self._setting.wiring.agent_numbers
+        rows = np.flatnonzero(self._setting.alive & ~among(agents, record.left_out))
         price = np.full(len(agents), np.nan)
         differs = np.zeros(len(agents), np.bool_)
-        needed = self._needed(record.price_lo, record.price_hi)
-        if needed and record.bracket and len(record.ratio_terms) == len(needed):
-            holders, ratios = self._held(needed)
-            if holders.any():
-                exact = self._setting.announce.consensus == "tree"
-                totals = own_totals(ratios, record.ratio_terms)
-                price[holders], differs[holders] = own_prices(
-                    record, totals, exact, self._setting.fleet.limits
-                )
+        needed = self._needed(record)
+        if self.has_come and needed and record.bracket and len(record.ratio_terms) == len(needed):
+            ratios = np.array([self._signed.columns], np.int64) if self._signed else self._mass[:, needed]
+            totals = own_totals(ratios, record.ratio_terms)
+            price[:], differs[:] = own_prices(record, totals, self._is_tree, self._setting.fleet.limits)
         return OwnPrices(record.interval, agents[rows], price[rows], differs[rows])
 
-    def _held(self, needed: list[int]) -> tuple[Flags, Ints]:
-        """The agents that hold a ratio, and a row for each of them, or one for them all."""
-        return np.ones(len(self._mass), np.bool_), self._mass[:, needed]
+    def _pass_on(self, ratio: m.SignedRatio) -> None:
+        self._signed = ratio
+        fleet, out = self._setting.fleet, self._setting.wiring.out
+        hosts = {*out.links}
+        if len(self._setting.alive) == 1 and fleet.links is None and not len(self._to_spread):
+            by_layer = out.layer.argsort()
+            counted_before = self._counted_out[by_layer].cumsum() - self._counted_out[by_layer]
+            hosts = {*fleet.host[out.neighbour[by_layer[counted_before < _PASSED_TO]]].tolist()}
+        hosts = hosts.difference(self._setting.announce.off_roster)
+        peers = self._also_to + self._setting.wiring.peers(sorted(hosts))
+        self._setting.context.send(peers, m.Ratio(self.pass_id, ratio))
 
-    def _needed(self, price_lo: float | None, price_hi: float | None) -> list[int] | None:
-        if price_lo is None or price_hi is None:
+    def _needed(self, record: Record) -> list[int] | None:
+        if record.price_lo is None or record.price_hi is None:
             return None
-        return bracketing(self._setting.columns, np.array(self._setting.announce.probes), price_lo, price_hi)
+        return bracketing(
+            self._setting.columns, self._setting.announce.ladder, record.price_lo, record.price_hi
+        )
 
+    def _sign(self, columns: list[int]) -> m.SignedRatio:
+        return sign_ratio(self.pass_id, columns, self._setting.membership)
 
-class SpreadRatio(OwnRatio):
-    def __init__(self, setting: Setting, played: OpenPhase) -> None:
-        super().__init__(setting, played)
-        self.wait_s = setting.announce.timeout_s + played.roll.rounds * setting.announce.heartbeat_s
-        self._reader = played.roll.reader
-        self._mass = played.rounds.mass[setting.wiring.agents == self._reader]
-        self._counted_out = played.counted_out
-        self._ratio: m.SignedRatio | None = None
-        self._heard = np.zeros(len(setting.alive), np.bool_)
-        self._passed_on = np.zeros(len(setting.alive), np.bool_)
-        self._hops = 0
-        self._pass_on_at = math.inf
-        self._passed_on_at = -math.inf
-
-    def is_complete(self) -> bool:
-        return not (self._setting.alive & ~self._passed_on).any()
-
-    def propose(self, propose: m.Propose) -> None:
-        needed = self._needed(propose.price_lo, propose.price_hi)
-        reader_here = (self._setting.wiring.agents == self._reader) & self._setting.alive
-        if needed and reader_here.any() and self._ratio is None:
-            columns = self._mass[0, needed].tolist()
-            membership = self._setting.membership
-            self._ratio = m.SignedRatio(
-                columns, membership.sign(self._statement(columns)), membership.certificate
-            )
-            self._note_heard(np.flatnonzero(reader_here))
-
-    def hear(self, host: int, message: m.Ratio) -> None:
-        edges = edges_of(self._setting.wiring.into, host, message.edges)
-        if message.ratio != self._ratio:
-            self._accept(message.ratio)
-        self._hops = max(self._hops, min(message.round + 1, m.MAX_ROUNDS))
-        self._note_heard(self._setting.wiring.into.local_index[edges])
-
-    def tick(self) -> float:
-        """Returns the seconds until the next is due."""
-        context, out = self._setting.context, self._setting.wiring.out
-        if context.now() < self._pass_on_at:
-            return self._pass_on_at - context.now()
-        assert self._ratio
-        senders = self._heard & ~self._passed_on & self._setting.alive
-        sending = senders[out.local_index] & self._counted_out
-        for host, link in out.links.items():
-            if len(edges := np.flatnonzero(sending[link]).astype(np.int32)):
-                context.send(
-                    [Peer("host", host)], m.Ratio(self.pass_id, self._hops, pack(edges), self._ratio)
-                )
-        self._passed_on |= senders
-        self._passed_on_at = context.now()
-        self._pass_on_at = math.inf
-        return math.inf
-
-    def _accept(self, ratio: m.SignedRatio) -> None:
-        """Only the first that the reader's host has signed."""
-        reader_host = int(self._setting.fleet.host[self._reader])
-        columns = self._setting.columns
-        if (
-            self._ratio is not None
-            or len(ratio.columns) != 2 + columns.open - columns.first_canary
-            or not self._setting.membership.verify_host(
-                reader_host, ratio.certificate, self._statement(ratio.columns), ratio.signature
-            )
+    def _verify(self, host: int, ratio: m.SignedRatio, width: int) -> None:
+        if len(ratio.columns) != width or not is_ratio_of(
+            host, self.pass_id, ratio, self._setting.membership
         ):
             raise Rejected("unsigned_ratio")
-        self._ratio = ratio
-
-    def _note_heard(self, agents: Ints | Index) -> None:
-        if not self._heard[agents].all():
-            self._heard[agents] = True
-            self._pass_on_at = self._passed_on_at + timeouts.SPREAD_EVERY_S
-
-    def _held(self, needed: list[int]) -> tuple[Flags, Ints]:
-        return self._heard, np.array([self._ratio.columns if self._ratio else []], np.int64)
-
-    def _statement(self, columns: list[int]) -> bytes:
-        return b"hushgrid ratio " + msgspec.msgpack.encode([self.pass_id, columns])

@@ -5,9 +5,7 @@ Devices act without waiting for this. Whatever the ratio says, they would act al
 """
 
 import logging
-import math
 from collections.abc import Callable
-from typing import NamedTuple
 
 import numpy as np
 
@@ -20,63 +18,46 @@ from hushgrid.protocol.step import Context
 log = logging.getLogger(__name__)
 
 
-class _Pending(NamedTuple):
-    record: Record
-    ratio: OwnRatio
-    give_up_at: float
-
-
 class PriceChecks:
-    def __init__(self, context: Context, finished: Callable[[], None]) -> None:
+    def __init__(self, context: Context, wait_s: float, raise_alarm: Callable[[], None]) -> None:
         self._context = context
-        self._finished = finished
+        self._wait_s = wait_s
+        self._give_up_at = 0.0
+        self._raise_alarm = raise_alarm
         self.ratio: OwnRatio | None = None
         """Of the newest pass that this host has played to its end."""
-        self.newest: m.PriceCheck | None = None
-        self._pending: _Pending | None = None
-        self._saving: SaveOwnPrices | None = None
+        self.to_tell: m.PriceCheck | None = None
+        """The check of the record before the newest, unless the newest has raised an alarm."""
+        self._newest: m.PriceCheck | None = None
+        self._pending: tuple[Record, OwnRatio] | None = None
+        """Until the ratio comes, for `wait_s` at most."""
 
-    @property
-    def busy(self) -> bool:
-        return self._pending is not None or (self._saving is not None and not self._saving.done)
-
-    def hear(self, host: int, message: m.Ratio) -> None:
-        for ratio in self._ratios():
-            if ratio.pass_id == message.pass_id:
-                ratio.hear(host, message)
-
-    def propose(self, propose: m.Propose) -> None:
-        if self.ratio and self.ratio.pass_id == propose.pass_id:
-            self.ratio.propose(propose)
+    def hear(self, message: m.Ratio) -> None:
+        for ratio in (self.ratio, self._pending and self._pending[1]):
+            if ratio and ratio.pass_id == message.pass_id:
+                ratio.hear(message.ratio)
 
     def begin(self, record: Record) -> None:
         """A new record has come."""
-        self._finish()
+        if self._pending:
+            self._finish(*self._pending)
+        self.to_tell = self._newest
         if self.ratio and self.ratio.pass_id == record.pass_id:
-            wait_s = self.ratio.wait_s if record.ratio_terms else 0.0
-            self._pending = _Pending(record, self.ratio, self._context.now() + wait_s)
+            self.ratio.spread(record)
+            self._pending = record, self.ratio
+            self._give_up_at = self._context.now() + self._wait_s * bool(record.ratio_terms)
         self.ratio = None
 
-    def tick(self) -> float:
-        """Returns the seconds until the next is due."""
-        wake_in_s = min((ratio.tick() for ratio in self._ratios()), default=math.inf)
-        if self._pending and (
-            self._pending.ratio.is_complete() or self._context.now() >= self._pending.give_up_at
-        ):
-            self._finish()
-        return wake_in_s
+    def tick(self) -> None:
+        if self._pending and (self._pending[1].has_come or self._context.now() >= self._give_up_at):
+            self._finish(*self._pending)
 
-    def _ratios(self) -> list[OwnRatio]:
-        return [ratio for ratio in (self.ratio, self._pending and self._pending.ratio) if ratio]
-
-    def _finish(self) -> None:
-        if self._pending is None:
-            return
-        prices = self._pending.ratio.prices(self._pending.record)
+    def _finish(self, record: Record, ratio: OwnRatio) -> None:
+        prices = ratio.prices(record)
         self._pending = None
         differing = int(prices.differs.sum())
         unknown = int((np.isnan(prices.price) & ~prices.differs).sum())
-        self.newest = m.PriceCheck(
+        self._newest = m.PriceCheck(
             prices.interval, len(prices.agent) - differing - unknown, differing, unknown
         )
         if differing:
@@ -85,7 +66,8 @@ class PriceChecks:
                 prices.interval,
                 differing,
             )
+            self.to_tell = self._newest
+            self._raise_alarm()
         elif unknown:
             log.info("%d agents could not work out the price of interval %d", unknown, prices.interval)
-        self._saving = self._context.save(SaveOwnPrices(prices))
-        self._finished()
+        self._context.save(SaveOwnPrices(prices))

@@ -14,6 +14,7 @@ import numpy as np
 
 from hushgrid.consensus.ratio import OwnTotals
 from hushgrid.market.bracket import Bracket, bracket_at, bracket_between, prices_between
+from hushgrid.market.connection import ends_kw, with_grid
 from hushgrid.market.units import UNITS_PER_KW, Flags, Floats, Limits, balance_tolerance_kw
 from hushgrid.protocol.messages import Announce, Contradiction
 from hushgrid.protocol.record import Record
@@ -29,7 +30,7 @@ def contradiction(record: Record, announce: Announce, limits: Limits) -> Contrad
         return "no_bracket"
     if not (claimed.price_lo in announce.probes and claimed.price_hi in announce.probes):
         return "off_the_ladder"
-    due = _bracket_due(claimed, bound_kw, record.rounding_kw, limits)
+    due = _bracket_due(with_grid(claimed, record.grid, limits), bound_kw, record.rounding_kw, limits)
     if due is None or (bound_kw and announce.consensus == "tree"):
         return "no_bracket"
     if not math.isclose(claimed.fill, due.fill, abs_tol=1e-12):
@@ -38,6 +39,8 @@ def contradiction(record: Record, announce: Announce, limits: Limits) -> Contrad
         return "wrong_price"
     scheduled_kw = record.homes_kw + sum(record.generators.values())
     if not abs(scheduled_kw - claimed.net_kw) <= balance_tolerance_kw(record.supply_kw):
+        return "wrong_sums"
+    if record.grid and not record.grid.gives(record.import_kw, record.over_limit_kw, due, limits):
         return "wrong_sums"
     return None
 
@@ -52,7 +55,7 @@ def own_prices(record: Record, own: OwnTotals, exact: bool, limits: Limits) -> t
     differs = (np.abs(own.at_prices_kw - claimed_kw) > doubt_kw[:, None]).any(axis=1)
     if exact:
         differs |= own.bound_kw > 0
-    short_kw, long_kw = own.at_prices_kw.T
+    short_kw, long_kw = (own.at_prices_kw + ends_kw(record.grid, claimed, limits)).T
     span_kw = short_kw - long_kw
     fill = np.divide(short_kw, span_kw, out=np.full(len(span_kw), np.nan), where=span_kw > 0)
     beyond = claimed.price_lo + fill * (claimed.price_hi - claimed.price_lo)

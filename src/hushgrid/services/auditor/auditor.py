@@ -4,6 +4,7 @@ from collections.abc import Callable
 from typing import Any
 
 from hushgrid.fleet.names import Peer
+from hushgrid.market.outlook import DayAhead
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.auditor import jobs
 from hushgrid.protocol.auditor.auditor import AuditorKeys, AuditorMachine
@@ -25,11 +26,13 @@ class Auditor(Driver):
         timetable: Timetable,
         log: AuditLog,
         key_problem: Callable[[], str | None] = lambda: None,
+        day_ahead: Callable[[], DayAhead] = dict,
     ) -> None:
         """While there is a `key_problem`, the machine is given nothing that it might use `keys` for."""
         self._log = log
         self._key_problem = key_problem
-        super().__init__(world, membership, AuditorMachine(world, membership, keys, timetable), self._run_job)
+        machine = AuditorMachine(world, membership, keys, timetable, day_ahead)
+        super().__init__(world, membership, machine, self._run_job)
 
     def receive(self, peer: Peer, message: Message) -> None:
         if peer.role == "coordinator" and isinstance(message, AuditRequest) and self._key_problem():

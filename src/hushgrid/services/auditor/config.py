@@ -1,5 +1,6 @@
 """An auditor's TOML file. Read it with `transport.config.load_config`."""
 
+from pathlib import Path
 from typing import Any
 
 from hushgrid.ledger.location import LedgerConfig
@@ -13,3 +14,5 @@ class AuditorConfig(NodeConfig, frozen=True, kw_only=True):
     """Replicas share one. It must not be a store that the operator holds."""
     http: dict[str, Any] | None = None
     """The settings of the console at which members read the log. It is another process."""
+    day_ahead: Path | None = None
+    """A CSV file of wholesale prices, for the forecast."""

@@ -11,6 +11,7 @@ from hushgrid.protocol.ledger import Unavailable
 from hushgrid.protocol.world import World
 from hushgrid.services.auditor.auditor import Auditor
 from hushgrid.services.auditor.config import AuditorConfig
+from hushgrid.services.auditor.day_ahead import DayAheadFile
 from hushgrid.services.auditor.review import log_warnings
 from hushgrid.services.console_process import console_beside
 from hushgrid.transport.auditor_keys import FileAuditorKeys
@@ -32,7 +33,10 @@ def serve(config: AuditorConfig) -> None:
         threading.Thread(target=log_warnings, args=(open_audit_reader(config.log),), daemon=True).start()
         if config.http is not None and config.source is not None:
             stack.enter_context(console_beside(runtime, config.source))
-        runtime.run(Auditor(runtime, runtime.membership, keys, config.timetable, audit_log, keys.problem))
+        day_ahead = DayAheadFile(config.day_ahead, config.timetable).prices
+        runtime.run(
+            Auditor(runtime, runtime.membership, keys, config.timetable, audit_log, keys.problem, day_ahead)
+        )
 
 
 class _Upkeep:

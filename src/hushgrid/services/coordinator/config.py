@@ -1,14 +1,54 @@
 """A coordinator's TOML file. Read it with `transport.config.load_config`."""
 
-from typing import Any
+from pathlib import Path
+from typing import Annotated, Any, Self
 
 import msgspec
 
 from hushgrid.ledger.location import LedgerConfig
+from hushgrid.market.connection import Terms
+from hushgrid.market.units import MAX_PRICE
 from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid.transport.config import NodeConfig
 
 HEALTH_FILE = "health.json"
+
+
+class MeterMqtt(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The `[grid.mqtt]` table: where the grid connection's meter publishes its import."""
+
+    topic: Annotated[str, msgspec.Meta(pattern=r"^[^#+\x00-\x1f]{1,256}\Z")]
+    host: Annotated[str, msgspec.Meta(min_length=1, max_length=253)] = "127.0.0.1"
+    port: Annotated[int, msgspec.Meta(ge=1, le=65535)] = 1883
+    username: str | None = None
+    password: str | None = None
+    ca_file: Path | None = None
+    """Connect over TLS, and trust this authority."""
+    field: str | None = None
+    """If the payload is a JSON object: the keys that lead to the number, with dots between."""
+    kw_per_unit: float = 1.0
+    """0.001 for watts. Negative if the meter counts export as positive."""
+
+
+class GridConfig(Terms, frozen=True):
+    """The `[grid]` table. Without one, the market is an island that refuses a shortage."""
+
+    wholesale_price: float = 100.0
+    """Where none has been posted."""
+    mqtt: MeterMqtt | None = None
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        if not abs(self.wholesale_price) <= MAX_PRICE:
+            raise ValueError(f"`wholesale_price` must be within ±{MAX_PRICE:g}, not {self.wholesale_price}")
+
+    @classmethod
+    def of(cls, terms: Terms | None) -> Self | None:
+        return cls(**msgspec.structs.asdict(terms)) if terms else None
+
+    @property
+    def terms(self) -> Terms:
+        return Terms(*(getattr(self, name) for name in Terms.__struct_fields__))
 
 
 class CoordinatorConfig(NodeConfig, frozen=True, kw_only=True):
@@ -16,5 +56,6 @@ class CoordinatorConfig(NodeConfig, frozen=True, kw_only=True):
 
     ledger: LedgerConfig
     tuning: Tuning = msgspec.field(default_factory=Tuning)
+    grid: GridConfig | None = None
     http: dict[str, Any] | None = None
     """The console's settings. The console is another process, and reads them for itself."""

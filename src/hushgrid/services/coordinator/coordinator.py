@@ -1,7 +1,9 @@
 """A coordinator: its state machine, wired to a ledger."""
 
+from collections.abc import Callable
 from typing import Any
 
+from hushgrid.market.controls import AtGate, Posted
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.coordinator import jobs
 from hushgrid.protocol.coordinator.coordinator import CoordinatorMachine
@@ -10,10 +12,11 @@ from hushgrid.protocol.ledger import Conflict, Ledger
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.step import Job
 from hushgrid.protocol.world import Membership, World
-from hushgrid.services.driver import Driver
+from hushgrid.services.coordinator.config import GridConfig
+from hushgrid.services.driver import CellsDriver
 
 
-class Coordinator(Driver):
+class Coordinator(CellsDriver):
     def __init__(
         self,
         world: World,
@@ -22,32 +25,44 @@ class Coordinator(Driver):
         timetable: Timetable,
         ledger: Ledger,
         tuning: Tuning,
+        may_close_gate: Callable[[int], bool] = lambda _: True,
+        grid: GridConfig | None = None,
     ) -> None:
+        self._grid = grid
         self._ledger = ledger
-        self.machine = CoordinatorMachine(world, number, membership, timetable, tuning)
+        self.machine = CoordinatorMachine(world, number, membership, timetable, tuning, may_close_gate)
         self.health = self.machine.health
+        self.concentrator = self.machine.concentrator
         super().__init__(world, membership, self.machine, self._run_job)
 
     def _run_job(self, job: Job[Any]) -> Any:
         match job:
             case jobs.Append(record):
                 return self._append(record)
+            case jobs.ReadControls(previous):
+                return self._read_controls(previous)
             case jobs.ReadHead():
                 return self._ledger.head()
             case jobs.ReadPage(first, limit):
-                return jobs.Page(self._ledger.head(), self._ledger.read(first, limit))
+                return self._ledger.head(), self._ledger.read(first, limit)
             case jobs.Campaign(leading, free_if):
                 notice = self._ledger.notice()
-                return jobs.Standings((leading or notice == free_if) and self._ledger.lead(), notice)
-            case jobs.SaveSealedTotals(data):
-                return self._ledger.post(data, "sealed_totals")
+                return (leading or notice == free_if) and self._ledger.lead(), notice
+            case jobs.Post(topic, data):
+                return self._ledger.post(data, topic)
             case jobs.ReadSealedTotals():
                 return self._ledger.notice("sealed_totals")
             case jobs.Resign():
                 return self._ledger.resign()
-            case jobs.PostNotice(notice):
-                return self._ledger.post(notice)
         raise AssertionError(f"{job} is not a coordinator's job")
+
+    def _read_controls(self, previous: Record | None) -> AtGate:
+        posted = Posted.from_bytes(self._ledger.notice("grid"))
+        terms, tariff = (self._grid.terms, self._grid.wholesale_price) if self._grid else (None, 0.0)
+        if previous is None:
+            return posted.at_gate(0, terms, tariff, AtGate(), 0.0)
+        last = AtGate(previous.grid, previous.controls)
+        return posted.at_gate(previous.interval + 1, terms, tariff, last, previous.net_kw)
 
     def _append(self, record: Record) -> Record | None:
         try:

@@ -1,16 +1,20 @@
 """A coordinator as a real process: its logic, its ledger, its health file and its console."""
 
 import contextlib
+import functools
+import logging
 import time
 from collections.abc import Callable
 
 import msgspec
+import numpy as np
 
 from hushgrid.ledger.location import open_ledger
 from hushgrid.protocol.world import Node, World
 from hushgrid.services.console_process import console_beside
 from hushgrid.services.coordinator.config import HEALTH_FILE, CoordinatorConfig
 from hushgrid.services.coordinator.coordinator import Coordinator
+from hushgrid.services.coordinator.meter import MqttMeter
 from hushgrid.system.files import replace_file
 from hushgrid.transport.runtime import Runtime
 
@@ -21,20 +25,38 @@ _HEALTH_EVERY_S_A_HOST = 2e-4  # the file lists every host
 _HEALTH_AT_LEAST_EVERY_S = 5.0  # or the console would take this process for dead
 
 
-def serve(config: CoordinatorConfig, wrap: Wrap | None = None) -> None:
+def serve(
+    config: CoordinatorConfig,
+    wrap: Wrap | None = None,
+    may_close_gate: Callable[[int], bool] = lambda _: True,
+) -> None:
     """Run until SIGTERM or SIGINT. `wrap(world, build)` may put another node around the coordinator."""
     with contextlib.ExitStack() as stack:
         runtime = stack.enter_context(Runtime(config))
         ledger = open_ledger(config.ledger, config.number)
         stack.callback(runtime.submit, ledger.close)  # on the thread that uses it, after its last call
 
+        meter = None
+        if config.grid and config.grid.mqtt:
+            meter = MqttMeter(config.grid.mqtt, config.ledger, config.timetable)
+            meter.start()
+            stack.callback(meter.stop)
+
         def build(world: World) -> Node:
             node = Coordinator(
-                world, config.number, runtime.membership, config.timetable, ledger, config.tuning
+                world,
+                config.number,
+                runtime.membership,
+                config.timetable,
+                ledger,
+                config.tuning,
+                may_close_gate,
+                config.grid,
             )
-            every_s = max(_HEALTH_EVERY_S, _HEALTH_EVERY_S_A_HOST * runtime.membership.fleet.hosts)
+            every_s = max(_HEALTH_EVERY_S, _HEALTH_EVERY_S_A_HOST * runtime.membership.fleet.cell(0).hosts)
             every_s = min(every_s, _HEALTH_AT_LEAST_EVERY_S)
-            runtime.every(every_s, lambda: _write_health(config, runtime, node))
+            runtime.every(every_s, lambda: _write_health(config, runtime, node, meter))
+            runtime.send_beacon_while(lambda: node.machine.leader is not None)
             return node
 
         node = build(runtime) if wrap is None else wrap(runtime, build)
@@ -43,12 +65,30 @@ def serve(config: CoordinatorConfig, wrap: Wrap | None = None) -> None:
         runtime.run(node)
 
 
-def _write_health(config: CoordinatorConfig, runtime: Runtime, coordinator: Coordinator) -> None:
+@functools.cache
+def _warn_of_unused_gossip() -> None:
+    logging.getLogger(__name__).warning("gossip needs a fleet of one cell, so the tree is used")
+
+
+def _write_health(
+    config: CoordinatorConfig, runtime: Runtime, coordinator: Coordinator, meter: MqttMeter | None
+) -> None:
+    directory = runtime.membership.directory
+    if gossip_unused := config.tuning.consensus == "gossip" and len(directory.fleet.cells) > 1:
+        _warn_of_unused_gossip()
     report = {
         "at": time.time(),
         "health": coordinator.health(),
         "dropped": dict(runtime.dropped),
         "cut_off": runtime.cut_off(),
+        "directory_conflict": runtime.membership.conflict,
+        "brokers": runtime.brokers(),
+        "pairs": directory.brokers,
+        "cell_pairs": directory.cell_pairs,
+        "gossip_unused": gossip_unused,
+        "generators": np.flatnonzero(directory.fleet.generator & directory.fleet.active).tolist(),
+        "homes_needed": directory.fleet.fewest_homes,
+        "meter_problem": meter.problem if meter else None,
     }
     with contextlib.suppress(OSError):  # on a full disk, readers see the file grow old
         replace_file(config.data_dir / HEALTH_FILE, msgspec.json.encode(report), durable=False)

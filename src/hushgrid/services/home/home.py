@@ -1,19 +1,32 @@
 """One home's agent, or one generator's: a host of one agent whose equipment is real."""
 
 import contextlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 
 import msgspec
 
 from hushgrid.devices.adapters.adapters import Adapters
-from hushgrid.devices.household import Household
-from hushgrid.devices.models.prices import REMEMBERED, PriceMemory
+from hushgrid.devices.choices import Choices
+from hushgrid.devices.household import Household, HouseholdStatus
+from hushgrid.devices.models.generator import Generator
+from hushgrid.fleet.identity import date_problem
 from hushgrid.market.bids import Bids
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.units import Index
+from hushgrid.protocol.timeouts import RECORD_SLACK_S
 from hushgrid.protocol.world import Membership, Node, World
+from hushgrid.services.home import reasons
 from hushgrid.services.home.config import HomeConfig
-from hushgrid.services.home.status import STATUS_FILE, HomeStatus, describe, rating_problem
+from hushgrid.services.home.costs import Costs
+from hushgrid.services.home.page.site import Site
+from hushgrid.services.home.status import (
+    STATUS_FILE,
+    ForecastHour,
+    HomeStatus,
+    describe,
+    rating_problem,
+    sitting_out,
+)
 from hushgrid.services.home.traffic import CountingWorld
 from hushgrid.services.host.host import Host
 from hushgrid.services.host.journal import FileJournal
@@ -21,6 +34,7 @@ from hushgrid.services.host.journal_entry import Damaged
 from hushgrid.services.host.service import serve
 from hushgrid.system.errors import BadInput
 from hushgrid.system.files import replace_file
+from hushgrid.transport.runtime import Runtime
 
 _USUAL_PERIOD_S = 300.0
 
@@ -29,18 +43,28 @@ def run_home(config: HomeConfig, show: Callable[[str], None]) -> bool:
     """Until SIGTERM or SIGINT, which hand the devices back. Returns whether it stopped in good order."""
     homes: list[_Home] = []
 
-    def build(world: World, membership: Membership) -> Node:
+    def build(runtime: World, membership: Membership) -> Node:
+        assert isinstance(runtime, Runtime)
         host = config.host
-        if (agents := len(membership.fleet.agents_of(host.number))) > 1:
+        if (agents := membership.fleet.size_of(host.number)) > 1:
             raise BadInput(f"{config.source}: `host` carries {agents} agents; enrol a host with just one")
         journal = FileJournal(host.data_dir / "journal", host.keep_intervals)
-        home = _Home(config, CountingWorld(world, host.peer), membership, journal, show)
-        node = Host(home.world, host.number, membership, host.timetable, journal, home, host.expire_after)
-        for setpoints in _newest_setpoints(journal, 1):
+        home = _Home(config, runtime, show)
+        home.host = Host(
+            home.world,
+            host.number,
+            membership,
+            host.timetable,
+            journal,
+            home,
+            host.expire_after,
+            home.take_outlook,
+        )
+        if setpoints := _newest_setpoints(journal):
             home.resume(setpoints)
-        home.adapters.start()
+        home.start()
         homes.append(home)
-        return node
+        return home.host
 
     try:
         serve(config.host, build)
@@ -53,33 +77,48 @@ def run_home(config: HomeConfig, show: Callable[[str], None]) -> bool:
 class _Home:
     """The household as `Equipment`, with an account of it kept for its owner."""
 
-    def __init__(
-        self,
-        config: HomeConfig,
-        world: CountingWorld,
-        membership: Membership,
-        journal: FileJournal,
-        show: Callable[[str], None],
-    ) -> None:
+    host: Host
+    """From before the adapters start."""
+
+    def __init__(self, config: HomeConfig, runtime: Runtime, show: Callable[[str], None]) -> None:
         ports = {device.name: device.port for device in config.devices}
-        self.world = world
-        self.adapters = Adapters(config.mqtt, config.ocpp, config.devices, self._tick)
-        self._household = Household(
-            ports, config.host.timetable.period_s or _USUAL_PERIOD_S, _remembered_prices(journal)
-        )
+        membership = runtime.membership
+        self.world = CountingWorld(runtime, config.host.peer)
+        self._started_at = runtime.now()
+        self._ports = ports
+        self._reach = runtime.reach
+        self._choices = Choices(config.devices, config.host.data_dir / "choices.json")
+        self._costs = Costs(config.host.data_dir / "costs.json")
+        self.adapters = Adapters(config.mqtt, config.ocpp, config.devices, self._tick, self._choices)
+        self._page = Site(config.page, self._choices, ports, lambda: self._status) if config.page else None
+        period_s, limits = config.host.timetable.period_s or _USUAL_PERIOD_S, membership.fleet.limits
+        self._household = Household(ports, period_s, main_fuse_kw=config.main_fuse_kw, limits=limits)
+        only_generators = all(isinstance(port.model, Generator) for port in ports.values())
+        self.take_outlook = None if only_generators else self._household.take_outlook
+        """No home is exempt, whatever its devices: the operator could tell which have nothing to steer."""
         self._timetable = config.host.timetable
         self._has_bid = False
         self._status_path, self._show = config.host.data_dir / STATUS_FILE, show
         self._membership = membership
         self._bid_problem: str | None = None
         self._saved = b""
-        self._shown_interval: int | None = None
+        self._shown: tuple[int | None, int] = None, 0
+        self._status = HomeStatus(self._household.status(), self.world.traffic, None)
+        self._summed_up: object = None
+        """What the plans and the costs in `_status` were worked out for."""
+
+    def start(self) -> None:
+        self._choices.tick(self.world.wall())
+        self.adapters.start()
+        if self._page:
+            self._page.start()
+            self._show(f"This home's page is at {self._page.url}")
 
     def bids(self, interval: int, agents: Index) -> Bids:
         self.adapters.catch_up()
         bids = self._household.bids(interval, agents)
         self._has_bid = True
-        problems = self._household.bid_problem, rating_problem(bids, self._membership.fleet.rating_kw)
+        problems = self._household.bid_problem, rating_problem(bids, self._membership.fleet.rating_of)
         self._bid_problem = "; and ".join(filter(None, problems)) or None
         return bids
 
@@ -98,6 +137,7 @@ class _Home:
     def close(self) -> None:
         self._household.release()
         self.adapters.close()
+        self._costs.save().result()
 
     def _left_s(self, interval: int) -> float | None:
         """None unless our clock, which may be wrong, says that this interval is under way."""
@@ -108,30 +148,74 @@ class _Home:
         return ends_at - wall_s
 
     def _tick(self) -> bytes:
+        self._choices.tick(self.world.wall())
         self._household.tick()
-        status = HomeStatus(
-            self._household.status(), self.world.traffic, self.adapters.broker_problem, self._bid_problem
-        )
+        self._status = status = self._summing_up(self._present_status())
         encoded = msgspec.json.encode(status)
         with contextlib.suppress(OSError):  # a full disk or a closed terminal must not stop the devices
             if encoded != self._saved:
                 replace_file(self._status_path, encoded, durable=False, private=True)
                 self._saved = encoded
-            if status.household.interval != self._shown_interval:
-                self._shown_interval = status.household.interval
+            if (status.household.interval, status.missed_records) != self._shown:
+                self._shown = status.household.interval, status.missed_records
                 self._show(describe(status))
         return encoded
 
+    def _present_status(self) -> HomeStatus:
+        household = self._household.status()
+        clock = self.host.device.clock
+        clock_problem = clock.problem or date_problem(self._membership.certificate, self.world.wall())
+        bid_problem = self._bid_problem or self.host.outlook_problem
+        return msgspec.structs.replace(
+            self._status,
+            household=household,
+            traffic=self.world.traffic,
+            broker_problem=self.adapters.broker_problem,
+            bid_problem=bid_problem,
+            clock_problem=clock_problem,
+            missed_records=self.host.missed_records,
+            reason=self._reason(household, sitting_out(bid_problem, clock_problem)),
+            check=reasons.own_check(*self.host.newest_record, self.host.own_prices),
+            choices=self._choices.values(),
+        )
 
-def _remembered_prices(journal: FileJournal) -> PriceMemory:
-    prices = PriceMemory()
-    for setpoints in _newest_setpoints(journal, REMEMBERED):
-        prices.note(setpoints)
-    return prices
+    def _reason(self, household: HouseholdStatus, own_problems: list[str]) -> str | None:
+        if household.interval is not None and not household.stale_for:
+            return reasons.PAUSED if any(device.paused for device in household.devices.values()) else None
+        if not len(agents := self.host.device.agents):
+            return reasons.RETIRED
+        if key_problem := self._membership.key_problem:
+            return f"This home's keys can't be used: {key_problem}"
+        if own_problems:
+            return own_problems[-1]
+        record, fault = self.host.newest_record
+        wall_s = self.world.wall()
+        overdue = self._timetable.interval_at(wall_s - self._timetable.deadline_s - RECORD_SLACK_S)
+        reach = self._reach()
+        if record is None or record.interval < (overdue or 0) or (reach and reach.failure):
+            return reasons.without_a_record(reach, self.world.now() - self._started_at)
+        is_over = record.interval < (self._timetable.interval_at(wall_s) or 0)
+        return reasons.with_a_record(record, fault, agents, is_over)
+
+    def _summing_up(self, status: HomeStatus) -> HomeStatus:
+        """Plans and costs are worked out anew only after a setpoint or a choice, to spare each pass."""
+        wall_s = self.world.wall()
+        net_kw = sum(port.latest("power_kw") or 0.0 for port in self._ports.values())
+        self._costs.count(wall_s, net_kw, status.household.price, status.fee)
+        if self._summed_up == (cause := (status.household.interval, status.choices)):
+            return status
+        self._summed_up = cause
+        self._costs.save()
+        outlook, plans = self._household.plans()
+        gate_at = self._timetable.gate_at(self._timetable.interval_at(wall_s) or 0) or wall_s
+        forecast = [ForecastHour(gate_at + 3600 * hour.starts_in_h, hour.price) for hour in outlook.forecast]
+        costs = self._costs.so_far(wall_s)
+        return msgspec.structs.replace(status, costs=costs, fee=outlook.fee, forecast=forecast, plans=plans)
 
 
-def _newest_setpoints(journal: FileJournal, count: int) -> Iterator[Setpoints]:
-    for interval in journal.intervals("setpoints")[-count:]:
+def _newest_setpoints(journal: FileJournal) -> Setpoints | None:
+    for interval in journal.intervals("setpoints")[-1:]:
         with contextlib.suppress(Damaged):  # the host sets it aside if it matters
             if saved := journal.load("setpoints", interval):
-                yield Setpoints.from_bytes(saved)
+                return Setpoints.from_bytes(saved)
+    return None

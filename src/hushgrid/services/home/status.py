@@ -1,13 +1,26 @@
-"""What a home's agent shows its owner. It stays in the house: in a private file, and on the home's broker."""
+"""What a home's agent shows its owner. It stays in the house: in a private file, its page and its broker."""
+
+from collections.abc import Callable
 
 import msgspec
 
+from hushgrid.devices.choices import Value
 from hushgrid.devices.household import DeviceStatus, HouseholdStatus
 from hushgrid.market.bids import ROUNDING_KW, Bids
-from hushgrid.market.units import Floats
+from hushgrid.market.outlook import HOUR
+from hushgrid.market.units import Floats, Index
+from hushgrid.protocol.auditor.warnings import MANY_MISSED
+from hushgrid.services.home.costs import CostsSoFar
+from hushgrid.services.home.reasons import Check
 from hushgrid.services.home.traffic import Traffic
 
 STATUS_FILE = "home.json"
+
+
+class ForecastHour(msgspec.Struct, frozen=True):
+    starts_at: float
+    """Unix seconds."""
+    price: float
 
 
 class HomeStatus(msgspec.Struct, frozen=True):
@@ -16,31 +29,61 @@ class HomeStatus(msgspec.Struct, frozen=True):
     broker_problem: str | None
     bid_problem: str | None = None
     """Why the whole home is left out of the market."""
+    clock_problem: str | None = None
+    missed_records: int = 0
+    """Of the last twelve fresh ones: the market found a price, and this home did not get to follow it."""
+    reason: str | None = None
+    """Why its devices are not following a fresh setpoint, whenever they are not."""
+    check: Check = Check()
+    costs: CostsSoFar = CostsSoFar()
+    fee: float = 0.0
+    forecast: list[ForecastHour] = []
+    plans: dict[str, list[float]] = {}
+    """By device, its power in each hour of the forecast."""
+    choices: dict[str, Value] = {}
 
 
-def rating_problem(bids: Bids, rating_kw: Floats | None) -> str | None:
+def rating_problem(bids: Bids, rating_of: Callable[[Index], Floats]) -> str | None:
     """For one home's bids."""
-    if rating_kw is None or not len(bids.agent):
+    if not len(bids.agent):
         return None
-    if max(bids.p_max_kw.sum(), -bids.p_min_kw.sum()) <= rating_kw[bids.agent[0]] + ROUNDING_KW:
+    rating_kw = rating_of(bids.agent[:1])[0]
+    if max(bids.p_max_kw.sum(), -bids.p_min_kw.sum()) <= rating_kw + ROUNDING_KW:
         return None
     return (
         f"its bid runs from {bids.p_min_kw.sum():+g} to {bids.p_max_kw.sum():+g} kW, beyond its rating of "
-        f"{rating_kw[bids.agent[0]]:g} kW; check the settings and readings, or ask for a higher one"
+        f"{rating_kw:g} kW; check the settings and readings, or ask for a higher one"
     )
+
+
+def sitting_out(bid_problem: str | None, clock_problem: str | None) -> list[str]:
+    problems = ("is left out", bid_problem), ("sits out", clock_problem)
+    return [f"this home {how}: {problem}" for how, problem in problems if problem]
+
+
+def warnings(status: HomeStatus) -> list[str]:
+    """Of the whole home, besides its `reason`."""
+    found = [each for each in sitting_out(status.bid_problem, status.clock_problem) if each != status.reason]
+    if status.missed_records >= MANY_MISSED:
+        found.append(
+            f"this home has missed {status.missed_records} of the last {HOUR} prices, so its bid may stand "
+            "out from the others. If nothing is wrong here or with its connection, tell the board"
+        )
+    if status.broker_problem:
+        found.append(f"no MQTT broker: {status.broker_problem}")
+    return found
 
 
 def describe(status: HomeStatus) -> str:
     lines = [_headline(status.household)]
+    if status.reason:
+        lines.append(f"  WHY: {status.reason}")
     for name, device in status.household.devices.items():
         setpoint = "own default" if device.setpoint_kw is None else f"{device.setpoint_kw:+.2f} kW"
-        lines.append(f"  {name:<12} {setpoint:>12}   bid: {_describe_bid(device)}")
+        lines.append(f"  {name:<12} {setpoint:>12}   bid: {describe_bid(device)}")
         if device.problem:
             lines.append(f"  {'':<12} PROBLEM: {device.problem}")
-    if status.bid_problem:
-        lines.append(f"  PROBLEM: this home is left out: {status.bid_problem}")
-    if status.broker_problem:
-        lines.append(f"  PROBLEM: no MQTT broker: {status.broker_problem}")
+    lines += [f"  PROBLEM: {warning}" for warning in warnings(status)]
     sent = status.traffic.last
     lines.append(f"Left the house: {sent.messages} messages, {sent.bytes / 1000:.1f} kB")
     for peer, kinds in sorted(sent.to.items()):
@@ -58,7 +101,7 @@ def _headline(household: HouseholdStatus) -> str:
     return f"Interval {household.interval}: fresh, at {household.price:.2f} per MWh"
 
 
-def _describe_bid(device: DeviceStatus) -> str:
+def describe_bid(device: DeviceStatus) -> str:
     moving = [segment for segment in device.bid if segment[0] > segment[1]]
     most_kw, least_kw = (sum(segment[end] for segment in device.bid) for end in (0, 1))
     if not moving:

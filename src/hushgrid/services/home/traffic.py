@@ -72,5 +72,8 @@ class CountingWorld:
     def prepare(self, peers: Iterable[Peer], callers: Iterable[Peer]) -> None:
         self._world.prepare(peers, callers)
 
+    def serve(self, cells: Iterable[int]) -> None:
+        self._world.serve(cells)
+
     def submit(self, work: Callable[[], T]) -> Future[T]:
         return self._world.submit(work)

@@ -13,7 +13,11 @@ class HostConfig(NodeConfig, frozen=True, kw_only=True):
     """A file gateway that bids are read from and setpoints written to."""
     equipment: str | None = None
     """Or "module:factory", where `factory(config)` returns an `Equipment`."""
+    uses_outlook: bool = False
+    """That equipment's bids depend on past prices, which it must then learn only from its `take_outlook`."""
     keep_intervals: Positive | None = 288
     """How many intervals the journal keeps. None keeps them all."""
     expire_after: Positive = 12
     """A setpoint expires after this many stale intervals in a row."""
+    renews: bool = False
+    """It asks the enrolment service for new certificates. Only a home that joined by invitation gets them."""

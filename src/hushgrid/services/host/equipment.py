@@ -1,10 +1,18 @@
 """Where a host's bids come from, and where its setpoints go."""
 
+from collections.abc import Callable
 from typing import Protocol
 
 from hushgrid.market.bids import Bids
+from hushgrid.market.outlook import SignedOutlook
 from hushgrid.market.setpoints import Setpoints
+from hushgrid.market.terms import HomeTerms
 from hushgrid.market.units import Index
+
+TakeOutlook = Callable[[SignedOutlook, HomeTerms], None]
+"""Gives equipment the outlook that its next bids are to come from. A host without one is exempt.
+
+The terms are only to plan by. The host itself applies them to the bids."""
 
 
 class Equipment(Protocol):

@@ -33,14 +33,14 @@ log = logging.getLogger(__name__)
 
 
 class FileGateway:
-    def __init__(self, folder: Path, ratings: Callable[[], Floats | None] = lambda: None) -> None:
-        """`ratings` gives the fleet's `rating_kw`. The host enforces them, and this only says so."""
+    def __init__(self, folder: Path, rating_of: Callable[[Index], Floats] | None = None) -> None:
+        """The host enforces the ratings, and this only says so."""
         try:
             folder.mkdir(mode=0o770, parents=True, exist_ok=True)
         except OSError as error:
             raise BadInput(f"{folder}: can't use it as the folder for bids: {error.strerror}") from error
         self._folder = folder
-        self._ratings = ratings
+        self._rating_of = rating_of
 
     def bids(self, interval: int, agents: Index) -> Bids:
         try:
@@ -54,7 +54,7 @@ class FileGateway:
         faults = _row_faults(table, rows, bids)
         bids.p_max_kw[np.any(list(faults.values()), axis=0)] = np.nan
         ours = np.isin(bids.agent, agents)
-        problems = _left_out(bids, ours, faults, self._ratings()) + _ignored(table, rows, bids, ours)
+        problems = _left_out(bids, ours, faults, self._rating_of) + _ignored(table, rows, bids, ours)
         first = sorted(problems)[:_MAX_PROBLEMS]
         self._report(interval, [f"{path} row {rows[at]}: {what}" for at, what in first])
         return bids.select(ours)
@@ -160,14 +160,14 @@ def _row_faults(table: BidTable, rows: Ints, bids: Bids) -> dict[str, Flags]:
 
 
 def _left_out(
-    bids: Bids, ours: Flags, faults: dict[str, Flags], rating_kw: Floats | None
+    bids: Bids, ours: Flags, faults: dict[str, Flags], rating_of: Callable[[Index], Floats] | None
 ) -> list[tuple[int, str]]:
     explained = bids.agent[np.any(list(faults.values()), axis=0)]
-    too_large = np.isin(bids.agent, np.setdiff1d(bids.unsound_agents(rating_kw), explained))
+    too_large = np.isin(bids.agent, np.setdiff1d(bids.unsound_agents(rating_of), explained))
     found = [(at, what) for what, bad in faults.items() for at in _first(bad & ours)]
     for at in _first(too_large & ours):
-        if rating_kw is not None and rating_kw[bids.agent[at]] < MAX_AGENT_KW:
-            found.append((at, f"its rows add up to over its rating of {rating_kw[bids.agent[at]]:g} kW"))
+        if rating_of and (rating_kw := rating_of(bids.agent[at : at + 1])[0]) < MAX_AGENT_KW:
+            found.append((at, f"its rows add up to over its rating of {rating_kw:g} kW"))
         else:
             found.append((at, f"its rows add up to over {MAX_AGENT_KW:g} kW"))
     return [(at, f"agent {bids.agent[at]} is left out: {what}") for at, what in found]

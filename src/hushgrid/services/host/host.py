@@ -3,14 +3,16 @@
 import logging
 from typing import Any
 
-from hushgrid.fleet.names import Peer
+from hushgrid.market.own_prices import OwnPrices
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.device import jobs
 from hushgrid.protocol.device.device import Device
+from hushgrid.protocol.messages import Contradiction
+from hushgrid.protocol.record import Record
 from hushgrid.protocol.step import Job
 from hushgrid.protocol.world import Membership, World
 from hushgrid.services.driver import Driver
-from hushgrid.services.host.equipment import Equipment
+from hushgrid.services.host.equipment import Equipment, TakeOutlook
 from hushgrid.services.host.journal import Journal
 from hushgrid.services.host.store import Store
 
@@ -20,7 +22,7 @@ _SAVE_AGAIN_S = 0.5
 
 
 class _SaveAgain(Job[None]):
-    """What a full disk refused."""
+    """See `Store.retry`."""
 
 
 class Host(Driver):
@@ -33,32 +35,45 @@ class Host(Driver):
         journal: Journal,
         equipment: Equipment,
         expire_after: int = 12,
+        take_outlook: TakeOutlook | None = None,
     ) -> None:
-        self._store = Store(journal, equipment, world, membership, expire_after)
+        self.own_prices: OwnPrices | None = None
+        """The newest that its devices worked out."""
+        self._store = Store(journal, equipment, world, membership, expire_after, take_outlook)
         self.device = Device(world, number, membership, timetable, self._store.recover())
         super().__init__(world, membership, self.device, self._run_and_log)
         self._saved_again_at = world.now()
         self._wiring = self.device.wiring
         self._prepare_links()
 
+    @property
+    def outlook_problem(self) -> str | None:
+        return self._store.outlook_problem
+
+    @property
+    def missed_records(self) -> int:
+        return self._store.missed
+
+    @property
+    def newest_record(self) -> tuple[Record | None, Contradiction | None]:
+        """And why it was refused, if it was."""
+        return self._store.newest
+
     def poll(self) -> float:
         wake_in_s = super().poll()
         if self._wiring is not self.device.wiring:
             self._wiring = self.device.wiring
             self._prepare_links()
-        if (
-            self._store.behind
-            and not self._jobs
-            and self._world.now() - self._saved_again_at >= _SAVE_AGAIN_S
-        ):
+        if (retry_in_s := self._store.retry_in_s) > 0:
+            return min(wake_in_s, retry_in_s)
+        if not self._jobs and self._world.now() - self._saved_again_at >= _SAVE_AGAIN_S:
             self._saved_again_at = self._world.now()
             self._start(_SaveAgain())
-        return wake_in_s
+        return min(wake_in_s, _SAVE_AGAIN_S)
 
     def _prepare_links(self) -> None:
-        sends_to = [Peer("host", host) for host in self._wiring.out.links]
-        hears_from = [Peer("host", host) for host in self._wiring.into.links]
-        self._world.prepare(sends_to, hears_from)
+        wiring = self._wiring
+        self._world.prepare(wiring.peers(wiring.out.links), wiring.peers(wiring.into.links))
 
     def _run_and_log(self, job: Job[Any]) -> Any:
         try:
@@ -69,12 +84,12 @@ class Host(Driver):
 
     def _run_job(self, job: Job[Any]) -> Any:
         match job:
-            case jobs.CloseGate(interval, agents, read_by):
-                return self._store.close_gate(interval, agents, read_by)
+            case jobs.CloseGate(interval, agents, read_by, confirmed):
+                return self._store.close_gate(interval, agents, read_by, confirmed)
+            case jobs.ForgetBids(first_to_come):
+                return self._store.forget_bids(first_to_come)
             case jobs.FreezeBids(interval, agents, read_by):
                 return self._store.freeze(interval, agents, read_by)
-            case jobs.Quote(_, interval, propose, generators):
-                return self._store.quote(interval, propose, generators)
             case jobs.NotePass(announce, agents):
                 return self._store.note(announce, agents)
             case jobs.FollowRecord():
@@ -82,6 +97,7 @@ class Host(Driver):
             case jobs.Hold(interval, agents):
                 return self._store.hold(interval, agents)
             case jobs.SaveOwnPrices(prices):
+                self.own_prices = prices
                 return self._store.save_prices(prices)
             case jobs.Recover():
                 return self._store.recover()

@@ -1,21 +1,44 @@
-"""A host's disk: for each interval its bids, the passes it joined, the record, setpoints and own prices."""
+"""A host's disk: for each interval its bids, the passes it joined, the record, setpoints and own prices.
+
+A save takes one fsync, because the market waits for it and a home's disk may need seconds for each. A new
+file would take two: one for its contents and one for its name. So empty files, the *drafts*, are made ahead
+of time. A save fills the next draft, syncs it, and links it under each entry's name. A power loss may undo
+those links, and `prepare` makes them again.
+"""
 
 import errno
 import os
+import shutil
+from collections import deque
+from contextlib import suppress
 from pathlib import Path
 from typing import Literal, Protocol, get_args
+
+import msgspec
 
 from hushgrid.services.host.journal_entry import Damaged, unwrap, wrap
 from hushgrid.system.files import sync
 
 Kind = Literal["bids", "passes", "record", "setpoints", "prices"]
 SET_ASIDE_FOLDER = "set-aside"
+_ANY_NAME = "the file"  # it holds its entries' own names
+_DRAFTS = 64
+_DRAFTS_FOR_AN_INTERVAL = 16
 _UNREADABLE = (errno.EIO, errno.EISDIR, errno.EBADMSG)
 
 
 class Journal(Protocol):
-    def save(self, kind: Kind, interval: int, data: bytes) -> None:
-        """Durably and atomically replace an entry. Raises `OSError` if the disk can't."""
+    def prepare(self) -> None:
+        """Slow work that would hold up a save. The owner calls it before it reads, and between intervals.
+
+        Raises `OSError` only if a save can't be restored: what is read would then be an older state.
+        """
+
+    def save(self, kind: Kind, interval: int, data: bytes, bids: bytes | None = None) -> None:
+        """Durably and atomically replace an entry. Raises `OSError` if the disk can't.
+
+        With `bids`, the interval's bids are replaced too, and no later than the entry.
+        """
 
     def load(self, kind: Kind, interval: int) -> bytes | None:
         """Raises `Damaged` unless it is exactly what was saved."""
@@ -28,48 +51,130 @@ class Journal(Protocol):
 
 
 class FileJournal:
-    """A file an entry, readable only by its owner. Keeps the newest `keep` of each kind, or all."""
+    """A file a save, readable only by its owner. Keeps the newest `keep` entries of each kind, or all."""
 
     def __init__(self, folder: Path, keep: int | None) -> None:
         self._folder, self._keep = folder, keep
+        self._drafts = folder / "drafts"
+        self._empty: deque[Path] | None = None
+        """The drafts still to be used, once the others have been looked at."""
 
-    def save(self, kind: Kind, interval: int, data: bytes) -> None:
-        folder = self._folder / kind
-        if not folder.is_dir():
-            for each in get_args(Kind):
-                (self._folder / each).mkdir(mode=0o700, parents=True, exist_ok=True)
-            sync(self._folder)
-            sync(self._folder.parent)
-        if self._keep is not None:
-            others = [old for old in self.intervals(kind) if old != interval]
-            for old in others[: max(0, len(others) - max(1, self._keep - 1))]:
-                (folder / str(old)).unlink()
-        draft = folder / "draft"
-        with os.fdopen(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
-            file.write(wrap(f"{kind}/{interval}", data))
+    def prepare(self) -> None:
+        if len(self._empty_drafts()) < _DRAFTS_FOR_AN_INTERVAL:
+            with suppress(OSError):  # the save that lacks a draft tries again, and reports it
+                self._renew_drafts()
+
+    def save(self, kind: Kind, interval: int, data: bytes, bids: bytes | None = None) -> None:
+        entries: dict[Kind, bytes] = {kind: data} if bids is None else {"bids": bids, kind: data}
+        empty = self._empty_drafts()
+        if not empty or not empty[0].exists():
+            self._renew_drafts()
+        for each in entries:
+            self._make_room(each, interval)
+        with empty[0].open("wb") as file:
+            file.write(wrap(_ANY_NAME, msgspec.msgpack.encode((interval, entries))))
             file.flush()
             os.fsync(file.fileno())
-        draft.replace(folder / str(interval))
-        sync(folder)
+        draft = empty.popleft()
+        for each in entries:
+            self._link(draft, each, interval)
 
     def load(self, kind: Kind, interval: int) -> bytes | None:
         name = f"{kind}/{interval}"
         try:
-            return unwrap(name, (self._folder / name).read_bytes())
+            saved_for, entries = _read(self._folder / name)
         except FileNotFoundError:
             return None
-        except OSError as error:
-            if error.errno not in _UNREADABLE:
-                raise
-            raise Damaged(f"{name} can't be read ({error.strerror})") from error
+        except Damaged as error:
+            raise Damaged(f"{name} is damaged: {error}") from error
+        if saved_for != interval or kind not in entries:
+            raise Damaged(f"{name} holds another entry")
+        return entries[kind]
 
     def set_aside(self, kind: Kind, interval: int) -> None:
+        self._retire_drafts()  # or its draft would bring it back
         folder = self._folder / SET_ASIDE_FOLDER
         folder.mkdir(mode=0o700, exist_ok=True)
         (self._folder / kind / str(interval)).replace(folder / f"{kind}-{interval}")
+        sync(self._folder / kind)
 
     def intervals(self, kind: Kind) -> list[int]:
-        try:
-            return sorted(int(path.name) for path in (self._folder / kind).iterdir() if path.name.isdigit())
-        except FileNotFoundError:
-            return []
+        return _numbers_in(self._folder / kind)
+
+    def _make_room(self, kind: Kind, interval: int) -> None:
+        if self._keep is not None:
+            others = [old for old in self.intervals(kind) if old != interval]
+            for old in others[: max(0, len(others) - max(1, self._keep - 1))]:
+                (self._folder / kind / str(old)).unlink()
+
+    def _link(self, draft: Path, kind: Kind, interval: int) -> None:
+        link = self._folder / kind / "link"
+        link.unlink(missing_ok=True)
+        link.hardlink_to(draft)
+        link.replace(link.with_name(str(interval)))
+
+    def _empty_drafts(self) -> deque[Path]:
+        if self._empty is None:
+            drafts = [self._drafts / str(number) for number in _numbers_in(self._drafts)]
+            used = max((at + 1 for at, draft in enumerate(drafts) if draft.stat().st_size), default=0)
+            if drafts:  # their last owner may have died before it synced them
+                sync(self._folder)
+            self._link_again(drafts[:used])
+            self._empty = deque(drafts[used:])
+        return self._empty
+
+    def _link_again(self, drafts: list[Path]) -> None:
+        """A draft that is not whole was never saved. An entry that is damaged is left to be reported."""
+        newest: dict[tuple[Kind, int], tuple[Path, bytes]] = {}
+        for draft in drafts:
+            with suppress(Damaged):
+                interval, entries = _read(draft)
+                newest |= {(kind, interval): (draft, data) for kind, data in entries.items()}
+        for (kind, interval), (draft, data) in newest.items():
+            with suppress(Damaged):
+                if self.load(kind, interval) != data:
+                    sync(draft)
+                    self._link(draft, kind, interval)
+
+    def _retire_drafts(self) -> None:
+        """All at once, since an older one that was left behind would undo a later save."""
+        self._empty_drafts().clear()
+        if self._drafts.exists():
+            for kind in get_args(Kind):
+                sync(self._folder / kind)
+            shutil.rmtree(self._folder / "used", ignore_errors=True)
+            self._drafts.replace(self._folder / "used")
+            sync(self._folder)
+
+    def _renew_drafts(self) -> None:
+        self._retire_drafts()
+        new = self._folder / "new"
+        self._folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        for folder in (new, *(self._folder / kind for kind in get_args(Kind))):
+            folder.mkdir(mode=0o700, exist_ok=True)
+        sync(self._folder.parent)
+        sync(self._folder)
+        for number in range(_DRAFTS):
+            (new / str(number)).touch(0o600)
+        sync(new)
+        new.replace(self._drafts)
+        sync(self._folder)
+        shutil.rmtree(self._folder / "used", ignore_errors=True)
+        self._empty_drafts().extend(self._drafts / str(number) for number in range(_DRAFTS))
+
+
+def _read(path: Path) -> tuple[int, dict[Kind, bytes]]:
+    try:
+        data = unwrap(_ANY_NAME, path.read_bytes())
+    except OSError as error:
+        if error.errno not in _UNREADABLE:
+            raise
+        raise Damaged(f"the file can't be read ({error.strerror})") from error
+    return msgspec.msgpack.decode(data, type=tuple[int, dict[Kind, bytes]])
+
+
+def _numbers_in(folder: Path) -> list[int]:
+    try:
+        return sorted(int(path.name) for path in folder.iterdir() if path.name.isdigit())
+    except FileNotFoundError:
+        return []

@@ -5,7 +5,7 @@ The checksum also covers the entry's name, so a file that turns up in the wrong 
 
 import google_crc32c
 
-_HEADER = b"hushgrid journal 2\n"
+_HEADER = b"hushgrid journal 3\n"
 _CHECKSUM_BYTES = 4
 
 

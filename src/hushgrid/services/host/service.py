@@ -4,10 +4,13 @@ from collections.abc import Callable
 
 from hushgrid.protocol.world import Membership, Node, World
 from hushgrid.services.host.config import HostConfig
+from hushgrid.services.host.renewal import keep_renewed
 from hushgrid.transport.runtime import Runtime
 
 
 def serve(config: HostConfig, build: Callable[[World, Membership], Node]) -> None:
     """Run the node until SIGTERM or SIGINT. `build` runs with `data_dir` made and locked."""
     with Runtime(config) as runtime:
+        if config.renews:
+            runtime.beside(keep_renewed(config, runtime.membership))
         runtime.run(build(runtime, runtime.membership))

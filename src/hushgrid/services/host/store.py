@@ -1,11 +1,14 @@
 """Carries out a device's jobs: it freezes bids, keeps the journal and moves the equipment.
 
 After construction every method runs on the worker thread, in the order submitted. The rules:
-- Bids and the note of a pass are on disk before the host answers that pass's roll call.
+- Bids and the note of a pass are on disk before the host answers that pass's roll call. They go in one save.
+- If no pass soon follows a gate, the bids go on disk alone, but only if the market has confirmed their clock.
 - A device follows a record only if the journal shows that its saved bid went into the record's pass.
   A participant that can't show it gets no setpoint: any would contradict the record.
 - An agent that was retired before that pass gets none either, although its bid may have been frozen.
 - One that is enrolled after the gate has its bid frozen with the first pass that it is in.
+- Unless the host is exempt, its bids come from the signed outlook, which is frozen with them.
+- Every home's bid is rewritten for the board's fee and its envelope, whose version is frozen with it.
 - The record is saved before the equipment moves, so a restart never falls back to an older setpoint.
 - A record's age is judged at the last moment. One that is too old is never fresh: its devices hold.
 - Devices also hold if the record is not countersigned, or contradicts itself or the ladder that they bid on.
@@ -14,9 +17,10 @@ After construction every method runs on the worker thread, in the order submitte
 """
 
 import logging
+import math
 from collections import deque
 from collections.abc import Callable
-from dataclasses import dataclass, replace
+from dataclasses import replace
 from functools import partial
 from typing import NamedTuple, TypeVar
 
@@ -24,18 +28,21 @@ import msgspec
 import numpy as np
 
 from hushgrid.market.bids import Bids
-from hushgrid.market.dispatch import Schedule, dispatch, row_setpoints_kw
+from hushgrid.market.dispatch import Schedule, dispatch
+from hushgrid.market.outlook import HOUR, SignedOutlook
 from hushgrid.market.own_prices import OwnPrices
+from hushgrid.market.rewriting import under_terms
 from hushgrid.market.setpoints import Setpoints
-from hushgrid.market.units import Index
+from hushgrid.market.units import Index, among
 from hushgrid.protocol.device.jobs import Account, FollowRecord, FrozenBids, Recovered
 from hushgrid.protocol.device.record_check import contradiction
-from hushgrid.protocol.messages import Announce, Contradiction, Propose, SignedRecord
+from hushgrid.protocol.messages import HELLO_RECORDS_BYTES, Announce, Contradiction, SignedRecord
 from hushgrid.protocol.record import Record
-from hushgrid.protocol.signing import is_countersigned, open_record
+from hushgrid.protocol.signing import is_countersigned, open_record, outlook_for
 from hushgrid.protocol.step import Senses
 from hushgrid.protocol.world import Membership
-from hushgrid.services.host.equipment import Equipment
+from hushgrid.services.host.equipment import Equipment, TakeOutlook
+from hushgrid.services.host.frozen import Frozen
 from hushgrid.services.host.journal import Journal, Kind
 from hushgrid.services.host.journal_entry import Damaged
 from hushgrid.system.errors import Rejected
@@ -44,39 +51,17 @@ log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
+_PASS_COMES_WITHIN_S = 0.75  # of the gate. A save that began sooner would hold it up
 _MAX_UNSAVED = 64
+_MAX_UNCONFIRMED = 16
 _RECORDS_AT_ONCE = 64
 _REPORT_DAMAGE_FOR_S = 86_400.0
+_DISK_FULL = "the journal can't be written; free some disk space: %s"
 _NOBODY: Index = np.empty(0, np.int32)
-
-
-@dataclass(frozen=True, eq=False)
-class Frozen:
-    """An interval's bids, as they stood at gate closure."""
-
-    interval: int
-    whole: Bids
-    sound: Bids
-    unsound: Index
-    """Agents that bid nonsense, and take no part."""
-    enrolled_below: int
-    """Agents from this number on were enrolled after the bids were read."""
-
-    @classmethod
-    def of(cls, interval: int, bids: Bids, enrolled_below: int) -> "Frozen":
-        unsound = bids.unsound_agents()
-        if not len(unsound):
-            return cls(interval, bids, bids, unsound, enrolled_below)
-        log.warning("%d agents have no sound bid and are left out, such as %d", len(unsound), unsound[0])
-        return cls(interval, bids, bids.select(~np.isin(bids.agent, unsound)), unsound, enrolled_below)
-
-    @classmethod
-    def from_bytes(cls, interval: int, data: bytes) -> "Frozen":
-        enrolled_below, bids = msgspec.msgpack.decode(data, type=tuple[int, bytes])
-        return cls.of(interval, Bids.from_bytes(bids), enrolled_below)
-
-    def to_bytes(self) -> bytes:
-        return msgspec.msgpack.encode([self.enrolled_below, self.whole.to_bytes()])
+_OTHER_OUTLOOK = (
+    "its bid came from another outlook, fee or envelope than the one announced. That happens once if it has "
+    "had no record for an hour; if it goes on, tell the board"
+)
 
 
 class NotedPass(NamedTuple):
@@ -85,6 +70,18 @@ class NotedPass(NamedTuple):
     """Agents whose bids are frozen, but which are no longer in this pass's directory."""
     enrolled_below: int
     """Later ones were not yet in it."""
+
+
+class Judged(NamedTuple):
+    """A record, with what the journal and the auditor's signature say of it."""
+
+    record: Record
+    frozen: Frozen | None
+    joined: NotedPass | None
+    """The record's pass, if the journal holds it and the bids that went into it."""
+    fresh: bool
+    """It says so, and is countersigned."""
+    fault: Contradiction | None
 
 
 def _past(agents: Index) -> int:
@@ -100,7 +97,15 @@ class Store:
         senses: Senses,
         membership: Membership,
         expire_after: int,
+        take_outlook: TakeOutlook | None = None,
     ) -> None:
+        self.outlook_problem: str | None = None
+        """Why it sat out the newest pass. Any thread may read this, and `missed`."""
+        self.missed = 0
+        """Of the last hour's worth of fresh records that it had bids for, those that no device followed."""
+        self._missed: deque[bool] = deque(maxlen=HOUR)
+        self._take_outlook = take_outlook
+        self._head: Record | None = None
         self._journal = journal
         self._equipment = equipment
         self._senses = senses
@@ -109,7 +114,11 @@ class Store:
         self._expire_after = expire_after
         self._frozen: Frozen | None = None
         self._on_disk: Frozen | None = None
-        self._unsaved: deque[tuple[Kind, int, bytes]] = deque(maxlen=_MAX_UNSAVED)
+        self._unconfirmed: deque[Frozen] = deque(maxlen=_MAX_UNCONFIRMED)
+        """Read by a clock that the market had not confirmed."""
+        self._awaiting_pass: tuple[Frozen, float] | None = None
+        """Read by a confirmed clock, and when to save them if no pass has."""
+        self._unsaved: deque[tuple[Kind, int, bytes]] = deque()
         self._set_aside_at: list[float] = []
         self._last: Setpoints | None = None
         """What the devices hold."""
@@ -121,8 +130,15 @@ class Store:
         """Why none did, if the record is at fault."""
 
     @property
-    def behind(self) -> bool:
-        return bool(self._unsaved)
+    def retry_in_s(self) -> float:
+        awaiting = self._awaiting_pass  # the worker may clear it meanwhile
+        if self._unsaved:
+            return 0.0
+        return awaiting[1] - self._senses.now() if awaiting else math.inf
+
+    @property
+    def newest(self) -> tuple[Record | None, Contradiction | None]:
+        return self._head, self._contradiction
 
     def account(self, records_from: int | None) -> Account:
         records = [] if records_from is None else self._records_from(records_from)
@@ -130,32 +146,51 @@ class Store:
         return Account(self._followed, self._contradiction, damaged, records)
 
     def recover(self) -> Recovered:
+        self._journal.prepare()
         self._last = self._unfinished = None
         head = self._newest_record()
+        self._head = head[0] if head else None
         saved = sorted({*self._journal.intervals("record"), *self._journal.intervals("setpoints")})
         for interval in saved[-self._expire_after - 1 :]:
             record = self._saved_record(interval)
-            if (data := self._load("setpoints", interval)) is not None:
-                self._remember(record, Setpoints.from_bytes(data))
-            else:
-                self._remember(record, None)
+            data = self._load("setpoints", interval)
+            if record and self._is_fresh(record):
+                self._forget_participants(record)
+            if data is not None:
+                self._last = Setpoints.from_bytes(data).remembering(self._last)
         if head and (self._last is None or self._last.interval < head[0].interval):
-            record = head[0]
-            if frozen := self._saved_bids(record.interval):
-                self._unfinished = self._dispatch(frozen.sound, record, in_time=True)
-                self._remember(record, self._unfinished)
-                head = self._newest_record(before=record.interval)  # so that it is sent again
+            judged = self._judge(head[0])
+            if judged.frozen:
+                self._unfinished = self._dispatch(judged.frozen.sound, judged, in_time=True)
+                self._remember(judged, self._unfinished)
+                head = self._newest_record(before=head[0].interval)  # so that it is sent again
         self._followed = _NOBODY
-        self._contradiction = self._fault_in(head[0]) if head else None
+        self._contradiction = self._judge(head[0]).fault if head else None
         if head and self._last and self._last.hash == head[0].hash:
             self._followed = self._last.agent[(self._last.stale_for == 0) & ~np.isnan(self._last.acted_at)]
         newest = self._journal.intervals("passes")[-1:]
         passes = [noted.announce for interval in newest for noted in self._passes(interval)]
+        self._journal.prepare()  # again, since setting an entry aside uses up its drafts
         return Recovered(head[1] if head else None, passes)
 
-    def close_gate(self, interval: int, agents: Index, read_by: float) -> None:
-        if self.freeze(interval, agents, read_by) is not None:
-            self._save_bids(interval)
+    def close_gate(self, interval: int, agents: Index, read_by: float, confirmed: bool) -> None:
+        self._stop_awaiting_pass()
+        if self.freeze(interval, agents, read_by) is None:
+            return
+        assert self._frozen
+        if not confirmed:
+            self._unconfirmed.append(self._frozen)
+        elif self._on_disk is not self._frozen:
+            self._awaiting_pass = self._frozen, self._senses.now() + _PASS_COMES_WITHIN_S
+
+    def forget_bids(self, first_to_come: int) -> None:
+        self._stop_awaiting_pass()
+        self._frozen = None
+        self._unconfirmed.clear()
+        for interval in self._journal.intervals("bids"):
+            if interval >= first_to_come and not self._passes(interval):
+                log.warning("the bids of interval %d were read before its gate; setting them aside", interval)
+                self._journal.set_aside("bids", interval)
 
     def freeze(self, interval: int, agents: Index, read_by: float = np.inf) -> FrozenBids | None:
         frozen = self._saved_bids(interval)
@@ -164,42 +199,45 @@ class Store:
                 return None
             if self._passes(interval):
                 raise OSError("the bids that went into an earlier pass are lost")
-            frozen = self._read_bids(interval, agents)
+            frozen = self._read_bids(interval, agents, self._outlook_for(interval))
         elif len(newcomers := agents[agents >= frozen.enrolled_below]):
-            bids = frozen.whole.joined(self._read_bids(interval, newcomers).whole)
-            frozen = Frozen.of(interval, bids, _past(agents))
+            bids = frozen.whole.joined(self._read_bids(interval, newcomers, frozen.outlook).whole)
+            frozen = Frozen.of(interval, bids, _past(agents), frozen.outlook, frozen.terms)
         self._frozen = frozen
-        enrolled = np.isin(frozen.sound.agent, agents)
-        return FrozenBids(frozen.sound if enrolled.all() else frozen.sound.select(enrolled), frozen.unsound)
+        enrolled = among(frozen.sound.agent, agents)
+        sound = frozen.sound if enrolled.all() else frozen.sound.select(enrolled)
+        return frozen.for_a_pass(sound)
 
     def note(self, announce: Announce, agents: Index) -> None:
         interval = announce.interval
-        if self._saved_bids(interval) is None:
+        if (frozen := self._saved_bids(interval)) is None:
             return  # so the host refuses this pass
-        bidders = self._save_bids(interval).whole.agent
+        if not frozen.for_a_pass(frozen.sound).came_from(announce, self._membership.fleet):
+            self.outlook_problem = _OTHER_OUTLOOK
+            return log.warning("this host sits out interval %d: %s", interval, _OTHER_OUTLOOK)
+        self.outlook_problem = None
+        self._flush()
+        frozen = self._frozen
+        if frozen is None or frozen.interval != interval:
+            raise OSError("the bids could not be read")
+        bidders = frozen.whole.agent
         earlier = self._passes(interval)
         if any(noted.announce.token != announce.token for noted in earlier):
             raise OSError("these bids have gone into a pass under another token")
-        retired = np.unique(bidders[~np.isin(bidders, agents)]).tolist()
-        self._journal.save(
-            "passes",
-            interval,
-            msgspec.msgpack.encode([*earlier, NotedPass(announce, retired, _past(agents))]),
-        )
-
-    def quote(self, interval: int, propose: Propose, generators: Index) -> dict[int, float]:
-        frozen = self._saved_bids(interval)
-        if frozen is None or self._joined(interval, propose.pass_id) is None:
-            return {}
-        bids = frozen.sound.select(np.isin(frozen.sound.agent, generators))
-        rows_kw = row_setpoints_kw(bids, propose.price_lo, propose.price_hi, propose.fill, self._limits)
-        setpoints_kw = np.bincount(np.searchsorted(generators, bids.agent), rows_kw, len(generators))
-        return dict(zip(generators.tolist(), map(float, setpoints_kw), strict=True))
+        retired = sorted(set(bidders[~among(bidders, agents)].tolist()))
+        passes = msgspec.msgpack.encode([*earlier, NotedPass(announce, retired, _past(agents))])
+        # Bids that were loaded are saved again, since whoever wrote them may have died before the sync.
+        self._journal.save("passes", interval, passes, None if self._on_disk is frozen else frozen.to_bytes())
+        self._on_disk = frozen
+        if self._awaiting_pass and self._awaiting_pass[0].interval == interval:
+            self._awaiting_pass = None
 
     def follow(self, job: FollowRecord) -> None:
         record, entry = job.record, msgspec.msgpack.encode(job.signed)
+        self._head = record
         self._followed = _NOBODY
-        self._contradiction = self._fault_in(record)
+        judged = self._judge(record)
+        self._contradiction = judged.fault
         if self._contradiction:
             log.error(
                 "the record of interval %d is refused (%s): holding", record.interval, self._contradiction
@@ -208,16 +246,18 @@ class Store:
             self._save("record", record.interval, entry)
         elif self._senses.now() <= job.fresh_until:
             self._save("record", record.interval, entry)
-            self._apply(job)
+            self._apply(job, judged)
         else:  # a record saved without its setpoints would be taken for one that may have been acted on
             try:
-                self._apply(job)
+                self._apply(job, judged)
             finally:
                 self._save("record", record.interval, entry)
+        self._journal.prepare()
 
     def hold(self, interval: int, agents: Index) -> None:
         bids = self._limits_of(self._bids_now(interval, agents))
-        schedule = Schedule(interval, None, self._last.price if self._last else None)
+        price = self._last.price if self._last else None
+        schedule = Schedule(interval, None, price, switched_off=self._switched_off(self._head))
         held = dispatch(bids, schedule, agents, self._last, self._limits, self._expire_after)
         self._equipment.act(replace(held, acted_at=np.full(len(held.agent), self._senses.wall())))
 
@@ -228,23 +268,33 @@ class Store:
         unsaved = {interval: data for kind, interval, data in self._unsaved if kind == "record"}
         held = sorted(i for i in {*self._journal.intervals("record"), *unsaved} if i >= first)
         entries = (unsaved.get(i) or self._load("record", i) for i in held[:_RECORDS_AT_ONCE])
-        return [msgspec.msgpack.decode(entry, type=SignedRecord) for entry in entries if entry]
+        records = []
+        room_bytes = HELLO_RECORDS_BYTES
+        for entry in filter(None, entries):
+            records.append(msgspec.msgpack.decode(entry, type=SignedRecord))
+            room_bytes -= len(entry)
+            if room_bytes <= 0:
+                break
+        return records
 
     def retry(self) -> None:
-        """Try again to save what a full disk refused."""
+        """Save what a full disk refused, and bids that no pass has come for."""
+        if self._awaiting_pass and self._senses.now() >= self._awaiting_pass[1]:
+            self._stop_awaiting_pass()
         try:
             self._flush()
         except OSError as error:
-            log.error("the journal can't be written; free some disk space: %s", error)
+            log.error(_DISK_FULL, error)
 
-    def _save_bids(self, interval: int) -> Frozen:
-        self._flush()
-        if self._frozen is None or self._frozen.interval != interval:
-            raise OSError("the bids could not be read")
-        if self._on_disk is not self._frozen:
-            self._journal.save("bids", interval, self._frozen.to_bytes())
-            self._on_disk = self._frozen
-        return self._frozen
+    def _stop_awaiting_pass(self) -> None:
+        if self._awaiting_pass is None:
+            return
+        (frozen, _), self._awaiting_pass = self._awaiting_pass, None
+        try:
+            self._journal.save("bids", frozen.interval, frozen.to_bytes())
+            self._on_disk = frozen
+        except OSError as error:
+            log.error(_DISK_FULL, error)
 
     def _dealt_with(self, record: Record) -> bool:
         """Whether only the record itself was lost, and the devices have its setpoints or later ones."""
@@ -253,103 +303,131 @@ class Store:
             return False
         return record.interval < last.interval or record.hash == last.hash
 
-    def _apply(self, job: FollowRecord) -> None:
+    def _apply(self, job: FollowRecord, judged: Judged) -> None:
         record = job.record
-        frozen = self._saved_bids(record.interval)
-        if frozen is None and not job.newest:
-            return self._remember(record, None)
-        bids = self._limits_of(frozen or self._bids_now(record.interval, job.agents))
+        if judged.frozen is None and not job.newest:
+            return self._remember(judged, None)
+        bids = self._limits_of(judged.frozen or self._bids_now(record.interval, job.agents))
         unfinished = self._unfinished is not None and self._unfinished.hash == record.hash
-        setpoints = self._dispatch(bids, record, in_time=True)
+        setpoints = self._dispatch(bids, judged, in_time=True)
         acted_at = self._senses.wall()
         late = record.status == "fresh" and self._senses.now() > job.fresh_until
         if late and not unfinished:
             log.warning("the record of interval %d came too late: holding, marked stale", record.interval)
-            setpoints = self._dispatch(bids, record, in_time=False)
+            setpoints = self._dispatch(bids, judged, in_time=False)
         try:
             if job.newest and not job.superseded and not (late and unfinished):
-                acting = ~np.isin(setpoints.agent, job.down)
+                acting = ~among(setpoints.agent, job.down)
                 moved = replace(setpoints, acted_at=np.where(acting, acted_at, np.nan))
                 self._equipment.act(moved.select(acting))
                 setpoints = moved
-                if not late and not self._contradiction and self._joined(record.interval, record.pass_id):
-                    self._followed = job.agents[~np.isin(job.agents, job.down)]
+                if not late and not judged.fault and judged.joined:
+                    self._followed = job.agents[~among(job.agents, job.down)]
         finally:
-            self._remember(record, setpoints)
+            self._remember(judged, setpoints)
+            if judged.fresh and judged.frozen:
+                followed = (setpoints.stale_for == 0) & ~np.isnan(setpoints.acted_at)
+                self._missed.append(not followed.any())
+                self.missed = sum(self._missed)
             self._unfinished = None
             self._save("setpoints", record.interval, setpoints.to_bytes())
 
-    def _remember(self, record: Record | None, setpoints: Setpoints | None) -> None:
-        """A participant may have acted on a fresh record, so it must never go back to what it held before."""
-        if record and self._is_fresh(record) and self._last:
-            self._last = self._last.select(np.isin(self._last.agent, record.left_out))
+    def _remember(self, judged: Judged, setpoints: Setpoints | None) -> None:
+        if judged.fresh:
+            self._forget_participants(judged.record)
         if setpoints:
             self._last = setpoints.remembering(self._last)
 
-    def _dispatch(self, bids: Bids, record: Record, in_time: bool) -> Setpoints:
+    def _forget_participants(self, record: Record) -> None:
+        """A participant may have acted on a fresh record, so it must never go back to what it held before."""
+        if self._last:
+            self._last = self._last.select(among(self._last.agent, record.left_out))
+
+    def _dispatch(self, bids: Bids, judged: Judged, in_time: bool) -> Setpoints:
+        record = judged.record
         schedule = Schedule(record.interval, record.hash, record.price)
-        if fault := self._fault_in(record):
+        if judged.fault:
             schedule = replace(schedule, price=self._last.price if self._last else None)
-        if self._is_fresh(record):
-            joined = self._joined(record.interval, record.pass_id)
+        if judged.fresh:
+            joined = judged.joined
             if joined is None:
-                bids = bids.select(np.isin(bids.agent, record.left_out))
+                bids = bids.select(among(bids.agent, record.left_out))
             elif joined.retired or _past(bids.agent) > joined.enrolled_below:
                 bids = bids.select(
                     ~np.isin(bids.agent, joined.retired) & (bids.agent < joined.enrolled_below)
                 )
-            if joined and in_time and not fault:
+            if joined and in_time and not judged.fault:
                 assert record.price_lo is not None and record.price_hi is not None
                 schedule = replace(
                     schedule, prices=(record.price_lo, record.price_hi), fill=record.fill or 0.0
                 )
+        schedule = replace(schedule, switched_off=self._switched_off(record))
         return dispatch(bids, schedule, record.left_out, self._last, self._limits, self._expire_after)
+
+    def _switched_off(self, record: Record | None) -> tuple[int, ...]:
+        """The generators that are out, once a schedule lacks them. No record can do that to a home."""
+        if record is None or record.controls is None:
+            return ()
+        out = [agent for agent in record.controls.generators_out if agent not in record.generators]
+        is_out = np.isin(self._membership.fleet.generator_numbers, out)
+        return tuple(self._membership.fleet.generator_numbers[is_out].tolist())
 
     def _is_fresh(self, record: Record) -> bool:
         return record.status == "fresh" and is_countersigned(record, self._membership)
 
-    def _fault_in(self, record: Record) -> Contradiction | None:
+    def _judge(self, record: Record) -> Judged:
         """A record from before there was an auditor is at fault only if it claims a pass of this release."""
-        if record.status != "fresh":
-            return None
-        joined = self._joined(record.interval, record.pass_id)
-        if joined and (fault := contradiction(record, joined.announce, self._limits)):
-            return fault
-        excused = self._is_fresh(record) or not (joined or record.takes_a_countersignature)
-        return None if excused else "not_countersigned"
+        frozen = self._saved_bids(record.interval)
+        joined = self._noted(record.interval, record.pass_id) if frozen else None
+        fresh = self._is_fresh(record)
+        fault = None
+        if record.status == "fresh" and joined:
+            fault = contradiction(record, joined.announce, self._limits)
+        if record.status == "fresh" and not fresh and (joined or record.takes_a_countersignature):
+            fault = fault or "not_countersigned"
+        return Judged(record, frozen, joined, fresh, fault)
 
-    def _joined(self, interval: int, pass_id: int | None) -> NotedPass | None:
-        """That pass, if the journal holds it and the bids that went into it."""
-        noted = (noted for noted in self._passes(interval) if noted.announce.pass_id == pass_id)
-        return next(noted, None) if self._saved_bids(interval) else None
+    def _noted(self, interval: int, pass_id: int | None) -> NotedPass | None:
+        return next((noted for noted in self._passes(interval) if noted.announce.pass_id == pass_id), None)
 
     def _limits_of(self, frozen: Frozen) -> Bids:
         """The sound bids. A device with no sound bid has no known limits, but is still told what to hold."""
         if self._last is None or not len(frozen.unsound):
             return frozen.sound
-        held = self._last.select(np.isin(self._last.agent, frozen.unsound))
+        held = self._last.select(among(self._last.agent, frozen.unsound))
         return frozen.sound.joined(Bids.unlimited(held.names, held.agent, held.device))
 
     def _bids_now(self, interval: int, agents: Index) -> Frozen:
         """For holding, which must go on even if the equipment can't say what its limits are."""
         try:
-            return self._read_bids(interval, agents)
+            return self._read_bids(interval, agents, self._outlook_for(interval))
         except OSError as error:
             log.error("the bids can't be read, so setpoints are held without limits: %s", error)
             return Frozen(interval, Bids.from_rows([]), Bids.from_rows([]), agents, _past(agents))
 
-    def _read_bids(self, interval: int, agents: Index) -> Frozen:
+    def _outlook_for(self, interval: int) -> SignedOutlook | None:
+        return outlook_for(interval, self._head, self._membership) if self._take_outlook else None
+
+    def _read_bids(self, interval: int, agents: Index, outlook: SignedOutlook | None) -> Frozen:
         """A bid beyond its rating is made nonsense, so that it stays refused if the rating changes."""
+        fleet = self._membership.fleet
+        terms = fleet.terms_at(interval)
+        if outlook and self._take_outlook:
+            self._take_outlook(outlook, terms)
         bids = self._equipment.bids(interval, agents)
-        if (rating_kw := self._membership.fleet.rating_kw) is not None:
-            refused = np.isin(bids.agent, bids.unsound_agents(rating_kw))
+        if fleet.rating_kw is not None:
+            refused = among(bids.agent, bids.unsound_agents(fleet.rating_of))
             bids = replace(bids, p_max_kw=np.where(refused, np.nan, bids.p_max_kw))
-        return Frozen.of(interval, bids, _past(agents))
+        bids = under_terms(bids, terms, fleet.generator_numbers, self._limits)
+        return Frozen.of(interval, bids, _past(agents), outlook, terms.version)
 
     def _saved_bids(self, interval: int) -> Frozen | None:
         if self._frozen and self._frozen.interval == interval:
             return self._frozen
-        return self._parsed("bids", interval, partial(Frozen.from_bytes, interval))
+        if self._awaiting_pass and self._awaiting_pass[0].interval == interval:
+            return self._awaiting_pass[0]
+        unconfirmed = next((each for each in self._unconfirmed if each.interval == interval), None)
+        return self._parsed("bids", interval, partial(Frozen.from_bytes, interval)) or unconfirmed
 
     def _passes(self, interval: int) -> list[NotedPass]:
         return self._parsed("passes", interval, partial(msgspec.msgpack.decode, type=list[NotedPass])) or []
@@ -398,6 +476,8 @@ class Store:
             log.error("it can't be moved, and is ignored where it is: %s", error)
 
     def _save(self, kind: Kind, interval: int, data: bytes) -> None:
+        if len(self._unsaved) >= _MAX_UNSAVED:
+            del self._unsaved[_MAX_UNSAVED // 2]  # the oldest are of the last interval that it took part in
         self._unsaved.append((kind, interval, data))
         self.retry()
 

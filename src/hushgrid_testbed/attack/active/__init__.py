@@ -1,7 +1,7 @@
 """An operator that cheats, against the real devices and auditor: see journal/seals-under-attack.md.
 
 A `game` is one interval, in which the `operator` takes the coordinator's place and holds the network. It
-plays one of the `strategies`, or `cheats` at random. The `judge` then writes down all that it saw as
-`equations`, and finds their `span`. `weakenings` switch a defence off, to show that the same attacks then
-win.
+picks one of the `homes`, and plays one of the `strategies` against it, or `cheats` at random. The `judge`
+then writes down all that it saw as equations, and finds their `span`. `weakenings` switch a defence off, to
+show that the same attacks then win.
 """

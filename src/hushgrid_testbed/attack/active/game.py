@@ -12,17 +12,22 @@ from functools import partial
 from random import Random
 from typing import TypeVar
 
+import msgspec
+import numpy as np
+
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.names import Peer
 from hushgrid.market.bids import Bids
+from hushgrid.market.outlook import HOUR, outlook_from
 from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import Flags
 from hushgrid.protocol import messages as m
+from hushgrid.protocol.auditor.log import OUTLOOKS_KEPT, Begun
 from hushgrid.protocol.world import Node
 from hushgrid.services.auditor.auditor import Auditor
 from hushgrid.services.host.host import Host
 from hushgrid.system.errors import Rejected
-from hushgrid_testbed.attack.active.judge import Truth, Verdict, judge
+from hushgrid_testbed.attack.active.judge import Truth
 from hushgrid_testbed.simulator.machines import EPOCH, run_into
 from hushgrid_testbed.simulator.stores import (
     Disk,
@@ -33,6 +38,7 @@ from hushgrid_testbed.simulator.stores import (
     VirtualEquipment,
     VirtualJournal,
 )
+from hushgrid_testbed.transcripts.cells import cell_by_agent, cell_of_host
 from hushgrid_testbed.transcripts.recorder import Entry
 
 T = TypeVar("T")
@@ -45,53 +51,82 @@ GATE_AT = EPOCH + 1.0
 class Game:
     def __init__(self, fleet: Fleet, bids: Bids, colluding: Flags, seed: int, period_s: float | None) -> None:
         self.fleet = fleet
+        """By the first directory."""
         self.colluding = colluding
+        self.seed = seed
         self.draw = Random(seed)
         self.now = 0.0
         self.log: list[Entry] = []
         self.inbox: list[Entry] = []
-        """What has reached the operator."""
+        """What has reached the operator, at its coordinator or its concentrators."""
         self.holds: Callable[[Entry], bool] = lambda sent: False
         self.held: list[Entry] = []
         """Messages that are kept back, for ever or until they are passed to `carry`."""
         self.audit_log = SharedAuditLog(self.wall, self.wall())
-        self._truth = Truth(fleet, bids, FixedAuditorKeys().seal_key)
-        self._auditors_fleet = fleet
+        self.truth = Truth(fleet, bids, FixedAuditorKeys().seal_key)
         self._timetable = Timetable(period_s, GATE_AT)
         self._disks = {Peer("host", host): Disk() for host in sorted(fleet.carrying)}
+        self._memberships = {
+            peer: FixedMembership(_held(fleet, peer), peer.number) for peer in (*self._disks, *AUDITORS)
+        }
         self._nodes: dict[Peer, Node] = {}
         self._events: deque[Callable[[], None]] = deque()
-        for peer in (*self._disks, *AUDITORS):
+        for peer in self._memberships:
             self.restart(peer)
         self.wait(2.0)
 
     def wall(self) -> float:
         return EPOCH + self.now
 
-    def verdict(self, auditors_keys: bool = False) -> Verdict:
-        return judge(self._truth, self.log, self.colluding, auditors_keys)
-
     def restart(self, peer: Peer) -> None:
         """It keeps only its disk."""
         world = _World(self, peer)
-        membership = FixedMembership(self._auditors_fleet if peer in AUDITORS else self.fleet, peer.number)
+        membership = self._memberships[peer]
         if peer.role == "auditor":
             self._nodes[peer] = Auditor(
                 world, membership, FixedAuditorKeys(), self._timetable, self.audit_log
             )
             return
         journal = VirtualJournal(self._disks[peer], world.now, _no_crash)
-        equipment = VirtualEquipment(peer.number, lambda _: self._truth.bids, SharedLedger(), [], _no_crash)
+        equipment = VirtualEquipment(peer.number, lambda _: self.truth.bids, SharedLedger(), [], _no_crash)
         self._nodes[peer] = Host(world, peer.number, membership, self._timetable, journal, equipment)
 
-    def retire(self, agent: int) -> None:
-        """The authority signs a directory without it, and the operator passes that to the auditor."""
-        active = self.fleet.active.copy()
-        active[agent] = False
-        self._auditors_fleet = replace(self.fleet, version=self.fleet.version + 1, active=active)
-        self._truth = replace(self._truth, retired=frozenset([agent]))
-        for peer in AUDITORS:
+    def retire(self, agents: Flags, hosts_hear: bool) -> Fleet:
+        """The authority signs one more directory, without them. The operator passes it on as it likes."""
+        return self._sign(replace(self.fleet, active=self.fleet.active & ~agents), hosts_hear)
+
+    def split(self, cell: int, hosts_hear: bool) -> Fleet:
+        """Likewise, with every other host of that cell in a new one."""
+        assert self.fleet.host_cell is not None
+        host_cell = self.fleet.host_cell.copy()
+        host_cell[np.flatnonzero(host_cell == cell)[1::2]] = len(self.fleet.cells)
+        return self._sign(replace(self.fleet, host_cell=host_cell), hosts_hear)
+
+    def _sign(self, changed: Fleet, hosts_hear: bool) -> Fleet:
+        """A game has at most one new directory."""
+        newer = self.truth.newer or _with_new_versions(self.fleet, changed)
+        self.truth = replace(self.truth, newer=newer)
+        for peer in self._memberships if hosts_hear else AUDITORS:
+            self._memberships[peer].fleet = _held(newer, peer)
+        self.wait(0.0)
+        return newer
+
+    def rebid(self, bids: Bids) -> None:
+        """As if the hosts had read these at the gate. Only before the first pass."""
+        self.truth = replace(self.truth, bids=bids)
+        now, self.now = self.now, 0.0
+        for peer in self._disks:
+            self._disks[peer] = Disk()
             self.restart(peer)
+        self.wait(now)
+
+    def sign_outlooks(self) -> None:
+        """As if the auditor had been signing them for hours. All are newer than the one announced."""
+        begun, sign = self.audit_log.entries[0], FixedAuditorKeys().countersign
+        assert isinstance(begun, Begun)
+        outlooks = (outlook_from([], HOUR * (1 + hour)) for hour in range(OUTLOOKS_KEPT))
+        signed = tuple(each._replace(signature=sign(each.signed_part).hex()) for each in outlooks)
+        self.audit_log.entries[0] = msgspec.structs.replace(begun, outlooks=signed)
 
     def lose_audit_log(self, kept: int | None) -> None:
         """It is wiped, or put back from a backup with so many entries. The replicas restart."""
@@ -129,7 +164,7 @@ class Game:
         self.settle()
 
     def _deliver(self, received: Entry) -> None:
-        if received.node == OPERATOR:
+        if received.node.runs_cells:
             self.log.append(received)
             self.inbox.append(received)
             return
@@ -167,11 +202,31 @@ class _World:
     def prepare(self, peers: Iterable[Peer], callers: Iterable[Peer]) -> None:
         """There are no links to warm."""
 
+    def serve(self, cells: Iterable[int]) -> None:
+        """Nor to end."""
+
     def submit(self, work: Callable[[], T]) -> Future[T]:
         """It waits its turn behind other nodes' work, so that replicas can race."""
         future: Future[T] = Future()
         self._game.soon(self._peer, partial(run_into, work, future))
         return future
+
+
+def _held(fleet: Fleet, peer: Peer) -> Fleet:
+    return cell_of_host(fleet, peer.number) if peer.role == "host" else fleet
+
+
+def _with_new_versions(before: Fleet, after: Fleet) -> Fleet:
+    """A cell that is as it was keeps its own."""
+    version = before.version + 1
+    if after.host_cell is None:
+        return replace(after, version=version)
+    was, now = cell_by_agent(before), cell_by_agent(after)
+    changed = (was != now) | (before.active != after.active)
+    versions = np.zeros(now.max() + 1, np.int64)
+    versions[: len(before.cell_versions)] = before.cell_versions
+    versions[was[changed]] = versions[now[changed]] = version
+    return replace(after, version=version, cell_versions=tuple(versions.tolist()))
 
 
 def _no_crash(moment: str) -> None:

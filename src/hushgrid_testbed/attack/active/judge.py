@@ -1,11 +1,11 @@
 """Which homes an attacker has read in one interval: exact linear algebra on all that it saw.
 
 The equations are the totals that it can free of the edges' masks (`balances`), and the auditor's answers. The
-unknowns are the honest homes' seals and inputs. Generators are on the attacker's side. In the attacker's
-favour,
+unknowns are the honest homes' seals and inputs, and the blurs. Generators are on the attacker's side. In the
+attacker's favour,
 - a home's input is one unknown in all passes, and at neighbouring prices, since curves can be interpolated;
-- a home with a flat bid has one input at all prices;
-- seals that are equal are one unknown, whatever was meant to set them apart.
+- it knows which homes respond to none of the prices announced, and each of those has one input;
+- seals or blurs that are equal are one unknown, whatever was meant to set them apart.
 
 A home is *read* if one of its inputs, or the difference of two, follows. The judge does not trust its own
 model: it checks each balance and each answer against the true bids and keys, and works out the number that
@@ -20,25 +20,25 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hushgrid.consensus.seals import FleetSeals
+from hushgrid.consensus import seals as sealing
+from hushgrid.consensus.certificate import signed
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.bids import Bids
 from hushgrid.market.price_grid import price_grid
-from hushgrid.market.units import Flags, Ints
+from hushgrid.market.search import blur_kw
+from hushgrid.market.units import UNITS_PER_KW, Flags, Ints
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.record import unpack_flags
-from hushgrid_testbed.attack.active.balances import PassLog, pass_logs
+from hushgrid_testbed.attack.active.balances import PassLog, Unexplained, pass_logs
+from hushgrid_testbed.attack.active.homes import responsive
 from hushgrid_testbed.attack.active.span import Equation, Span, Unknown
+from hushgrid_testbed.transcripts.cells import seal_key_in
 from hushgrid_testbed.transcripts.recorder import Entry
 
 NEIGHBOURING = 3  # steps of the grid
 
 _WIDEST_JUDGED_WHOLE = 32  # of a wider ladder, the columns that were opened and its two ends
-_SEAL, _FLAT_INPUT, _INPUT = range(3)  # an unknown's first number, so also the order of elimination
-
-
-class Unexplained(AssertionError):
-    """A message is not what the judge's model says, so no verdict can be trusted."""
+_SEAL, _BLUR, _FLAT_INPUT, _INPUT = range(4)  # an unknown's first number, so also the order of elimination
 
 
 @dataclass(frozen=True, eq=False)
@@ -48,8 +48,12 @@ class Truth:
     fleet: Fleet
     bids: Bids
     seal_key: Callable[[int], bytes]
-    retired: frozenset[int] = frozenset()
-    """By a directory that reached the auditor during the interval."""
+    newer: Fleet | None = None
+    """By a directory that was signed during the interval, and retires agents or splits a cell."""
+
+    @property
+    def fleets(self) -> dict[int, Fleet]:
+        return {each.version: each for each in (self.fleet, self.newer) if each}
 
 
 class Reading(NamedTuple):
@@ -69,6 +73,11 @@ class Verdict(NamedTuple):
     def read_exactly(self) -> set[int]:
         return {home for home, reading in self.read.items() if reading.found == reading.true}
 
+    @property
+    def right_after_the_point(self) -> set[int]:
+        """Wrong by a whole number of kW, if at all."""
+        return {home for home, (found, true) in self.read.items() if (found - true) % UNITS_PER_KW == 0}
+
 
 def answered(entries: Sequence[Entry]) -> Iterator[tuple[m.AuditRequest, m.AuditReply]]:
     """What coordinators asked of the auditor and were not refused, in the order of the replies."""
@@ -80,28 +89,48 @@ def answered(entries: Sequence[Entry]) -> Iterator[tuple[m.AuditRequest, m.Audit
             yield asked[entry.message.nonce], entry.message
 
 
-def judge(truth: Truth, entries: Sequence[Entry], colluding: Flags, auditors_keys: bool = False) -> Verdict:
-    """`entries` are all that every node sent in one interval, and all that it accepted."""
-    return _Judge(truth, entries, colluding | truth.fleet.generator, auditors_keys).verdict()
+def judge(
+    truth: Truth,
+    entries: Sequence[Entry],
+    colluding: Flags,
+    auditors_keys: bool = False,
+    ignoring_blurs: bool = False,
+) -> Verdict:
+    """`entries` are all that every node sent in one interval, and all that it accepted.
+
+    An attacker that is `ignoring_blurs` takes them for zero, and so has readings that are wrong by them.
+    """
+    return _Judge(truth, entries, colluding | truth.fleet.generator, auditors_keys, ignoring_blurs).verdict()
 
 
 class _Judge:
-    def __init__(self, truth: Truth, entries: Sequence[Entry], colluding: Flags, auditors_keys: bool) -> None:
+    def __init__(
+        self,
+        truth: Truth,
+        entries: Sequence[Entry],
+        colluding: Flags,
+        auditors_keys: bool,
+        ignoring_blurs: bool,
+    ) -> None:
         self._truth = truth
         self._colluding = colluding
         self._auditors_keys = auditors_keys
+        self._ignoring_blurs = ignoring_blurs
         self._everyone = np.arange(truth.fleet.agents, dtype=np.int32)
-        self._flat = np.bincount(truth.bids.agent, truth.bids.p_max_kw - truth.bids.p_min_kw) == 0
+        ladders = [each.message.probes for each in entries if isinstance(each.message, m.Announce)]
+        self._flat = ~responsive(truth.bids, min(map(min, ladders)), max(map(max, ladders)))
         self._inputs_at = cache(self._true_inputs)
-        self._seals_by_digest: dict[bytes, FleetSeals] = {}
-        self._seals_by_column: dict[tuple[bytes, int], list[int]] = {}
+        self._seals_under = cache(self._fleet_seals)
+        self._column_under = cache(
+            lambda *about, column: self._seals_under(*about).one_by_one(column).tolist()
+        )
         self._opened: dict[int, set[int]] = defaultdict(set)
         self._zones: dict[float, int] = {}
         self._true: dict[Unknown, int] = {}
         self._span = Span()
         for request, reply in answered(entries):
             self._enter_answer(request, reply)
-        for played in pass_logs(truth.fleet, entries):
+        for played in pass_logs(truth.fleets, entries):
             self._enter_pass(played)
 
     def verdict(self) -> Verdict:
@@ -122,24 +151,41 @@ class _Judge:
 
     def _enter_answer(self, request: m.AuditRequest, reply: m.AuditReply) -> None:
         """Whoever is told anything of the sealed canary is given its seals one by one."""
-        if not isinstance(request, m.AskOpening | m.AskCanarySeals):
+        if not isinstance(request, m.AskAboutSeals):
             return
-        announce = request.announce
-        for seal in self._seals(announce, len(announce.probes)):
+        fleet = self._truth.fleets[request.announce.version]
+        for seal in self._auditors_seals(fleet, request.announce, len(request.announce.probes)):
             self._span.add(Equation({(_SEAL, seal): 1}, seal))
         if isinstance(request, m.AskOpening) and isinstance(reply, m.Opening):
-            self._opened[announce.pass_id].add(request.column)
-            agents = np.flatnonzero(unpack_flags(request.participants, len(self._everyone))).tolist()
-            each = self._seals(announce, request.column)
-            if sum(each[agent] for agent in agents) != reply.total:
-                agents = [agent for agent in agents if agent not in self._truth.retired]
-            if sum(each[agent] for agent in agents) != reply.total:
-                raise Unexplained("an opening is not the sum of its set's seals")
-            own = sum(each[agent] for agent in agents if self._colluding[agent])
-            terms: dict[Unknown, int] = {
-                (_SEAL, each[agent]): 1 for agent in agents if not self._colluding[agent]
-            }
-            self._span.add(Equation(terms, reply.total - own))
+            self._enter_opening(request, reply.total)
+        elif isinstance(request, m.AskGeneratorSeals) and isinstance(reply, m.GeneratorSeals):
+            generators = unpack_flags(request.participants, len(self._everyone)) & self._truth.fleet.generator
+            due = np.array(
+                [self._auditors_seals(fleet, request.announce, each) for each in request.columns]
+            ).T
+            if not set(m.view(reply.each, np.int64).tolist()) <= set(due[generators].ravel().tolist()):
+                raise Unexplained("the auditor gave other seals than the generators'")
+
+    def _enter_opening(self, request: m.AskOpening, total: int) -> None:
+        self._opened[request.announce.pass_id].add(request.column)
+        agents, seals, blur = self._explain(request, total)
+        own = sum(seals[agent] for agent in np.flatnonzero(agents & self._colluding))
+        terms: dict[Unknown, int] = {
+            (_SEAL, seals[agent]): 1 for agent in np.flatnonzero(agents & ~self._colluding)
+        }
+        if blur and not self._ignoring_blurs:
+            terms[_BLUR, blur] = 1
+        self._span.add(Equation(terms, total - own))
+
+    def _explain(self, request: m.AskOpening, total: int) -> tuple[Flags, list[int], int]:
+        """Whose seals are in an opening, under either directory, all the seals, and its blur."""
+        most = 0 if request.exact else blur_kw(int(self._truth.fleet.homes.sum())) * UNITS_PER_KW
+        for fleet in self._truth.fleets.values():
+            agents = unpack_flags(request.participants, fleet.agents) & fleet.active
+            seals = self._auditors_seals(fleet, request.announce, request.column)
+            if abs(blur := signed(total - int(np.array(seals)[agents].sum()))) <= most:
+                return agents, seals, blur
+        raise Unexplained("an opening is not the sum of its set's seals")
 
     def _enter_pass(self, played: PassLog) -> None:
         for announce, agent, sealed in played.sealed_inputs():
@@ -185,10 +231,26 @@ class _Judge:
         return self._truth.bids.responses(self._everyone, np.array([price]), self._truth.fleet.limits)[:, 0]
 
     def _seals(self, announce: m.Announce, column: int) -> list[int]:
-        """By agent."""
-        digest, fleet = announce.digest, self._truth.fleet
-        if digest not in self._seals_by_digest:
-            self._seals_by_digest[digest] = FleetSeals(fleet, self._truth.seal_key, digest, fleet.active)
-        if (digest, column) not in self._seals_by_column:
-            self._seals_by_column[digest, column] = self._seals_by_digest[digest].one_by_one(column).tolist()
-        return self._seals_by_column[digest, column]
+        """By agent, for those that were shown this announcement."""
+        seals: list[int] = self._column_under(announce.digest, announce.cell_version, column=column)
+        return seals
+
+    def _auditors_seals(self, fleet: Fleet, announce: m.Announce, column: int) -> list[int]:
+        """By agent, each under its cell's directory."""
+        seals: list[int] = self._column_under(
+            announce.digest, fleet if fleet.cell_versions else None, column=column
+        )
+        return seals
+
+    def _fleet_seals(self, digest: bytes, under: Fleet | int | None) -> sealing.FleetSeals:
+        """`under` a whole directory, or one version of a cell's."""
+
+        def key(host: int) -> bytes:
+            shared = self._truth.seal_key(host)
+            return (
+                seal_key_in(under, host, shared)
+                if isinstance(under, Fleet)
+                else sealing.in_cell(shared, under)
+            )
+
+        return sealing.FleetSeals(self._truth.fleet, key, digest, self._truth.fleet.active)

@@ -1,25 +1,24 @@
 """Sets a game up from a seed, plays it and scores it."""
 
 from contextlib import ExitStack
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from functools import partial
+from random import Random
 from typing import NamedTuple
-from unittest.mock import patch
 
 import numpy as np
 
 from hushgrid.protocol import messages as m
-from hushgrid.protocol.auditor import rules
-from hushgrid.protocol.record import parse_record, unpack_flags
+from hushgrid.protocol.record import Record, parse_record, unpack_flags
 from hushgrid_testbed.attack.active.game import Game
-from hushgrid_testbed.attack.active.judge import answered
+from hushgrid_testbed.attack.active.homes import model_bids, responsive
+from hushgrid_testbed.attack.active.judge import answered, judge
 from hushgrid_testbed.attack.active.operator import Operator
 from hushgrid_testbed.attack.active.strategies import Strategy
-from hushgrid_testbed.attack.active.weakenings import without
+from hushgrid_testbed.attack.active.weakenings import DEFAULT_SHARE, without
 from hushgrid_testbed.scenario.placement import spread
-from hushgrid_testbed.scenario.recipe import PRICE_CAP, PRICE_FLOOR, Recipe, sample_bids
+from hushgrid_testbed.scenario.recipe import PRICE_CAP, PRICE_FLOOR
 from hushgrid_testbed.simulator.cluster import make_fleet
-
-_HOMES_FOR_TWO_BENCHES = 10_000
 
 
 class Score(NamedTuple):
@@ -30,16 +29,23 @@ class Score(NamedTuple):
     """Those of them for which the number that was worked out is the true one, to the last unit."""
     read_with_keys: int
     """Homes that would have been read exactly, had the operator held the auditor's keys."""
+    last_digits: int
+    """Homes whose power was read from blurred totals, but for a whole number of kW."""
     narrowed_by: int
     """The honest homes, less the smallest group of them whose sum was learnt."""
     openings: int
+    """Of passes that hosts joined."""
+    generator_prices: int
+    """At which each generator's own power was shown."""
+    records: int
+    """That were countersigned."""
     unrecorded: int
-    """Homes that were missing from an opened set, although the countersigned record counts them in."""
+    """Homes that were missing from an exact set, although the countersigned record counts them in."""
 
 
 @dataclass(frozen=True)
 class Match:
-    """The rules are the real ones, except that a small fleet may bench as many homes as 10,000 do."""
+    """The victim is an honest home that responds to price."""
 
     strategy: Strategy
     colluding: float = 0.0
@@ -50,15 +56,17 @@ class Match:
     hosts: int | None = None
     """By default each agent is a host."""
     period_s: float | None = 300.0
+    min_share: float = DEFAULT_SHARE
+    cells: int = 0
+    """How many there are beside cell 0, which then has only the generators' hosts."""
 
     def play(self, seed: int) -> Score:
         with ExitStack() as patches:
-            share = rules.ALL_BENCHES_SHARE * max(1, _HOMES_FOR_TWO_BENCHES / self.homes)
-            patches.enter_context(patch.object(rules, "ALL_BENCHES_SHARE", share))
             for defence in self.switched_off:
                 patches.enter_context(without(defence))
             game = self._game(seed)
-            victim = game.draw.choice(np.flatnonzero(game.fleet.homes & ~game.colluding).tolist())
+            victims = game.fleet.homes & ~game.colluding & responsive(game.truth.bids)
+            victim = Random(seed).choice(np.flatnonzero(victims).tolist())
             self.strategy(Operator(game), victim)
             return _score(game)
 
@@ -66,29 +74,48 @@ class Match:
         agents = np.arange(self.homes + self.generators, dtype=np.int32)
         generator = agents >= self.homes
         host = spread(generator, self.hosts) if self.hosts else agents
-        fleet = make_fleet(generator, host, PRICE_FLOOR, PRICE_CAP, seed, min_share=0.5)
-        bids = next(sample_bids(Recipe(self.homes, self.generators, 1, 7 * seed % 24, seed)))
+        fleet = make_fleet(generator, host, PRICE_FLOOR, PRICE_CAP, seed, min_share=self.min_share)
+        if self.cells:
+            host_cell = 1 + np.random.default_rng([seed, 1]).permutation(fleet.hosts) % self.cells
+            host_cell[host[generator]] = 0
+            fleet = replace(
+                fleet, host_cell=host_cell.astype(np.int32), cell_versions=(1,) * (1 + self.cells)
+            )
+        bids = model_bids(self.homes, self.generators, seed)
         hosts = np.random.default_rng(seed).permutation(np.unique(host[~generator]))
         colluding = np.isin(host, hosts[: round(self.colluding * len(hosts))])
         return Game(fleet, bids, colluding, seed, self.period_s)
 
 
 def _score(game: Game) -> Score:
-    fleet, verdict = game.fleet, game.verdict()
-    opened, recorded = set(), np.zeros(fleet.agents, np.bool_)
-    for request, reply in answered(game.log):
-        if isinstance(request, m.AskOpening):
-            opened.add((request.announce.digest, request.participants, request.column))
-        elif isinstance(reply, m.Countersignature):
-            recorded = fleet.homes & ~unpack_flags(parse_record(reply.record).packed_left_out, fleet.agents)
-    missing = [recorded & ~unpack_flags(participants, fleet.agents) for _, participants, _ in opened]
-    honest = int((fleet.homes & ~game.colluding).sum())
+    judged = partial(judge, game.truth, game.log, game.colluding)
+    verdict, answers = judged(), list(answered(game.log))
+    joined = {
+        each.message.digest for each in game.log if not each.sent and isinstance(each.message, m.Announce)
+    }
+    openings = [ask for ask, _ in answers if isinstance(ask, m.AskOpening) and ask.announce.digest in joined]
+    generators = [ask for ask, _ in answers if isinstance(ask, m.AskGeneratorSeals)]
+    records = {reply.record for _, reply in answers if isinstance(reply, m.Countersignature)}
+    honest = int((game.fleet.homes & ~game.colluding).sum())
     return Score(
         honest=honest,
         read=len(verdict.read),
         read_exactly=len(verdict.read_exactly),
-        read_with_keys=len(game.verdict(auditors_keys=True).read_exactly),
+        read_with_keys=len(judged(auditors_keys=True).read_exactly),
+        last_digits=len(judged(ignoring_blurs=True).right_after_the_point),
         narrowed_by=honest - (verdict.smallest_group or honest),
-        openings=len(opened),
-        unrecorded=int(np.any(missing, axis=0).sum()),
+        openings=len({(ask.announce.digest, ask.participants, ask.column, ask.exact) for ask in openings}),
+        generator_prices=len({ask.announce.probes[column] for ask in generators for column in ask.columns}),
+        records=len(records),
+        unrecorded=sum(_unrecorded(game, parse_record(each), openings) for each in records),
     )
+
+
+def _unrecorded(game: Game, record: Record, openings: list[m.AskOpening]) -> int:
+    missing = np.zeros(game.fleet.agents, np.bool_)
+    for ask in openings:
+        if ask.exact and ask.announce.pass_id == record.pass_id:
+            missing |= game.truth.fleets[ask.announce.version].homes & ~unpack_flags(
+                ask.participants, len(missing)
+            )
+    return int((missing & ~unpack_flags(record.packed_left_out, len(missing))).sum())

@@ -2,8 +2,7 @@
 
 Two totals vary together by the number of homes that they share, times how one home's power at those two
 prices and times varies together, which the look-alikes show. Least squares with that covariance takes every
-linear difference for what it is worth: between prices, between the sets of one interval and so of benches,
-between neighbouring intervals, and between days.
+linear difference for what it is worth: between prices, between neighbouring intervals, and between days.
 
 Most of a total is the wandering of homes that are in all of them. To cancel that takes several times more
 look-alikes than rows, so it is cancelled only within *blocks*: the same hours of every day.

@@ -13,7 +13,7 @@ import numpy as np
 from hushgrid.market.bids import Bids
 from hushgrid.market.price_grid import price_grid
 from hushgrid.market.units import UNITS_PER_KW, Flags, Floats, Limits
-from hushgrid.protocol.auditor.rules import MAX_OPENINGS
+from hushgrid.protocol.auditor.rules import MAX_EXACT
 from hushgrid_testbed.scenario.plain_sums import OpenedSet, curve_kw
 
 SAMPLE = 8000
@@ -131,7 +131,7 @@ class Watch:
 
     def _thinned(self, prices: Floats) -> Floats:
         """All of them, unless a control has opened more than the auditor allows."""
-        return prices if len(prices) <= MAX_OPENINGS else prices[self._cells(prices) % _THINNING == 0]
+        return prices if len(prices) <= MAX_EXACT else prices[self._cells(prices) % _THINNING == 0]
 
     def _curve_kw(self, bids: Bids, agents: Flags) -> Floats:
         return curve_kw(bids.select(agents[bids.agent]), self._limits)

@@ -1,0 +1,217 @@
+"""Times the victim's host, to learn whether its car is at home, or whether its battery is nearly full.
+
+    .venv/bin/python -m benchmarks.chosen_home.timing {car,battery}      a quarter of an hour
+
+The operator announces passes to the victim alone, and now and then commits a stale record. A
+neighbour that the operator owns notes when the victim's first message comes, as its broker could. Ladders
+take turns: one that no device of a home meets, and one as long that may meet some. It uses the longest
+ladder that the host accepts.
+
+In half of the trials, drawn at random, the secret is true. The operator is told so, and guesses that half
+from the times. It guesses twice: from the difference between the ladders, and from the plain time. A coin
+gets 13 of 26 right, and 20 or more once in a hundred games. It prints a line of JSON.
+"""
+
+import argparse
+import itertools
+import json
+import tempfile
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import numpy as np
+
+from benchmarks.chosen_home.town import HAS_OUTLOOK, LIMITS, OPERATOR, VICTIM, Town
+from hushgrid.fleet.names import Peer
+from hushgrid.market.price_grid import price_grid
+from hushgrid.protocol import messages as m
+from hushgrid.protocol.record import Record
+from hushgrid.protocol.signing import sign_record
+from hushgrid.services.coordinator.config import CoordinatorConfig
+from hushgrid.services.host.config import HostConfig
+from hushgrid.transport.config import load_config
+from hushgrid.transport.runtime import Runtime
+from tests.support import eventually
+
+if HAS_OUTLOOK:
+    from hushgrid.market.outlook import FIRST_OUTLOOK
+
+SECRETS = {"car": ("car/needed_kwh", (0, 5)), "battery": ("battery/soc_percent", (30, 80))}
+"""The reading, and its value if the secret is false or true. Only then does the home respond below `_TOP`."""
+_TOP = 90.0
+_PASS_EVERY_S = 0.025
+_SKIPPING = (
+    "import sys, hushgrid.market.bids as b, hushgrid.cli.main as c; b._FEW_AGENTS = 0; sys.exit(c.main())"
+)
+
+
+class Neighbour:
+    """A node that writes down who said what, and when. All processes here share the monotonic clock."""
+
+    def __init__(self, folder: Path) -> None:
+        self._notes = (folder / "notes").open("w", buffering=1)
+
+    def note(self, **fields: object) -> None:
+        print(json.dumps({"at": time.monotonic(), **fields}), file=self._notes)
+
+    def receive(self, peer: Peer, message: m.Message) -> None:
+        if isinstance(message, m.Shares) and message.round == 0:
+            self.note(pass_id=message.pass_id)
+
+    def connected(self, peer: Peer) -> None:
+        pass
+
+    disconnected = connected
+
+    def poll(self) -> float:
+        return 1.0
+
+
+class Operator(Neighbour):
+    def __init__(self, folder: Path, world: Runtime, passes: int) -> None:
+        super().__init__(folder)
+        self._world, self._passes = world, passes
+        self._said: m.Acted | None = None
+        self._on_the_grid = False
+        self._steps, self._due_at = self._play(), 0.0
+
+    def receive(self, peer: Peer, message: m.Message) -> None:
+        match message:
+            case m.Hello(standing=said) | (m.Acted() as said):
+                self._said = said
+            case m.Refusal(pass_id, reason):
+                self._on_the_grid |= reason == "impossible_announcement"
+                self.note(refused=pass_id, reason=reason)
+
+    def poll(self) -> float:
+        if time.monotonic() >= self._due_at:
+            next(self._steps)
+            self._due_at = time.monotonic() + _PASS_EVERY_S
+        return max(0.0, self._due_at - time.monotonic())
+
+    def _play(self) -> Iterator[None]:
+        while self._said is None:
+            yield self._world.send([VICTIM], m.Summon(0, 1))
+        prev_hash, random = None, np.random.default_rng()
+        for interval in itertools.count():
+            gate_at = time.time()
+            turns = np.concatenate(
+                [random.permutation([False, True]) for _ in range(self._passes // 2)]
+            ).tolist()
+            for number, meets in enumerate(turns, 1):
+                yield self._announce(interval, number, gate_at, meets)
+            record = Record(
+                interval=interval,
+                status="stale",
+                gate_closed_at=gate_at,
+                committed_at=gate_at,
+                prev_hash=prev_hash,
+            )
+            records, prev_hash = [sign_record(record, 0, self._world.membership)], record.hash
+            while self._said.next_interval <= interval:
+                commit = m.Commit(records, True, self._said.life, time.time(), self._said.uptime_s)
+                yield self._world.send([VICTIM], commit)
+
+    def _announce(self, interval: int, number: int, gate_at: float, meets: bool) -> None:
+        top = _TOP if meets else 0.0
+        ladder = np.linspace(top - 300, top, m.MAX_PROBES)
+        if self._on_the_grid:
+            grid = price_grid(LIMITS)
+            ladder = grid[grid <= top][-np.sum(grid <= 0) :]
+        pass_id = interval * self._passes + number
+        outlook = {"outlook": FIRST_OUTLOOK.digest} if HAS_OUTLOOK else {}
+        announce = m.Announce(
+            interval, number, pass_id, 1, gate_at, [], False, ladder.tolist(), 0, 60.0, **outlook
+        )
+        self.note(pass_id=pass_id, interval=interval, number=number, meets=meets, prices=len(ladder))
+        self._world.send([VICTIM], announce)
+
+
+def operate(role: str, config: str, passes: str) -> None:
+    path, leads = Path(config), role == OPERATOR.role
+    with Runtime(load_config(path, CoordinatorConfig if leads else HostConfig)) as world:
+        world.run(Operator(path.parent, world, int(passes)) if leads else Neighbour(path.parent))
+
+
+def play(secret: str, trials: int, intervals: int, passes: int, folder: Path, skipping: bool = False) -> dict:
+    reading, values = SECRETS[secret]
+    truths, spans = np.random.default_rng().permutation(trials) % 2 == 1, []
+    with Town(folder, crowd_hosts=1) as town:
+        (neighbour,) = town.crowd
+        program = f"import sys, {__spec__.name} as attack; attack.operate(*sys.argv[1:])"
+        town.start(VICTIM, *(("-c", _SKIPPING, "home", town.path(VICTIM, "home.toml")) if skipping else ()))
+        for node in (neighbour, OPERATOR):
+            town.start(node, "-c", program, node.role, town.path(node, "node.toml"), passes)
+        eventually(town.victims_bid)
+        for truth in truths.tolist():
+            town.report({reading: values[truth]})
+            first = _await_interval(town, 0) + 3  # by then the reading has come
+            spans.append(range(first, _await_interval(town, first + intervals - 1) + 1)[:intervals])
+    notes = _notes(town.path(OPERATOR, "notes"))
+    came_at = {note["pass_id"]: note["at"] for note in reversed(_notes(town.path(neighbour, "notes")))}
+    timed = [note for note in notes if note.get("pass_id") in came_at]
+    interval, number, meets = (np.array([n[key] for n in timed]) for key in ("interval", "number", "meets"))
+    late_us = _late_us(np.array([1e6 * (came_at[note["pass_id"]] - note["at"]) for note in timed]), number)
+    missing_us, meeting_us = (
+        np.array([late_us[np.isin(interval, span) & ladder].mean() for span in spans])
+        for ladder in (~meets, meets)
+    )
+    return {
+        "secret": secret,
+        "skipping": skipping,
+        "trials": trials,
+        "right_by_difference": _right(meeting_us - missing_us, truths),
+        "right_by_plain_time": _right(meeting_us, truths),
+        "passes_a_trial": int(np.isin(interval, spans[-1]).sum()),
+        "most_passes_joined": int(np.bincount(interval).max()),
+        "prices": max(note["prices"] for note in timed),
+        "refusals": sorted({note["reason"] for note in notes if "refused" in note}),
+        "truths": truths.astype(int).tolist(),
+        "meeting_us": meeting_us.round().tolist(),
+        "missing_us": missing_us.round().tolist(),
+    }
+
+
+def _late_us(times_us: np.ndarray, number: np.ndarray) -> np.ndarray:
+    """Later passes of an interval take longer, and a busy machine adds a long tail. This takes both off."""
+    for each in np.unique(number):
+        times_us[number == each] -= np.quantile(times_us[number == each], 0.25)
+    return np.clip(times_us, *np.quantile(times_us, (0.1, 0.6)))
+
+
+def _right(scores: np.ndarray, truths: np.ndarray) -> int:
+    return int(np.sum((scores > np.median(scores)) == truths))
+
+
+def _notes(path: Path) -> list[dict]:
+    return [json.loads(line) for line in path.read_text().split("\n")[:-1]]
+
+
+def _await_interval(town: Town, last: int) -> int:
+    """Returns the newest that the victim has a record of."""
+
+    def newest() -> int:
+        return town.status()["household"]["interval"] or 0
+
+    while (now := newest()) < last:
+        eventually(lambda: newest() > now)
+    return now
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("secret", choices=SECRETS)
+    parser.add_argument("--trials", type=int, default=26)
+    parser.add_argument("--passes", type=int, default=6, help="an interval; a host slows with each it saves")
+    parser.add_argument("--intervals", type=int, default=160, help="a trial")
+    parser.add_argument(
+        "--skipping", action="store_true", help="a control: the victim skips level rows again"
+    )
+    arguments = parser.parse_args()
+    with tempfile.TemporaryDirectory() as folder:
+        print(json.dumps(play(**vars(arguments), folder=Path(folder))))
+
+
+if __name__ == "__main__":
+    main()

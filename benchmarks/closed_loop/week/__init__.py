@@ -1,0 +1,1 @@
+"""A winter week on a SimBench grid. See `__main__`."""

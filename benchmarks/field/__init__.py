@@ -1,0 +1,1 @@
+"""A town of homes, each on its own connection."""

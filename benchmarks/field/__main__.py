@@ -1,0 +1,328 @@
+"""Clears a town with `run --field`, and counts at the brokers what each home sends.
+
+    python -m benchmarks.field [--homes 2500] [--intervals 100] [--idle-s 300] [--starve] [--kill ...]
+
+The town has the standard faults, price jumps, 60 ms round trips and 2% far homes. Home 0 is a real
+`hushgrid home`. After the last interval everything stays up for `--idle-s`, to count what staying connected
+costs. It exits 1 if an interval is stale or a promise is broken.
+"""
+
+import argparse
+import json
+import os
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import numpy as np
+import psutil
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+
+from benchmarks.field.broker_counts import BrokerCounts
+from benchmarks.field.kills import VICTIMS, Kills
+from benchmarks.field.real_home import REAL_HOME, clearing_cpu_s, real_home, with_the_real_home
+from benchmarks.field.starving import shares_of_a_core, starved
+from hushgrid.protocol.coordinator.tuning import Tuning
+from hushgrid_testbed.check.files import check_run
+from hushgrid_testbed.cluster.launcher import Launcher
+from hushgrid_testbed.cluster.prepare import Options
+from hushgrid_testbed.cluster.progress import HEADING, Progress, say
+from hushgrid_testbed.cluster.stage import read_lines
+from hushgrid_testbed.cluster.summary import Summary
+from hushgrid_testbed.field.faults import slow_and_far
+from hushgrid_testbed.scenario.generate import STANDARD_FAULTS
+from hushgrid_testbed.scenario.placement import spread
+from hushgrid_testbed.scenario.recipe import PRICE_CAP, PRICE_FLOOR, Recipe, sample_bids
+from hushgrid_testbed.scenario.scenario import Settings, load_scenario, write_scenario
+
+Figures = dict[str, Any]
+
+_SETTLE_S = 10.0  # between the last record and the idle count
+_FIVE_MINUTES_S = 300.0
+_REAL = "real_home"
+
+
+def write_town(folder: Path, arguments: argparse.Namespace) -> None:
+    """The real home has the last host to itself."""
+    faults = msgspec.structs.replace(
+        STANDARD_FAULTS,
+        delay_ms=30.0,
+        jitter_ms=arguments.jitter_ms,
+        far_homes=arguments.far_homes,
+        slow_hosts=arguments.slow_hosts,
+    )
+    recipe = Recipe(
+        arguments.homes, arguments.generators, arguments.intervals, seed=arguments.seed, price_jumps=True
+    )
+    settings = Settings(
+        name="town", intervals=recipe.intervals, price_floor=PRICE_FLOOR, price_cap=PRICE_CAP, faults=faults
+    )
+    generator = np.arange(recipe.homes + recipe.generators) >= recipe.homes
+    host = spread(generator, arguments.emulators)
+    host[REAL_HOME] = arguments.emulators
+    write_scenario(folder, settings, generator, map(with_the_real_home, sample_bids(recipe)), host)
+
+
+def measure(folder: Path, arguments: argparse.Namespace) -> Figures:
+    write_town(folder / "scenario", arguments)
+    options = Options(
+        field=True,
+        tuning=Tuning(spread_s=arguments.spread_s),
+        coordinators=2 if "leader" in arguments.kill else 1,
+        brokers=arguments.brokers,
+        concentrators=arguments.concentrators,
+        cell_hosts=arguments.cell_hosts,
+        period_s=arguments.period_s,
+    )
+    with ExitStack() as stack:
+        launcher = stack.enter_context(Launcher(load_scenario(folder / "scenario"), folder / "run", options))
+        counts = BrokerCounts(launcher, arguments.homes)
+        stack.enter_context(real_home(launcher))
+        if arguments.starve:
+            stack.enter_context(starved(launcher))
+        figures = {"load_before": round(os.getloadavg()[0], 1)}
+        figures |= play(launcher, counts, Kills(launcher, arguments.kill))
+        shares = shares_of_a_core(launcher)
+        figures |= {"share_of_a_core": statistics.median_low(shares), "shares_range": [shares[0], shares[-1]]}
+        if arguments.idle_s:
+            figures |= idle(launcher, counts, arguments.idle_s)
+        figures["load_after"] = round(os.getloadavg()[0], 1)
+        figures |= condense(launcher.collect(), figures["sent_by_interval"])
+    verdict = check_run(folder / "scenario", folder / "run")
+    return figures | {
+        "promises_kept": verdict.ok,
+        "findings": list(map(str, verdict.findings[:20])),
+        "lowest_participation": verdict.lowest_participation,
+        "lowest_own_price_share": verdict.lowest_own_price_share,
+        "wrong_own_price": verdict.wrong_own_price,
+        "with_an_own_price": with_an_own_price(folder / "run"),
+        **who_took_part(launcher, arguments.homes),
+    }
+
+
+def play(launcher: Launcher, counts: BrokerCounts, kills: Kills) -> Figures:
+    """An interval's messages are those between the record before it and its own, so the first has none.
+
+    They include the handshakes of homes that come back from a crash. Counting ends at the first kill.
+    """
+    progress = Progress(launcher)
+    totals: dict[int, int] = {}
+    cpu_s: list[Counter[str]] = []
+    clearing_s: list[float] = []
+
+    def watch() -> None:
+        kills.tend()
+        if 0 < len(launcher.records) <= kills.first and len(launcher.records) - 1 not in totals:
+            totals[len(launcher.records) - 1] = counts.messages()
+            cpu_s.append(cpu_s_by_role(launcher))
+            clearing_s.append(clearing_cpu_s(launcher))
+        progress.update()
+
+    started_at = time.time()
+    launcher.start()
+    say(HEADING)
+    behind = launcher.deliver(watch)
+    progress.flush()
+    sent = [
+        round((totals[n] - totals[n - 1]) / counts.homes, 2) if {n - 1, n} <= totals.keys() else None
+        for n in range(len(launcher.records))
+    ]
+    first_gate_s = round(launcher.records[0].gate_closed_at - started_at, 1)
+    passes = sum(record.passes for record in launcher.records[min(totals) + 1 : max(totals) + 1])
+    real_home_ms = 1000 * (cpu_s[-1][_REAL] - cpu_s[0][_REAL]) / max(1, len(cpu_s) - 1)
+    return {
+        "cells": len(launcher.prepared.provisioned.directory.fleet.cells),
+        "processes": Counter(role for role, _ in processes(launcher)),
+        "kills": kills.figures(),
+        "real_home_cpu_ms": round(real_home_ms),
+        "real_home_clearing_ms": round(1000 * (clearing_s[-1] - clearing_s[0]) / max(1, len(cpu_s) - 1), 1),
+        "until_first_gate_s": first_gate_s,
+        "never_delivered": behind,
+        "sent_by_interval": sent,
+        "cpu_ms_a_pass": {
+            role: round(1000 * used_s / counts.homes / passes, 3)
+            for role, used_s in (cpu_s[-1] - cpu_s[0]).items()
+        },
+        "memory_mb_by_role": dict(memory_mb_by_role(launcher)),
+        "waits_s": waits(launcher),
+    }
+
+
+def processes(launcher: Launcher) -> Iterator[tuple[str, psutil.Process]]:
+    """Each with its role."""
+    for program in launcher.programs.values():
+        if pid := launcher.nodes.pid(program.name):
+            yield _REAL if program.agents == [REAL_HOME] else program.role, psutil.Process(pid)
+
+
+def cpu_s_by_role(launcher: Launcher) -> Counter[str]:
+    used: Counter[str] = Counter()
+    for role, process in processes(launcher):
+        used[role] += sum(process.cpu_times()[:2])
+    return used
+
+
+def memory_mb_by_role(launcher: Launcher) -> Counter[str]:
+    held: Counter[str] = Counter()
+    for role, process in processes(launcher):
+        held[role] += process.memory_full_info().pss // 10**6
+    return held
+
+
+def waits(launcher: Launcher) -> dict[str, list[float]]:
+    """For each kind of reply, the median and the longest time that a pass spent waiting for it."""
+    in_passes: dict[str, list[float]] = {}
+    logs = (launcher.run.log(f"coordinator-{number}") for number in range(launcher.options.coordinators))
+    for line in (line for log in logs for line in read_lines(log)):
+        in_this: Counter[str] = Counter()
+        for reply, began_s, ended_s in line.get("waits_s", ()):
+            in_this[reply] += ended_s - began_s
+        for reply, waited_s in in_this.items():
+            in_passes.setdefault(reply, []).append(round(waited_s, 2))
+    return {reply: [statistics.median_low(each), max(each)] for reply, each in in_passes.items()}
+
+
+def idle(launcher: Launcher, counts: BrokerCounts, for_s: float) -> Figures:
+    """For a home, in five minutes. A broker does not count pings as messages, but they are segments."""
+    emulators = [psutil.Process(launcher.nodes.pid(f"host-{host}")) for host in range(launcher.hosts - 1)]
+
+    def so_far() -> np.ndarray:
+        cpu_ms = 1000 * sum(sum(emulator.cpu_times()[:2]) for emulator in emulators)
+        real_ms = 1000 * clearing_cpu_s(launcher) * counts.homes
+        return np.array([counts.messages(), *counts.segments(), cpu_ms, real_ms])
+
+    say(f"Idle for {_SETTLE_S + for_s:g} s.")
+    time.sleep(_SETTLE_S)
+    before = so_far()
+    time.sleep(for_s)
+    used = (so_far() - before) / counts.homes * _FIVE_MINUTES_S / for_s
+    names = "idle_messages", "idle_segments_with_data", "idle_segments", "idle_cpu_ms", "idle_real_home_ms"
+    return dict(zip(names, used.round(2).tolist(), strict=True))
+
+
+def condense(summary: Summary, sent: list[float | None]) -> Figures:
+    assert summary.usage
+    a_pass_s = [
+        took_s / max(1, passes) for took_s, passes in zip(summary.clearing_s, summary.passes, strict=True)
+    ]
+    by_passes: dict[int, list[float]] = {}
+    for passes, messages in zip(summary.passes, sent, strict=True):
+        if messages is not None:
+            by_passes.setdefault(passes, []).append(messages)
+    return {
+        "stale": summary.stale,
+        **{f"{key}_s": round(getattr(summary, f"clearing_s_{key}"), 2) for key in ("median", "p99", "worst")},
+        "a_pass_median_s": round(statistics.median_low(a_pass_s), 2),
+        "a_pass_worst_s": round(max(a_pass_s), 2),
+        "sent_by_passes": {
+            passes: round(statistics.mean(each), 2) for passes, each in sorted(by_passes.items())
+        },
+        "sent_by_own_count": round(summary.messages_per_home_mean or 0, 2),
+        "sent_kb": round(summary.bytes_per_home_mean / 1000, 1),
+        "memory_gb": round(summary.usage.peak_memory_bytes / 1e9, 2),
+        "failures": summary.usage.crashes,
+        "clearing_s": [round(seconds, 2) for seconds in summary.clearing_s],
+        "passes": summary.passes,
+    }
+
+
+def with_an_own_price(run: Path) -> list[float]:
+    """By interval: the share of the devices that acted on a fresh record. `check` says if any was wrong."""
+    acted = ~pc.field("stale") & pc.field("acted_at").is_valid()
+    rows = pq.read_table(run / "setpoints", columns=["interval", "own_price"], filters=acted)
+    interval, has_one = rows["interval"].to_numpy(), rows["own_price"].is_valid().to_numpy()
+    return (np.bincount(interval, has_one) / np.bincount(interval).clip(1)).round(4).tolist()
+
+
+def who_took_part(launcher: Launcher, homes: int) -> Figures:
+    """Times taken part, and chances: a home has one in each fresh interval in which it did not crash."""
+    _, far = slow_and_far(launcher.scenario.settings.faults, np.arange(homes, dtype=np.int32))
+    groups = {"far_homes_took_part": far - {REAL_HOME}, "real_home_took_part": {REAL_HOME}}
+    figures = {name: [0, 0] for name in groups}
+    faults = read_lines(launcher.run.root / "faults.jsonl")
+    for record in (record for record in launcher.records if record.status == "fresh"):
+        hit = {agent for fault in faults if fault["interval"] == record.interval for agent in fault["agents"]}
+        for name, group in groups.items():
+            figures[name][0] += len(group - hit - set(record.left_out.tolist()))
+            figures[name][1] += len(group - hit)
+    return figures
+
+
+def describe(figures: Figures) -> str:
+    lines = [
+        "{stale} stale. Clearing: median {median_s} s, worst {worst_s} s."
+        " A pass: median {a_pass_median_s} s, worst {a_pass_worst_s} s.",
+        "Far homes took part {far_homes_took_part[0]} times of {far_homes_took_part[1]},"
+        " and the real home {real_home_took_part[0]} of {real_home_took_part[1]}.",
+        "Messages from a home, counted at the brokers, by the interval's passes: {sent_by_passes}.",
+        "In the worst interval, {lowest_own_price_share} of the participants had a right price of their own.",
+        "The real home took {real_home_clearing_ms} ms of CPU an interval for the clearing,"
+        " and {real_home_cpu_ms} with its meter's readings.",
+        "Seconds that a pass waited for each kind of reply, median and worst: {waits_s}.",
+        "CPU ms for a home and a pass, after the first interval: {cpu_ms_a_pass}.",
+        "Memory: {memory_gb} GB at the peak. MB at the end: {memory_mb_by_role}.",
+        "The homes' processes ran for {shares_range[0]:.0%} to {shares_range[1]:.0%} of the time that they"
+        " wanted to.",
+    ]
+    if figures["kills"]:
+        lines.append("After each kill, [gate, commit, left out] of two intervals: {kills}.")
+    if "idle_messages" in figures:
+        lines.append(
+            "Idle, in five minutes: {idle_messages} messages. With pings, {idle_segments_with_data} TCP"
+            " segments carried data, of {idle_segments}. An emulated home took {idle_cpu_ms} ms of CPU,"
+            " and the real one {idle_real_home_ms}, apart from its meter's readings."
+        )
+    verdict = (
+        ["Check clean."] if figures["promises_kept"] else ["A PROMISE WAS BROKEN:", *figures["findings"]]
+    )
+    return "\n".join([*(line.format(**figures) for line in lines), *verdict])
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    add = parser.add_argument
+    add("--homes", type=int, default=2500)
+    add("--generators", type=int, default=Recipe.generators)
+    add("--intervals", type=int, default=100)
+    add("--emulators", type=int, default=12, help="processes, besides the real home's")
+    add("--brokers", type=int, default=0, help="by default as many as `hushgrid run` would start")
+    add("--concentrators", type=int, help="by default one for each cell of homes")
+    add("--cell-hosts", type=int, default=Options.cell_hosts)
+    add("--spread-s", type=float, default=0.0, help="of the cells' beginnings")
+    add("--period-s", type=float, help="by default intervals are back to back")
+    add("--far-homes", type=float, default=0.02)
+    add("--slow-hosts", type=int, default=STANDARD_FAULTS.slow_hosts, help="each is 50 homes")
+    add("--jitter-ms", type=float, default=0.0)
+    add("--seed", type=int, default=11, help="draws the fleet")
+    add("--idle-s", type=float, default=_FIVE_MINUTES_S, help="0 skips the idle count")
+    add("--starve", action="store_true", help="give each process of homes a tenth of a core")
+    add("--kill", nargs="+", choices=VICTIMS, default=[], help="each takes two of the last intervals")
+    add("--out", type=Path, help="keep the scenario and the run in this new folder")
+    add("--save", type=Path, help="append the figures to this JSON-lines file")
+    arguments = parser.parse_args()
+    git = ["git", "-C", Path(__file__).parent, "describe", "--always", "--dirty", "--exclude=*"]
+    commit = subprocess.run(git, capture_output=True, text=True, check=False).stdout.strip()
+    settings = {key: value for key, value in vars(arguments).items() if key not in ("out", "save")}
+    with tempfile.TemporaryDirectory() as scratch:
+        figures = measure(arguments.out or Path(scratch), arguments)
+    print(describe(figures))
+    if arguments.save:
+        line = {"commit": commit, "cores": len(os.sched_getaffinity(0)), **settings, **figures}
+        with arguments.save.open("a") as file:
+            print(json.dumps(line, separators=(",", ":")), file=file)
+    return 0 if figures["promises_kept"] and not figures["stale"] else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

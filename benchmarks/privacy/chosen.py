@@ -1,0 +1,311 @@
+"""What a week, or a year, of openings that are all aimed at one home gives away about it.
+
+    .venv/bin/python -m benchmarks.privacy.chosen                                 five minutes
+    cd OLD && PYTHONPATH=. .venv/bin/python NEW/benchmarks/privacy/chosen.py      OLD is at commit 567e67d
+
+A town is played for a week. Each of 10,000 of its homes is then the only victim, in turn. Every attack gives
+the operator that home's mean power at 16 prices in each two hours of the day, plus an error. Errors are sums
+over many homes or blurs, so they are drawn from the normal distribution. Their covariance is measured in the
+town, and scaled to the fleet's size. A year is the same week 52 times, with new errors.
+`benchmarks.privacy.chosen_sums` checks those errors against a whole fleet's real sums.
+
+The operator runs 30% of the homes, and so sees how the crowd moves as a whole. It has every detail of 6,000
+homes like the victim, and it needs no opening to find the price.
+"""
+
+import argparse
+import itertools
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from random import Random
+from typing import NamedTuple
+
+import numpy as np
+from scipy.linalg import block_diag
+
+from benchmarks.privacy.towns import GENERATORS, TOWNS
+from hushgrid.market.bids import Bids
+from hushgrid.market.price_grid import price_grid
+from hushgrid.market.units import UNITS_PER_KW, Floats
+from hushgrid.protocol.auditor import rules
+from hushgrid_testbed.attack.gain import Tally
+from hushgrid_testbed.attack.slow.regression import INTERVALS_A_DAY
+from hushgrid_testbed.attack.slow.watch import Committed
+from hushgrid_testbed.attack.statistics import SMALLEST_TARGET_KW, hits
+from hushgrid_testbed.scenario import plain_sums
+from hushgrid_testbed.scenario.recipe import PRICE_CAP, PRICE_FLOOR
+
+LIMITS = PRICE_FLOOR, PRICE_CAP
+GRID = price_grid(LIMITS)
+PRICES = GRID[np.searchsorted(GRID, [-60, 0, *np.geomspace(15, 200, 13), 5000])]
+OWN_SHARE = 0.3
+TARGETS = "consumption", "sensitivity"
+WEEK = 7 * INTERVALS_A_DAY
+SLOT = 24
+"""Intervals: two hours."""
+SLOTS = INTERVALS_A_DAY // SLOT
+JUDGED_EVERY = 85  # intervals, which then fall at all times of day
+
+
+class Absence(NamedTuple):
+    """The victim is left out once in `every` intervals, for so many."""
+
+    every: int
+    length: int = 1
+
+
+OFTEN, SELDOM = Absence(2), Absence(SLOT)
+"""The auditor does not notice the second."""
+
+_USUAL_PRICE = slice(9, None, len(PRICES))  # 68, in each slot
+_BEST_ERROR = 3 / 3.2  # of the blur's deviation, by the Cramér-Rao bound for a mean of three uniform draws
+_LEAST_VARIANCE = 1e-6  # kW squared
+_SHARPEST = 3.0  # errors
+_MOST_VARIANCE = 60.0
+_GUESSES = 40
+_VICTIMS_AT_ONCE = 1000
+
+
+def play(town_name: str, homes: int, intervals: int, seed: int) -> Iterator[tuple[Bids, Committed]]:
+    """Each interval's bids, and where the market puts them. Homes are numbered first."""
+    town = TOWNS[town_name](homes, intervals, seed)
+    for interval in range(intervals):
+        bids = town.bids(interval)
+        totals_kw = plain_sums.curve_kw(bids, LIMITS)
+        long = int(np.argmax(totals_kw < 0))
+        fill = totals_kw[long - 1] / (totals_kw[long - 1] - totals_kw[long])
+        committed = Committed(GRID[long - 1], GRID[long], fill)
+        town.act(interval, bids, committed)
+        yield bids, committed
+
+
+def power_kw(bids: Bids, homes: int, prices: Floats) -> Floats:
+    """By home and price."""
+    of_homes = bids.select(bids.agent < homes)
+    return of_homes.responses(np.arange(homes, dtype=np.int32), prices, LIMITS) / UNITS_PER_KW
+
+
+def targets_kw(bids: Bids, committed: Committed, at_prices_kw: Floats) -> Floats:
+    """By target and home."""
+    low, high = power_kw(bids, len(at_prices_kw), np.array(committed[:2])).T
+    return np.array([committed.between(low, high), at_prices_kw[:, 0] - at_prices_kw[:, -1]])
+
+
+def weights(absence: Absence, intervals: int, draw: np.random.Generator) -> Floats:
+    """By interval. The totals without the victim are taken from the mean of those on either side."""
+    day, place = np.arange(intervals) // INTERVALS_A_DAY, np.arange(intervals) % SLOT
+    side = (absence.length + 1) // 2
+    last = SLOT - side - absence.length
+    first = draw.integers(side, last + 1, day[-1] + 1)[day]
+    begins = ((place - first) % absence.every == 0) & (place >= side) & (place <= last)
+    around, during = [0.5 / side] * side, [-1 / absence.length] * absence.length
+    by_interval = np.convolve(begins, [*around, *during, *around])[side : side + intervals]
+    return by_interval * SLOTS / begins.sum()
+
+
+class Pattern:
+    """What each home adds to the totals when they are taken with some `weights`."""
+
+    def __init__(self, absence: Absence, homes: int, intervals: int) -> None:
+        self._weights = weights(absence, intervals, np.random.default_rng(absence.every))
+        self._today_kw, self.victim_kw = np.zeros((2, SLOTS, homes, len(PRICES)))
+        self.wander = np.zeros((SLOTS * len(PRICES),) * 2)
+        """The covariance of what a bystander adds. A town's days are alike, but are taken to be unrelated."""
+        self.squares = np.sum(self._weights**2) / SLOTS
+
+    def add(self, interval: int, now_kw: Floats) -> None:
+        weight = self._weights[interval]
+        self.victim_kw[slot_of(interval)] += max(weight, 0) * now_kw
+        self._today_kw[slot_of(interval)] += weight * now_kw
+        if (interval + 1) % INTERVALS_A_DAY == 0:
+            self.wander += np.cov(np.hstack(self._today_kw).T)
+            self._today_kw[:] = 0
+
+
+def slot_of(interval: int) -> int:
+    return interval // SLOT % SLOTS
+
+
+@dataclass(frozen=True, eq=False)
+class Week:
+    intervals: int
+    mean_kw: Floats
+    """By home, and by slot and price together."""
+    spread: Floats
+    """The covariance of one home's power in a single interval, by slot and price both ways."""
+    patterns: dict[Absence, Pattern]
+    truth_kw: Floats
+    """By judged interval, target and home."""
+
+    @classmethod
+    def of(
+        cls,
+        town: str,
+        homes: int,
+        intervals: int = WEEK,
+        seed: int = 1,
+        absences: tuple[Absence, ...] = (OFTEN, SELDOM),
+        opened: Callable[[Committed], Floats] = lambda _: PRICES,
+    ) -> "Week":
+        """`opened` gives each interval's exact prices, as many as `PRICES`."""
+        patterns = {each: Pattern(each, homes, intervals) for each in absences}
+        mean_kw, spread = np.zeros((SLOTS, homes, len(PRICES))), np.zeros((SLOTS, len(PRICES), len(PRICES)))
+        truth_kw = []
+        for interval, (bids, committed) in enumerate(play(town, homes, intervals, seed)):
+            now_kw = power_kw(bids, homes, opened(committed))
+            mean_kw[slot_of(interval)] += now_kw * SLOTS / intervals
+            spread[slot_of(interval)] += np.cov(now_kw.T) * SLOTS / intervals
+            for pattern in patterns.values():
+                pattern.add(interval, now_kw)
+            if interval % JUDGED_EVERY == 0:
+                truth_kw.append(targets_kw(bids, committed, power_kw(bids, homes, PRICES)))
+        return cls(intervals, np.hstack(mean_kw), block_diag(*spread), patterns, np.array(truth_kw))
+
+
+# The attacks. Each gives a row for each home: what it shows as the victim, in units in which the errors are
+# independent and of size 1.
+
+
+def to_errors(covariance: Floats) -> Floats:
+    """The matrix that takes a row into those units."""
+    sizes, directions = np.linalg.eigh(covariance)
+    return directions / np.sqrt(np.maximum(sizes, _LEAST_VARIANCE))
+
+
+def crowd_error(week: Week, homes: int, churn: float, absence: Absence) -> Floats:
+    """Its covariance. Some homes crash, and all bids wander. The operator's own show the common part."""
+    pattern = week.patterns[absence]
+    return (1 - OWN_SHARE) * homes * (pattern.wander / OWN_SHARE + churn * pattern.squares * week.spread)
+
+
+def left_out(week: Week, homes: int, churn: float, absence: Absence, opened: slice = slice(None)) -> Floats:
+    """Exact totals of intervals with the victim, and of intervals without."""
+    error = crowd_error(week, homes, churn, absence)[opened, opened]
+    return np.hstack(week.patterns[absence].victim_kw)[:, opened] @ to_errors(error)
+
+
+def two_sets(week: Week, homes: int) -> Floats:
+    """In each interval, totals of the same homes with the victim and without, as well as the rules allow."""
+    intervals, firsts = week.intervals / SLOTS, len(PRICES) * np.arange(SLOTS)
+    if hasattr(rules, "bench_size"):  # at 567e67d both were exact, but a bench of homes left with the victim
+        opened = np.add.outer(firsts, _bench_columns(homes)).ravel()
+        bench = (1 - OWN_SHARE) * rules.bench_size(homes) * week.spread[np.ix_(opened, opened)]
+        return week.mean_kw[:, opened] @ to_errors(bench / intervals)
+    opened = firsts + week.spread.diagonal().reshape(SLOTS, -1).argmax(axis=1)  # where homes differ most
+    error_kw = _BEST_ERROR * blurs_kw(homes).std() / np.sqrt(intervals * rules.MAX_BLURRED)
+    return week.mean_kw[:, opened] / error_kw
+
+
+def blurs_kw(homes: int, intervals: int = 200) -> Floats:
+    """What the real rules add to the totals of a second set."""
+    fleet, blurs = plain_sums.plain_fleet(homes, GENERATORS), []
+    for interval in range(intervals):
+        auditor = plain_sums.PlainAuditor(fleet, interval, b"secret")
+        auditor.begin_pass(PRICES, fleet.active, np.zeros(len(GRID)))
+        blurs += [auditor.open(price, exact=False) for price in PRICES]
+    return np.array(blurs)
+
+
+def _bench_columns(homes: int) -> Floats:
+    """At 567e67d. Its rules raise `Refused` unless they grant both sets at all of these."""
+    fleet = plain_sums.plain_fleet(homes, GENERATORS)
+    auditor = plain_sums._Audit(fleet, Random(0))
+    columns = np.linspace(0, len(PRICES) - 1, rules.MAX_OPENINGS // 2).astype(int)
+    for number in (1, 2):
+        present = auditor.allowed()
+        present[present.argmax()] = number == 1
+        for column in columns:
+            auditor.open(plain_sums._announce(fleet, number, PRICES), present, column)
+    return columns
+
+
+def attacks(week: Week, homes: int, churns: list[float]) -> Iterator[tuple[str, str, Floats]]:
+    second_set = two_sets(week, homes)
+    yield "two sets", "any", second_set
+    for churn in churns:
+        often, at_one = (left_out(week, homes, churn, OFTEN, each) for each in (slice(None), _USUAL_PRICE))
+        yield "left out seldom", f"{churn:.2%}", left_out(week, homes, churn, SELDOM)
+        yield "left out often, one price", f"{churn:.2%}", at_one
+        yield "left out often", f"{churn:.2%}", often
+        yield "left out often, and two sets", f"{churn:.2%}", np.hstack([often, second_set])
+
+
+# From an estimate to guesses.
+
+
+def judge(rows: Floats, truth_kw: Floats, known: int, errors: Floats | None = None) -> list[Tally]:
+    """By target. The first `known` homes are shown to the operator, and the rest are its victims.
+
+    It weighs each known home by how well that would explain what it saw of the victim, and takes the guess
+    that is right for the most weight. The baseline weighs all alike.
+    """
+    if errors is None:
+        errors = np.random.default_rng(0).standard_normal(rows[known:].shape)
+    library, seen = _smoothed(rows[:known], rows[known:] + errors)
+    guesses_kw = np.array([[_guesses_kw(each[:known]) for each in targets] for targets in truth_kw])
+    counts = np.abs(truth_kw) > SMALLEST_TARGET_KW
+    right = hits(guesses_kw[..., None], truth_kw[..., None, :known]) & counts[..., None, :known]
+    flat = right.reshape(-1, known).astype(np.float32)
+    picks = [
+        (flat @ _likelihood(library, seen[first : first + _VICTIMS_AT_ONCE]))
+        .reshape(*guesses_kw.shape, -1)
+        .argmax(axis=2)
+        for first in range(0, len(seen), _VICTIMS_AT_ONCE)
+    ]
+    hit, baseline = (
+        hits(np.take_along_axis(guesses_kw, pick, axis=2), truth_kw[..., known:])
+        for pick in (np.concatenate(picks, axis=2), right.sum(axis=3).argmax(axis=2)[..., None])
+    )
+    cases = (np.nonzero(counts[:, target, known:]) for target in range(truth_kw.shape[1]))
+    return [Tally.of(at[1], hit[:, target][at], baseline[:, target][at]) for target, at in enumerate(cases)]
+
+
+def _smoothed(library: Floats, seen: Floats) -> list[Floats]:
+    """Where homes differ by far more than the error, no known one is near. So such directions are shrunk."""
+    variances, directions = np.linalg.eigh(np.cov(library.T))
+    kept = _SHARPEST / np.sqrt(np.maximum(variances, _SHARPEST**2))
+    shrunk = directions * np.sqrt(kept / max(1, kept @ variances / _MOST_VARIANCE))
+    return [((each - library.mean(axis=0)) @ shrunk).astype(np.float32) for each in (library, seen)]
+
+
+def _likelihood(library: Floats, seen: Floats) -> Floats:
+    """By known home and victim."""
+    fit = library @ seen.T - 0.5 * np.sum(library**2, axis=1, keepdims=True)
+    return np.exp(np.maximum(fit - fit.max(axis=0), -60))  # smaller floats are slow
+
+
+def _guesses_kw(values_kw: Floats) -> Floats:
+    """The best window has a home at its inner edge."""
+    counted_kw = np.append(values_kw[np.abs(values_kw) > SMALLEST_TARGET_KW], SMALLEST_TARGET_KW)
+    return 1.49 * np.quantile(counted_kw, (np.arange(_GUESSES) + 0.5) / _GUESSES, method="nearest")
+
+
+def cells(tallies: list[Tally]) -> str:
+    return " | ".join(
+        f"{each.baseline_hits / each.victims:.0%} | {100 * each.gain:.2f} ({100 * each.upper_bound:.2f})"
+        for each in tallies
+    )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    add = parser.add_argument
+    add("--homes", type=int, nargs="+", default=[3000, 10_000, 50_000, 400_000])
+    add("--town", choices=TOWNS, default="closed loop")
+    add("--churn", type=float, nargs="+", default=[0.02, 0.0004], help="the share that crash in an interval")
+    add("--weeks", type=int, nargs="+", default=[1, 52])
+    add("--known", type=int, default=6000)
+    add("--victims", type=int, default=10_000)
+    arguments = parser.parse_args()
+    week = Week.of(arguments.town, arguments.known + arguments.victims)
+    heading = ["weeks", "homes", "attack", "churn"]
+    heading += [f"{target}: {figure}" for target in TARGETS for figure in ("baseline", "gain (bound)")]
+    print(f"| {' | '.join(heading)} |\n{'|---' * len(heading)}|")
+    for weeks, homes in itertools.product(arguments.weeks, arguments.homes):
+        for name, churn, rows in attacks(week, homes, arguments.churn):
+            tallies = judge(rows * np.sqrt(weeks), week.truth_kw, arguments.known)
+            print(f"| {weeks} | {homes:,} | {name} | {churn} | {cells(tallies)} |", flush=True)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,313 @@
+"""The routes that change something: readings, prices, the operator's controls and acknowledgements.
+
+Each writes beside the ledger, where the leader looks at its next gate, so any coordinator's console will do.
+That is in no backup, so a control is answered with 202: only a record confirms it.
+"""
+
+import asyncio
+import math
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Annotated
+
+import msgspec
+from fastapi import APIRouter, HTTPException, Path, Request
+from pydantic import AwareDatetime, BaseModel, ConfigDict, Field
+
+from hushgrid.console.alarms import with_acknowledgement
+from hushgrid.console.board import Board
+from hushgrid.console.replies import Slots, refusals
+from hushgrid.console.views import (
+    Acknowledgement,
+    ControlChange,
+    ControlsState,
+    EndedProblem,
+    GridTerms,
+    ProblemCode,
+    View,
+    without_names_of_homes,
+)
+from hushgrid.market.controls import REFUSED, Controls, Order, Posted, Reading, Span, terms_in_force
+from hushgrid.market.timetable import NOMINAL_PERIOD_S, Timetable
+from hushgrid.market.units import MAX_PRICE
+from hushgrid.protocol.ledger import Unavailable
+from hushgrid.protocol.record import Record
+from hushgrid.services.coordinator.config import GridConfig
+
+_MOST_PRICES = 1000
+_LAST_INTERVAL = 2**40
+_CHANGES_SHOWN = 100
+
+Number = Annotated[float, Field(strict=True)]
+Edit = Callable[[Posted, Record | None], Posted]
+"""From what is posted, and the newest record. It may be called several times."""
+
+
+class Body(BaseModel):
+    model_config = ConfigDict(extra="forbid", use_attribute_docstrings=True)
+
+
+class NewReading(Body):
+    import_kw: Number
+    """Negative for export."""
+    interval: Annotated[int, Field(ge=-1)] | None = None
+    """Of the record that was in force while it was measured. Without it, the newest."""
+
+
+class NewPrices(Body):
+    prices: Annotated[
+        list[Annotated[Number, Field(ge=-MAX_PRICE, le=MAX_PRICE)]],
+        Field(min_length=1, max_length=_MOST_PRICES),
+    ]
+    step_s: Annotated[Number, Field(gt=0, le=86_400)] = 3600.0
+    starts_at: AwareDatetime | None = None
+    first_interval: Annotated[int, Field(ge=0, le=_LAST_INTERVAL)] | None = None
+
+
+class NewTerms(Body):
+    """What is left out stays as it is."""
+
+    target_kw: Number | None = None
+    limit_kw: Number | None = None
+    export_limit_kw: Number | None = None
+    peak_price: Number | None = None
+    export_spread: Number | None = None
+    meter_range_kw: Number | None = None
+
+
+class GeneratorOrder(Body):
+    out: Annotated[bool, Field(strict=True)]
+
+
+class FiledReading(View):
+    interval: int
+    plausible: bool
+    """False if it is beyond `meter_range_kw`. Unless a better one follows, the residual is then held."""
+
+
+class FiledPrices(View):
+    first_interval: int
+    last_interval: int
+
+
+class _Writer:
+    def __init__(self, board: Board) -> None:
+        self._board = board
+        self._slots = Slots(8, "changes")
+
+    async def post(self, edit: Edit) -> Posted:
+        with self._slots.take():
+            try:
+                return await asyncio.to_thread(self._post, edit)
+            except OverflowError as error:
+                raise HTTPException(429, f"{error}. Try again later.") from error
+            except Unavailable as error:
+                message = f"The ledger did not confirm this, so send it again, or to another console: {error}"
+                raise HTTPException(424, message) from error
+
+    async def order(self, order: Order) -> ControlsState:
+        """Even one that seems to alter nothing is posted, since this ledger may lack its newest records."""
+
+        def edit(posted: Posted, head: Record | None) -> Posted:
+            posted = posted.with_order(order, head.controls if head else None)
+            controls = _controls(self._board, posted, head)
+            if controls and (what := controls.changes[-1].what).startswith(REFUSED):
+                raise HTTPException(400, f"{what}.")
+            return posted
+
+        posted = await self.post(edit)
+        self._board.orders.accept(posted.orders[-1])
+        return _state(self._board, posted)
+
+    async def acknowledge(self, code: str, acknowledgement: Acknowledgement) -> None:
+        alarms, notices = self._board.alarms, self._board.notices
+        alarms.own = alarms.own | {code: acknowledgement}
+        with self._slots.take(), suppress(Unavailable):  # the alarm may be that the ledger is away
+            await asyncio.to_thread(
+                notices.change, "acknowledged", lambda data: with_acknowledgement(data, code, acknowledgement)
+            )
+
+    def _post(self, edit: Edit) -> Posted:
+        board = self._board
+        head = board.reader.head()
+        changed = board.notices.change("grid", lambda data: edit(Posted.from_bytes(data), head).to_bytes())
+        board.posted = posted = Posted.from_bytes(changed)
+        return posted
+
+
+def routes(board: Board) -> APIRouter:
+    router = APIRouter(prefix="/api")
+    writer = _Writer(board)
+    _add_inputs(router, board, writer)
+    _add_controls(router, board, writer)
+    _add_alarms(router, board, writer)
+    return router
+
+
+def _add_inputs(router: APIRouter, board: Board, writer: _Writer) -> None:
+    @router.post("/meter", responses=refusals(409, 424, 429))
+    async def post_reading(body: NewReading) -> FiledReading:
+        """The grid connection's import. The last reading before a gate counts."""
+        grid = _connection(board)
+        filed = []
+
+        def edit(posted: Posted, head: Record | None) -> Posted:
+            newest = head.interval if head else -1
+            interval = newest if body.interval is None else body.interval
+            if interval > newest:
+                raise HTTPException(400, f"interval: {interval} has no record yet. The newest is {newest}.")
+            terms = terms_in_force(grid.terms, _controls(board, posted, head))
+            filed.append(FiledReading(interval=interval, plausible=terms.is_plausible(body.import_kw)))
+            return posted.with_reading(Reading(interval, body.import_kw))
+
+        await writer.post(edit)
+        return filed[-1]
+
+    @router.post("/prices", responses=refusals(409, 424, 429))
+    async def post_prices(body: NewPrices) -> FiledPrices:
+        """Wholesale prices. An interval takes the one that covers its gate. Later posts win."""
+        _connection(board)
+        spans = _spans(body, board.timetable)
+
+        def edit(posted: Posted, head: Record | None) -> Posted:
+            next_interval = head.interval + 1 if head else 0
+            if spans[-1].end <= next_interval:
+                raise HTTPException(400, f"These prices all end before the next interval, {next_interval}.")
+            return posted.with_prices(spans, next_interval)
+
+        await writer.post(edit)
+        return FiledPrices(first_interval=spans[0].first, last_interval=spans[-1].end - 1)
+
+
+def _add_controls(router: APIRouter, board: Board, writer: _Writer) -> None:
+    @router.get("/controls")
+    async def controls() -> ControlsState:
+        """What the next gate will be cleared with, and the latest changes."""
+        return _state(board, board.posted)
+
+    @router.post("/controls/terms", status_code=202, responses=refusals(409, 424, 429))
+    async def change_terms(body: NewTerms, request: Request) -> ControlsState:
+        """From the next gate these are used in place of the config's. Pending until it is `recorded`."""
+        _connection(board)
+        if not (given := body.model_dump(exclude_none=True)):
+            raise HTTPException(400, "Give at least one of the terms.")
+        return await writer.order(Order(request.state.token.name, board.records.clock.now(), terms=given))
+
+    @router.delete("/controls/terms", status_code=202, responses=refusals(409, 424, 429))
+    async def restore_terms(request: Request) -> ControlsState:
+        """Goes back to the terms in the leader's config. Pending until it is `recorded`."""
+        _connection(board)
+        return await writer.order(
+            Order(request.state.token.name, board.records.clock.now(), restores_terms=True)
+        )
+
+    @router.post("/controls/generators/{agent}", status_code=202, responses=refusals(404, 424, 429))
+    async def order_generator(
+        agent: Annotated[int, Path(ge=0)], body: GeneratorOrder, request: Request
+    ) -> ControlsState:
+        """Takes a generator out from the next gate, or brings it back. Pending until it is `recorded`."""
+        controls = _controls(board, board.posted, board.records.recent.head)
+        if agent not in board.generators and not (controls and agent in controls.generators_out):
+            raise HTTPException(404, f"This coordinator knows no generator that is agent {agent}.")
+        return await writer.order(
+            Order(request.state.token.name, board.records.clock.now(), {agent: body.out})
+        )
+
+
+def _add_alarms(router: APIRouter, board: Board, writer: _Writer) -> None:
+    @router.get("/alarms")
+    async def ended_alarms(request: Request) -> list[EndedProblem]:
+        """The last 100 problems that this console has seen end, newest first. /api/health has the rest."""
+        ended = board.alarms.ended
+        return ended if request.state.token.role == "operator" else list(map(without_names_of_homes, ended))
+
+    @router.post("/alarms/{code}/acknowledge", responses=refusals(404, 429))
+    async def acknowledge(code: ProblemCode, request: Request) -> Acknowledgement:
+        """On every console, until the problem ends or gets worse. Metrics go on reporting it."""
+        if all(problem.code != code for problem in board.health.problems):
+            raise HTTPException(404, f"There is no problem {code} at the moment.")
+        acknowledgement = Acknowledgement(by=request.state.token.name, at=time.time())
+        await writer.acknowledge(code, acknowledgement)
+        return acknowledgement
+
+
+def _connection(board: Board) -> GridConfig:
+    if board.grid is None or board.grid.island:
+        raise HTTPException(
+            409, "This market is an island. To connect it, give each coordinator a [grid] table."
+        )
+    return board.grid
+
+
+def _controls(board: Board, posted: Posted, head: Record | None) -> Controls | None:
+    return posted.controls_after(head.controls if head else None, board.grid.terms if board.grid else None)
+
+
+def _spans(body: NewPrices, timetable: Timetable) -> list[Span]:
+    period_s = timetable.period_s or NOMINAL_PERIOD_S
+    if body.first_interval is not None and body.starts_at is None:
+        start = float(body.first_interval)
+    elif body.first_interval is None and body.starts_at is not None and timetable.period_s:
+        start = (body.starts_at.timestamp() - timetable.first_gate_at) / period_s
+    else:
+        raise HTTPException(400, "Give either first_interval or, if gates have a period, starts_at.")
+    if body.step_s < period_s:
+        raise HTTPException(400, f"step_s: must be at least the period, {period_s:g} s.")
+    steps = range(len(body.prices) + 1)
+    edges = [math.ceil(round(start + step * body.step_s / period_s, 6)) for step in steps]
+    return list(map(Span, edges, edges[1:], body.prices))
+
+
+def _state(board: Board, posted: Posted) -> ControlsState:
+    recent, grid = board.records.recent, board.grid
+    controls = _controls(board, posted, recent.head)
+    is_connected = grid is not None and not grid.island
+    terms = terms_in_force(grid.terms, controls) if grid and is_connected else None
+    price, reading = posted.wholesale_price(recent.end), posted.reading
+    is_read = reading is not None and reading.interval >= recent.end - 1 and math.isfinite(reading.import_kw)
+    return ControlsState(
+        next_interval=recent.end,
+        terms=GridTerms(**msgspec.structs.asdict(terms)) if terms else None,
+        terms_changed=bool(terms and controls and controls.terms),
+        wholesale_price=grid.wholesale_price if grid and terms and price is None else price,
+        wholesale_posted=price is not None,
+        metered_kw=reading.import_kw if reading and is_read else None,
+        generators=board.generators,
+        generators_out=list(controls.generators_out) if controls else [],
+        changes=_changes(recent.records, controls, board.orders.lost),
+    )
+
+
+def _changes(records: tuple[Record, ...], newest: Controls | None, lost: list[Order]) -> list[ControlChange]:
+    found = {change.at: (change, -1) for change in (newest.changes if newest else ())}
+    for record in reversed(records):
+        listed = record.controls.changes if record.controls else ()
+        found |= {change.at: (change, record.interval) for change in listed}
+    oldest = records[0].interval if records else 0
+    changes = [
+        ControlChange(
+            number=change.number if interval >= 0 else None,
+            by=change.by,
+            at=change.at,
+            what=change.what,
+            recorded=interval >= 0,
+            lost=False,
+            interval=interval if interval > oldest or interval == 0 else None,
+        )
+        for change, interval in found.values()
+    ]
+    changes += [
+        ControlChange(
+            number=None,
+            by=each.by,
+            at=each.at,
+            what=each.describe(),
+            recorded=False,
+            lost=True,
+            interval=None,
+        )
+        for each in lost
+        if each.at not in found
+    ]
+    return sorted(changes, key=lambda change: change.at, reverse=True)[:_CHANGES_SHOWN]

@@ -1,0 +1,66 @@
+"""What is wrong with the market itself: the grid's limits, its meter, prices, controls, and turnout."""
+
+from collections.abc import Iterator
+
+from hushgrid.console.views import Problem, power_text
+from hushgrid.market.controls import REFUSED, Order, Posted
+from hushgrid.protocol.record import Record
+
+_MANY_LEFT_OUT = 0.05  # of the homes
+
+
+def grid_problems(head: Record, meter_problem: str | None) -> Iterator[Problem]:
+    """`meter_problem` is why the meter's MQTT broker can't be reached."""
+    terms, over_kw = head.grid_terms, head.over_limit_kw
+    if terms and over_kw:
+        excess = power_text(abs(over_kw))
+        if terms.island:
+            side, what = "shed", f"Shed {excess} of load: demand exceeds supply even at the price cap."
+        elif over_kw > 0:
+            side = "import"
+            what = (
+                f"Import is {excess} over its limit of {power_text(terms.limit_kw)}, even at the price cap."
+            )
+        else:
+            side, limit = "export", power_text(terms.export_limit_kw)
+            what = f"Export is {excess} over its limit of {limit}, even at the price floor."
+        message = f"{what} That is the schedule of interval {head.interval}."
+        yield Problem(code="over_limit", severity="critical", message=message, about=[side])
+    if head.meter_stale:
+        why = f" Its MQTT broker can't be reached: {meter_problem}." if meter_problem else ""
+        message = (
+            f"The meter was silent or absurd before interval {head.interval}, so the residual is held at "
+            f"{power_text(head.residual_kw or 0.0)}, and the true import may be off the schedule.{why}"
+        )
+        yield Problem(code="meter_stale", severity="warning", message=message)
+
+
+def control_problems(head: Record | None, lost: list[Order]) -> Iterator[Problem]:
+    changes = head.controls.changes if head and head.controls else ()
+    failed = [f"lost: {order.describe()}" for order in lost]
+    failed += [change.what for change in changes if change.what.startswith(REFUSED)]
+    if failed:
+        message = f"A change was accepted but is not in force ({'; '.join(failed)}). Make it again."
+        yield Problem(code="control_failed", severity="critical", message=message, about=failed)
+
+
+def price_problems(records: tuple[Record, ...], posted: Posted, tariff: float) -> Iterator[Problem]:
+    """`tariff` is the config's price. A market that has used no other needs none posted."""
+    if not records or records[-1].wholesale_price != tariff:
+        return
+    had_others = any(record.wholesale_price not in (None, tariff) for record in records)
+    if had_others and posted.wholesale_price(records[-1].interval + 1) is None:
+        message = f"The posted prices have run out or been lost, so the config's {tariff:g} is in use."
+        yield Problem(code="prices_missing", severity="warning", message=message)
+
+
+def participation_problems(head: Record, homes_needed: int | None) -> Iterator[Problem]:
+    """It is critical once half of the homes that could be spared are missing."""
+    left_out = head.homes_enrolled - head.homes
+    if head.status != "fresh" or left_out <= _MANY_LEFT_OUT * head.homes_enrolled:
+        return
+    message = f"Only {head.homes:,} of {head.homes_enrolled:,} homes took part in interval {head.interval}."
+    is_near = homes_needed is not None and head.homes - homes_needed <= left_out
+    if homes_needed is not None:
+        message += f" With fewer than {homes_needed:,}, intervals are refused."
+    yield Problem(code="participation_low", severity="critical" if is_near else "warning", message=message)

@@ -1,0 +1,85 @@
+// The operator's controls, and the changes that the ledger holds. A viewer sees them, and can change nothing.
+
+import { get, isOperator, nameOf, send } from "./api.js";
+import { button, byId, dated, fill, number, power, row } from "./text.js";
+
+const form = byId("terms");
+const inputs = [...form.querySelectorAll("input")];
+const isEdited = (input) => input.value !== input.defaultValue;
+let schedule;
+
+async function order(question, path, body, method) {
+  if (!confirm(`${question}\n\nIt is pending until the next gate's record lists it, under your name.`)) return;
+  const outcome = byId("outcome");
+  try {
+    const state = await send(path, body, method);
+    if (path === "controls/terms") form.reset();
+    show(state);
+    outcome.textContent = "";
+  } catch (error) {
+    outcome.textContent = `Not confirmed: ${error.message}`;
+  }
+}
+
+function generatorRow(agent, isOut) {
+  const name = nameOf("generator", agent);
+  const kw = schedule?.generators[agent];
+  const absent = schedule?.generators_out.includes(agent) ? "out" : "left out";
+  const output = !schedule ? "" : kw === undefined ? absent : power(-kw);
+  const waiting = schedule && isOut !== schedule.generators_out.includes(agent);
+  const act = () => order(isOut ? `Bring ${name} back?` : `Take ${name} out?`, `controls/generators/${agent}`, { out: !isOut });
+  const made = row(
+    name,
+    waiting ? `${output}; ${isOut ? "out" : "back"} at the next gate` : output,
+    isOperator ? button(isOut ? "Bring back" : "Take out", act) : "",
+  );
+  made.className = isOut ? "warning" : "";
+  return made;
+}
+
+function changeRow({ at, by, what, recorded, lost, interval }) {
+  const named = what.replace(/^generator (\d+)/, (_, agent) => nameOf("generator", agent));
+  const unrecorded = lost ? "lost: make it again" : "pending";
+  return row(dated(at), by, named, recorded ? (interval ?? "earlier") : unrecorded);
+}
+
+function showTerms(state) {
+  byId("terms-panel").hidden = !state.terms;
+  if (!state.terms) return;
+  for (const input of inputs) {
+    const keepsEdit = isEdited(input);
+    input.defaultValue = state.terms[input.name];
+    if (!keepsEdit) input.value = input.defaultValue;
+    input.disabled = !isOperator;
+  }
+  byId("restore").hidden = !state.terms_changed;
+  byId("terms-note").textContent = state.terms_changed ? "as an operator set them" : "as in the config";
+  const source = state.wholesale_posted ? "as posted" : "from the config, as none is posted";
+  const meter = state.metered_kw === null ? "No reading since the last record." : `The meter reads ${power(state.metered_kw)}.`;
+  byId("next-gate").textContent = `Interval ${number(state.next_interval)} buys at ${number(state.wholesale_price, 2)}, ${source}. ${meter}`;
+}
+
+function show(state) {
+  showTerms(state);
+  const { generators, generators_out: out, changes } = state;
+  const agents = [...new Set([...out, ...generators])];
+  fill(byId("generators").querySelector("tbody"), [agents, out, schedule?.hash], () =>
+    agents.map((agent) => generatorRow(agent, out.includes(agent))),
+  );
+  byId("out-note").textContent = out.length ? `${out.length} of ${agents.length} out` : `none of ${agents.length} is out`;
+  fill(byId("changes").querySelector("tbody"), [changes, schedule?.hash], () => changes.map(changeRow));
+}
+
+export async function showControls(newestSchedule) {
+  schedule = newestSchedule;
+  show(await get("controls"));
+}
+
+form.addEventListener("submit", (event) => {
+  event.preventDefault();
+  const edited = inputs.filter(isEdited);
+  const moves = edited.map((input) => `${input.parentNode.textContent.trim()}: from ${input.defaultValue} to ${input.value}`);
+  const body = Object.fromEntries(edited.map((input) => [input.name, input.valueAsNumber]));
+  if (edited.length) order(moves.join("\n"), "controls/terms", body);
+});
+byId("restore").addEventListener("click", () => order("Go back to the config's terms?", "controls/terms", {}, "DELETE"));

@@ -1,0 +1,61 @@
+"""The two relays of an SG-Ready heat pump. No I/O.
+
+Rules, after the label's own:
+- The pump stays on or off for `least_run_min`. Its model is told, so that it bids no other power meanwhile.
+- A block lasts two hours at most, and there are three a day at most. Otherwise "off" is normal operation.
+- Without a command, both relays are open, and the pump follows its own thermostat.
+"""
+
+import math
+
+from hushgrid.devices.adapters.port import Port
+from hushgrid.devices.adapters.settings import SgReadyConfig
+from hushgrid.devices.models.heat_pump import SwitchedHeatPump
+
+_BLOCKED, _NORMAL = 1, 2
+_CONTACTS = {1: (True, False), 2: (False, False), 3: (False, True), 4: (True, True)}
+_LONGEST_BLOCK_S = 2 * 3600
+_BETWEEN_BLOCKS_S = 8 * 3600
+_NEARLY_OVER_S = 30.0
+"""A switch comes a little after a gate, so its time is up a little after another."""
+
+
+class Relays:
+    def __init__(self, config: SgReadyConfig, port: Port) -> None:
+        self._config = config
+        self._port = port
+        self._is_on = False
+        self._free_at = -math.inf
+        self._state = _NORMAL
+        self._blocked_at = -math.inf
+
+    def messages(self, now_s: float, wall_s: float) -> dict[str, str]:
+        """Call often. The payload for each relay's topic, in the order to send them: opening first."""
+        config = self._config
+        self._state = self._next_state(now_s, wall_s)
+        is_held = now_s + _NEARLY_OVER_S < self._free_at
+        self._port.report("held", (1 if self._is_on else -1) * is_held)
+        contacts = sorted(zip(_CONTACTS[self._state], config.relays, strict=True))
+        return {topic: config.closed if is_closed else config.open for is_closed, topic in contacts}
+
+    def _next_state(self, now_s: float, wall_s: float) -> int:
+        pump = self._port.model
+        assert isinstance(pump, SwitchedHeatPump)
+        command = self._port.command
+        if command is None or wall_s >= command.valid_until:
+            self._switch(False, now_s + 60 * float(pump.least_run_min))
+            return _NORMAL
+        if now_s >= self._free_at:
+            self._switch(pump.runs_at(command.setpoint_kw), now_s + 60 * float(pump.least_run_min))
+        if self._is_on:
+            return self._config.on_state
+        if self._config.off_state == _BLOCKED and now_s >= self._blocked_at + _BETWEEN_BLOCKS_S:
+            self._blocked_at = now_s
+            return _BLOCKED
+        goes_on = self._state == _BLOCKED and now_s < self._blocked_at + _LONGEST_BLOCK_S
+        return _BLOCKED if goes_on else _NORMAL
+
+    def _switch(self, is_on: bool, free_at: float) -> None:
+        if is_on != self._is_on:
+            self._is_on = is_on
+            self._free_at = free_at

@@ -1,0 +1,148 @@
+"""A battery or a solar inverter over SunSpec Modbus TCP.
+
+Rules:
+- Every setpoint goes with the device's own timeout, so it ends without us. One that keeps no timeout is
+  handed back and reported.
+- A device that has dropped its setpoint, as after a restart, is given it again.
+- Solar that is to give all it can gets no limit, because the sun may grow. While a limit binds, the panels
+  are taken to have what they last had: no register says so.
+"""
+
+import asyncio
+import logging
+import math
+import time
+from contextlib import closing, suppress
+from typing import Any
+
+import msgspec
+
+from hushgrid.devices.adapters.port import POLL_S, Command, DeviceProblem
+from hushgrid.devices.adapters.settings import Device, SunSpecConfig
+from hushgrid.devices.adapters.sunspec_registers import Registers
+from hushgrid.devices.models.battery import Battery
+from hushgrid.system.errors import BadInput
+
+_READ_EVERY_S = 1.0
+_REDIAL_S = 2.0
+_RETRY_S = 30.0
+_NEARLY = 0.95
+"""The sun moves between a bid and its setpoint, and an inverter runs a little under its limit."""
+
+log = logging.getLogger(__name__)
+
+
+def describe(config: SunSpecConfig) -> dict[str, Any]:
+    """The device's table for a home's file, from its nameplate. Raises `BadInput`."""
+    where = f"SunSpec device at {config.host}:{config.port}"
+    table: dict[str, Any]
+    try:
+        with closing(Registers(config)) as registers:
+            registers.open()
+            if registers.has_battery():
+                table = {"kind": "battery", "capacity_kwh": registers.capacity_kwh()}
+                table["max_kw"] = registers.most_kw(battery=True)
+            else:
+                table = {"kind": "solar", "peak_kw": registers.most_kw(battery=False)}
+    except DeviceProblem as problem:
+        raise BadInput(f"{where}: {problem}") from problem
+    except Exception as error:  # the library has no one class for its errors
+        raise BadInput(
+            f"no {where}: {_in_short(error)}. Check its address, and turn on Modbus TCP"
+        ) from error
+    return table | {"sunspec": msgspec.to_builtins(config)}
+
+
+class SunSpecLink:
+    def __init__(self, config: SunSpecConfig, device: Device) -> None:
+        self._config = config
+        self._name = device.name
+        self._port = device.port
+        self._over_mqtt = {reading for reading, _ in device.sources}
+        self._is_battery = isinstance(device.port.model, Battery)
+        self._sent: Command | None = None
+        self._steers = False
+        self._available_kw = 0.0
+
+    async def run(self, stop: asyncio.Event) -> None:
+        """Serve until `stop`, then give the device its last command."""
+        while not stop.is_set():
+            with closing(Registers(self._config)) as registers:
+                wait_s = await self._serve_until_it_fails(registers, stop)
+            with suppress(TimeoutError):
+                await asyncio.wait_for(stop.wait(), wait_s)
+
+    async def _serve_until_it_fails(self, registers: Registers, stop: asyncio.Event) -> float:
+        """Returns how long to leave it alone."""
+        try:
+            await asyncio.to_thread(registers.open)
+            await self._serve(registers, stop)
+        except DeviceProblem as problem:
+            with suppress(Exception):
+                await asyncio.to_thread(registers.release, self._is_battery)
+            self._complain(str(problem))
+            return _RETRY_S
+        except Exception as error:  # the library has no one class for its errors
+            self._complain(f"silent: {self._config.host}:{self._config.port}: {_in_short(error)}")
+        return _REDIAL_S
+
+    async def _serve(self, registers: Registers, stop: asyncio.Event) -> None:
+        await asyncio.to_thread(registers.try_timeout, self._is_battery)
+        await asyncio.to_thread(self._read, registers)
+        await asyncio.to_thread(self._follow, registers)
+        self._port.fault = None
+        read_at = time.monotonic()
+        stopping = False
+        while not stopping:
+            await asyncio.sleep(POLL_S)
+            stopping = stop.is_set()
+            if self._command() != self._sent:
+                await asyncio.to_thread(self._follow, registers)
+            if time.monotonic() - read_at >= _READ_EVERY_S and not stopping:
+                read_at = time.monotonic()
+                await asyncio.to_thread(self._read, registers)
+
+    def _command(self) -> Command | None:
+        command = self._port.command
+        return command if command is not None and time.time() < command.valid_until else None
+
+    def _follow(self, registers: Registers) -> None:
+        command = self._command()
+        if command is not None and (self._is_battery or self._curtails(command)):
+            registers.steer(self._is_battery, command.setpoint_kw, command.valid_until - time.time())
+            self._steers = True
+        else:
+            registers.release(self._is_battery)
+            self._steers = False
+        self._sent = command
+
+    def _curtails(self, command: Command) -> bool:
+        available_kw = self._port.latest("available_kw")
+        return available_kw is None or -command.setpoint_kw < _NEARLY * available_kw
+
+    def _read(self, registers: Registers) -> None:
+        is_steered = registers.is_steered(self._is_battery)
+        power_kw = registers.power_kw(self._is_battery)
+        self._report("power_kw", power_kw)
+        if self._is_battery:
+            self._report("soc_percent", registers.soc_percent())
+        else:
+            limit_kw = -self._sent.setpoint_kw if self._sent and is_steered else math.inf
+            at_least_kw = self._available_kw if -power_kw >= _NEARLY * limit_kw - 0.05 else 0.0
+            self._available_kw = max(-power_kw, at_least_kw)
+            self._report("available_kw", self._available_kw)
+        if self._steers and not is_steered:
+            self._follow(registers)
+
+    def _report(self, reading: str, value: float) -> None:
+        if reading not in self._over_mqtt:
+            self._port.report(reading, value)
+
+    def _complain(self, problem: str) -> None:
+        if problem != self._port.fault:
+            log.warning("%s: %s", self._name, problem)
+        self._port.fault = problem
+
+
+def _in_short(error: Exception) -> str:
+    return str(error).partition("\n")[0].strip(". ") or type(error).__name__

@@ -1,0 +1,205 @@
+"""What a household has chosen, on its page or in Home Assistant, over the settings in its file.
+
+A choice is on disk before it counts, and changes only what the next bid is made from. So a device never
+leaves a setpoint that the market has balanced, and everything that keeps a bid safe still holds.
+"""
+
+import datetime
+import logging
+import threading
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import Literal, NamedTuple
+
+import msgspec
+
+from hushgrid.devices.adapters.settings import Device
+from hushgrid.devices.models.battery import Battery
+from hushgrid.devices.models.car import Car
+from hushgrid.devices.models.heat_pump import HeatPump
+from hushgrid.devices.models.model import Model
+from hushgrid.system.errors import BadInput
+from hushgrid.system.files import replace_file
+from hushgrid.system.kept_file import KeptFile
+
+Value = bool | float | str
+"""Of a switch, a number, or a time of day such as "07:30"."""
+
+log = logging.getLogger(__name__)
+
+
+class Control(NamedTuple):
+    name: str
+    """A number's is that of its model's setting."""
+    label: str
+    kind: Literal["switch", "number", "time"]
+    low: float = 0.0
+    high: float = 0.0
+    step: float = 0.0
+    unit: str = ""
+    device: str = ""
+
+    @property
+    def key(self) -> str:
+        return f"{self.device}/{self.name}" if self.device else self.name
+
+
+PAUSE = Control("pause", "Pause", "switch")
+_CONTROLS: dict[type, tuple[Control, ...]] = {
+    Car: (Control("charge_now", "Charge now", "switch"), Control("departure", "Departure", "time")),
+    Battery: (Control("reserve_percent", "Reserve", "number", 0, 99, 1, "%"),),
+    HeatPump: (
+        Control("min_c", "Coolest", "number", 5, 35, 0.1, "°C"),
+        Control("max_c", "Warmest", "number", 5, 35, 0.1, "°C"),
+    ),
+}
+
+
+class Choices:
+    """Any thread may call it."""
+
+    def __init__(self, devices: Sequence[Device], path: Path) -> None:
+        self._devices = {device.name: device for device in devices}
+        self._configured = {device.name: device.port.model for device in devices}
+        self._path = path
+        self._lock = threading.Lock()
+        self._leaves_at: dict[str, tuple[Value, float]] = {}
+        """By car: the departure that was chosen, and the Unix time that it stands for in this stay."""
+        self.controls = {PAUSE.key: PAUSE}
+        for name, model in self._configured.items():
+            offered = next((each for kind, each in _CONTROLS.items() if isinstance(model, kind)), ())
+            own = (control._replace(device=name) for control in offered)
+            self.controls |= {control.key: control for control in own}
+        self._chosen: dict[str, Value] = {}
+        KeptFile(path).load(self._restore)
+
+    def values(self) -> dict[str, Value]:
+        """Of every control. A car that tells its own departure has an empty one."""
+        chosen = self._chosen
+        return {key: chosen.get(key, self._default(control)) for key, control in self.controls.items()}
+
+    def choose(self, texts: Mapping[str, str]) -> None:
+        """All of them, or none and `BadInput`. An empty text goes back to the file's setting."""
+        with self._lock:
+            chosen = self._with(texts)
+            for key in texts:
+                control = self.controls[key]
+                if control.name == "charge_now" and key in chosen and self._needed_kwh(control.device) == 0:
+                    raise BadInput(f"{control.device} is not plugged in, or has had all of its energy")
+            models = self._models(chosen)
+            try:
+                replace_file(self._path, msgspec.json.encode(chosen), private=True)
+            except OSError as error:
+                raise BadInput(f"it can't be saved in {self._path}: {error.strerror}") from error
+            self._adopt(chosen, models)
+
+    def tick(self, wall_s: float) -> None:
+        """Call often. It counts down to departures, and ends "charge now" once a car needs no more."""
+        for control in self.controls.values():
+            if control.name == "departure":
+                self._count_down(control, wall_s)
+            if control.name == "charge_now" and control.key in self._chosen:
+                self._end_if_charged(control)
+
+    def _end_if_charged(self, control: Control) -> None:
+        if self._needed_kwh(control.device) == 0:
+            with suppress(BadInput):  # a full disk; the next tick tries again
+                self.choose({control.key: "off"})
+
+    def _count_down(self, control: Control, wall_s: float) -> None:
+        """A departure that passes while the car still needs charge stays passed, so the car hurries."""
+        name, departure = control.device, self._chosen.get(control.key)
+        port = self._devices[name].port
+        if departure is None:
+            port.given = {}
+            self._leaves_at.pop(name, None)
+            return
+        if self._leaves_at.get(name, (None,))[0] != departure or self._needed_kwh(name) == 0:
+            self._leaves_at[name] = departure, next_time(datetime.time.fromisoformat(str(departure)), wall_s)
+        port.given = {"leaves_in_h": max(0.0, self._leaves_at[name][1] - wall_s) / 3600}
+
+    def _needed_kwh(self, name: str) -> float | None:
+        return self._devices[name].port.latest("needed_kwh")
+
+    def _default(self, control: Control) -> Value:
+        if control.kind == "number":
+            return float(getattr(self._configured[control.device], control.name))
+        if control.kind == "time":
+            charger = self._devices[control.device].wiring.ocpp
+            return f"{charger.departure:%H:%M}" if charger else ""
+        return False
+
+    def _with(self, texts: Mapping[str, str]) -> dict[str, Value]:
+        chosen = dict(self._chosen)
+        for key, text in texts.items():
+            if (control := self.controls.get(key)) is None:
+                raise BadInput(f"this home has no control called {key[:80]!r}")
+            chosen[key] = _parsed(control, text.strip()) if text.strip() else self._default(control)
+            if chosen[key] == self._default(control):
+                del chosen[key]
+        return chosen
+
+    def _models(self, chosen: dict[str, Value]) -> dict[str, Model]:
+        settings: dict[str, dict[str, Value]] = {}
+        for key, value in chosen.items():
+            if (control := self.controls[key]).device and control.kind != "time":
+                settings.setdefault(control.device, {})[control.name] = value
+        models = dict(self._configured)
+        for name, changes in settings.items():
+            try:
+                models[name] = msgspec.convert(
+                    msgspec.to_builtins(models[name]) | changes, type(models[name])
+                )
+            except msgspec.ValidationError as error:
+                raise BadInput(f"{name}: {self._in_labels(str(error))}") from error
+        return models
+
+    def _in_labels(self, message: str) -> str:
+        for control in self.controls.values():
+            message = message.replace(control.name, f'"{control.label}"')
+        return message
+
+    def _adopt(self, chosen: dict[str, Value], models: dict[str, Model]) -> None:
+        self._chosen = chosen
+        for name, device in self._devices.items():
+            device.port.model = models[name]
+            device.port.paused = PAUSE.key in chosen
+
+    def _restore(self, path: Path) -> None:
+        """The home's file may have changed since. A device's choices go if they no longer fit it."""
+        try:
+            saved = msgspec.json.decode(path.read_bytes(), type=dict[str, Value])
+        except msgspec.DecodeError as error:
+            raise BadInput(str(error)) from error
+        by_device: dict[str, dict[str, str]] = {}
+        for key, value in saved.items():
+            by_device.setdefault(key.rpartition("/")[0], {})[key] = "on" if value is True else str(value)
+        for name, texts in by_device.items():
+            try:
+                chosen = self._with(texts)
+                self._adopt(chosen, self._models(chosen))
+            except BadInput as error:
+                log.warning("forgot what was chosen for %s: %s", name, error)
+
+
+def next_time(time_of_day: datetime.time, wall_s: float) -> float:
+    """In local time."""
+    today = datetime.datetime.combine(datetime.date.fromtimestamp(wall_s), time_of_day)
+    return (today if today.timestamp() > wall_s else today + datetime.timedelta(days=1)).timestamp()
+
+
+def _parsed(control: Control, text: str) -> Value:
+    with suppress(ValueError):
+        if control.kind == "switch" and text.lower() in ("on", "off"):
+            return text.lower() == "on"
+        if control.kind == "time":
+            return f"{datetime.datetime.strptime(text, '%H:%M'):%H:%M}"
+        if control.kind == "number" and control.low <= float(text) <= control.high:
+            return float(text)
+    wanted = {
+        "switch": "on or off",
+        "time": "a time of day, such as 07:30",
+        "number": f"a number from {control.low:g} to {control.high:g}",
+    }
+    raise BadInput(f'"{control.label}" must be {wanted[control.kind]}')

@@ -1,0 +1,171 @@
+"""The grid connection: one more bid, and a public one.
+
+It has a fixed *residual*, which is the load that nobody schedules. It sells up to the target at the wholesale
+price, up to the limit at a premium, and without limit at the cap. It buys up to the export limit a little
+under the wholesale price, and without limit at the floor. So some price always balances the market.
+
+It takes no part in the consensus. Whoever holds a total of the fleet adds this bid to it.
+"""
+
+import dataclasses
+import math
+from functools import lru_cache
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from hushgrid.market.bracket import Bracket
+from hushgrid.market.price_grid import price_grid
+from hushgrid.market.units import MAX_AGENT_KW, MAX_PRICE, Floats, Limits
+
+UNLIMITED_KW = 1e9
+"""Far beyond any fleet, yet a float still holds a total with it to a tenth of a milliwatt."""
+_DIGITS = 6
+
+Row = tuple[int, str, float, float, float, float]
+"""With the fields of `bids.Row`. A coordinator may not import that module."""
+
+
+class Terms(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """What the operator has agreed with the grid."""
+
+    target_kw: float = 0.0
+    limit_kw: float = 0.0
+    export_limit_kw: float = 0.0
+    peak_price: float = 0.0
+    """What import above the target costs, on top of the wholesale price."""
+    export_spread: float = 0.0
+    """What export earns less than the wholesale price."""
+    meter_range_kw: float = MAX_AGENT_KW
+    """A reading beyond this, either way, is absurd."""
+    island: bool = False
+    """There is no grid. Only the band at the cap is bid, and what it supplies is the load to shed."""
+
+    def __post_init__(self) -> None:
+        for name in ("target_kw", "limit_kw", "export_limit_kw", "meter_range_kw"):
+            self._take(name, MAX_AGENT_KW)
+        for name in ("peak_price", "export_spread"):
+            self._take(name, MAX_PRICE)
+        if self.target_kw > self.limit_kw:
+            raise ValueError(f"`target_kw`, {self.target_kw:g}, can't be above `limit_kw`, {self.limit_kw:g}")
+        if self.island and (self.limit_kw or self.export_limit_kw):
+            raise ValueError("an island can't import or export, so its limits must be 0")
+
+    def _take(self, name: str, most: float) -> None:
+        """As a float, since a record's hash tells 1 from 1.0."""
+        value = float(getattr(self, name))
+        if not 0 <= value <= most:
+            raise ValueError(f"`{name}` must be from 0 to {most:g}, not {value:g}")
+        msgspec.structs.force_setattr(self, name, value)
+
+    def over_limit_kw(self, import_kw: float) -> float:
+        """The import above the limit or, negative, the export beyond its limit."""
+        allowed_kw = min(max(import_kw, -self.export_limit_kw), self.limit_kw)
+        return round(import_kw - allowed_kw, _DIGITS) + 0.0
+
+    def is_plausible(self, reading_kw: float | None) -> bool:
+        return reading_kw is not None and abs(reading_kw) <= self.meter_range_kw
+
+
+class GridBid(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """One interval's. Its power is the residual less the import, so positive for consumption."""
+
+    terms: Terms
+    wholesale_price: float = 0.0
+    residual_kw: float = 0.0
+    meter_stale: bool = False
+    """The meter was silent, or its reading absurd, so the residual is an older one."""
+
+    def rows(self, limits: Limits, agent: int = 0, unlimited_kw: float = UNLIMITED_KW) -> list[Row]:
+        """Its devices are `residual` and `grid`. The power of `grid` is the import, negated."""
+        terms, (floor, cap) = self.terms, limits
+        steps = [
+            (0.0 if terms.island else unlimited_kw, 0.0, floor),
+            (terms.export_limit_kw, 0.0, self.wholesale_price - terms.export_spread),
+            (0.0, -terms.target_kw, self.wholesale_price),
+            (0.0, terms.target_kw - terms.limit_kw, self.wholesale_price + terms.peak_price),
+            (0.0, -unlimited_kw, cap),
+        ]
+        rows = [(agent, "residual", self.residual_kw, self.residual_kw, 0.0, 0.0)]
+        for most_kw, least_kw, price in steps:
+            clipped = min(max(price, floor), cap)
+            rows.append((agent, "grid", most_kw, least_kw, clipped, clipped))
+        return rows
+
+    def power_kw(self, price: float, limits: Limits) -> float:
+        """At a step's own price, its upper end. Only a price beyond the cap is past the step at the cap."""
+        return math.fsum(least if price > step else most for _, _, most, least, step, _ in self.rows(limits))
+
+    def import_kw(self, price_lo: float, price_hi: float, fill: float, limits: Limits) -> float:
+        """By a record's bracket and fill, as a device finds its setpoint. Negative for export."""
+        low_kw = self.residual_kw - self.power_kw(price_lo, limits)
+        high_kw = self.residual_kw - self.power_kw(price_hi, limits)
+        return round(low_kw + fill * (high_kw - low_kw), _DIGITS) + 0.0
+
+    def gives(
+        self, import_kw: float | None, over_limit_kw: float | None, at: Bracket, limits: Limits
+    ) -> bool:
+        due_kw = self.import_kw(at.price_lo, at.price_hi, at.fill, limits)
+        return (import_kw, over_limit_kw) == (due_kw, self.terms.over_limit_kw(due_kw))
+
+    def figures(self, at: Bracket | None, limits: Limits, last_import_kw: float | None) -> dict[str, Any]:
+        """A record's fields. With no bracket it is stale, and repeats the last import."""
+        import_kw = self.import_kw(at.price_lo, at.price_hi, at.fill, limits) if at else last_import_kw or 0.0
+        return {
+            "grid_terms": self.terms,
+            "wholesale_price": self.wholesale_price,
+            "residual_kw": self.residual_kw,
+            "meter_stale": self.meter_stale,
+            "import_kw": import_kw,
+            "over_limit_kw": self.terms.over_limit_kw(import_kw),
+        }
+
+
+def ends_kw(bid: GridBid | None, bracket: Bracket, limits: Limits) -> tuple[float, float]:
+    """Its power at the bracket's two prices. Zero if there is no bid."""
+    if bid is None:
+        return 0.0, 0.0
+    return bid.power_kw(bracket.price_lo, limits), bid.power_kw(bracket.price_hi, limits)
+
+
+def with_grid(bracket: Bracket, bid: GridBid | None, limits: Limits) -> Bracket:
+    """The fleet's bracket, with the whole market's totals."""
+    low_kw, high_kw = ends_kw(bid, bracket, limits)
+    return dataclasses.replace(
+        bracket, total_lo_kw=bracket.total_lo_kw + low_kw, total_hi_kw=bracket.total_hi_kw + high_kw
+    )
+
+
+def next_bid(
+    terms: Terms,
+    wholesale_price: float,
+    last_residual_kw: float,
+    metered_kw: float | None,
+    scheduled_kw: float | None,
+) -> GridBid:
+    """From the last interval's metered import, and what its record scheduled for homes and generators.
+
+    `metered_kw` is None if the meter was silent, and `scheduled_kw` if that record was stale.
+    """
+    if terms.island:
+        return GridBid(terms)
+    is_read = terms.is_plausible(metered_kw)
+    residual_kw = last_residual_kw
+    if is_read and metered_kw is not None and scheduled_kw is not None:
+        residual_kw = metered_kw - scheduled_kw
+    return GridBid(terms, float(wholesale_price), float(residual_kw), not is_read)
+
+
+@lru_cache(maxsize=4)
+def curve_kw(bid: GridBid | None, limits: Limits) -> Floats:
+    """Its power at each price of the public grid. Zero if there is no bid."""
+    curve = np.zeros(len(price_grid(limits)))
+    if bid:
+        steps = np.array([row[4] for row in bid.rows(limits)])
+        _, first, between = np.unique(
+            np.searchsorted(np.sort(steps), price_grid(limits)), return_index=True, return_inverse=True
+        )
+        curve = np.array([bid.power_kw(price, limits) for price in price_grid(limits)[first]])[between]
+    curve.flags.writeable = False
+    return curve

@@ -1,0 +1,209 @@
+"""What the operator gives the market: its controls, the meter's reading and the wholesale prices.
+
+Consoles post them beside the ledger, and the leader reads them once, at each gate. Every record repeats the
+controls and the residual. So they outlast a leader, and the loss of what was posted.
+
+Only records say what the controls are. A console may be reading a ledger that has lost its newest records, so
+it posts an `Order`, which says only what to alter. The leader applies to the last record's controls each
+order that was made after that record's newest change, and the next record lists each as a `Change`.
+"""
+
+from typing import Annotated, Any, Self
+
+import msgspec
+
+from hushgrid.market.bracket import Bracket
+from hushgrid.market.connection import GridBid, Terms, next_bid
+from hushgrid.market.units import Limits
+
+MOST_CHANGES = 100
+"""Between two gates."""
+REFUSED = "refused: "
+"""Begins the `what` of a change that could not be made."""
+_MOST_SPANS = 2000
+_BETWEEN_ORDERS_S = 0.001
+
+
+class Change(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    number: int
+    by: str
+    """The name of the token that made it."""
+    at: float
+    """That of its order."""
+    what: str
+
+
+class Controls(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """As the newest change left them."""
+
+    changes: Annotated[tuple[Change, ...], msgspec.Meta(min_length=1, max_length=MOST_CHANGES)]
+    """Those of the last gate that had any, with the newest last."""
+    generators_out: tuple[int, ...] = ()
+    """They are left out of each pass, and set to zero."""
+    terms: Terms | None = None
+    """In place of those in the config."""
+
+    @property
+    def number(self) -> int:
+        return self.changes[-1].number
+
+
+class Order(msgspec.Struct, frozen=True, omit_defaults=True):
+    """What it does not name stays as it is."""
+
+    by: str
+    at: float
+    """Each order is later than the one before, so this also tells them apart."""
+    generators: dict[int, bool] = {}
+    """True takes one out, and false brings it back."""
+    terms: dict[str, float] = {}
+    restores_terms: bool = False
+    """To the config's."""
+
+    def describe(self, before: Terms | None = None) -> str:
+        parts = [f"generator {agent} {'out' if out else 'back'}" for agent, out in self.generators.items()]
+        for name, value in self.terms.items():
+            old = f" from {getattr(before, name):.12g}" if before else ""
+            parts.append(f"{name}{old} to {value:.12g}")
+        if self.restores_terms:
+            parts.append("back to the config's terms")
+        return ", ".join(parts)
+
+    def applied_to(self, before: Controls | None, configured: Terms | None) -> Controls:
+        """With this as the only change. One that would give impossible terms is listed, and does nothing."""
+        out = set(before.generators_out if before else ())
+        terms = before.terms if before else None
+        in_force = terms_in_force(configured, before) if configured else None
+        try:
+            terms = self._terms_after(terms, in_force)
+        except (ValueError, TypeError) as error:
+            what = f"{REFUSED}{self.describe()}, as {error}"
+        else:
+            what = self.describe(in_force)
+            out = {agent for agent in out | set(self.generators) if self.generators.get(agent, True)}
+        change = Change(before.number + 1 if before else 1, self.by, self.at, what)
+        return Controls((change,), tuple(sorted(out)), terms)
+
+    def _terms_after(self, terms: Terms | None, in_force: Terms | None) -> Terms | None:
+        if not self.terms:
+            return None if self.restores_terms else terms
+        if in_force is None or in_force.island:
+            raise ValueError("this market is an island")
+        values: dict[str, Any] = msgspec.structs.asdict(in_force) | self.terms
+        return Terms(**values)
+
+
+class Reading(msgspec.Struct, frozen=True):
+    interval: int
+    """Of the record that was in force, or -1 before the first."""
+    import_kw: float
+    number: int = 0
+    """Counts those from MQTT, so that a value that has come again is not taken for the first time it came."""
+
+
+class Span(msgspec.Struct, frozen=True, array_like=True):
+    """A wholesale price, from one interval up to but not including another."""
+
+    first: int
+    end: int
+    price: float
+
+
+class AtGate(msgspec.Struct, frozen=True):
+    """What an interval is cleared with."""
+
+    bid: GridBid | None = None
+    controls: Controls | None = None
+
+    @property
+    def generators_out(self) -> tuple[int, ...]:
+        return self.controls.generators_out if self.controls else ()
+
+    def figures(self, at: Bracket | None, limits: Limits, last_import_kw: float | None) -> dict[str, Any]:
+        """A record's fields."""
+        return {"controls": self.controls} | (
+            self.bid.figures(at, limits, last_import_kw) if self.bid else {}
+        )
+
+
+class Posted(msgspec.Struct, frozen=True):
+    orders: Annotated[tuple[Order, ...], msgspec.Meta(max_length=MOST_CHANGES)] = ()
+    """The newest, oldest first, whether or not a record has listed them."""
+    reading: Reading | None = None
+    wholesale: tuple[Span, ...] = ()
+    """The newest to be posted is last, and wins."""
+
+    @classmethod
+    def from_bytes(cls, data: bytes) -> Self:
+        """What is missing or damaged is as if nothing had been posted."""
+        try:
+            return msgspec.msgpack.decode(data, type=cls)
+        except (msgspec.DecodeError, UnicodeDecodeError):
+            return cls()
+
+    def to_bytes(self) -> bytes:
+        return msgspec.msgpack.encode(self)
+
+    def with_reading(self, reading: Reading) -> Self:
+        """One that comes late does not displace a later interval's."""
+        is_late = self.reading and self.reading.interval > reading.interval
+        return self if is_late else msgspec.structs.replace(self, reading=reading)
+
+    def with_prices(self, spans: list[Span], interval: int) -> Self:
+        """Forgets those that ended before `interval`, and those that the new ones repeat. May overflow."""
+        repeated = {(span.first, span.end) for span in spans}
+        kept = [old for old in self.wholesale if old.end > interval and (old.first, old.end) not in repeated]
+        if len(kept) + len(spans) > _MOST_SPANS:
+            raise OverflowError(f"At most {_MOST_SPANS} prices can wait for their gates")
+        return msgspec.structs.replace(self, wholesale=(*kept, *spans))
+
+    def wholesale_price(self, interval: int) -> float | None:
+        covering = (span.price for span in reversed(self.wholesale) if span.first <= interval < span.end)
+        return next(covering, None)
+
+    def waiting(self, recorded: Controls | None) -> list[Order]:
+        """`recorded` are the newest record's controls."""
+        return [order for order in self.orders if recorded is None or order.at > recorded.changes[-1].at]
+
+    def with_order(self, order: Order, recorded: Controls | None) -> Self:
+        """It is put after every other, whatever its console's clock says. May overflow."""
+        if len(self.waiting(recorded)) >= MOST_CHANGES:
+            raise OverflowError(f"{MOST_CHANGES} changes are waiting for the next gate")
+        earlier: list[Order | Change] = [*self.orders, *(recorded.changes if recorded else ())]
+        at = max([order.at, *(each.at + _BETWEEN_ORDERS_S for each in earlier)])
+        orders = (*self.orders, msgspec.structs.replace(order, at=at))
+        return msgspec.structs.replace(self, orders=orders[-MOST_CHANGES:])
+
+    def controls_after(self, recorded: Controls | None, configured: Terms | None) -> Controls | None:
+        """Those of the next record."""
+        controls = recorded
+        changes: tuple[Change, ...] = ()
+        for order in self.waiting(recorded):
+            controls = order.applied_to(controls, configured)
+            changes += controls.changes
+        return msgspec.structs.replace(controls, changes=changes) if controls and changes else recorded
+
+    def at_gate(
+        self, interval: int, terms: Terms | None, tariff: float, last: AtGate, scheduled_kw: float | None
+    ) -> AtGate:
+        """`terms` are the config's, and so is the `tariff`, which applies where no price has been posted.
+
+        `last` is from the record before, and `scheduled_kw` is its net power, or None if it is stale.
+        """
+        controls = self.controls_after(last.controls, terms)
+        if terms is None:
+            return AtGate(None, controls)
+        price = self.wholesale_price(interval)
+        reading = self.reading if self.reading and self.reading.interval == interval - 1 else None
+        bid = next_bid(
+            terms_in_force(terms, controls),
+            tariff if price is None else price,
+            last.bid.residual_kw if last.bid else 0.0,
+            reading.import_kw if reading else None,
+            scheduled_kw,
+        )
+        return AtGate(bid, controls)
+
+
+def terms_in_force(configured: Terms, controls: Controls | None) -> Terms:
+    return controls.terms if controls and controls.terms and not configured.island else configured

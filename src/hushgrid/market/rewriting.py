@@ -1,0 +1,133 @@
+"""How a home rewrites its rows at the gate, for its envelope and for the fee on imports.
+
+So the pass knows nothing of either. Each cuts the rows at the home's *own price*: the one at which they add
+up to a limit, or to zero. That price never leaves the home. The steps taken depend on how many rows a home
+has, and never on their numbers.
+"""
+
+from dataclasses import replace
+
+import numpy as np
+
+from hushgrid.market.bids import Bids
+from hushgrid.market.terms import HomeTerms
+from hushgrid.market.units import Flags, Floats, Index, Ints, Limits, among
+
+
+def under_terms(bids: Bids, terms: HomeTerms, generators: Index, limits: Limits) -> Bids:
+    """Bids that make no sense stay as they are, and so stay refused."""
+    if terms.fee:
+        bids = with_fee(bids, terms.fee, ~among(bids.agent, generators))
+    if len(terms.agent):
+        bids = clipped(bids, *terms.envelopes_of(bids.agent), limits)
+    return bids
+
+
+def is_base(bids: Bids) -> Flags:
+    """By row: load that is only metered, which an envelope does not count. A home may have several such."""
+    return np.array([name == "base" or name.startswith("base (") for name in bids.names], np.bool_)[
+        bids.device
+    ]
+
+
+def clipped(bids: Bids, import_kw: Floats, export_kw: Floats, limits: Limits) -> Bids:
+    """Keeps the sum of each home's devices, other than `base`, within its limits. Those are given by row.
+
+    What a home must draw at the cap, or must give at the floor, always passes.
+    """
+    chosen = np.isfinite(np.minimum(import_kw, export_kw))
+    if not chosen.any():
+        return bids
+    chosen &= ~is_base(bids) & ~among(bids.agent, bids.unsound_agents())
+    rows = bids.select(chosen)
+    homes = _Homes(rows)
+    most_kw = np.maximum(import_kw[chosen][homes.first_row], homes.total(rows.power_kw(np.inf, limits)))
+    least_kw = np.minimum(-export_kw[chosen][homes.first_row], homes.total(rows.power_kw(-np.inf, limits)))
+    high_kw, low_price = homes.meeting(most_kw)
+    low_kw, high_price = homes.meeting(least_kw)
+    columns = np.stack([bids.p_max_kw, bids.p_min_kw, bids.price_lo, bids.price_hi])
+    columns[:, chosen] = high_kw, np.minimum(low_kw, high_kw), low_price, np.maximum(low_price, high_price)
+    return replace(Bids(bids.names, bids.agent, bids.device, *columns), physical_kw=bids.physical_limits_kw)
+
+
+def with_fee(bids: Bids, fee: float, chosen: Flags) -> Bids:
+    """The chosen rows are in their home's own price, which is the market's plus the fee while it imports.
+
+    So each row is cut in two where the home's net power is zero, and the importing part moves down.
+    """
+    chosen = chosen & ~among(bids.agent, bids.unsound_agents())
+    rows = bids.select(chosen)
+    homes = _Homes(rows)
+    cut_kw, cut_price = homes.meeting(np.zeros(len(homes.first_row)))
+    importing = replace(rows, p_min_kw=cut_kw, price_lo=rows.price_lo - fee, price_hi=cut_price - fee)
+    exporting = replace(rows, p_max_kw=0 * cut_kw, p_min_kw=rows.p_min_kw - cut_kw, price_lo=cut_price)
+    if rows.physical_kw is not None:
+        exporting = replace(exporting, physical_kw=0 * rows.physical_kw)
+    return bids.select(~chosen).joined(importing).joined(exporting)
+
+
+def held_within(bids: Bids, seat: Ints | Index, wanted_kw: Floats) -> Floats:
+    """Each device's `wanted_kw`, cut to its own limits and then to its home's. `seat` is each row's device.
+
+    Where a home's sum is too large, the devices above their power at its own price give way pro rata.
+    """
+
+    def by_device(row_kw: Floats) -> Floats:
+        return np.bincount(seat, row_kw, len(wanted_kw)).astype(np.float64)
+
+    least_kw, most_kw = by_device(bids.p_min_kw), by_device(bids.p_max_kw)
+    if bids.physical_kw is None:
+        return np.clip(wanted_kw, least_kw, most_kw)
+    power_kw = np.clip(wanted_kw, by_device(bids.physical_kw[:, 0]), by_device(bids.physical_kw[:, 1]))
+    home, counted = np.zeros(len(wanted_kw), np.int64), np.zeros(len(wanted_kw))
+    home[seat] = np.unique(bids.agent, return_inverse=True)[1]
+    counted[seat] = ~is_base(bids)
+    for sign, limit_kw in (1, most_kw), (-1, least_kw):
+        beyond_kw = sign * (power_kw - limit_kw) * counted
+        spare_kw = np.maximum(beyond_kw, 0.0)
+        share = np.bincount(home, beyond_kw) / np.maximum(np.bincount(home, spare_kw), 1e-12)
+        power_kw -= sign * spare_kw * np.clip(share, 0.0, 1.0)[home]
+    return power_kw
+
+
+class _Homes:
+    """Sound rows, by home.
+
+    A home's sum is straight between its *corners*: each price at which a row bends, once before any step
+    there and once after. Corner 2n and corner 2n + 1 are those of bend n.
+    """
+
+    def __init__(self, rows: Bids) -> None:
+        self._rows = rows
+        _, self.first_row, self._home, self._counts = np.unique(rows.agent, True, True, True)
+        bends = np.concatenate([rows.price_lo, rows.price_hi])
+        self._bends = bends[np.lexsort((bends, np.tile(self._home, 2)))]
+        self._is_step = rows.price_lo == rows.price_hi
+        self._span = np.maximum(rows.price_hi - rows.price_lo, 1e-300)
+
+    def total(self, row_kw: Floats) -> Floats:
+        return np.bincount(self._home, row_kw, len(self._counts)).astype(np.float64)
+
+    def meeting(self, level_kw: Floats) -> tuple[Floats, Floats]:
+        """Each row's power where its home's sum meets the level, and the row's own price nearest to there."""
+        right = 4 * np.cumsum(self._counts) - 1
+        left = right - 4 * self._counts + 1
+        for _ in range(int(4 * self._counts.max(initial=0)).bit_length()):
+            middle = (left + right) // 2
+            is_above = (self.total(self._at(middle)[0]) >= level_kw) | (middle == left)
+            left, right = np.where(is_above, middle, left), np.where(is_above, right, middle)
+        (from_kw, from_price), (to_kw, to_price) = self._at(left), self._at(right)
+        fall_kw = np.maximum(self.total(from_kw - to_kw), 1e-30)
+        fill = np.clip((self.total(from_kw) - level_kw) / fall_kw, 0.0, 1.0)[self._home]
+        rows = self._rows
+        power_kw = np.clip(from_kw + fill * (to_kw - from_kw), rows.p_min_kw, rows.p_max_kw)
+        return power_kw, np.clip(from_price + fill * (to_price - from_price), rows.price_lo, rows.price_hi)
+
+    def _at(self, corner: Ints) -> tuple[Floats, Floats]:
+        """Each row's power at its home's corner, and that corner's price."""
+        rows, own = self._rows, corner[self._home]
+        price = self._bends[own // 2]
+        with np.errstate(over="ignore"):
+            share = np.clip((price - rows.price_lo) / self._span, 0.0, 1.0)
+        share += self._is_step & (price == rows.price_lo) & (own % 2 == 1)
+        return rows.p_max_kw - share * (rows.p_max_kw - rows.p_min_kw), price

@@ -1,0 +1,117 @@
+"""Which hosts a cell has heard from, and which of the others are worth waiting for.
+
+For each new leader it *summons* every host, and then each that connects, until it answers with a `Hello`.
+"""
+
+import math
+from collections.abc import Iterable, Set
+from typing import NamedTuple
+
+from hushgrid.fleet.names import Peer
+from hushgrid.protocol import messages as m
+from hushgrid.protocol import timeouts
+from hushgrid.protocol.resend import Resend
+from hushgrid.protocol.step import Context
+
+
+class _Summons(NamedTuple):
+    message: m.Summon
+    first_sent_at: float
+    resend: Resend
+
+
+class Attendance:
+    """It outlives a leader's spell, so that the next knows who has only just gone."""
+
+    _settings: m.CellSettings
+    """From the first `begin` on."""
+
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self.connected: set[int] = set()
+        self._unanswered: dict[int, _Summons] = {}
+        self._answered: set[int] = set()
+        """Since all were last summoned."""
+        self._left_at: dict[int, float] = {}
+        self.listening_since = self.summoned_all_at = self._newcomer_at = context.now()
+        self._began_at = self._ticked_at = context.now()
+        self._woke_at = self.new_directory_at = -math.inf
+
+    def begin(self, orders: m.Orders) -> None:
+        self._settings = orders.settings
+        self._began_at = self._ticked_at = self._context.now()
+        self.summon_all(orders.next_interval)
+
+    def tick(self) -> None:
+        now = self._context.now()
+        if now - self._ticked_at > timeouts.PAUSE_S:
+            self._woke_at = now
+        self._ticked_at = now
+
+    def summon_all(self, records_from: int) -> None:
+        self.summoned_all_at = self._newcomer_at = self._context.now()
+        self._answered.clear()
+        self.summon(sorted(self.connected), records_from)
+
+    def summon(self, hosts: list[int], records_from: int) -> None:
+        message = m.Summon(records_from, self._context.nonce())
+        self._unanswered |= {host: _Summons(message, self._context.now(), Resend()) for host in hosts}
+        self._send(hosts)
+
+    def summon_again(self) -> None:
+        self._send(self._unanswered)
+
+    def awaits(self, host: int, nonce: int | None = None) -> bool:
+        summons = self._unanswered.get(host)
+        return summons is not None and nonce in (None, summons.message.nonce)
+
+    def answered_promptly(self, host: int) -> bool:
+        """Takes note of its answer."""
+        if self._context.now() - self._unanswered.pop(host).first_sent_at > timeouts.PROMPT_HELLO_S:
+            return False
+        if host not in self._answered:  # only the first time, or one host could put a leader off for ever
+            self._answered.add(host)
+            self._newcomer_at = self._context.now()
+        return True
+
+    def left(self, host: int) -> None:
+        self.connected.discard(host)
+        self._unanswered.pop(host, None)
+        self._left_at[host] = self._context.now()
+
+    def left_since(self, host: int, at: float) -> bool:
+        return self._left_at.get(host, -math.inf) >= at
+
+    def is_enough(self, heard: Set[int], hosts: Set[int]) -> bool:
+        """Whether a new leader may begin, having heard from these of those."""
+        if heard >= hosts:
+            return True
+        if self._context.now() < self.listening_since + timeouts.REDIAL_S:
+            return False
+        most = 2 * len(heard) > len(hosts)
+        if most and len(heard) >= len(self.connected):
+            return True  # we have long been listening, so the rest are down, and not just slow to dial
+        wait_s = self._settings.takeover_s if most else self._settings.rejoin_s
+        return bool(heard) and self._context.now() - self._newcomer_at >= wait_s
+
+    def may_be_dialling(self, host: int) -> bool:
+        """This node has just woken from a pause, or a new directory has just reset the host's link.
+
+        A directory that revokes a certificate ends every link that was made with it.
+        """
+        since_at = self._context.now() - self._settings.takeover_s
+        return self._woke_at > since_at or (
+            self.new_directory_at > since_at and self.left_since(host, since_at)
+        )
+
+    def has_just_gone(self, host: int, wait_s: float, waiting_since: float) -> bool:
+        """However often it comes and goes, that ends twice `wait_s` after the waiting began."""
+        left_at = min(self._left_at.get(host, 0.0), waiting_since + wait_s)
+        return self._context.now() - max(left_at, self._began_at, self._woke_at) < wait_s
+
+    def _send(self, hosts: Iterable[int]) -> None:
+        for host in hosts:
+            summons = self._unanswered[host]
+            if self._context.now() >= summons.resend.due_at:
+                summons.resend.sent(self._context.now())
+                self._context.send([Peer("host", host)], summons.message)

@@ -1,0 +1,318 @@
+"""A cell's side of one pass: it puts each request to the hosts, and enters their replies in arrays.
+
+It sees who answered, and masked running sums. `CellSumming` decides which request comes next.
+"""
+
+from collections import defaultdict
+
+import numpy as np
+from msgspec.structs import replace
+
+from hushgrid.consensus.certificate import Columns, Totals, certify, is_exact
+from hushgrid.consensus.cover import home_edges_needed
+from hushgrid.consensus.masks import SECRET_ROUNDS
+from hushgrid.consensus.open_rounds import gossip_rounds
+from hushgrid.consensus.recovery import Fact, Recovery, Reports
+from hushgrid.consensus.repair import Repair
+from hushgrid.consensus.roll_call import Roll, call_roll
+from hushgrid.fleet.wiring import Graph, Groups
+from hushgrid.market.units import UNITS_PER_KW, Flags, Index, Ints, balance_tolerance_kw
+from hushgrid.protocol import messages as m
+from hushgrid.protocol.cell.exchange import Exchange
+from hushgrid.protocol.cell.neighbourhood import by_neighbour
+from hushgrid.protocol.messages import Complaint, pack, view
+from hushgrid.system.errors import Rejected
+
+_OFF_ROSTER_FOR_ALL = 32  # a list this short costs less to send to all than to divide
+_MOST_STEPS_WITHHELD = 12  # or a host could extend a recovery for ever, one silent agent at a time
+_AMPLE_KW_AN_AGENT = 10.0
+"""Demand is not known before the first opening. Gossip that is too coarse even for this much is not used."""
+
+
+class CellPass:
+    _roll: Roll
+    _reports: Reports
+    recovery: Recovery
+    """Each is there from the request that needs it."""
+
+    def __init__(self, graph: Graph, exchange: Exchange) -> None:
+        """It is announced at once."""
+        self.graph = graph
+        self.exchange = exchange
+        self.announce = announce = exchange.announce
+        self.rounds = 0
+        self.repair: Repair | None = None
+        self._fleet = graph.fleet
+        self._columns = Columns.of(len(announce.probes), announce.fanout, self._fleet.agents)
+        self._answered = np.zeros(self._fleet.agents, np.bool_)
+        self.crashed = np.zeros(self._fleet.agents, np.bool_)
+        """By agent, as its own host has said."""
+        self._heard = np.zeros(len(graph), np.bool_)
+        self._generators = np.flatnonzero(self._fleet.generator & self._fleet.active)
+        self._generator_rows = np.zeros((len(self._generators), self._columns.probes), np.int64)
+        self._questions: dict[Fact, Index] = {}
+        self._asked: dict[int, list[Index]] = {}
+        self._steps = 0
+        self._readers_word: m.SignedRatio | None = None
+        self._withholding: set[int] = set()
+        self._steps_withheld: defaultdict[int, float] = defaultdict(float)
+        """Each step is shared among the hosts that withheld in it, since under heavy churn all do."""
+        self.exchange.begin(self._announcements(), self._enter_present)
+
+    @property
+    def present(self) -> Flags:
+        """From the roll call on."""
+        return self._roll.present
+
+    @property
+    def signed_ratio(self) -> tuple[int, m.SignedRatio] | None:
+        """The reader's host, by its number in the whole fleet, and what it has handed in. Not yet checked."""
+        host = self._fleet.host_numbers[self._fleet.host[self._roll.reader]]
+        return (host, self._readers_word) if self._readers_word else None
+
+    @property
+    def participants(self) -> Flags:
+        """From the recovery on."""
+        return (self.repair or self.recovery).participants
+
+    @property
+    def offenders(self) -> dict[int, Complaint]:
+        """The hosts that a repair has named."""
+        if self.repair is None:
+            return {}
+        named: dict[int, Complaint] = dict.fromkeys(self.repair.disputants(), "disputed_a_sum")
+        return named | dict.fromkeys(self.repair.guilty, "spoiled_the_total")
+
+    # Announce, and Present.
+
+    def _announcements(self) -> dict[int, m.Announce]:
+        """Without backups the graph is the usual one, and a host needs to know only of its neighbours."""
+        hosts = sorted(self.exchange.roster)
+        if self.announce.backups or len(self.announce.off_roster) <= _OFF_ROSTER_FOR_ALL:
+            return dict.fromkeys(hosts, self.announce)
+        news = by_neighbour(self.graph, self.announce.off_roster)
+        usual = replace(self.announce, off_roster=[])
+        return {host: replace(usual, off_roster=news[host]) if host in news else usual for host in hosts}
+
+    def _enter_present(self, host: int, present: m.Present) -> None:
+        agents = self._fleet.agents_of(host)
+        edges = self.graph.into_host.of(host)
+        self._heard[edges] = view(present.heard, np.bool_, len(edges))
+        self._answered[agents] = view(present.alive, np.bool_, len(agents))
+        self.crashed[agents] = ~self._answered[agents]
+
+    def take_roll(self, excluded: Flags, usual: Graph) -> Roll:
+        """The `usual` graph has no backup neighbours."""
+        self.rounds = SECRET_ROUNDS
+        self._silence_the_gone(self._answered)
+        needed = home_edges_needed(self._fleet, self._fleet.generator, usual.home_degree)
+        self._roll = call_roll(
+            self.graph, self._answered & ~excluded, self._heard, needed, self.announce.pass_id
+        )
+        return self._roll
+
+    # RollCall, and Report.
+
+    def send_roll_call(self) -> None:
+        graph, roll = self.graph, self._roll
+        turns = np.where(roll.counted, np.int16(m.COUNTED), np.int16(m.VOID))
+        if self.announce.fanout:
+            rounds = gossip_rounds(self.announce.fanout, self._fleet.agents)
+        else:  # the furthest from the reader go first
+            rounds = int(roll.depth.max(initial=0))
+            routed = np.flatnonzero(roll.route >= 0)
+            turns[roll.route[routed]] = rounds - roll.depth[routed]
+        homes_present = int((roll.present & self._fleet.homes).sum())
+        reader = roll.reader
+        calls = {
+            host: m.RollCall(
+                pass_id=self.announce.pass_id,
+                homes=homes_present,
+                present=pack(roll.present.take(self._fleet.agents_of(host))),
+                turns_in=pack(turns.take(graph.into_host.of(host))),
+                turns_out=pack(turns.take(graph.out_of_host.of(host))),
+                rounds=rounds,
+                patience_s=self.exchange.open_patience_s,
+                reader=reader,
+            )
+            for host in np.flatnonzero(np.bincount(self._fleet.host[roll.present])).tolist()
+        }
+        self.rounds += 1 + rounds
+        self._reports = Reports.blank(graph)
+        self.exchange.begin(calls, self._enter_report)
+
+    def _enter_report(self, host: int, report: m.Report) -> None:
+        agents = self._fleet.agents_of(host)
+        into = self.graph.into_host.of(host)
+        out = self.graph.out_of_host.of(host)
+        self._reports.holding[agents] = view(report.holding, np.bool_, len(agents))
+        self._reports.sent[out] = view(report.sent, np.int16, len(out))
+        self._reports.heard[into] = view(report.heard, np.int16, len(into))
+        self._reports.masked_inputs[into] = view(report.masked_inputs, np.bool_, len(into))
+        if len(own := agents[self._fleet.generator[agents]]):
+            rows = view(report.generators, np.int64, len(own), self._columns.probes)
+            self._generator_rows[np.searchsorted(self._generators, own)] = rows
+        self._reports.alive[agents] = view(report.alive, np.bool_, len(agents))
+        self.crashed[agents] |= self._roll.present[agents] & ~self._reports.alive[agents]
+
+    # The recovery, and then perhaps the repair. Each goes a step at a time.
+
+    def begin_recovery(self) -> Flags:
+        """Returns the agents that were present, and have not reported."""
+        self._silence_the_gone(self._reports.alive)
+        self.recovery = Recovery(self.graph, self._roll, self._reports, self._columns)
+        return self._roll.present & ~self._reports.alive
+
+    def begin_repair(self, seals: Ints) -> None:
+        """The auditor's on the sealed canary, by agent."""
+        self.repair = Repair(
+            self.graph, self._roll, self.recovery, self._columns, self.announce.pass_id, seals
+        )
+        self.ask()
+
+    def take_replies(self) -> bool:
+        """Whoever did not answer is silent from now on. Returns whether there is more to ask."""
+        if self.repair:
+            return self._take_repair_replies(self.repair)
+        for fact, about in self._questions.items():
+            self.recovery.unanswered(fact, about)
+        self._questions = self.recovery.questions()
+        return any(len(about) for about in self._questions.values())
+
+    def _take_repair_replies(self, repair: Repair) -> bool:
+        """A step that some did not answer is followed by one for the copies of their masked inputs."""
+        none = np.empty(0, np.int32)
+        copies = none if self._asks_for_copies else repair.copies_to_ask()
+        self._questions = dict.fromkeys(Fact, none) | {Fact.MASKED_INPUT: copies}
+        if not self._asks_for_copies:
+            repair.settle()
+        return self._asks_for_copies or bool(repair.hosts_to_ask())
+
+    @property
+    def _asks_for_copies(self) -> bool:
+        return len(self._questions[Fact.MASKED_INPUT]) > 0
+
+    def stripped(self) -> int:
+        return (self.repair or self.recovery).stripped()
+
+    def ask(self) -> None:
+        self._steps += 1
+        for host in self._withholding:
+            self._steps_withheld[host] += 1 / len(self._withholding)
+        self._withholding.clear()
+        if self.repair and not self._asks_for_copies:
+            self.exchange.begin(self._repair_requests(self.repair), self._enter_repair_reply)
+        else:
+            self.exchange.begin(self._recovery_requests(), self._enter_recovery_reply)
+
+    def _recovery_requests(self) -> dict[int, m.RecoveryRequest]:
+        graph, fleet = self.graph, self._fleet
+        holders = {
+            fact: fleet.host[self.recovery.holders(fact, about)] for fact, about in self._questions.items()
+        }
+        by_host = {fact: Groups(hosts, fleet.hosts) for fact, hosts in holders.items()}
+        requests = {}
+        for host in np.unique(np.concatenate(list(holders.values()))).tolist():
+            about = self._asked[host] = [self._questions[fact][by_host[fact].of(host)] for fact in Fact]
+            evicted = np.concatenate(
+                [graph.dst[about[Fact.SECRET_SENT]], graph.src[about[Fact.SECRET_HEARD]]]
+            )
+            wanted = [pack(self._positions(fact)[about[fact]]) for fact in Fact]
+            requests[host] = m.RecoveryRequest(self.announce.pass_id, self._steps, pack(evicted), wanted)
+        return requests
+
+    def _enter_recovery_reply(self, host: int, reply: m.RecoveryReply) -> None:
+        if not len(reply.given) == len(reply.rows) == len(Fact):
+            raise Rejected("impossible_answer")
+        facts = []
+        for fact, asked in zip(Fact, self._asked[host], strict=True):
+            if len(asked):
+                about = asked[view(reply.given[fact], np.bool_, len(asked))]
+                facts.append(
+                    (fact, about, view(reply.rows[fact], np.int64, len(about), fact.width(self._columns)))
+                )
+        self._count_step(host, sum(len(about) for _, about, _ in facts) < sum(map(len, self._asked[host])))
+        for entry in facts:
+            self.recovery.hand_in(*entry)
+        if host == self._fleet.host[self._roll.reader]:
+            self._readers_word = reply.ratio
+
+    def _repair_requests(self, repair: Repair) -> dict[int, m.RepairRequest]:
+        return {
+            host: m.RepairRequest(
+                pass_id=self.announce.pass_id,
+                step=self._steps,
+                present=pack(repair.live.take(self._fleet.agents_of(host))),
+                counted_in=pack(repair.counted.take(self.graph.into_host.of(host))),
+                counted_out=pack(repair.counted.take(self.graph.out_of_host.of(host))),
+            )
+            for host in repair.hosts_to_ask()
+        }
+
+    def _enter_repair_reply(self, host: int, reply: m.RepairReply) -> None:
+        assert self.repair
+        agents, canaries = self._fleet.agents_of(host), self._columns.canaries
+        alive = view(reply.alive, np.bool_, len(agents))
+        row = view(reply.masked_inputs, np.int64, self._columns.secret)
+        sent = view(reply.sent, np.int64, len(self.graph.out_of_host.of(host)), canaries)
+        heard = view(reply.heard, np.int64, len(self.graph.into_host.of(host)), canaries)
+        self._count_step(host, bool((self.repair.live[agents] & ~alive).any()))
+        self.repair.hand_in(host, alive, row.copy(), sent, heard)
+
+    def _count_step(self, host: int, withheld: bool) -> None:
+        if withheld:
+            self._withholding.add(host)
+            if self._steps_withheld[host] >= _MOST_STEPS_WITHHELD:
+                raise Rejected("endless_recovery")
+
+    # The certificate.
+
+    def certify(self, canary_seals: Ints, signed: tuple[int, m.SignedRatio] | None) -> m.CellTotal | None:
+        """None if it fails. In one of several cells, a reader's mass is of use only if it has `signed` it."""
+        columns, participants = self._columns, self.participants
+        agents = self._fleet.agent_numbers[participants]
+        seals = np.zeros(columns.open, np.int64)
+        seals[columns.first_canary] = canary_seals[participants].sum()
+        total = (self.repair or self.recovery).total() - seals
+        if not is_exact(columns, self.announce.pass_id, agents, total):
+            return None
+        ratio = None if self.repair else self.recovery.ratio(self._readers())
+        if ratio and self._fleet.part and not (signed and signed[1].columns == ratio[0].tolist()):
+            ratio = None
+        correction = ratio[1] - seals if ratio else total
+        return m.CellTotal(
+            participants=participants.tobytes(),
+            total=total.tobytes(),
+            correction=correction.tobytes(),
+            has_ratio=ratio is not None,
+            ratio=signed if ratio else None,
+            repaired=self.repair is not None,
+            gossiped=self._gossiped(agents, ratio[0], correction, total) if ratio else None,
+            generators=self._generator_rows[participants[self._generators]].tobytes(),
+        )
+
+    def _readers(self) -> Flags:
+        """In gossip, all that have a path to the reader. The others only ever gain mass, and never mix it."""
+        readers: Flags = self._roll.depth >= 0 if self.announce.fanout else self._roll.depth == 0
+        return readers
+
+    def _gossiped(self, agents: Index, mass: Ints, correction: Ints, total: Ints) -> Totals | None:
+        """None unless it agrees with the exact `total`, so that turning to that can't move the crossing.
+
+        They differ if a home has lied about its power to only one of the two.
+        """
+        if not self.announce.fanout:
+            return None
+        totals = certify(self._columns, self.announce.pass_id, agents, mass, correction)
+        errors_kw = (np.array(totals.at_probes) - total[: self._columns.probes]) / UNITS_PER_KW
+        is_fine = 2 * totals.bound_kw <= balance_tolerance_kw(_AMPLE_KW_AN_AGENT * len(agents))
+        return totals if is_fine and np.abs(errors_kw).max() <= totals.bound_kw else None
+
+    def _silence_the_gone(self, agents: Flags) -> None:
+        for host in self.exchange.gone:
+            agents[self._fleet.agents_of(host)] = False
+
+    def _positions(self, fact: Fact) -> Index:
+        if fact.by_agent:
+            return self.graph.local_index
+        return self.graph.out_position if fact.at_sender else self.graph.in_position

@@ -1,0 +1,205 @@
+"""Running cells on a leader's orders. A concentrator does nothing else, and every coordinator has one inside.
+
+It keeps nothing that matters: its cells' hosts and the next orders tell it all that it needs.
+"""
+
+import itertools
+import math
+from collections import defaultdict
+from functools import lru_cache
+
+from hushgrid.fleet.fleet import Fleet
+from hushgrid.fleet.graph import draw_edges
+from hushgrid.fleet.names import Peer
+from hushgrid.fleet.wiring import Graph
+from hushgrid.protocol import messages as m
+from hushgrid.protocol import timeouts
+from hushgrid.protocol.cell.attendance import Attendance
+from hushgrid.protocol.cell.cell import Cell, HostMessage
+from hushgrid.protocol.cell.cell_summing import Graphs
+from hushgrid.protocol.step import Connected, Context, Disconnected, Event, Received, Senses, Step, Tick
+from hushgrid.protocol.world import Membership
+from hushgrid.system.errors import Rejected
+
+
+class Concentrator:
+    def __init__(self, context: Context, membership: Membership) -> None:
+        self._context = context
+        self._membership = membership
+        self._fleet = membership.fleet
+        self.life = context.nonce()
+        self.connected: set[int] = set()
+        self._attendance: defaultdict[int, Attendance] = defaultdict(lambda: Attendance(context))
+        """By cell."""
+        self._strays: set[int] = set()
+        """Connected, but of a cell that is not served here. They may not know it."""
+        self._strays_told_at = -math.inf
+        self.served: list[int] = []
+        """The cells whose hosts link up with this node."""
+        self._graphs: defaultdict[int, Graphs] = defaultdict(lambda: lru_cache(maxsize=3)(_graph))
+        self.cells: dict[int, Cell] = {}
+        self._orders: m.Orders | None = None
+        self._greetings = itertools.count(1)
+
+    def serve(self, cells: list[int]) -> None:
+        for cell in {*cells} - {*self.served}:
+            self._attendance[cell].listening_since = self._context.now()
+        self.served = cells
+
+    def obey(self, orders: m.Orders) -> None:
+        """A cell that this node's directory lacks must wait for that."""
+        self.follow_directory()
+        if self._orders is None or orders.spell != self._orders.spell:
+            self.cells = {}
+        elif orders.turn < self._orders.turn:
+            return
+        self._orders = orders
+        self.serve([cell for cell in orders.cells if cell in self._fleet.cells])
+        self.cells = {cell: self.cells.get(cell) or self._new_cell(cell, orders) for cell in self.served}
+        for cell in self.cells.values():
+            cell.obey(orders)
+
+    def stand_down(self) -> None:
+        self.cells, self._orders = {}, None
+
+    def tick(self) -> bool:
+        """Returns whether a cell has just got a reply."""
+        self.follow_directory()
+        now = self._context.now()
+        if self._strays and self._orders and now - self._strays_told_at >= timeouts.STRAYS_EVERY_S:
+            self._strays_told_at = now
+            self._tell_strays()
+        return any([cell.tick() for cell in self.cells.values()])  # noqa: C419
+
+    def draw_graphs(self) -> None:
+        """Between intervals, so that a new directory is ready before its first gate."""
+        for cell in self.served:
+            self._graphs[cell](self._fleet.cell(cell), (), b"")
+
+    def states(self, with_health: bool) -> m.CellStates:
+        return m.CellStates(
+            spell=self._orders.spell if self._orders else 0,
+            life=self.life,
+            uptime_s=self._context.now(),
+            version=self._fleet.version,
+            greeted=next(self._greetings),
+            cells={number: cell.state(with_health) for number, cell in self.cells.items()},
+        )
+
+    def step(self, event: Connected | Disconnected | Received) -> None:
+        """Of a host."""
+        self.follow_directory()
+        host = event.peer.number
+        number = self._fleet.cell_of(host)
+        cell = self.cells.get(number)
+        if isinstance(event, Connected):
+            self.connected.add(host)
+            self._arrive(host)
+        elif isinstance(event, Disconnected):
+            self.connected.discard(host)
+            self._leave(host, number)
+        elif not isinstance(event.message, HostMessage):
+            raise Rejected("unexpected_message")
+        elif cell:
+            cell.receive(host, event.message)
+        elif isinstance(event.message, m.Acted) and event.message.version >= self._fleet.cell(number).version:
+            self._strays.discard(host)
+
+    def follow_directory(self) -> None:
+        old, new = self._fleet, self._membership.fleet
+        if new is old:
+            return
+        self._fleet = new
+        for number in self.served:
+            if new.cell(number).version != old.cell(number).version:
+                self._attendance[number].new_directory_at = self._context.now()
+        for cell in self.cells.values():
+            cell.follow_directory()
+        for host in [host for host in self.connected if old.cell_of(host) != new.cell_of(host)]:
+            self._leave(host, old.cell_of(host))
+            self._arrive(host)
+
+    def _arrive(self, host: int) -> None:
+        number = self._fleet.cell_of(host)
+        self._attendance[number].connected.add(host)
+        if number in self.cells:
+            self.cells[number].connected(host)
+        elif number not in self.served:
+            self._strays.add(host)
+
+    def _leave(self, host: int, number: int) -> None:
+        self._attendance[number].left(host)
+        self._strays.discard(host)
+        if number in self.cells:
+            self.cells[number].disconnected(host)
+
+    def _tell_strays(self) -> None:
+        by_cell = defaultdict(list)
+        for host in self._strays:
+            by_cell[self._fleet.cell_of(host)].append(Peer("host", host))
+        for number, peers in by_cell.items():
+            self._context.send(peers, m.NewDirectory(self._membership.signed_for(number)))
+
+    def _new_cell(self, number: int, orders: m.Orders) -> Cell:
+        attendance, graphs = self._attendance[number], self._graphs[number]
+        self._strays -= attendance.connected
+        return Cell(self._context, self._membership, graphs, number, orders, attendance, self._greetings)
+
+
+class ConcentratorMachine:
+    """As a process of its own. It obeys whichever coordinator has last given orders."""
+
+    def __init__(self, senses: Senses, membership: Membership) -> None:
+        self._context = Context(senses)
+        self._membership = membership
+        self.concentrator = Concentrator(self._context, membership)
+        self._leader: Peer | None = None
+        self._ordered_at = self._reported_at = self._directory_at = -math.inf
+
+    def step(self, event: Event) -> Step:
+        try:
+            match event:
+                case Received(Peer("coordinator") as peer, m.Orders() as orders):
+                    self._obey(peer, orders)
+                case Received(Peer("coordinator") as peer, m.Ping() as ping):
+                    self._context.send([peer], ping)
+                case Received(_, m.NewDirectory()):  # the membership has it already
+                    self.concentrator.follow_directory()
+                case Received(Peer("host")) | Connected(Peer("host")) | Disconnected(Peer("host")):
+                    self.concentrator.step(event)
+                case Received():
+                    raise Rejected("unexpected_message")
+                case Tick():
+                    self._tick()
+        except (Rejected, m.Malformed) as rejection:
+            self._context.step.rejected = rejection
+        self._context.step.wake_in_s = timeouts.LEADER_TICK_S
+        return self._context.end_step()
+
+    def _obey(self, leader: Peer, orders: m.Orders) -> None:
+        now = self._context.now()
+        self._leader, self._ordered_at = leader, now
+        if orders.life != self.concentrator.life:
+            return self._context.send([leader], self.concentrator.states(with_health=False))
+        if (
+            orders.version < self._membership.fleet.version
+            and now - self._directory_at > timeouts.ORDERS_STAND_S
+        ):
+            self._directory_at = now
+            self._context.send([leader], m.NewDirectory(self._membership.signed))
+        self.concentrator.obey(orders)
+        self.concentrator.draw_graphs()
+
+    def _tick(self) -> None:
+        now = self._context.now()
+        if now - self._ordered_at > timeouts.ORDERS_STAND_S:
+            self._leader = None
+            self.concentrator.stand_down()
+        has_replied = self.concentrator.tick()
+        if self._leader and (has_replied or now - self._reported_at >= timeouts.ORDERS_EVERY_S):
+            self._reported_at = now
+            self._context.send([self._leader], self.concentrator.states(with_health=True))
+
+
+def _graph(fleet: Fleet, standing_in_for: tuple[int, ...], crashed: bytes) -> Graph:
+    return Graph(fleet, draw_edges(fleet, standing_in_for, crashed))

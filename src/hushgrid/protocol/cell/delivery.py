@@ -1,0 +1,307 @@
+"""Getting committed records to hosts, and knowing where each host stands.
+
+A host is sent records only in order, starting where it last said that it stood, and again until it says that
+it has them. It is told that a record is the newest only on the strength of a ledger operation that began
+after the `Hello` of its present life: a host that lost its disk can then never be led back to an older
+setpoint, even by a leader that has been deposed without knowing.
+
+All hosts are looked at once for each new record or directory. In between, only those that may be behind are.
+"""
+
+from dataclasses import dataclass, field
+
+import numpy as np
+from msgspec.structs import replace
+
+from hushgrid.fleet.fleet import Fleet
+from hushgrid.fleet.names import Peer
+from hushgrid.market.units import Index, among
+from hushgrid.protocol import messages as m
+from hushgrid.protocol import timeouts
+from hushgrid.protocol.cell.exchange import recipients
+from hushgrid.protocol.clocks import RemoteClock, majority_offset_s
+from hushgrid.protocol.merkle import LEAF_AGENTS
+from hushgrid.protocol.record import Record, parse_record
+from hushgrid.protocol.resend import Resend
+from hushgrid.protocol.step import Context
+from hushgrid.protocol.wait import Wait
+from hushgrid.protocol.world import Membership
+
+BATCH = 64
+_KEEPERS = 3
+_SHARE_WORTH_COPIES = 0.1
+_HISTORY_FOR_AN_EMPTY_HOST = 288
+
+
+@dataclass(eq=False)
+class Standing:
+    hello: m.Hello
+    greeted: int
+    """Its place among the hellos that this node has taken."""
+    said: m.Acted
+    """Its newest word."""
+    version: int
+    """Of the newest directory that it has, or has been sent."""
+    told: int
+    """The first interval whose record it has not been sent."""
+    acted: int
+    records_again: Resend = field(default_factory=Resend)
+    directory_again: Resend = field(default_factory=Resend)
+    clock: RemoteClock = field(default_factory=RemoteClock)
+    offset_s: float = 0.0
+    gate_offset_s: float = 0.0
+    """Of its wall clock, and of the clock by which it closes gates, from our monotonic one."""
+
+    def is_due(self, interval: int) -> bool:
+        """A host with no chain starts from any record, so it gets none ahead of one that it may lack."""
+        return self.told == interval and (self.said.next_interval > 0 or self.acted == interval)
+
+
+class Delivery:
+    """Lasts for one leader's spell. Hosts have their numbers in the whole fleet."""
+
+    def __init__(self, context: Context, membership: Membership, cell: Fleet, orders: m.Orders) -> None:
+        self._context = context
+        self._membership = membership
+        self.cell = cell
+        self.orders = orders
+        """Both are kept up to date by the `Cell`."""
+        self._period_s = orders.settings.period_s
+        self.hosts: dict[int, Standing] = {}
+        self.forked: set[int] = set()
+        """Connected, but their newest record is not the ledger's. They are sent nothing."""
+        self._last_words: dict[int, m.Acted] = {}
+        """Also of hosts that have gone since."""
+        self._may_lack_the_time: set[int] = set()
+        self._wait: Wait | None = None
+        """For the hosts that the newest record was broadcast to. Only those that are late get it again."""
+        self.acted_at = context.now()
+        """When the last of them so far said that it had acted."""
+        self._may_lack_directory: set[int] = set()
+        self._may_lack_records: set[int] = set()
+        self._version = self._next_interval = -1
+        self._clock_offset_s: float | None = None
+        self._clocks_counted = False
+
+    def greet(self, host: int, hello: m.Hello, greeted: int) -> None:
+        self.forked.discard(host)
+        said, oldest = hello.standing, max(0, self.orders.next_interval - _HISTORY_FOR_AN_EMPTY_HOST)
+        first = said.next_interval if hello.head_hash else oldest
+        self.hosts[host] = Standing(hello, greeted, said, said.version, first, first)
+        self._note(host, said)
+        self._may_lack_directory.add(host)
+        self._may_lack_records.add(host)
+        self._may_lack_the_time.add(host)
+
+    def forget(self, host: int) -> None:
+        self.hosts.pop(host, None)
+        self.forked.discard(host)
+        self._clocks_counted = False
+
+    def time(self) -> float:
+        """The market's."""
+        return self._context.now() + self.orders.offset_s
+
+    def clock_offset_s(self) -> float | None:
+        """Of the time that hosts with most of the cell's agents have reached."""
+        if not self._clocks_counted:
+            sizes = self._membership.fleet.host_sizes[list(self.hosts)]
+            offsets_s = [standing.offset_s for standing in self.hosts.values()]
+            self._clock_offset_s = majority_offset_s(offsets_s, sizes, self.cell.agent_count)
+            self._clocks_counted = True
+        return self._clock_offset_s
+
+    def acted(self, host: int, said: m.Acted) -> None:
+        """From a host that is in `hosts`, in the same life."""
+        standing = self.hosts[host]
+        if said.uptime_s < standing.said.uptime_s:
+            return  # overtaken by a later one
+        had_wrong_clock = self.has_wrong_clock(host)
+        self._note(host, said)
+        if said.next_interval > standing.acted:
+            standing.acted = said.next_interval
+            if self._wait and host in self._wait.missing:
+                self.acted_at = self._context.now()
+                self._wait.heard(host, self.acted_at)
+            if standing.acted >= standing.told:
+                standing.told, standing.records_again = standing.acted, Resend(self._context.now())
+        elif self._period_s and self.has_wrong_clock(host):  # it takes the records to be from the future
+            standing.records_again = Resend(self._context.now() + timeouts.WRONG_CLOCK_SHARE * self._period_s)
+        if had_wrong_clock and not self.has_wrong_clock(host):
+            standing.records_again = Resend()
+
+    def has_wrong_clock(self, host: int) -> bool:
+        """It would read its bids at another time than the gate. A slow link only makes it seem behind."""
+        if self._period_s is None or host not in self.hosts:
+            return False
+        ahead_s = self.hosts[host].gate_offset_s - self.orders.offset_s
+        return not -timeouts.CLOCK_SLACK_S <= ahead_s <= timeouts.clock_slack_s(self._period_s)
+
+    def tell_the_time(self) -> None:
+        """To newcomers whose clocks are wrong. Others hear it with the next record."""
+        while self._may_lack_the_time and self.orders.time_is_agreed:
+            if self.has_wrong_clock(host := self._may_lack_the_time.pop()):
+                self._send_commit(host, [], False)
+
+    def ready(self, interval: int, version: int) -> set[int]:
+        current = (host for host, at in self.hosts.items() if at.told == interval and at.version >= version)
+        return {host for host in current if not self.has_wrong_clock(host)}
+
+    def acted_on_the_newest(self) -> Index:
+        """The agents that have said that they moved to a fresh setpoint on it."""
+        cell, interval = self.cell, self.orders.next_interval
+        current = {
+            cell.own_host[host]: said.idle
+            for host, said in self._last_words.items()
+            if said.next_interval == interval and host in cell.own_host
+        }
+        acted = np.bincount(np.array([*current], np.int32), minlength=cell.hosts)[cell.host] > 0
+        for host, idle in current.items():
+            if idle:
+                agents = cell.agents_of(host)
+                numbers = np.frombuffer(idle, np.int32, min(len(idle) // 4, len(agents)))
+                acted[agents] = ~among(cell.agent_numbers[agents], numbers)
+        return cell.agent_numbers[acted]
+
+    def price_checks(self) -> m.PriceChecks:
+        """What the hosts last said of the newest record, or of the one before while they are at that."""
+        sizes, next_interval = self._membership.fleet.host_sizes, self.orders.next_interval
+        recent = {
+            host: said
+            for host, said in self._last_words.items()
+            if 0 <= next_interval - said.next_interval <= 1
+        }
+        checks = [
+            check
+            for host, said in recent.items()
+            if (check := said.price_check)
+            and next_interval - 2 <= check.interval < next_interval
+            and check.agreeing + check.differing + check.unknown <= sizes[host]
+        ]
+        newest = max((check.interval for check in checks), default=None)
+        checks = [check for check in checks if check.interval == newest]
+        return m.PriceChecks(
+            interval=newest,
+            agreeing=sum(check.agreeing for check in checks),
+            differing=sum(check.differing for check in checks),
+            unknown=sum(check.unknown for check in checks),
+            holding={host: said.contradiction for host, said in recent.items() if said.contradiction},
+        )
+
+    def spread_directory(self) -> None:
+        version, now = self.cell.version, self._context.now()
+        candidates = self._may_lack_directory if version == self._version else self.hosts.keys()
+        lacking = {h: at for h in candidates if (at := self.hosts.get(h)) and at.said.version < version}
+        self._version, self._may_lack_directory = version, set(lacking)
+        due = []
+        for host, standing in lacking.items():
+            if standing.version < version:
+                standing.version, standing.directory_again = version, Resend()
+            if now >= standing.directory_again.due_at:
+                standing.directory_again.sent(now)
+                due.append(Peer("host", host))
+        if due:
+            self._context.send(due, m.NewDirectory(self._membership.signed_for(self.cell.cell_number)))
+
+    def broadcast(self, deliver: m.Deliver) -> list[int]:
+        """A new record. Returns the hosts that it has gone to."""
+        records, sizes = (
+            _Records(deliver.records, self._membership.fleet, self.cell),
+            self._membership.fleet.host_sizes,
+        )
+        due = [h for h, at in self.hosts.items() if at.greeted <= deliver.greeted and at.is_due(records.last)]
+        self.acted_at, silence_s = self._context.now(), self.orders.settings.silence_s
+        self._wait = Wait(self.acted_at, due, sizes, 0.0, silence_s, silence_s, silence_s)
+        again_s = max(timeouts.FIRST_RESEND_S, timeouts.RESEND_S_A_HOST * len(due))
+        for host in due:
+            self.hosts[host].records_again = Resend(wait_s=again_s)
+            self._send_records(host, records, records.last, deliver.newest)
+        return due
+
+    def has_had_its_time(self) -> bool:
+        """Whether every host has answered the broadcast, or has been late for a patience."""
+        wait = self._wait
+        return not (wait and wait.missing) or self._context.now() >= self._late_at(wait) + wait.patience_s
+
+    def is_silent(self, host: int) -> bool:
+        """It has not answered the broadcast, and has had its time."""
+        return self._wait is not None and host in self._wait.missing and self.has_had_its_time()
+
+    def _late_at(self, wait: Wait) -> float:
+        """Many that are missing while replies keep coming are in a queue, and copies would add to it."""
+        is_queue = len(wait.missing) > _SHARE_WORTH_COPIES * len(self.hosts)
+        return max(wait.late_at(), wait.crowd_heard_at + wait.patience_s if is_queue else 0.0)
+
+    def wants_records_from(self) -> int | None:
+        """For one batch, which starts with the host that has waited longest."""
+        if not (due := self._due_for_records()):
+            return None
+        anchor = min(due.values(), key=lambda at: (at.records_again.due_at, -at.acted)).acted
+        return min(at.acted for at in due.values() if at.acted > anchor - BATCH)
+
+    def catch_up(self, deliver: m.Deliver) -> None:
+        records = _Records(deliver.records, self._membership.fleet, self.cell)
+        for host, standing in self._due_for_records().items():
+            if standing.greeted <= deliver.greeted and records.first <= standing.acted <= records.last:
+                hello, previous = standing.hello, records.parsed[standing.acted - records.first].prev_hash
+                if standing.acted == hello.standing.next_interval and hello.head_hash != previous:
+                    del self.hosts[host]
+                    self.forked.add(host)
+                else:
+                    self._send_records(host, records, standing.acted, deliver.newest)
+
+    def _due_for_records(self) -> dict[int, Standing]:
+        next_interval, now = self.orders.next_interval, self._context.now()
+        candidates = self._may_lack_records if next_interval == self._next_interval else self.hosts.keys()
+        lacking = {h: at for h in candidates if (at := self.hosts.get(h)) and at.acted < next_interval}
+        self._next_interval, self._may_lack_records = next_interval, set(lacking)
+        in_time = self._wait.missing if self._wait and now < self._late_at(self._wait) else ()
+        return {h: at for h, at in lacking.items() if now >= at.records_again.due_at and h not in in_time}
+
+    def _note(self, host: int, said: m.Acted) -> None:
+        standing = self.hosts[host]
+        standing.said = self._last_words[host] = said
+        standing.version = max(standing.version, said.version)
+        said_at = standing.clock.hear(said.uptime_s, self._context.now())
+        standing.offset_s, standing.gate_offset_s = said.clock - said_at, said.gate_clock - said_at
+        self._clocks_counted = False
+
+    def _send_records(self, host: int, records: "_Records", first: int, newest: bool) -> None:
+        self._send_commit(host, records.for_host(host)[first - records.first :], newest)
+        standing = self.hosts[host]
+        standing.told = max(standing.told, records.last + 1)
+        standing.records_again.sent(self._context.now())
+
+    def _send_commit(self, host: int, signed: list[m.SignedRecord], newest: bool) -> None:
+        standing = self.hosts[host]
+        commit = m.Commit(
+            signed, newest, standing.said.life, self.time(), standing.clock.at(self._context.now())
+        )
+        self._context.send(recipients(self._membership.fleet, [host]), commit)
+
+
+class _Records:
+    """Consecutive ones. A host outside cell 0 gets excerpts, if its agents are all in one leaf.
+
+    But a few in each cell get them whole, so that the ledger can be healed without cell 0.
+    """
+
+    def __init__(self, signed: list[m.SignedRecord], fleet: Fleet, cell: Fleet) -> None:
+        self._fleet = fleet
+        self._keepers = {cell.host_numbers[host] for host in np.flatnonzero(cell.host_sizes)[:_KEEPERS]}
+        self.parsed: list[Record] = [parse_record(each.body) for each in signed]
+        self.first, self.last = self.parsed[0].interval, self.parsed[-1].interval
+        self._by_leaf: dict[int | None, list[m.SignedRecord]] = {None: signed}
+
+    def for_host(self, host: int) -> list[m.SignedRecord]:
+        gets_excerpts = self._fleet.cell_of(host) and host not in self._keepers
+        agents = self._fleet.agents_of(host).tolist() if gets_excerpts else []
+        leaves = {agent // LEAF_AGENTS for agent in agents}
+        leaf = leaves.pop() if len(leaves) == 1 else None
+        if leaf not in self._by_leaf:
+            assert leaf is not None
+            self._by_leaf[leaf] = [
+                replace(signed, body=record.excerpt_for(leaf).body) if record.lists_root else signed
+                for signed, record in zip(self._by_leaf[None], self.parsed, strict=True)
+            ]
+        return self._by_leaf[leaf]

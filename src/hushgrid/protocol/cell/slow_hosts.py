@@ -1,0 +1,29 @@
+"""Which hosts are worth more time than `wait` gives, from what they did before.
+
+A host on a slow line and one that has stalled look alike until the reply comes. So the first is left out
+once, and known by its late reply from then on. Hosts have their numbers in the whole fleet.
+"""
+
+from hushgrid.protocol import messages as m
+
+
+class SlowHosts:
+    """Lasts for one leader's spell."""
+
+    def __init__(self) -> None:
+        self.slow: set[int] = set()
+        self.reported: set[int] = set()
+        """Hosts with generators, once they have sent a `Report` in time."""
+        self._owed: dict[int, tuple[int, int, float]] = {}
+        """By host that was given up on: the request's pass and turn, and until when a reply makes it slow."""
+
+    def give_up(self, host: int, request: m.Request, until: float, had_more_time: bool) -> None:
+        self._owed[host] = request.pass_id, request.turn, until
+        if had_more_time:
+            self.slow.discard(host)
+            self.reported.discard(host)
+
+    def hear(self, host: int, reply: m.Reply, now: float) -> None:
+        pass_id, turn, until = self._owed.get(host, (0, 0, -1.0))
+        if (pass_id, turn) == (reply.pass_id, reply.turn) and now < until:
+            self.slow.add(host)

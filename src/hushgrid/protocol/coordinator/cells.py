@@ -1,0 +1,333 @@
+"""The leader's view of the cells: who runs each, what each has said, and the one request that is open.
+
+The leader's own concentrator runs cell 0, and all the others too if the directory lists no concentrator. It
+gets the same orders as any other, only with no message. A concentrator that falls silent loses its cells to
+the others at once, and their homes miss the pass. It gets them back between two intervals.
+"""
+
+import logging
+import math
+from collections import Counter
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from typing import TypeVar
+
+import numpy as np
+from msgspec.structs import replace
+
+from hushgrid.fleet.names import Peer
+from hushgrid.market.units import Flags
+from hushgrid.protocol import messages as m
+from hushgrid.protocol import timeouts
+from hushgrid.protocol.cell.delivery import BATCH
+from hushgrid.protocol.clocks import RemoteClock, majority_offset_s
+from hushgrid.protocol.coordinator.health import CellHealth
+from hushgrid.protocol.coordinator.jobs import ReadPage, Work, until
+from hushgrid.protocol.coordinator.market_time import MarketTime
+from hushgrid.protocol.coordinator.resources import Resources
+from hushgrid.protocol.record import Record, parse_record
+from hushgrid.protocol.signing import sign_record
+
+log = logging.getLogger(__name__)
+
+Reply = TypeVar("Reply", bound=m.CellReply)
+
+OWN = -1
+
+
+@dataclass(eq=False)
+class _Link:
+    """With one life of a concentrator."""
+
+    heard_at: float
+    life: int | None = None
+    clock: RemoteClock = field(default_factory=RemoteClock)
+    version: int | None = None
+    greeted: int = 0
+    orders_at: float = -math.inf
+    directory_at: float = -math.inf
+
+
+Audience = dict[_Link, int]
+"""How far each concentrator's count of hellos had come. One that restarts gets a new link."""
+
+
+class Cells:
+    """Lasts until the hosts are next summoned, or the fleet gains a cell."""
+
+    def __init__(self, resources: Resources, time: MarketTime, head: Record | None) -> None:
+        self._resources = resources
+        self._context = resources.context
+        self._membership = resources.membership
+        self._own = resources.concentrator
+        self._time = time
+        self.head = head
+        self.is_serving = False
+        self.numbers = resources.membership.fleet.cells
+        self._spell = self._context.nonce()
+        self._links = {OWN: _Link(self._context.now())}
+        self.runners = dict.fromkeys(self._own.served, OWN)
+        """By cell: its concentrator."""
+        self.states: dict[int, m.CellState] = {}
+        self._healths: dict[int, m.HostsHealth] = {}
+        self._moves: Counter[int] = Counter()
+        self._turn = 0
+        self.asked: dict[int, m.CellRequest] = {}
+        self._catching_up = self._catch_up()
+        self._cannot_read = False
+        self._ratio: m.Ratio | None = None
+        self.hear(OWN, self._own.states(with_health=False))
+        self.assign(between_intervals=True)
+
+    @property
+    def next_interval(self) -> int:
+        return self.head.interval + 1 if self.head else 0
+
+    # Requests.
+
+    def ask(self, requests: Mapping[int, m.CellRequest]) -> None:
+        """By cell. One that nobody runs is not asked."""
+        self._turn += 1
+        self.asked = {cell: request for cell, request in requests.items() if cell in self.runners}
+        self._give_orders()
+
+    def replies(self, kind: type[Reply]) -> dict[int, Reply]:
+        """So far, by cell."""
+        replies = ((cell, state.reply) for cell, state in self._current().items())
+        return {cell: reply for cell, reply in replies if isinstance(reply, kind)}
+
+    def have_replied(self) -> bool:
+        self._run_own()
+        return sum(state.reply is not None for state in self._current().values()) == len(self.asked)
+
+    def audience(self) -> Audience:
+        """Taken before the ledger is asked, since only those may be told that a record is its newest."""
+        return {link: link.greeted for link in self._links.values()}
+
+    def deliver(
+        self, record: Record, audience: Audience, newest: bool, wait_s: float, ratios: dict[int, m.CellRatios]
+    ) -> None:
+        signed = [sign_record(record, self._resources.number, self._membership)]
+        greeted = {cell: audience.get(self._links[runner], 0) for cell, runner in self.runners.items()}
+        self.ask(
+            {cell: m.Deliver(signed, newest, greeted[cell], wait_s, ratios.get(cell)) for cell in greeted}
+        )
+
+    # What they have said.
+
+    def hear(self, number: int, states: m.CellStates) -> None:
+        if (link := self._links.get(number)) is None:
+            return
+        now = self._context.now()
+        if link.life != states.life:
+            if link.life is not None:
+                self._forget(self._cells_of(number))
+            link = self._links[number] = _Link(now, states.life)
+        link.heard_at, link.version, link.greeted = now, states.version, states.greeted
+        link.clock.hear(states.uptime_s, now)
+        for cell, state in states.cells.items():
+            if states.spell == self._spell and self.runners.get(cell) == number:
+                self._note(cell, state)
+
+    def lost_records(self) -> dict[int, Record]:
+        """That hosts hold, from the next interval on. An excerpt gives way to a whole one."""
+        records = (
+            parse_record(signed.body) for state in self.states.values() for signed in state.lost_records
+        )
+        by_wholeness = sorted(records, key=lambda record: record.excerpt is None)
+        return {record.interval: record for record in by_wholeness if record.interval >= self.next_interval}
+
+    def hear_enough_hosts(self) -> Work[None]:
+        """For a new leader to begin: from all cells, or from some, and no more have followed for a while."""
+        fleet, tuning = self._membership.fleet, self._resources.tuning
+        most, over_at = 0, math.inf
+        while most < fleet.agent_count and self._context.now() < over_at:
+            yield
+            heard = sum(
+                fleet.cell(cell).agent_count for cell, at in self.states.items() if at.has_heard_enough
+            )
+            if heard > most:
+                most = heard
+                over_at = self._context.now() + (
+                    tuning.takeover_s if 2 * most > fleet.agent_count else tuning.rejoin_s
+                )
+
+    def hosts_offset_s(self) -> float | None:
+        """Of the time that cells with most of the agents have reached, from the leader's monotonic clock."""
+        now, fleet = self._context.now(), self._membership.fleet
+        offsets_s = {
+            cell: state.clock_offset_s + self._links[self.runners[cell]].clock.at(now) - now
+            for cell, state in self.states.items()
+            if state.clock_offset_s is not None
+        }
+        agents = [fleet.cell(cell).agent_count for cell in offsets_s]
+        return majority_offset_s(list(offsets_s.values()), agents, fleet.agent_count)
+
+    def healths(self) -> dict[int, m.HostsHealth]:
+        """A cell that has lost its concentrator keeps its last."""
+        return self._healths | {number: cell.health() for number, cell in self._own.cells.items()}
+
+    def health_of(self, cell: int, healths: Mapping[int, m.HostsHealth]) -> CellHealth:
+        runner, said = self.runners.get(cell, OWN), healths.get(cell) if cell in self.states else None
+        hosts = len(self._membership.fleet.cell(cell).carrying)
+        up, slow = (said.up, said.slow) if said else (0, 0)
+        return CellHealth(cell, None if runner == OWN else runner, hosts, up, slow)
+
+    def not_acted(self, healths: Mapping[int, m.HostsHealth]) -> Flags:
+        """By agent: the participants of the newest record that have not said that they acted on it."""
+        fleet = self._membership.fleet
+        if self.head is None or self.head.status == "stale":
+            return np.zeros(fleet.agents, np.bool_)
+        acted = [
+            m.view(each.acted, np.int32)
+            for each in healths.values()
+            if each.next_interval == self.next_interval
+        ]
+        excused = np.concatenate([self.head.left_out, *acted])
+        waited_for = fleet.active.copy()
+        waited_for[excused[excused < fleet.agents]] = False
+        return waited_for
+
+    # Keeping them going.
+
+    def tend(self, between_intervals: bool) -> None:
+        self.assign(between_intervals)
+        self._run_own(refresh=True)
+        next(self._catching_up)
+        for number, link in self._links.items():
+            if number == OWN or self._context.now() - link.orders_at >= timeouts.ORDERS_EVERY_S:
+                self._order(number)
+
+    def pass_on_the_unreached(self) -> None:
+        """After an interval. A concentrator may answer the leader and yet be cut off from its brokers."""
+        unreached = (cell for cell, health in self._healths.items() if cell in self.states and not health.up)
+        self._moves.update(cell for cell in unreached if self._membership.fleet.cell(cell).carrying)
+
+    def assign(self, between_intervals: bool) -> None:
+        """Between intervals, cells also go back to their usual concentrators."""
+        listed = self._membership.concentrators
+        self._links |= {number: _Link(self._context.now()) for number in {*listed} - self._links.keys()}
+        live = [number for number in listed if self._is_live(number)]
+        before = self.runners
+        self.runners = {cell: runner for cell, runner in before.items() if runner in (OWN, *live)}
+        for cell in self.numbers:
+            usual = listed[(cell - 1 + self._moves[cell]) % len(listed)] if cell and listed else OWN
+            if usual in (OWN, *live) and (between_intervals or cell not in self.runners):
+                self.runners[cell] = usual
+            elif live and cell not in self.runners:
+                self.runners[cell] = min(live, key=Counter(self.runners.values()).__getitem__)
+        for cell in (cell for cell, runner in before.items() if self.runners.get(cell) != runner):
+            log.warning("cell %d has moved", cell, extra={"fields": {"concentrator": self.runners.get(cell)}})
+            self._forget([cell])
+        if self.runners != before or not self._own.cells:
+            self._give_orders()
+
+    def _cells_of(self, number: int) -> list[int]:
+        return [cell for cell, runner in self.runners.items() if runner == number]
+
+    def _current(self) -> dict[int, m.CellState]:
+        """Of the cells that have got the open request."""
+        return {cell: at for cell in self.asked if (at := self.states.get(cell)) and at.turn == self._turn}
+
+    def _is_live(self, number: int) -> bool:
+        """A coordinator that has just started gives them all time to connect."""
+        now, silence_s = self._context.now(), timeouts.CONCENTRATOR_SILENCE * self._resources.tuning.silence_s
+        link = self._links[number]
+        if link.life is None and now < self._resources.started_at + timeouts.REDIAL_S:
+            return True
+        return (
+            number in self._resources.election.connected["concentrator"] and now - link.heard_at < silence_s
+        )
+
+    def _forget(self, cells: list[int]) -> None:
+        for cell in cells:
+            self.asked.pop(cell, None)
+            self.states.pop(cell, None)
+
+    def _note(self, cell: int, state: m.CellState) -> None:
+        self.states[cell] = state
+        if state.health:
+            self._healths[cell] = state.health
+        if state.ratio and state.ratio != self._ratio:
+            self._ratio = state.ratio
+            self._give_orders()
+
+    def _run_own(self, refresh: bool = False) -> None:
+        if self._own.tick() or refresh:
+            self.hear(OWN, self._own.states(with_health=False))
+
+    def _catch_up(self) -> Work[None]:
+        """One batch at a time, for a cell that is drawn so that none can keep the others waiting."""
+        while True:
+            yield from until(self._wanted)
+            wanted, audience = self._wanted(), self.audience()
+            read = self._context.do(
+                ReadPage(list(wanted.values())[self._context.nonce() % len(wanted)], BATCH)
+            )
+            yield from until(lambda: read.done)  # noqa: B023
+            self._cannot_read = read.error is not None
+            if not read.error:
+                self._send_batch(*read.result(), audience)
+            yield
+
+    def _wanted(self) -> dict[int, int]:
+        """By cell: the first record that its hosts lack."""
+        return {
+            cell: first for cell, at in self.states.items() if (first := at.wants_records_from) is not None
+        }
+
+    def _send_batch(self, head: Record | None, records: list[Record], audience: Audience) -> None:
+        if not (head and records):
+            return
+        signed = [sign_record(record, self._resources.number, self._membership) for record in records]
+        first, last = records[0].interval, records[-1].interval
+        served = [cell for cell, wanted in self._wanted().items() if first <= wanted <= last]
+        self.states |= {cell: replace(self.states[cell], wants_records_from=None) for cell in served}
+        for number in {self.runners[cell] for cell in served}:
+            self._order(
+                number, m.Deliver(signed, last >= head.interval, audience.get(self._links[number], 0))
+            )
+
+    def _give_orders(self) -> None:
+        for number in list(self._links):
+            self._order(number)
+
+    def _order(self, number: int, catch_up: m.Deliver | None = None) -> None:
+        link, now, version = self._links[number], self._context.now(), self._membership.fleet.version
+        cells, heard = self._cells_of(number), self._current()
+        tuning = self._resources.tuning
+        orders = m.Orders(
+            spell=self._spell,
+            life=link.life,
+            cells=cells,
+            settings=m.CellSettings(
+                self._resources.timetable.period_s,
+                tuning.silence_s,
+                tuning.takeover_s,
+                tuning.rejoin_s,
+                tuning.start_s,
+                tuning.max_passes,
+            ),
+            version=version,
+            next_interval=self.next_interval,
+            head_hash=self.head.hash if self.head else None,
+            offset_s=0.0 if link.life is None else self._time.read() - link.clock.at(now),
+            time_is_agreed=self._time.is_agreed,
+            is_serving=self.is_serving,
+            cannot_read=self._cannot_read,
+            turn=self._turn,
+            requests={cell: self.asked[cell] for cell in cells if cell in self.asked and cell not in heard},
+            catch_up=catch_up,
+            ratio=self._ratio
+            if self.head and self._ratio and self._ratio.pass_id == self.head.pass_id
+            else None,
+        )
+        link.orders_at = now
+        if number == OWN:
+            return self._own.obey(orders)
+        peers = [Peer("concentrator", number)]
+        lacks_directory = link.version is not None and link.version < version
+        if lacks_directory and now >= link.directory_at + timeouts.LONGEST_RESEND_S:
+            link.directory_at = now
+            self._context.send(peers, m.NewDirectory(self._membership.signed))
+        self._context.send(peers, orders)

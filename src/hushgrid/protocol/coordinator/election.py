@@ -1,0 +1,135 @@
+"""Who leads: whoever holds the ledger's lease, until another coordinator could clear for clearly more agents.
+
+A coordinator's *reach* is the agents that it could clear for. Without an auditor that is none. A link that is
+up proves little: TCP takes seconds to notice a silent cut, and never notices a stalled peer. So a peer that
+is in doubt is pinged, and stops counting until it answers.
+
+Coordinators have no links to each other, so they share one *notice*, which the ledger's store keeps.
+
+1. The leader posts its reach, whenever that has clearly changed.
+2. A follower whose own seems clearly greater pings all its peers. If it still is, it posts an *offer*.
+3. The leader resigns. For a few seconds, only the follower that made the offer may take the lead.
+
+Hosts and auditors that are down or stalled answer nobody, so they move nothing. A follower that can't use the
+ledger can't make an offer. And a healthy cluster writes nothing and pings nobody.
+"""
+
+import math
+from collections import defaultdict
+
+import msgspec
+
+from hushgrid.fleet.names import Peer, Role
+from hushgrid.protocol import messages as m
+from hushgrid.protocol import timeouts
+from hushgrid.protocol.coordinator.jobs import Campaign, Post, Resign, Work, result_of
+from hushgrid.protocol.step import Context
+from hushgrid.protocol.world import Membership
+
+CLEARLY_MORE = 1.05
+_FAR_MORE = 2.0
+
+
+class Notice(msgspec.Struct, frozen=True):
+    coordinator: int
+    agents: int
+    offer: bool
+    posted_at: float
+    """Only tells one notice from another. Readers time a notice by their own clocks."""
+
+
+class Election:
+    def __init__(self, context: Context, number: int, membership: Membership) -> None:
+        self._context = context
+        self._number = number
+        self._membership = membership
+        self.connected: defaultdict[Role, set[int]] = defaultdict(set)
+        self.pinged_at: dict[Peer, float] = {}
+        """Those that have not answered since."""
+        self.read_at = -math.inf
+        """When the ledger last said who leads."""
+        self._posted = b""
+        self._better_since: float | None = None
+        self._noticed_at = self._handed_over_at = -math.inf
+
+    def campaign(self, leading: bool) -> Work[str | None]:
+        """Take or keep the lead. Returns why this coordinator must not lead, if so. Raises `Unavailable`."""
+        self._context.send(self.pinged_at, m.Ping())  # a ping or its answer may have been lost
+        free_if = None if self._rival() else self._posted
+        has_lease, posted = yield from result_of(self._context.do(Campaign(leading, free_if)))
+        if posted != self._posted and self.read_at > -math.inf:  # the first may be of any age
+            self._noticed_at = self._context.now()
+        self._posted = posted
+        self.read_at = self._context.now()
+        if has_lease:
+            self._better_since = None
+            return self._keep_or_resign()
+        self._offer_if_better()
+        return "another coordinator leads"
+
+    def reach(self) -> int:
+        """Any one concentrator could run all the cells that are not this coordinator's own."""
+        fleet, hosts = self._membership.fleet, self._answering("host")
+        central = sum(map(fleet.cell(0).size_of, hosts))
+        agents = central if self._membership.concentrators else int(fleet.host_sizes[list(hosts)].sum())
+        if self._answering("concentrator"):
+            agents += fleet.agent_count - fleet.cell(0).agent_count
+        return self.weighted(agents, central) if self._answering("auditor") else 0
+
+    def weighted(self, agents: int, in_cell_0: int) -> int:
+        """Cell 0 of several is small, but has the generators. Without it the rest count half."""
+        fleet = self._membership.fleet
+        if len(fleet.cells) == 1 or not fleet.cell(0).agent_count:
+            return agents
+        return int(agents * (1 + in_cell_0 / fleet.cell(0).agent_count) / 2)
+
+    def ping(self, *roles: Role) -> None:
+        """All of those. `reach` is exact once `PING_ANSWER_S` has passed."""
+        peers = [Peer(role, number) for role in roles for number in sorted(self.connected[role])]
+        new = [peer for peer in peers if peer not in self.pinged_at]
+        self.pinged_at |= dict.fromkeys(new, self._context.now())
+        self._context.send(new, m.Ping())
+
+    def _answering(self, role: Role) -> set[int]:
+        overdue_at = self._context.now() - timeouts.PING_ANSWER_S
+        silent = [peer for peer, at in self.pinged_at.items() if at <= overdue_at]
+        return self.connected[role] - {peer.number for peer in silent if peer.role == role}
+
+    def _keep_or_resign(self) -> str | None:
+        agents, notice = self.reach(), self._notice()
+        if (rival := self._rival()) and rival.agents > CLEARLY_MORE * agents:
+            self._context.do(Resign())
+            if agents:  # or it could not take the lead back from one that reaches few hosts
+                self._handed_over_at = self._context.now()
+            return f"coordinator {rival.coordinator} reaches {rival.agents} agents, and this one {agents}"
+        if notice is None or max(agents, notice.agents) > CLEARLY_MORE * min(agents, notice.agents):
+            self._post(offer=False)
+        return None
+
+    def _offer_if_better(self) -> None:
+        """It must stay so for as long as a ping takes, since peers come back to each at another moment."""
+        has_just_led = self._context.now() - self._handed_over_at < timeouts.HANDED_OVER_FOR_S
+        margin = _FAR_MORE if has_just_led else CLEARLY_MORE
+        if (notice := self._notice()) is None or self.reach() <= margin * notice.agents:
+            self._better_since = None
+        elif self._better_since is None:
+            self._better_since = self._context.now()
+            self.ping("host", "auditor", "concentrator")
+        elif self._context.now() >= self._better_since + timeouts.PING_ANSWER_S:
+            self._post(offer=True)
+
+    def _notice(self) -> Notice | None:
+        try:
+            return msgspec.json.decode(self._posted, type=Notice)
+        except (msgspec.DecodeError, UnicodeDecodeError):
+            return None  # the leader will post another
+
+    def _rival(self) -> Notice | None:
+        """Another coordinator's offer, while it stands."""
+        notice = self._notice()
+        stands = self._context.now() - self._noticed_at <= timeouts.OFFER_STANDS_S
+        return notice if stands and notice and notice.offer and notice.coordinator != self._number else None
+
+    def _post(self, offer: bool) -> None:
+        notice = Notice(self._number, self.reach(), offer, self._context.wall())
+        self._context.do(Post("notice", msgspec.json.encode(notice)))

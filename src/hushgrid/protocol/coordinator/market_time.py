@@ -1,0 +1,81 @@
+"""The market's time: the middle of the leader's clock, the auditor's and the hosts'.
+
+A record for an interval that is still to come can't be undone. So of two clocks the earlier counts, and one
+alone closes no gate. The hosts' clock is the time that hosts with most of the enrolled agents have reached.
+
+Each other clock is kept as an *offset* from the leader's monotonic clock. A reading may have been slow on its
+way but never early, so it errs towards the past. Hosts give theirs with each `Hello` and `Acted`.
+The auditor is asked only when the leader and the hosts differ, so the time costs no message in peace.
+"""
+
+import math
+import statistics
+from itertools import pairwise
+
+from hushgrid.fleet.names import Peer
+from hushgrid.protocol import messages as m
+from hushgrid.protocol import timeouts
+from hushgrid.protocol.step import Context
+from hushgrid.protocol.world import Membership
+
+
+class MarketTime:
+    def __init__(self, context: Context, membership: Membership) -> None:
+        self._context = context
+        self._membership = membership
+        self.hosts_offset_s: float | None = None
+        self._began_at = context.now()
+        self._ask_at = -math.inf
+        self._replicas: dict[int, tuple[float, float]] = {}
+        """When each was asked, and its offset."""
+        self._offset_s = context.wall() - context.now()
+        self.is_known = False
+        """There are at least two clocks. While there are not, the time runs on from when there were."""
+        self.is_agreed = False
+        """Two clocks are near each other."""
+        self.problem: str | None = None
+
+    def read(self) -> float:
+        """Unix seconds."""
+        return self._context.now() + self._offset_s
+
+    def hear_auditor(self, replica: int, time: m.Time) -> None:
+        self._replicas[replica] = time.asked_at, time.clock - self._context.now()
+
+    def tick(self) -> None:
+        now = self._context.now()
+        own_s = self._context.wall() - now
+        if now >= self._ask_at and self._needs_the_auditors(own_s):
+            self._ask_at = now + timeouts.ASK_THE_TIME_EVERY_S
+            replicas = [Peer("auditor", replica) for replica in range(self._membership.auditors)]
+            self._context.send(replicas, m.AskTime(now))
+        self._choose(own_s, self._auditors_offset_s(), self.hosts_offset_s)
+
+    def _needs_the_auditors(self, own_s: float) -> bool:
+        """Two clocks that agree are the middle, whatever the third says. Hosts get a moment to speak."""
+        if self.hosts_offset_s is None:
+            return self._context.now() >= self._began_at + timeouts.ASK_THE_TIME_EVERY_S
+        return abs(own_s - self.hosts_offset_s) > timeouts.READING_LAG_S
+
+    def _choose(self, own_s: float, *others_s: float | None) -> None:
+        offsets_s = sorted(offset_s for offset_s in (own_s, *others_s) if offset_s is not None)
+        self.is_known = len(offsets_s) > 1
+        self.is_agreed = any(late - early <= timeouts.CLOCK_SLACK_S for early, late in pairwise(offsets_s))
+        if not self.is_known:
+            self.problem = (
+                "it hears neither the auditor nor the hosts of most agents, so it can't tell the time"
+            )
+            return
+        middle_s = statistics.median_low(offsets_s)
+        self._offset_s = own_s if abs(own_s - middle_s) <= timeouts.READING_LAG_S else middle_s
+        if not self.is_agreed:
+            self.problem = "its clock, the auditor's and the hosts' all disagree, or one is missing; set them"
+        elif abs(own_s - middle_s) > timeouts.CLOCK_SLACK_S:
+            self.problem = "this machine's clock disagrees with the hosts' and the auditor's; using theirs"
+        else:
+            self.problem = None
+
+    def _auditors_offset_s(self) -> float | None:
+        oldest_at = self._context.now() - timeouts.TIME_STANDS_S
+        offsets_s = [offset_s for asked_at, offset_s in self._replicas.values() if asked_at >= oldest_at]
+        return statistics.median_low(offsets_s) if offsets_s else None

@@ -1,0 +1,1 @@
+"""A concentrator's process. It runs cells for the leader."""

@@ -1,0 +1,7 @@
+"""A concentrator's TOML file. The leader tells it the timetable and the tuning."""
+
+from hushgrid.transport.config import NodeConfig
+
+
+class ConcentratorConfig(NodeConfig, frozen=True, kw_only=True):
+    role = "concentrator"

@@ -1,0 +1,201 @@
+"""The grid connection's meter: posting its readings for the leader, and hearing them over MQTT.
+
+A reading is filed under the record that is in force when it comes, and the last one before a gate counts.
+Every coordinator listens and posts, so that none is lost while the lead changes. A message carries no time,
+so these rules keep an old reading from replacing a newer one:
+- A coordinator looks at what is posted, and then waits for a round trip to the broker. By then it has heard
+  whatever another had posted. It posts the newest that it has heard, unless another has posted since.
+- After a pause it can't tell under which record the waiting messages came, so it drops them and dials again.
+"""
+
+import asyncio
+import logging
+import math
+import ssl
+import threading
+import time
+from pathlib import Path
+
+import aiomqtt
+import msgspec
+
+from hushgrid.ledger.location import LedgerConfig, open_reader
+from hushgrid.ledger.notices import Notices, open_notices
+from hushgrid.market.controls import Posted, Reading
+from hushgrid.market.timetable import Timetable
+from hushgrid.protocol.ledger import LedgerReader, Unavailable
+from hushgrid.services.coordinator.config import MeterMqtt
+from hushgrid.system.errors import BadInput
+
+log = logging.getLogger(__name__)
+
+_REDIAL_S = 2.0
+_KEEPALIVE_S = 20
+_TICK_S = 0.05
+_LEAST_PAUSE_S = 2.0
+_MOST_BYTES = 1 << 16
+_POSTS_A_PERIOD = 60
+
+
+class _Paused(Exception):
+    """The process stood still, or the ledger's store or the broker held it up."""
+
+
+def interval_in_force(reader: LedgerReader) -> int:
+    head = reader.head()
+    return head.interval if head else -1
+
+
+def replace_reading(notices: Notices, seen: Reading | None, reading: Reading) -> bool:
+    """False if what is posted is no longer `seen`."""
+    number = seen.number + 1 if seen else 1
+
+    def change(data: bytes) -> bytes:
+        posted = Posted.from_bytes(data)
+        if not _same(posted.reading, seen):
+            return data
+        return posted.with_reading(numbered).to_bytes()
+
+    numbered = msgspec.structs.replace(reading, number=number)
+    now_posted = Posted.from_bytes(notices.change("grid", change)).reading
+    return now_posted is not None and (_same(now_posted, numbered) or now_posted.interval > reading.interval)
+
+
+def _same(one: Reading | None, other: Reading | None) -> bool:
+    """Unlike `==`, this holds for a reading that is not a number."""
+    return msgspec.msgpack.encode(one) == msgspec.msgpack.encode(other)
+
+
+def reading_kw(payload: bytes, config: MeterMqtt) -> float:
+    """NaN, which is absurd, unless the payload holds a number where the config says."""
+    try:
+        value = msgspec.json.decode(payload[:_MOST_BYTES])
+        for key in config.field.split(".") if config.field else ():
+            value = value[key]
+        return math.nan if isinstance(value, bool) else float(value) * config.kw_per_unit
+    except (msgspec.DecodeError, LookupError, TypeError, ValueError, OverflowError, RecursionError):
+        return math.nan
+
+
+class MqttMeter:
+    def __init__(self, config: MeterMqtt, ledger: LedgerConfig, timetable: Timetable) -> None:
+        self.problem: str | None = "not connected yet"
+        self._config = config
+        self._tls = _tls(config.ca_file)
+        self._reader = open_reader(ledger)
+        self._notices = open_notices(ledger)
+        self._timetable = timetable
+        self._gap_s = (timetable.period_s or 0.0) / _POSTS_A_PERIOD
+        self._posted: tuple[int, float] | None = None
+        """The interval of the last reading that it posted, and when."""
+        self._heard: tuple[bytes, float] | None = None
+        """The newest payload and when it was heard, until it is filed under an interval."""
+        self._filed: Reading | None = None
+        """The newest reading, until it is posted."""
+        self._pause_s = max(_LEAST_PAUSE_S, self._gap_s)
+        self._awake_at = 0.0
+        self._stopped = threading.Event()
+
+    def start(self) -> None:
+        threading.Thread(target=lambda: asyncio.run(self._listen()), daemon=True).start()
+
+    def stop(self) -> None:
+        self._stopped.set()
+
+    async def _listen(self) -> None:
+        config = self._config
+        while not self._stopped.is_set():
+            self._heard = self._filed = None
+            try:
+                async with self._client() as client:
+                    self._awake_at = time.monotonic()
+                    await client.subscribe(config.topic)
+                    self.problem = None
+                    await self._relay(client)
+            except _Paused:
+                log.warning("this process was held up, so the meter's waiting readings are dropped")
+                continue
+            except aiomqtt.MqttError as error:
+                if self.problem != (problem := f"{config.host}:{config.port}: {error}"):
+                    log.warning("the meter's MQTT broker can't be reached at %s", problem)
+                self.problem = problem
+            await asyncio.sleep(_REDIAL_S)
+
+    def _client(self) -> aiomqtt.Client:
+        config, hear = self._config, self._hear
+
+        class Unqueued(asyncio.Queue[aiomqtt.Message]):
+            """Hands a message over as it is read, and so before any reply that the broker sent after it."""
+
+            def put_nowait(self, item: aiomqtt.Message) -> None:
+                hear(item)
+
+        return aiomqtt.Client(
+            config.host,
+            config.port,
+            username=config.username,
+            password=config.password,
+            tls_context=self._tls,
+            keepalive=_KEEPALIVE_S,
+            queue_type=Unqueued,
+        )
+
+    def _hear(self, message: aiomqtt.Message) -> None:
+        if not message.retain:  # its age is unknown
+            self._heard = message.payload, time.monotonic()
+
+    async def _relay(self, client: aiomqtt.Client) -> None:
+        disconnected = asyncio.ensure_future(anext(client.messages))  # since nothing is ever queued
+        try:
+            while not self._stopped.is_set():
+                if disconnected.done():
+                    disconnected.result()
+                try:
+                    await self._post_if_due(client)
+                except Unavailable as error:
+                    log.debug("a reading of the meter could not be posted yet: %s", error)
+                await asyncio.wait([disconnected], timeout=_TICK_S)
+        finally:
+            disconnected.cancel()
+
+    async def _post_if_due(self, client: aiomqtt.Client) -> None:
+        if (reading := self._newest()) is None or not self._is_due(reading):
+            return
+        seen = Posted.from_bytes(self._notices.notice("grid")).reading
+        await client.subscribe(self._config.topic)  # the round trip
+        if (reading := self._newest()) and replace_reading(self._notices, seen, reading):
+            self._posted = reading.interval, time.monotonic()
+            self._filed = None
+
+    def _newest(self) -> Reading | None:
+        """The reading that waits to be posted. Raises `_Paused`."""
+        self._check_for_a_pause()
+        if self._heard is not None:
+            payload, heard_at = self._heard
+            self._filed = None
+            interval = interval_in_force(self._reader)
+            if time.monotonic() <= heard_at + self._pause_s:  # or the ledger was away, and may have moved on
+                self._filed = Reading(interval, reading_kw(payload, self._config))
+            self._heard = None
+        return self._filed
+
+    def _check_for_a_pause(self) -> None:
+        now = time.monotonic()
+        if now > self._awake_at + self._pause_s:
+            raise _Paused
+        self._awake_at = now
+
+    def _is_due(self, reading: Reading) -> bool:
+        """One that follows closely on another waits, to spare the ledger's store, but not past a gate."""
+        if self._posted is None or self._posted[0] != reading.interval:
+            return True
+        now, interval_at = time.time(), self._timetable.interval_at
+        is_near_a_gate = interval_at(now) != interval_at(now + self._gap_s)
+        return is_near_a_gate or time.monotonic() >= self._posted[1] + self._gap_s
+
+
+def _tls(ca_file: Path | None) -> ssl.SSLContext | None:
+    try:
+        return ssl.create_default_context(cafile=ca_file) if ca_file else None
+    except OSError as error:
+        raise BadInput(f"{ca_file}: [grid.mqtt] ca_file must be a PEM certificate: {error}") from error

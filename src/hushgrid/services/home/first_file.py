@@ -1,0 +1,48 @@
+"""The `home.toml` that `hushgrid join` writes."""
+
+import secrets
+from collections.abc import Sequence
+from typing import Any
+from urllib.parse import urlsplit
+
+import msgspec
+import tomli_w
+
+from hushgrid.devices.adapters.settings import SunSpecConfig
+from hushgrid.devices.adapters.sunspec import describe
+from hushgrid.services.home.config import PageConfig
+from hushgrid.system.errors import BadInput
+from hushgrid.transport.config import CONFIG_FILE
+
+HOME_FILE = "home.toml"
+
+_HEADING = "# docs/home.md says what else a home can have. Keep this file private.\n"
+_PASSWORD_BYTES = 12
+
+
+def first_file(sunspec: Sequence[str], page: str | None) -> str:
+    """Each SunSpec device is asked what it is. With none, the home has a meter on a local MQTT broker."""
+    tables: dict[str, Any] = {"host": CONFIG_FILE}
+    if page is not None:
+        try:
+            config = PageConfig(secrets.token_urlsafe(_PASSWORD_BYTES), page)
+        except ValueError as error:
+            raise BadInput(f"--page: {error}") from error
+        tables["page"] = {"listen": config.listen, "password": config.password}
+    devices: dict[str, Any] = {}
+    for config_of_one in dict.fromkeys(map(_parse_sunspec, sunspec)):
+        device = describe(config_of_one)
+        kind = device["kind"]
+        devices[f"{kind}_{len(devices) + 1}" if kind in devices else kind] = device
+    if not devices:
+        tables["mqtt"] = {"host": "127.0.0.1"}
+    return _HEADING + tomli_w.dumps(tables | {"devices": devices or {"base": {}}})
+
+
+def _parse_sunspec(text: str) -> SunSpecConfig:
+    try:
+        address = urlsplit(f"//{text}")
+        given = {"host": address.hostname, "port": address.port, "unit": address.path[1:] or None}
+        return msgspec.convert({k: v for k, v in given.items() if v is not None}, SunSpecConfig, strict=False)
+    except (ValueError, msgspec.ValidationError) as error:
+        raise BadInput(f"--sunspec takes HOST, HOST:PORT or HOST:PORT/UNIT, not {text!r}") from error

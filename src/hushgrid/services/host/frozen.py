@@ -1,0 +1,51 @@
+"""An interval's bids, as they stood at gate closure, and what went into them."""
+
+import logging
+from dataclasses import dataclass
+
+import msgspec
+
+from hushgrid.market.bids import Bids
+from hushgrid.market.outlook import SignedOutlook
+from hushgrid.market.units import Index, among
+from hushgrid.protocol.device.jobs import FrozenBids
+
+log = logging.getLogger(__name__)
+
+_Saved = tuple[int, bytes, SignedOutlook | None, int]
+
+
+@dataclass(frozen=True, eq=False)
+class Frozen:
+    interval: int
+    whole: Bids
+    sound: Bids
+    unsound: Index
+    """Agents that bid nonsense, and take no part."""
+    enrolled_below: int
+    """Agents from this number on were enrolled after the bids were read."""
+    outlook: SignedOutlook | None = None
+    """That they came from, unless the host is exempt."""
+    terms: int = 0
+    """The version of the fee and the envelopes that went into them."""
+
+    @classmethod
+    def of(
+        cls, interval: int, bids: Bids, enrolled_below: int, outlook: SignedOutlook | None, terms: int
+    ) -> "Frozen":
+        sound, unsound = bids, bids.unsound_agents()
+        if len(unsound):
+            log.warning("%d agents have no sound bid and are left out, such as %d", len(unsound), unsound[0])
+            sound = bids.select(~among(bids.agent, unsound))
+        return cls(interval, bids, sound, unsound, enrolled_below, outlook, terms)
+
+    @classmethod
+    def from_bytes(cls, interval: int, data: bytes) -> "Frozen":
+        enrolled_below, bids, outlook, terms = msgspec.msgpack.decode(data, type=_Saved)
+        return cls.of(interval, Bids.from_bytes(bids), enrolled_below, outlook, terms)
+
+    def for_a_pass(self, sound: Bids) -> FrozenBids:
+        return FrozenBids(sound, self.unsound, self.outlook.digest if self.outlook else None, self.terms)
+
+    def to_bytes(self) -> bytes:
+        return msgspec.msgpack.encode([self.enrolled_below, self.whole.to_bytes(), self.outlook, self.terms])

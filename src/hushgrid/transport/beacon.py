@@ -1,0 +1,144 @@
+"""A cell's *beacon*: an empty message to its hosts from whoever runs it, a few times a minute.
+
+Its subject names the sender, so a host learns whom to call, wherever the leader has put its cell.
+A broker may be up and useless, because it can't reach the one that the leader is on. So a node that hears
+nothing from the leader tries another. Hearing costs a home no message, and keeps its router from forgetting
+the connection. The beacon is not signed: a broker that forges it does no more than dropping messages would.
+"""
+
+import asyncio
+import contextlib
+import random
+import time
+from collections.abc import Sequence
+from typing import Literal
+
+import msgspec
+
+from hushgrid.fleet.broker_access import beacon_subject, guard_subject
+from hushgrid.transport.budget import Offence
+from hushgrid.transport.nats import Credentials, NatsClient
+
+BEACONS = beacon_subject("", "").encode()[:-1]
+"""How their subjects start."""
+BEACON_EVERY_S = 5.0
+
+_CHECK_AFTER_S = BEACON_EVERY_S + 1
+_FIRST_WAIT_S = 3 * BEACON_EVERY_S  # longer than it takes to replace a leader, or its broker
+_LONGEST_WAIT_S = 120.0  # with no leader at all, a whole fleet keeps dialling
+_SPREAD = 4 / 3
+_FROM_A_GUARD = guard_subject("").encode()
+_NAMED_FOR_S = 10.0  # a guard repeats itself at each look
+_LOOK_AGAIN_S = 2.0
+_LEADER_STAYS_LONGER = 4  # times, at a useless broker; or it and the hosts could keep changing places
+
+BrokerState = Literal["up", "down", "cut_off"]
+"""Cut off: it takes connections, but the leader's beacon does not come through it."""
+
+
+class BrokerTrial:
+    """Leaves a broker that has long been of no use, and gives the next one twice as long."""
+
+    def __init__(self, client: NatsClient) -> None:
+        self._client = client
+        self._spread = random.uniform(1, _SPREAD)
+        self.passed()
+
+    def passed(self) -> None:
+        """The broker has just been of use."""
+        self._began_at = self._client.clock.now()
+        self._wait_s = _FIRST_WAIT_S
+        self._checked = False
+
+    def tick(self, *, leads: bool) -> float:
+        """Returns the seconds until the next is due. Only time with a connection counts."""
+        now = self._client.clock.now()
+        useless_s = (now - self._began_at) / (_LEADER_STAYS_LONGER if leads else 1)
+        if useless_s > self._spread * self._wait_s:
+            self._client.try_another("it does not join the leader to the hosts")
+            self._began_at = now
+            self._wait_s = min(2 * self._wait_s, _LONGEST_WAIT_S)
+            return 0.0
+        if useless_s > _CHECK_AFTER_S and not self._checked:
+            self._checked = True
+            self._client.check()
+            return 0.0
+        return _LOOK_AGAIN_S if self._checked else _CHECK_AFTER_S - useless_s
+
+
+class BrokerWatch:
+    """A coordinator listens for one cell's beacon at each broker of a pair, to say which is at fault.
+
+    It also hears whom their guards have cut off.
+    """
+
+    def __init__(
+        self, loop: asyncio.AbstractEventLoop, addresses: Sequence[str], cell: int, credentials: Credentials
+    ) -> None:
+        self._listeners: dict[str, _Listener] = {}
+        for address in dict.fromkeys(addresses):
+            self._listeners[address] = _Listener(loop, address, credentials, self._listeners)
+            self._listeners[address].client.subscribe_to(
+                {beacon_subject(cell, "*").encode(), _FROM_A_GUARD + b"*"}
+            )
+
+    def states(self) -> dict[str, BrokerState]:
+        return {address: listener.state() for address, listener in self._listeners.items()}
+
+    def cut_off(self) -> dict[int, Offence]:
+        said = (each for listener in self._listeners.values() for each in listener.guards.values())
+        return {
+            host: why
+            for at, named in said
+            if time.monotonic() < at + _NAMED_FOR_S
+            for host, why in named.items()
+        }
+
+    def tick(self) -> None:
+        for listener in self._listeners.values():
+            listener.client.check()
+            listener.client.tick()
+
+    def close(self) -> None:
+        for listener in self._listeners.values():
+            listener.client.close()
+
+
+class _Listener:
+    def __init__(
+        self,
+        loop: asyncio.AbstractEventLoop,
+        address: str,
+        credentials: Credentials,
+        listeners: dict[str, "_Listener"],
+    ) -> None:
+        self._listeners = listeners
+        self._heard_elsewhere = 0
+        """Beacons that the others have heard since this one last did."""
+        self.guards: dict[bytes, tuple[float, dict[int, Offence]]] = {}
+        """When each last spoke, and whom it named."""
+        self.client = NatsClient(loop, [address], 0, credentials, self)
+
+    def state(self) -> BrokerState:
+        """Each of the others may hear one beacon just before this one does."""
+        if not self.client.up:
+            return "down"
+        return "cut_off" if self._heard_elsewhere >= len(self._listeners) else "up"
+
+    def broker_up(self, address: str) -> None:
+        self._heard_elsewhere = 0
+
+    def broker_down(self, address: str, why: str) -> None:
+        """`state` asks the client."""
+
+    def broker_message(self, subject: bytes, payload: bytes) -> None:
+        if subject.startswith(_FROM_A_GUARD):
+            with contextlib.suppress(msgspec.DecodeError):
+                self.guards[subject] = time.monotonic(), msgspec.json.decode(payload, type=dict[int, Offence])
+            return
+        for listener in self._listeners.values():
+            listener._heard_elsewhere += 1
+        self._heard_elsewhere = 0
+
+    def broker_has_room(self) -> None:
+        """It publishes nothing."""

@@ -1,0 +1,40 @@
+"""How many bytes a host takes from another through a broker. No I/O.
+
+A broker sends a host everything down one line, so a few megabytes a second from anyone would hold up the
+rest, at almost no cost in CPU. But hosts speak only in passes, and a pass has few rounds. So the count starts
+again with each pass, however fast they come, and the limit is in the largest frames of that link.
+"""
+
+from hushgrid.protocol.messages import Announce
+
+_TREE_FRAMES = 24  # two passes, each with three copies of three secret rounds, the masked inputs and the mass
+_GOSSIP_FRAMES = 400  # two passes of the most rounds
+_PACKET_BYTES = 4096  # its sender can make the broker's own line this long
+_FORGET_AFTER_S = 30.0
+_STARTING_S = 120.0  # a node may start in the middle of gossip that was never announced to it
+_MOST_SENDERS = 1 << 16  # a broker can make up names
+
+
+class ByteLimit:
+    def __init__(self) -> None:
+        self._bytes: dict[int, int] = {}
+        """By host."""
+        self._forget_at = 0.0
+        self._pass_id: int | None = None
+        self._has_gossiped = False
+
+    def announced(self, announce: Announce) -> None:
+        """A slow neighbour may still be sending gossip long after, so that is never forgotten."""
+        self._has_gossiped |= announce.consensus == "gossip"
+        if announce.pass_id != self._pass_id:
+            self._pass_id = announce.pass_id
+            self._bytes.clear()
+
+    def allows(self, host: int, packet_bytes: int, frame_limit_bytes: int, now: float) -> bool:
+        """`now` is by the `LinkClock`, which starts at zero."""
+        if now >= self._forget_at or len(self._bytes) > _MOST_SENDERS:
+            self._forget_at = now + _FORGET_AFTER_S
+            self._bytes.clear()
+        total = self._bytes[host] = self._bytes.get(host, 0) + packet_bytes + _PACKET_BYTES
+        may_gossip = self._has_gossiped or (self._pass_id is None and now < _STARTING_S)
+        return total <= frame_limit_bytes * (_GOSSIP_FRAMES if may_gossip else _TREE_FRAMES)

@@ -1,0 +1,64 @@
+"""The enrolment authority asks running nodes for their directories, to learn if its own books are behind.
+
+It calls a node's ordinary port, and shows its own certificate. The node sends one frame, its signed
+directory. The authority may then offer a newer one, which the node acknowledges with an empty frame. The
+auditor is offered each directory, so that the operator can't keep it on an old one.
+"""
+
+import asyncio
+import ssl
+from collections.abc import Iterable
+from pathlib import Path
+
+from hushgrid.fleet.directory import BadDirectory, Directory, open_directory
+from hushgrid.fleet.identity import AUTHORITY_FILE, read_credential, tls_context
+from hushgrid.fleet.names import Peer
+from hushgrid.fleet.register import AUTHORITY_KEY_FILE, Register
+from hushgrid.system.addresses import parse_address
+from hushgrid.transport.framing import HEADER_BYTES, pieces
+from hushgrid.transport.link import MOST_DIRECTORY_BYTES
+
+_ANSWER_WITHIN_S = 5.0
+
+
+def ask_for_directories(
+    folder: Path, register: Register, peers: Iterable[Peer], offer: bytes = b""
+) -> dict[Peer, Directory]:
+    """Of those that answer, and take any `offer`. `folder` is the authority's."""
+    certificate = folder / AUTHORITY_FILE
+    context = tls_context(ssl.PROTOCOL_TLS_CLIENT, certificate, folder / AUTHORITY_KEY_FILE, certificate)
+
+    async def ask_all() -> dict[Peer, Directory]:
+        asking = {peer: asyncio.create_task(_ask(context, register, peer, offer)) for peer in peers}
+        return {peer: answer for peer, task in asking.items() if (answer := await task)}
+
+    return asyncio.run(ask_all())
+
+
+async def _ask(context: ssl.SSLContext, register: Register, peer: Peer, offer: bytes) -> Directory | None:
+    try:
+        async with asyncio.timeout(_ANSWER_WITHIN_S):
+            address = register.directory.addresses(peer.role)[peer.number]
+            signed = await _read_answer(context, address, peer, offer)
+        return open_directory(signed, register.authority.key.public_key())
+    except (OSError, EOFError, ValueError, BadDirectory):
+        return None
+
+
+async def _read_answer(context: ssl.SSLContext, address: str, peer: Peer, offer: bytes) -> bytes:
+    reader, writer = await asyncio.open_connection(*parse_address(address), ssl=context)
+    try:
+        if read_credential(writer.get_extra_info("peercert")).peer != peer:
+            raise ValueError("another node is at that address")
+        held = await _read_frame(reader)
+        if offer not in (b"", held):
+            writer.writelines(pieces(offer))
+            await _read_frame(reader)
+        return held
+    finally:
+        writer.transport.abort()
+
+
+async def _read_frame(reader: asyncio.StreamReader) -> bytes:
+    size = int.from_bytes(await reader.readexactly(HEADER_BYTES))
+    return await reader.readexactly(min(size, MOST_DIRECTORY_BYTES))

@@ -1,0 +1,253 @@
+"""A broker's *guard*: a small process beside each NATS server, which cuts off hosts that abuse that server.
+
+NATS has no rate limit, and limits connections only for a whole account. But it tells its system account of
+each connection, and says on request which have sent most. So the guard keeps a debt for each host's token,
+and has the server revoke one whose debt passes its limit. That takes no restart, and holds at this server
+alone. The limits grow with the agents that the token names, and are far lower for an invitation's token.
+
+A host that does not read may be the victim of a flood, and one with many connections may be on a bad line.
+So those only lose a connection, and can dial again at once.
+"""
+
+import asyncio
+import itertools
+import json
+import logging
+import ssl
+import time
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+from datetime import datetime
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from hushgrid.fleet.broker_access import BROKER_AUTHORITY_FILE, QUEUE_GROUPS, GuardAccess, guard_subject
+from hushgrid.fleet.broker_servers import GUARD_KEY_FILE
+from hushgrid.system import tcp
+from hushgrid.transport.budget import Offence
+from hushgrid.transport.link_clock import TICK_S
+from hushgrid.transport.nats import NatsClient
+
+CUT_OFF = "cut off a host"
+CUT_OFF_FOR_S = 3600.0
+INVITED = -1
+"""In place of a host's number, for the holder of an invitation."""
+
+# Debts are in messages. A home sends some 25 in a pass, and 3,000 in the widest gossip.
+_MESSAGES_A_SECOND = 5_000
+_LIMIT_S = 5.0  # of that rate
+_BYTES_AS_A_MESSAGE = 4096
+_INVITED_MESSAGE_AS_MESSAGES = 500
+_CONNECTION_AS_MESSAGES = 1000  # for each agent, so that any host may dial five times a second
+_MOST_UNREAD_BYTES = 16 << 20
+_UNREAD_BYTES_AN_AGENT = 1 << 20
+_BUSIEST = 16
+_LOOK_EVERY_S = 0.25
+_LOOK_EVERY_S_A_CONNECTION = 1e-4  # of which the server needs about a twentieth to answer
+_LIST_LOST_AFTER_S = 10.0
+_ORDERS = ("msgs_from", "bytes_from", "pending")
+_REPLIES = "guard"
+
+log = logging.getLogger(__name__)
+
+
+class Reading(NamedTuple):
+    """What the server says of one connection of a host."""
+
+    connection: int
+    user: str
+    host: int
+    agents: int
+    messages: int = 0
+    sent_bytes: int = 0
+    unread_bytes: int = 0
+
+
+class Cut(NamedTuple):
+    host: int
+    offence: Offence
+    until: float
+
+
+@dataclass
+class _Account:
+    debt: float = 0.0
+    charged_at: float = 0.0
+    connections: dict[int, tuple[float, float]] = field(default_factory=dict)
+    """Oldest first: what each had sent when it was last read, and when that was."""
+
+
+class Debts:
+    """The guard's rules. No I/O. Each method yields the connections that the server must close.
+
+    `now` is when the server spoke, or a guard that was paused would take an hour's news for a second's.
+    That clock may jump, and a jump either way counts as time that has passed.
+    """
+
+    def __init__(self) -> None:
+        self._accounts: defaultdict[str, _Account] = defaultdict(_Account)
+        self.cut_off: dict[str, Cut] = {}
+        """By user."""
+
+    def connected(self, reading: Reading, now: float) -> Iterator[int]:
+        connections = self._accounts[reading.user].connections
+        connections.setdefault(reading.connection, (0.0, now))
+        if len(connections) > QUEUE_GROUPS:
+            del connections[oldest := next(iter(connections))]
+            yield oldest
+        messages = _CONNECTION_AS_MESSAGES * reading.agents
+        yield from self._charge(reading, messages, "opening too many connections", now)
+
+    def read(self, reading: Reading, now: float) -> Iterator[int]:
+        """Only the busiest are read, so the last reading may be days old. Then only a few seconds count."""
+        connections = self._accounts[reading.user].connections
+        sent = reading.messages + reading.sent_bytes / _BYTES_AS_A_MESSAGE
+        if reading.host == INVITED:
+            sent *= _INVITED_MESSAGE_AS_MESSAGES
+        before, before_at = connections.get(reading.connection, (sent, now))
+        connections[reading.connection] = max(sent, before), now
+        if reading.unread_bytes > _MOST_UNREAD_BYTES + _UNREAD_BYTES_AN_AGENT * reading.agents:
+            yield reading.connection
+        recent_share = _LIMIT_S / max(_LIMIT_S, abs(now - before_at))
+        yield from self._charge(reading, max(0.0, sent - before) * recent_share, "flooding", now)
+
+    def disconnected(self, reading: Reading, now: float) -> Iterator[int]:
+        yield from self.read(reading, now)
+        del self._accounts[reading.user].connections[reading.connection]
+
+    def forgive(self, now: float) -> None:
+        self.cut_off = {user: cut for user, cut in self.cut_off.items() if now < cut.until}
+
+    def _charge(self, reading: Reading, messages: float, offence: Offence, now: float) -> Iterator[int]:
+        account, rate = self._accounts[reading.user], _MESSAGES_A_SECOND * reading.agents
+        account.debt = max(0.0, account.debt - rate * abs(now - account.charged_at)) + messages
+        account.charged_at = now
+        if account.debt > rate * _LIMIT_S:
+            account.debt = 0.0
+            self.cut_off.setdefault(reading.user, Cut(reading.host, offence, now + CUT_OFF_FOR_S))
+        if reading.user in self.cut_off:
+            yield from list(account.connections)
+
+
+class Guard:
+    """It has one connection to hear and steer the server, and one to tell the coordinators."""
+
+    def __init__(self, loop: asyncio.AbstractEventLoop, config_path: Path) -> None:
+        config = json.loads(config_path.read_bytes())
+        self._name: str = config["server_name"]
+        self._access = access = GuardAccess(config, (config_path.parent / GUARD_KEY_FILE).read_bytes())
+        # It dials its own machine, which the certificate may know by another name.
+        context = ssl.create_default_context(cafile=config_path.parent / BROKER_AUTHORITY_FILE)
+        context.check_hostname = False
+        tcp.tune_tls(context)
+        address = [config["listen"].replace("0.0.0.0:", "127.0.0.1:")]
+        self._system = NatsClient(loop, address, 0, lambda: (context, access.system_token()), self)
+        self._fleet = NatsClient(loop, address, 0, lambda: (context, access.fleet_token()), self)
+        self._replies = f"{_REPLIES}.{self._name}"
+        events = (f"$SYS.ACCOUNT.{access.account}.{event}" for event in ("CONNECT", "DISCONNECT"))
+        self._system.subscribe_to({subject.encode() for subject in (self._replies, *events)})
+        self._debts = Debts()
+        self._revoked: set[str] = set()
+        self._whose: dict[int, Reading | None] = {}
+        """By connection. Naming all their users would cost the server a signature check for each."""
+        self._connections = 0
+        self._ask_again_at = 0.0
+        """While a list is awaited. More of them would only hold up a revocation."""
+        self._orders = itertools.cycle(_ORDERS)
+
+    async def run_while(self, is_wanted: Callable[[], bool]) -> None:
+        look_at = 0.0
+        while is_wanted():
+            self._system.tick()
+            self._fleet.tick()
+            if (now := time.monotonic()) >= look_at:
+                look_at = now + max(_LOOK_EVERY_S, _LOOK_EVERY_S_A_CONNECTION * self._connections)
+                self._look()
+            await asyncio.sleep(TICK_S)
+
+    def broker_up(self, address: str) -> None:
+        log.info("guarding", extra={"fields": {"address": address}})
+
+    def broker_down(self, address: str, why: str) -> None:
+        log.debug("can't reach the server", extra={"fields": {"error": why}})
+
+    def broker_has_room(self) -> None:
+        """If a revocation is lost, each connection of that host is still closed as it comes."""
+
+    def broker_message(self, subject: bytes, payload: bytes) -> None:
+        """The pair's other server sends its events too."""
+        said = json.loads(payload)
+        if said["server"]["name"] != self._name:
+            return
+        now = datetime.fromisoformat(said["server"]["time"]).timestamp()
+        closing: set[int] = set()
+        if "client" in said:
+            closing.update(self._hear_event(said, subject.endswith(b".CONNECT"), now))
+        if "data" in said:
+            closing.update(self._hear_list(said["data"], now))
+        self._revoke()  # first, since a flooded server takes its time over each request
+        for connection in closing:
+            self._ask(f"$SYS.REQ.SERVER.{said['server']['id']}.KICK", {"cid": connection})
+
+    def _hear_event(self, event: dict[str, Any], is_new: bool, now: float) -> Iterator[int]:
+        client, sent = event["client"], event.get("sent", {})
+        reading = self._whose[client["id"]] = _reading(
+            client["id"], client.get("user", ""), client.get("tags")
+        )
+        if not is_new:
+            del self._whose[client["id"]]
+        if reading:
+            reading = reading._replace(messages=sent.get("msgs", 0), sent_bytes=sent.get("bytes", 0))
+            yield from (self._debts.connected if is_new else self._debts.disconnected)(reading, now)
+
+    def _hear_list(self, listed: dict[str, Any], now: float) -> Iterator[int]:
+        if listed.get("limit") == _BUSIEST:
+            self._connections, self._ask_again_at = listed["total"], 0.0
+        for each in listed.get("connections", []):
+            connection = each["cid"]
+            if user := each.get("authorized_user"):
+                self._whose[connection] = _reading(connection, user, each.get("tags"))
+            if reading := self._whose.get(connection):
+                sizes = {"sent_bytes": each["in_bytes"], "unread_bytes": each["pending_bytes"]}
+                yield from self._debts.read(reading._replace(messages=each["in_msgs"], **sizes), now)
+            elif connection not in self._whose and each["in_msgs"] + each["pending_bytes"]:
+                self._list(cid=connection, auth=True)  # it came before the guard did
+
+    def _list(self, **wanted: Any) -> None:
+        self._ask("$SYS.REQ.SERVER.PING.CONNZ", wanted | {"server_name": self._name, "exact_match": True})
+
+    def _look(self) -> None:
+        if self._system.up and time.monotonic() >= self._ask_again_at:
+            self._ask_again_at = time.monotonic() + _LIST_LOST_AFTER_S
+            self._list(sort=next(self._orders), limit=_BUSIEST)
+        self._debts.forgive(time.time())
+        self._revoke()
+        if named := {cut.host: cut.offence for cut in self._debts.cut_off.values() if cut.host != INVITED}:
+            self._fleet.publish(guard_subject(self._name).encode(), json.dumps(named).encode())
+
+    def _ask(self, subject: str, request: dict[str, Any]) -> None:
+        self._system.publish(f"{subject} {self._replies}".encode(), json.dumps(request).encode())
+
+    def _revoke(self) -> None:
+        cut_off = self._debts.cut_off
+        if cut_off.keys() == self._revoked or not self._system.up:
+            return
+        for user in cut_off.keys() - self._revoked:
+            host = cut_off[user].host
+            fields = {
+                "peer": "an invitation" if host == INVITED else f"host-{host}",
+                "reason": cut_off[user].offence,
+            }
+            log.warning(CUT_OFF, extra={"fields": fields | {"for_s": CUT_OFF_FOR_S}})
+        self._revoked = set(cut_off)
+        update = f"$SYS.REQ.ACCOUNT.{self._access.account}.CLAIMS.UPDATE"
+        self._system.publish(update.encode(), self._access.account_jwt(self._revoked).encode())
+
+
+def _reading(connection: int, user: str, tags: list[str] | None) -> Reading | None:
+    """None unless it is a host's or an invitation's. The authority has signed the tags."""
+    numbers = {name: int(number) for name, _, number in (tag.partition(":") for tag in tags or ())}
+    if "invitation" in numbers:
+        return Reading(connection, user, INVITED, 1)
+    return Reading(connection, user, numbers["host"], numbers["agents"]) if "host" in numbers else None

@@ -1,0 +1,45 @@
+"""What a node has to publish.
+
+Frames wait in their sessions until the connection has room, and the sessions then take turns. So a small
+frame never waits behind another peer's large frame.
+"""
+
+from hushgrid.transport.nats import NatsClient
+from hushgrid.transport.session import PART_BYTES, Session
+
+
+class Outbox:
+    def __init__(self, client: NatsClient) -> None:
+        self.speaks_for_many = False
+        """Such a node makes sure at once that its broker is still there."""
+        self._client = client
+        self._taking_turns: dict[Session, bytes] = {}
+        """Those with something to send, and their subjects."""
+
+    def publish(self, subject: bytes, packet: bytes) -> None:
+        self._client.publish(subject, packet)
+        if self.speaks_for_many:
+            self._client.check()
+
+    def send(self, subject: bytes, session: Session, frame: bytes) -> None:
+        """A session that has no keys yet keeps its frames until one is sent after that."""
+        is_first = session.credential and not session.queued_bytes
+        if is_first and len(frame) <= PART_BYTES and self._client.has_room:
+            return self.publish(subject, session.seal(frame))
+        session.queue(frame)
+        if session.credential:
+            self._taking_turns[session] = subject
+            self.send_what_fits()
+
+    def send_what_fits(self) -> None:
+        while self._taking_turns and self._client.has_room:
+            session = next(iter(self._taking_turns))
+            subject = self._taking_turns.pop(session)
+            self.publish(subject, session.next_part())
+            if session.queued_bytes:
+                self._taking_turns[session] = subject
+
+    def forget(self, session: Session) -> None:
+        """Its frames will never be sent."""
+        self._taking_turns.pop(session, None)
+        session.forget_queue()

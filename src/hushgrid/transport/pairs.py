@@ -1,0 +1,126 @@
+"""The links of a node that runs cells: sessions with their hosts, through each cell's own pair of brokers."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Callable, Iterable
+from functools import partial
+
+from hushgrid.fleet.names import Peer
+from hushgrid.transport.beacon import BrokerState, BrokerWatch
+from hushgrid.transport.broker_links import BrokerLinks, brokers_of, check_credentials, credentials
+from hushgrid.transport.budget import Offence
+from hushgrid.transport.config import NodeConfig
+from hushgrid.transport.membership import FileMembership
+from hushgrid.transport.peers import Events
+
+
+class Pairs:
+    def __init__(
+        self, loop: asyncio.AbstractEventLoop, config: NodeConfig, membership: FileMembership, events: Events
+    ) -> None:
+        check_credentials(config.keys)
+        self._loop = loop
+        self._config = config
+        self._membership = membership
+        self._events = events
+        self.leads: Callable[[], bool] = lambda: False
+        """While this is so, it sends its cells' beacons."""
+        self._links: dict[int, BrokerLinks] = {}
+        self._pair_of: dict[Peer, int] = {}
+        """By which each host last connected. One that has been moved may be on either of two."""
+        self._watches: dict[tuple[tuple[str, ...], int], BrokerWatch] = {}
+        self._watched: object = None
+        self.serve([0] if config.role == "coordinator" else [])
+
+    def serve(self, cells: Iterable[int]) -> None:
+        by_pair = defaultdict(list)
+        for cell in cells:
+            by_pair[self._pair(cell)].append(cell)
+        for pair in self._links.keys() - by_pair.keys():
+            self._links[pair].serve([])
+            self._links.pop(pair).close()
+        for pair, own in by_pair.items():
+            if pair not in self._links:
+                events = _PairEvents(self._events, self._pair_of, pair)
+                self._links[pair] = BrokerLinks(self._loop, self._config, self._membership, events, cells=own)
+                self._links[pair].leads = lambda: self.leads()
+            self._links[pair].serve(own)
+
+    def brokers(self) -> dict[str, BrokerState]:
+        """By address. Only a coordinator knows."""
+        return {at: state for watch in self._watches.values() for at, state in watch.states().items()}
+
+    def cut_off(self) -> dict[int, Offence]:
+        """By the brokers' guards. Only a coordinator knows."""
+        return {host: why for watch in self._watches.values() for host, why in watch.cut_off().items()}
+
+    def send(self, peer: Peer, frame: bytes) -> None:
+        if (pair := self._pair_of.get(peer)) is not None:
+            self._links[pair].send(peer, frame)
+
+    def prepare(self, peers: Iterable[Peer], callers: Iterable[Peer]) -> None:
+        """It has no neighbours."""
+
+    def hang_up(self, peer: Peer) -> None:
+        for links in self._links.values():
+            links.hang_up(peer)
+
+    def tick(self) -> None:
+        if self._config.role == "coordinator" and self._watched is not self._membership.directory:
+            self._watch_every_pair()
+        for each in self._parts():
+            each.tick()
+
+    def close(self) -> None:
+        for each in self._parts():
+            each.close()
+
+    def _parts(self) -> list[BrokerLinks | BrokerWatch]:
+        return [*self._links.values(), *self._watches.values()]
+
+    def _pair(self, cell: int) -> int:
+        pairs = self._membership.directory.cell_pairs
+        return pairs[cell] if pairs and not self._config.broker else 0
+
+    def _watch_every_pair(self) -> None:
+        self._watched = directory = self._membership.directory
+        first_cells = dict.fromkeys(directory.brokers if not self._config.broker else (), -1)
+        first_cells |= {
+            brokers_of(self._config, directory, cell): cell for cell in reversed(directory.fleet.cells)
+        }
+        for unwanted in self._watches.keys() - first_cells.items():
+            self._watches.pop(unwanted).close()
+        for addresses, cell in first_cells.items() - self._watches.keys():
+            watch = BrokerWatch(self._loop, addresses, cell, partial(credentials, self._config.keys))
+            self._watches[addresses, cell] = watch
+
+
+class _PairEvents:
+    """Passes all on, but the end of a session that a newer one through another pair has replaced."""
+
+    def __init__(self, events: Events, pair_of: dict[Peer, int], pair: int) -> None:
+        self._events = events
+        self._pair_of = pair_of
+        self._pair = pair
+
+    def connected(self, peer: Peer) -> None:
+        self.disconnected(peer, self._pair_of.get(peer))
+        self._pair_of[peer] = self._pair
+        self._events.connected(peer)
+
+    def disconnected(self, peer: Peer, pair: int | None = None) -> None:
+        if self._pair_of.get(peer) == (self._pair if pair is None else pair):
+            del self._pair_of[peer]
+            self._events.disconnected(peer)
+
+    def frame(self, peer: Peer, frame: bytes | memoryview) -> None:
+        self._events.frame(peer, frame)
+
+    def drop(self, reason: str, peer: Peer | None) -> None:
+        self._events.drop(reason, peer)
+
+    def used(self, peer: Peer, cpu_s: float) -> None:
+        self._events.used(peer, cpu_s)
+
+    def is_cut_off(self, peer: Peer) -> bool:
+        return self._events.is_cut_off(peer)

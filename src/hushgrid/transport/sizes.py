@@ -1,0 +1,44 @@
+"""The largest frame that one node may send another. Both ends work it out from the directory."""
+
+from hushgrid.fleet.fleet import Fleet
+from hushgrid.fleet.graph import most_edges_between, most_edges_of
+from hushgrid.fleet.names import Peer
+from hushgrid.protocol.messages import HELLO_RECORDS_BYTES, widest_row_bytes
+
+SMALL_FIELDS_BYTES = 1 << 16
+
+_ROWS_AN_EDGE = 3  # in a recovery: two running sums and a masked input
+_RECORD_BYTES_A_GENERATOR = 14
+_DIRECTORY_GROWTH = 2  # a host may pass on a newer directory than the coordinator's
+_NEW_DIRECTORY_BYTES = 64 << 20  # a pilot's directory must be able to give way to a town's
+_LARGEST_BYTES = 2**31 - 1
+
+
+def largest_frame_bytes(fleet: Fleet, directory_bytes: int, sender: Peer, receiver: Peer) -> int:
+    row_bytes = widest_row_bytes(fleet.limits)
+    if fleet.part:
+        if any(end.role == "host" and end.number not in fleet.own_host for end in (sender, receiver)):
+            return SMALL_FIELDS_BYTES
+        sender, receiver = (_in_cell(fleet, end) for end in (sender, receiver))
+    if sender.role != "host":
+        largest = _NEW_DIRECTORY_BYTES + 16 * fleet.agents  # also a batch of records, or everybody's seals
+    elif receiver.role == "host":
+        largest = row_bytes * most_edges_between(fleet, sender.number, receiver.number)
+    else:
+        agents = int(fleet.ever_on_host[sender.number])
+        reply = row_bytes * (agents + _ROWS_AN_EDGE * most_edges_of(fleet, sender.number))
+        hello = HELLO_RECORDS_BYTES + _record_bytes(fleet) + 4 * agents
+        passes_directories_on = len(fleet.cells) == 1 and not fleet.part
+        largest = max(reply, hello, _DIRECTORY_GROWTH * directory_bytes * passes_directories_on)
+    return min(SMALL_FIELDS_BYTES + largest, _LARGEST_BYTES)
+
+
+def _in_cell(cell: Fleet, peer: Peer) -> Peer:
+    return Peer("host", cell.own_host[peer.number]) if peer.role == "host" else peer
+
+
+def _record_bytes(fleet: Fleet) -> int:
+    """It has two lists of a bit for each agent, and the generators' setpoints."""
+    return int(fleet.agent_numbers[-1:].sum()) // 4 + _RECORD_BYTES_A_GENERATOR * (
+        fleet.agent_count - fleet.home_count
+    )

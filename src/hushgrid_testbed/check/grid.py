@@ -1,0 +1,147 @@
+"""The grid connection: whether a record has the right bid for it, and the import that follows from that.
+
+The residual is judged from the devices' own rows. A device that left no row, or that had missed a record,
+may hold what the ledger last gave it, so the meter may read anything between the two.
+"""
+
+import math
+
+import numpy as np
+
+from hushgrid.market.units import Flags, Floats, Ints
+from hushgrid_testbed.check.central import Curves
+from hushgrid_testbed.check.devices import Blame, Conduct, Offers
+from hushgrid_testbed.check.evidence import Terms
+from hushgrid_testbed.check.records import Entry
+
+UNLIMITED_KW = 1e9
+"""As docs/grid.md has it."""
+_WATT_KW = 0.001
+
+
+def grid_curves(terms: Terms, entry: Entry) -> Curves:
+    """From the record's own figures. The residual is the first row. No rows without a grid connection."""
+    limits, price = entry.grid_terms, entry.wholesale_price or 0.0
+    if limits is None:
+        return Curves(*np.empty((4, 0)))
+    residual_kw = entry.residual_kw or 0.0
+    rows = [
+        (residual_kw, residual_kw, 0.0),
+        (0.0, -limits.target_kw, price),
+        (0.0, limits.target_kw - limits.limit_kw, price + limits.peak_price),
+        (0.0, -UNLIMITED_KW, math.inf),
+        (limits.export_limit_kw, 0.0, price - limits.export_spread),
+        (0.0 if limits.island else UNLIMITED_KW, 0.0, -math.inf),
+    ]
+    most_kw, least_kw, steps = np.array(rows).T
+    steps = np.clip(steps, terms.price_floor, terms.price_cap)
+    return Curves(most_kw, least_kw, steps, steps)
+
+
+def judge_import(entry: Entry, curves: Curves, implied_kw: Floats, tolerance: float, blame: Blame) -> None:
+    """`implied_kw` is each row's power by the record's bracket and fill, so its ties share as devices' do."""
+    assert entry.price is not None
+    if entry.grid_terms is None:
+        return
+    import_kw, due_kw = entry.import_kw or 0.0, -float(implied_kw[1:].sum())
+    if abs(import_kw - due_kw) > _WATT_KW:
+        blame.say(2, f"import_kw is {import_kw:.10g}, and the record's bracket and fill give {due_kw:.10g}")
+    least_kw = -float(curves.most_kw(entry.price - tolerance)[1:].sum())
+    most_kw = -float(curves.least_kw(entry.price + tolerance)[1:].sum())
+    if not least_kw - _WATT_KW <= import_kw <= most_kw + _WATT_KW:
+        blame.say(2, f"the grid would not give {import_kw:.10g} kW at any price near {entry.price:.8g}")
+
+
+def generators_out(terms: Terms, entry: Entry) -> Flags:
+    """By agent."""
+    named = entry.controls.generators_out if entry.controls else ()
+    return terms.generator & np.isin(np.arange(len(terms.generator)), named)
+
+
+class Connection:
+    """Follows the records in order. Arrays are by seat."""
+
+    def __init__(self, terms: Terms) -> None:
+        self._terms = terms
+        self._previous: Entry | None = None
+        first_kw = float(terms.grid.other_kw[0]) if terms.grid else math.nan
+        self._reading_kw = first_kw, first_kw
+        """The least and the most that the meter can have read in the last interval."""
+        self._held_kw: Floats = np.empty((2, 0))
+        """The same for each device, by the ledger alone."""
+        self._fresh_in: Floats = np.empty(0)
+
+    def make_room(self, before: Ints) -> None:
+        if self._terms.grid and len(before):
+            self._held_kw = np.insert(self._held_kw, before, 0.0, axis=1)
+            self._fresh_in = np.insert(self._fresh_in, before, -np.inf)
+
+    def judge(self, entry: Entry, blame: Blame) -> None:
+        previous, self._previous = self._previous, entry
+        self._judge_controls(entry, previous, blame)
+        grid = self._terms.grid
+        figures = entry.wholesale_price, entry.residual_kw, entry.import_kw, entry.over_limit_kw
+        given = [each is not None for each in (*figures, entry.meter_stale, entry.grid_terms)]
+        if grid is None or not all(given):
+            if grid or any(given):
+                blame.say(2, "the record and the scenario differ on whether there is a grid connection")
+            return
+        limits = entry.controls.terms if entry.controls and entry.controls.terms else grid.terms
+        if entry.grid_terms != limits:
+            blame.say(2, f"the grid's terms are {entry.grid_terms}, and should be {limits}")
+        if entry.wholesale_price != (price := grid.wholesale_price[entry.interval]):
+            blame.say(2, f"wholesale_price is {entry.wholesale_price}, and the scenario has {price}")
+        import_kw = entry.import_kw or 0.0
+        over_kw = max(import_kw - limits.limit_kw, 0.0) + min(import_kw + limits.export_limit_kw, 0.0)
+        if abs((entry.over_limit_kw or 0.0) - over_kw) > _WATT_KW:
+            blame.say(1, f"over_limit_kw is {entry.over_limit_kw}, and the import is {over_kw:.10g} kW over")
+        if entry.status == "stale" and import_kw != (previous.import_kw if previous else 0.0):
+            blame.say(4, "a stale record does not repeat the previous import_kw")
+        if limits.island:
+            if entry.residual_kw or entry.meter_stale:
+                blame.say(1, "an island has no meter, yet the record has a residual or calls it stale")
+        elif entry.interval == (previous.interval + 1 if previous else 0):
+            self._judge_residual(entry, previous, limits.meter_range_kw, blame)
+
+    def read_the_meter(
+        self, entry: Entry, scheduled: Flags, power_kw: Floats, offers: Offers, conduct: Conduct
+    ) -> None:
+        """`power_kw` is that of the devices that the record has `scheduled`."""
+        if self._terms.grid is None:
+            return
+        self._fresh_in[scheduled] = entry.interval
+        held_kw = np.where(entry.interval - self._fresh_in > self._terms.expire_after, 0.0, self._held_kw)
+        enveloped = offers.by_device(offers.curves.p_min_kw), offers.by_device(offers.curves.p_max_kw)
+        choices_kw = [np.clip(held_kw, *offers.limits_kw), np.clip(held_kw, *enveloped)]
+        choices_kw.append(np.where(offers.made, choices_kw[0], held_kw))  # one that is unplugged may remember
+        ends_kw = np.min(choices_kw, axis=(0, 1)), np.max(choices_kw, axis=(0, 1))
+        self._held_kw = np.where(scheduled, power_kw, ends_kw)
+        shown_kw = np.where(conduct.has_row, conduct.setpoint_kw, self._held_kw)
+        both_kw = np.concatenate([self._held_kw, shown_kw])[:, offers.made]
+        other_kw = float(self._terms.grid.other_kw[entry.interval])
+        self._reading_kw = other_kw + both_kw.min(axis=0).sum(), other_kw + both_kw.max(axis=0).sum()
+
+    def _judge_controls(self, entry: Entry, previous: Entry | None, blame: Blame) -> None:
+        before = previous.controls if previous else None
+        if (
+            before
+            and before != entry.controls
+            and (not entry.controls or entry.controls.number <= before.number)
+        ):
+            blame.say(3, "the controls differ from the last record's, but not by a later change")
+        out = np.flatnonzero(generators_out(self._terms, entry))
+        if entry.status == "fresh" and len(scheduled := np.setdiff1d(out, entry.left_out)):
+            blame.say(2, f"generator {scheduled[0]} took part, although the operator had taken it out")
+
+    def _judge_residual(self, entry: Entry, previous: Entry | None, range_kw: float, blame: Blame) -> None:
+        least_kw, most_kw = self._reading_kw
+        plausible = [abs(least_kw) <= range_kw, abs(most_kw) <= range_kw]
+        if (not entry.meter_stale) not in plausible:
+            blame.say(1, f"meter_stale is {entry.meter_stale}, and the meter read {least_kw:.10g} kW")
+        if entry.meter_stale or (previous and previous.status == "stale"):
+            least_kw = most_kw = (previous.residual_kw or 0.0) if previous else 0.0
+        elif previous:
+            scheduled_kw = previous.homes_kw + sum(previous.generators.values())
+            least_kw, most_kw = least_kw - scheduled_kw, most_kw - scheduled_kw
+        if not least_kw - _WATT_KW <= (entry.residual_kw or 0.0) <= most_kw + _WATT_KW:
+            blame.say(1, f"residual_kw is {entry.residual_kw}, and the meter gives {least_kw:.10g}")

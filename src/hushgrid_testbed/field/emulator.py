@@ -1,0 +1,252 @@
+"""A `host` process of a run with `--field`: it starts its homes, crashes them, and starts them again.
+
+Its homes share an event loop, the fsyncs of one file, and what follows from public bytes alone: the parsed
+directory, the graph and checked signatures. Every message between two of them goes through the broker.
+
+Victims crash at uniform moments of the clearing, whose length is taken from recent intervals. Any that are
+left crash just before the record reaches the first home here. They stay down until then, so that nothing
+but their silence tells of the crash.
+"""
+
+import asyncio
+import contextvars
+import gc
+import logging
+import random
+import signal
+import socket
+import time
+from collections import Counter, deque
+from collections.abc import Callable
+from contextlib import closing
+from typing import Any
+
+import uvloop
+
+from hushgrid.fleet.names import Peer, peer_name
+from hushgrid.protocol import messages as m
+from hushgrid.protocol.world import Membership, Node, World
+from hushgrid.services.host.config import HostConfig
+from hushgrid.services.host.host import Host
+from hushgrid.system.files import Watch
+from hushgrid.system.logs import NODE, log_to_stderr
+from hushgrid.system.process import locked, tune_process
+from hushgrid.transport.config import DIRECTORY_FILE, load_config
+from hushgrid_testbed.cluster.feed import SharedFeed
+from hushgrid_testbed.cluster.run_folder import RunFolder
+from hushgrid_testbed.cluster.stage import ProcessStage, note_start
+from hushgrid_testbed.faults.injection import reaching
+from hushgrid_testbed.field.faults import Crash, crashes, slow_and_far
+from hushgrid_testbed.field.home import Home
+from hushgrid_testbed.field.journals import JOURNALS_FILE, HomeJournal, SharedDisk
+from hushgrid_testbed.field.line import Delays
+
+Wrap = Callable[[str, World, Callable[[World], Node]], Node]
+"""Given a home's name, it may put another node around the home's."""
+
+_TURN_S = 0.05
+_STARTS_A_TURN = 20
+_BEHIND_S = 0.2  # between two turns; then one home starts, or the handshakes of all would time out
+_FAR_BEHIND_S = 1.0
+_FIRST_WINDOW_S = 1.0
+_PACKET_BYTES = 35 + 40 + 22  # around a frame: the session's header and tag, the broker's line, and TLS
+_OBJECTS_BETWEEN_COLLECTIONS = 50_000  # or every pass would set off hundreds
+_MOST_UNCOLLECTED = 0.2  # crashed homes, as a share of all
+
+log = logging.getLogger(__name__)
+
+
+def serve(run: RunFolder, number: int, wrap: Wrap) -> None:
+    """Until SIGTERM or SIGINT. Raises `SystemExit(1)` if any home's code fails."""
+    name = peer_name(Peer("host", number))
+    log_to_stderr(f"emulator-{number}", "info")
+    tune_process()
+    gc.set_threshold(_OBJECTS_BETWEEN_COLLECTIONS)
+    with locked(run.disk(name)), closing(Emulator(run, number, wrap)) as emulator:
+        emulator.play()
+
+
+class Emulator:
+    def __init__(self, run: RunFolder, number: int, wrap: Wrap) -> None:
+        plan = run.read_plan()
+        assert plan.field
+        self.loop: asyncio.AbstractEventLoop = uvloop.new_event_loop()
+        self.delays = Delays(self.loop)
+        self.faults = plan.faults
+        self.draw = random.Random(f"{plan.faults.seed} {number}")
+        self._all_homes = plan.field.homes()
+        self._agents = plan.field.agents_of(number)
+        self._counted = set(self._agents).intersection(self._all_homes.tolist())
+        self.slow, self.far = (self._counted & each for each in slow_and_far(plan.faults, self._all_homes))
+        self._run = run
+        self._number = number
+        self._wrap = wrap
+        self._stage = ProcessStage(run.notes(number), run.counts(number))
+        self._disk = SharedDisk(run.disk(f"host-{number}") / JOURNALS_FILE, self.loop)
+        self._feed = SharedFeed(run.feed(number), plan.intervals)
+        self._directory = Watch(run.setup / DIRECTORY_FILE)
+        self._up: dict[int, tuple[Home, contextvars.Context]] = {}
+        self._down: dict[int, tuple[Home, socket.socket | None]] = {}
+        self._to_start = deque(self._agents)
+        self._started = False
+        """Every home has, at least once."""
+        self._interval = -1
+        self._opened_at: float | None = None
+        """None once the interval's record has come."""
+        self._lengths_s: deque[float] = deque(maxlen=3)
+        self._to_crash: deque[Crash] = deque()
+        self._bytes: Counter[int] = Counter()
+        self._messages = 0
+        self._uncollected = 0
+        self._turned_at = time.monotonic()
+        self._failed = False
+
+    def play(self) -> None:
+        for number in (signal.SIGTERM, signal.SIGINT):
+            self.loop.add_signal_handler(number, self.loop.stop)
+        self.loop.set_exception_handler(self._callback_failed)
+        self.loop.call_soon(self._turn)
+        self.loop.run_forever()
+        self._report_counts()
+        if self._failed:
+            raise SystemExit(1)
+
+    def close(self) -> None:
+        self._disk.close()
+
+    # The homes' side.
+
+    def overhear(self, message: m.Message) -> None:
+        if isinstance(message, m.Announce) and message.interval > self._interval:
+            self._open(message)
+        elif isinstance(message, m.Commit) and self._opened_at is not None:
+            for record in reaching(message, self._interval):
+                self._lengths_s.append(time.monotonic() - self._opened_at)
+                self._crash_until(1.0, record.committed_at)
+                self._close()
+
+    def count(self, home: int, frame_bytes: int) -> None:
+        if home in self._counted:
+            self._bytes[home] += frame_bytes + _PACKET_BYTES
+            self._messages += 1
+
+    def fail(self) -> None:
+        self._failed = True
+        self.loop.stop()
+
+    def _callback_failed(self, loop: asyncio.AbstractEventLoop, details: dict[str, Any]) -> None:
+        loop.default_exception_handler(details)
+        if "handle" in details:
+            self.fail()
+
+    # Starting.
+
+    def _turn(self) -> None:
+        self.loop.call_later(_TURN_S, self._turn)
+        before, self._turned_at = self._turned_at, time.monotonic()
+        if (gap_s := self._turned_at - before) > _FAR_BEHIND_S:
+            log.warning("the emulator is behind", extra={"fields": {"by_s": round(gap_s, 1)}})
+        self._collect_the_crashed()
+        self._start_some(_STARTS_A_TURN if gap_s < _BEHIND_S else 1)
+        self._follow_directory()
+        if self._down and not self._up and not self._to_start:
+            self._close()  # no home is left to hear the record
+
+    def _start_some(self, most: int) -> None:
+        for _ in range(min(most, len(self._to_start))):
+            number = self._to_start.popleft()
+            if number in self._down:
+                crashed, left_open = self._down[number]
+                if crashed.working:
+                    self._to_start.append(number)
+                    continue
+                del self._down[number]
+                self._uncollected += 1
+                if left_open:
+                    left_open.close()
+            context = contextvars.Context()
+            self._up[number] = context.run(self._start, number), context
+            if not self._to_start and not self._started:
+                self._started = True
+                note_start(self._run.starts(self._number), self._run.disk(f"host-{self._number}"))
+                gc.freeze()
+
+    def _collect_the_crashed(self) -> None:
+        """A home is full of cycles, and too old for the collector to come to it unasked."""
+        if self._uncollected > _MOST_UNCOLLECTED * len(self._agents) and not self._to_start:
+            self._uncollected = 0
+            gc.unfreeze()
+            gc.collect()
+            gc.freeze()
+
+    def _start(self, number: int) -> Home:
+        name = peer_name(Peer("host", number))
+        NODE.set(name)
+        config = load_config(self._run.config(name), HostConfig)
+        journal = HomeJournal(self._disk, number)
+
+        def build(world: World, membership: Membership) -> Node:
+            return self._wrap(
+                name,
+                world,
+                lambda seen: Host(seen, number, membership, config.timetable, journal, self._feed),
+            )
+
+        home = Home(self, config, journal)
+        home.start(build)
+        return home
+
+    def _follow_directory(self) -> None:
+        if self._directory.changed():
+            for home, context in self._up.values():
+                context.run(home.refresh)
+
+    # An interval's faults.
+
+    def _open(self, announce: m.Announce) -> None:
+        self._close()
+        self._report_counts()
+        self._interval = announce.interval
+        self._opened_at = time.monotonic()
+        if self.slow:
+            self._note("slow_host", sorted(self.slow), announce.gate_closed_at)
+        everywhere = crashes(self.faults, self._all_homes, announce.interval)
+        self._to_crash = deque(crash for crash in everywhere if crash.home in self._counted)
+        window_s = min(self._lengths_s, default=_FIRST_WINDOW_S)
+        for crash in self._to_crash:
+            self.loop.call_later(
+                crash.moment * window_s, self._crash_on_time, announce.interval, crash.moment
+            )
+
+    def _crash_on_time(self, interval: int, moment: float) -> None:
+        if interval == self._interval:
+            self._crash_until(moment, time.time())
+
+    def _crash_until(self, moment: float, at: float) -> None:
+        while self._to_crash and self._to_crash[0].moment <= moment:
+            crash = self._to_crash.popleft()
+            self._note(crash.kind, [crash.home], at)
+            if crash.home in self._up:
+                home, _ = self._up.pop(crash.home)
+                self._down[crash.home] = home, home.crash(reset=crash.reset)
+
+    def _close(self) -> None:
+        self._opened_at = None
+        self._to_start.extend(self._down.keys() - set(self._to_start))
+
+    def _note(self, kind: str, agents: list[int], at: float) -> None:
+        self._stage.note({"interval": self._interval, "kind": kind, "agents": agents, "at": at})
+
+    def _report_counts(self) -> None:
+        """Of what was sent from the interval's first announcement to the next interval's."""
+        if self._interval >= 0:
+            line = {
+                "interval": self._interval,
+                "homes": len(self._counted),
+                "bytes": self._bytes.total(),
+                "bytes_max": max(self._bytes.values(), default=0),
+                "messages": self._messages,
+            }
+            self._stage.count(line)
+        self._bytes.clear()
+        self._messages = 0

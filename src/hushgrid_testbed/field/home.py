@@ -1,0 +1,221 @@
+"""One emulated home, from one start to the next crash: the product's `Host`, on the product's runtime.
+
+It has its own keys, connection, sessions and journal. The scenario's faults are drawn for each message that
+it sends, by where that is going and whatever its type.
+"""
+
+import asyncio
+import contextlib
+import contextvars
+import os
+import random
+import re
+import socket
+from collections.abc import Callable, Iterable
+from concurrent.futures import Future
+from functools import lru_cache
+from typing import Any, Protocol, TypeVar
+
+from greenlet import greenlet
+
+from hushgrid.fleet.identity import CERTIFICATE_FILE, KEY_FILE
+from hushgrid.fleet.names import Peer
+from hushgrid.protocol import messages as m
+from hushgrid.protocol.world import Membership, Node, World
+from hushgrid.services.host.config import HostConfig
+from hushgrid.system.files import replace_file
+from hushgrid.transport.config import NodeConfig
+from hushgrid.transport.membership import KEPT_FILE, KEPT_KEY_FILE, FileMembership
+from hushgrid.transport.runtime import NodeRuntime
+from hushgrid_testbed.faults.injection import Faults
+from hushgrid_testbed.field.journals import Crashed, HomeJournal
+from hushgrid_testbed.field.line import Delays, Line
+
+T = TypeVar("T")
+
+_OVERTAKE_WITHIN_S = 0.2
+_ANNOUNCEMENT = re.compile(rb".{3,16}\xa8Announce", re.DOTALL)
+_announcement = lru_cache(maxsize=512)(m.decode)
+"""A cell's is public, and with many homes off the roster it takes 100 kB."""
+
+
+class Street(Protocol):
+    """What a home has in common with the others in its process."""
+
+    loop: asyncio.AbstractEventLoop
+    delays: Delays
+    faults: Faults
+    draw: random.Random
+    slow: set[int]
+    far: set[int]
+
+    def overhear(self, message: m.Message) -> None:
+        """From a coordinator, just before a home does. The home may crash meanwhile."""
+
+    def count(self, home: int, frame_bytes: int) -> None: ...
+
+    def fail(self) -> None: ...
+
+
+class _Outcome(Future[T]):
+    """Without a future's locks, since a home's jobs run on the loop's own thread."""
+
+    def __init__(self, work: Callable[[], T]) -> None:
+        self._work: Callable[[], T] | None = work
+        self._error: BaseException | None = None
+
+    def run(self) -> None:
+        assert self._work
+        try:
+            self._value = self._work()
+        except (Exception, Crashed) as error:
+            self._error = error
+        self._work = None
+
+    def done(self) -> bool:
+        return self._work is None
+
+    def exception(self, timeout: float | None = None) -> BaseException | None:
+        return self._error
+
+    def result(self, timeout: float | None = None) -> T:
+        if self._error:
+            raise self._error
+        return self._value
+
+
+class Home(NodeRuntime):
+    _line: Line
+    _host: Node
+
+    def __init__(self, street: Street, config: HostConfig, journal: HomeJournal) -> None:
+        super().__init__(config, self._new_line)
+        self._street = street
+        self._journal = journal
+        self._is_slow = config.number in street.slow
+        self._jobs: list[_Outcome[Any]] = []
+        self._to_be_overtaken: dict[Peer, bytes] = {}
+        self._stalled_for: tuple[int, int] | None = None
+        self._cleanup = contextlib.ExitStack()
+
+    @property
+    def working(self) -> bool:
+        """Even after a crash, a save may be on its way to the disk."""
+        return bool(self._jobs)
+
+    def start(self, build: Callable[[World, Membership], Node]) -> None:
+        if not self._config.data_dir.exists():
+            _install(self._config)
+        self._attach(self._street.loop, FileMembership(self._config, direct=False), None, self._cleanup)
+        self._host = build(self, self.membership)
+        self._node = _Overheard(self)
+        self._wake()
+
+    def refresh(self) -> None:
+        self.membership.refresh()
+        self._links["host"].tick()
+        self._wake()
+
+    def crash(self, *, reset: bool) -> socket.socket | None:
+        """Nobody is told. Without a reset, its connection stays open until the socket returned is closed."""
+        self._node = None
+        self._journal.crashed = True
+        left_open = self._line.cut(reset=reset)
+        self._cleanup.close()
+        return left_open
+
+    def send(self, peers: Iterable[Peer], message: m.Message) -> None:
+        if self._is_slow and isinstance(message, m.Shares):
+            if self._stalled_for != (message.pass_id, message.round):
+                self._line.stall(self._street.faults.slow_delay_ms / 1000)
+            self._stalled_for = message.pass_id, message.round
+        super().send(peers, message)
+
+    def submit(self, work: Callable[[], T]) -> Future[T]:
+        if not self._jobs:
+            worker = greenlet(self._work)
+            worker.gr_context = contextvars.copy_context()
+            self._loop.call_soon(worker.switch)
+        self._jobs.append(outcome := _Outcome(work))
+        return outcome
+
+    def _work(self) -> None:
+        while self._jobs and not self._journal.crashed:
+            self._jobs[0].run()
+            del self._jobs[0]
+            self._wake()
+        self._jobs.clear()
+
+    def _decode(self, frame: bytes | memoryview) -> m.Message:
+        return _announcement(bytes(frame)) if _ANNOUNCEMENT.match(frame) else m.decode(frame)
+
+    def _stop(self) -> None:
+        self._street.fail()
+
+    def _new_line(self, *arguments: Any) -> Line:
+        """A far home's line makes up the rest of its round trip, half each way."""
+        faults, draw = self._street.faults, self._street.draw
+        far = self._config.number in self._street.far
+        further_ms = max(0.0, faults.far_ms / 2 - faults.delay_ms) if far else 0.0
+
+        def up_s() -> float:
+            return (further_ms + faults.delay_ms + faults.jitter_ms * draw.random()) / 1000
+
+        self._line = Line(self._street.delays, up_s, further_ms / 1000, *arguments)
+        return self._line
+
+    def _send_frame(self, peer: Peer, frame: bytes) -> None:
+        faults, chance = self._street.faults, self._street.draw.random
+        self._street.count(self._me.number, len(frame))
+        to_neighbour = peer.role == "host"
+        if chance() < (faults.loss if to_neighbour else faults.control_loss):
+            return
+        if chance() < (faults.duplicate if to_neighbour else faults.control_duplicate):
+            self._pass_on(peer, frame)
+        if chance() < faults.late:
+            self._loop.call_later(faults.late_ms / 1000, self._pass_on, peer, frame)
+        elif to_neighbour and chance() < faults.reorder and peer not in self._to_be_overtaken:
+            self._to_be_overtaken[peer] = frame
+            self._loop.call_later(_OVERTAKE_WITHIN_S, self._let_go, peer)
+        else:
+            self._pass_on(peer, frame)
+            if self._to_be_overtaken:
+                self._let_go(peer)
+
+    def _let_go(self, peer: Peer) -> None:
+        """A message that nothing follows can't be overtaken, and is only late."""
+        if frame := self._to_be_overtaken.pop(peer, None):
+            self._pass_on(peer, frame)
+
+    def _pass_on(self, peer: Peer, frame: bytes) -> None:
+        if self._node is not None:
+            self._links["host"].send(peer, frame)
+
+
+def _install(config: NodeConfig) -> None:
+    """Give a home the copies that its first start would keep, or all would wait for each one's fsyncs."""
+    config.data_dir.mkdir(mode=0o700, parents=True)
+    with contextlib.suppress(OSError):
+        os.link(config.directory, config.data_dir / KEPT_FILE)
+        pem = b"".join((config.keys / name).read_bytes() for name in (KEY_FILE, CERTIFICATE_FILE))
+        replace_file(config.data_dir / KEPT_KEY_FILE, pem, private=True, durable=False)
+
+
+class _Overheard:
+    """The home's node. It does nothing while the home stalls, and lets the emulator follow the clearing."""
+
+    def __init__(self, home: Home) -> None:
+        self._home = home
+        self.connected = home._host.connected
+        self.disconnected = home._host.disconnected
+        self.poll = self._poll_unless_stalled if home._is_slow else home._host.poll
+
+    def receive(self, peer: Peer, message: m.Message) -> None:
+        home = self._home
+        if peer.role != "host":
+            home._street.overhear(message)
+        if home._node is not None:
+            home._host.receive(peer, message)
+
+    def _poll_unless_stalled(self) -> float:
+        return self._home._line.stalled_s or self._home._host.poll()

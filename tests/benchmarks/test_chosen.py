@@ -1,0 +1,39 @@
+"""The attacks on one chosen home win where they should, and a blur stops them."""
+
+import numpy as np
+import pytest
+
+from benchmarks.privacy import chosen, chosen_sums, thin_sets
+from hushgrid.market.search import blur_kw
+from hushgrid_testbed.attack.slow.regression import INTERVALS_A_DAY
+
+HOMES, KNOWN = 3000, 1500
+
+
+@pytest.fixture(scope="module")
+def day() -> chosen.Week:
+    return chosen.Week.of("closed loop", HOMES, INTERVALS_A_DAY)
+
+
+def test_a_blur_is_as_large_as_the_study_needs() -> None:
+    assert chosen.blurs_kw(50_000).std() == pytest.approx(blur_kw(50_000) / 3, rel=0.05)
+
+
+def test_a_second_set_tells_much_if_exact_and_next_to_nothing_if_blurred(day: chosen.Week) -> None:
+    exact, blurred = (
+        chosen.judge(rows, day.truth_kw, KNOWN) for rows in (100 * day.mean_kw, chosen.two_sets(day, 400_000))
+    )
+    assert all(tally.gain > 0.2 for tally in exact)
+    assert all(abs(tally.gain) < 0.01 for tally in blurred)
+
+
+def test_the_crowds_error_is_as_large_as_that_of_real_sums(day: chosen.Week) -> None:
+    real_kw = chosen_sums.real_errors_kw("closed loop", HOMES, INTERVALS_A_DAY, [0.02], times=20)[0]
+    expected = np.trace(chosen.crowd_error(day, HOMES, 0.02, chosen.OFTEN))
+    assert np.mean(np.sum(real_kw**2, axis=1)) == pytest.approx(expected, rel=0.3)
+
+
+def test_half_of_the_fleet_is_no_cover_and_nine_tenths_is() -> None:
+    alone = {(share, device): last for share, device, *_, last in thin_sets.study(HOMES, range(100, 101))}
+    assert alone["50%", "battery"] == "100.0 / 100.0"
+    assert alone["90%", "battery"] == "0.0 / 0.0"

@@ -1,0 +1,31 @@
+import time
+from pathlib import Path
+
+import pytest
+
+from hushgrid.market.timetable import Timetable
+from tests.console.support import Site
+
+
+@pytest.mark.parametrize("fast_s", [3600, -3600])
+def test_a_console_with_a_wrong_clock_goes_by_the_records(tmp_path: Path, fast_s: float) -> None:
+    market_at = time.time() - fast_s
+    site = Site(tmp_path, Timetable(first_gate_at=market_at - 310))
+    board = site.board()
+    client = site.client(board)
+    for _ in range(2):
+        time.sleep(1)
+        site.commit(committed_at=time.time() - fast_s)
+        site.refresh(board)
+    assert [event["id"] for event in client.get("/openadr3/events?active=true").json()] == ["interval-1"]
+    (change,) = client.post("/api/controls/terms", json={"target_kw": 10}).json()["changes"]
+    assert market_at <= change["at"] <= time.time() - fast_s
+
+
+def test_old_records_that_come_in_a_rush_do_not_set_its_clock(tmp_path: Path) -> None:
+    site = Site(tmp_path, Timetable(first_gate_at=time.time() - 86_400))
+    board = site.board()
+    for _ in range(3):
+        site.commit()
+        site.refresh(board)
+    assert board.records.clock.now() == pytest.approx(time.time(), abs=60)

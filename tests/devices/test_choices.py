@@ -1,0 +1,181 @@
+"""An owner's choices, and the plans and costs that they are shown."""
+
+import datetime
+import json
+import math
+
+import numpy as np
+import pytest
+
+from hushgrid.devices.adapters.adapters import Adapters
+from hushgrid.devices.adapters.settings import MqttConfig, OcppConfig, parse_device
+from hushgrid.devices.choices import Choices
+from hushgrid.devices.household import Household
+from hushgrid.market.outlook import SignedOutlook
+from hushgrid.market.setpoints import Setpoints
+from hushgrid.market.terms import NO_TERMS
+from hushgrid.services.home.costs import Costs, Spent
+from hushgrid.system.errors import BadInput
+from tests.devices.support import MqttPeer, mosquitto
+from tests.support import eventually, free_port
+
+AGENT = np.zeros(1, np.int32)
+EVENING = datetime.datetime(2030, 1, 31, 20).timestamp()
+TABLES = {"base": {}, "car": {}, "battery": {"capacity_kwh": 10, "max_kw": 5}, "heat_pump": {"max_kw": 3}}
+READINGS = {
+    "power_kw": 1.0, "needed_kwh": 20, "leaves_in_h": 12, "soc_percent": 50, "indoor_c": 20.5, "outdoor_c": 5,
+}  # fmt: skip
+
+
+class Home:
+    def __init__(self, folder, tables=TABLES, main_fuse_kw=math.inf):
+        self.devices = [parse_device(name, table, "test") for name, table in tables.items()]
+        self.ports = {device.name: device.port for device in self.devices}
+        for port in self.ports.values():
+            for name in port.ranges:
+                port.report(name, READINGS[name])
+        self.choices = Choices(self.devices, folder / "choices.json")
+        self.household = Household(self.ports, 300, main_fuse_kw=main_fuse_kw)
+
+    def must_kw(self, wall_s=EVENING):
+        """What each device bids to draw at any price."""
+        self.choices.tick(wall_s)
+        bids = self.household.bids(0, AGENT)
+        return dict(zip(self.ports, np.bincount(bids.device, bids.p_min_kw).round(2).tolist(), strict=True))
+
+    def act(self, battery_kw):
+        columns = [0], [battery_kw], [0], [False], [1.0]
+        self.household.act(Setpoints(0, "hash", 80.0, ("battery",), AGENT, *map(np.array, columns)))
+
+
+@pytest.fixture
+def home(tmp_path):
+    home = Home(tmp_path)
+    assert home.must_kw() == {"base": 1, "car": 0, "battery": -5, "heat_pump": 0}
+    return home
+
+
+@pytest.mark.parametrize(
+    ("key", "text", "must_kw"),
+    [
+        ("car/charge_now", "ON", 7.36),
+        ("car/departure", "22:30", 7.36),
+        ("battery/reserve_percent", "50", 0),
+        ("heat_pump/min_c", "21", 3),
+    ],
+)
+def test_a_choice_changes_the_next_bid_survives_a_restart_and_can_be_undone(
+    home, tmp_path, key, text, must_kw
+):
+    before = home.must_kw()
+    home.choices.choose({key: text})
+    assert home.must_kw() == Home(tmp_path).must_kw() == before | {key.partition("/")[0]: must_kw}
+    home.choices.choose({key: ""})
+    assert home.must_kw() == Home(tmp_path).must_kw() == before
+
+
+def test_a_pause_lets_devices_go_at_the_next_bid_and_the_home_still_bids(home, tmp_path):
+    home.act(-3.0)
+    home.choices.choose({"pause": "on"})
+    home.household.tick()
+    assert home.ports["battery"].command.setpoint_kw == -3
+    assert home.must_kw() == Home(tmp_path).must_kw() == dict.fromkeys(TABLES, 1)
+    home.act(-3.0)
+    assert home.ports["battery"].command is None
+    assert not len(home.household.bids(0, AGENT).unsound_agents())
+
+
+def test_charge_now_keeps_within_the_fuse_and_ends_with_the_stay(tmp_path):
+    home = Home(tmp_path, main_fuse_kw=5)
+    home.choices.choose({"car/charge_now": "on"})
+    assert home.must_kw()["car"] == 3
+    home.ports["car"].report("needed_kwh", 0)
+    home.choices.tick(EVENING)
+    assert Home(tmp_path).must_kw()["car"] == 0
+    with pytest.raises(BadInput, match="not plugged in"):
+        home.choices.choose({"car/charge_now": "on"})
+
+
+def test_a_departure_that_is_missed_stays_missed_until_the_next_stay(home):
+    home.choices.choose({"car/departure": "7:00"})
+    noon = EVENING + 16 * 3600
+    assert (home.must_kw()["car"], home.must_kw(noon)["car"]) == (0, 7.36)
+    home.ports["car"].report("needed_kwh", 0)
+    home.choices.tick(noon)
+    home.ports["car"].report("needed_kwh", 20)
+    assert home.must_kw(noon)["car"] == 0
+
+
+@pytest.mark.parametrize(
+    ("key", "text", "said"),
+    [
+        ("battery/reserve_percent", "nan", "from 0 to 99"),
+        ("heat_pump/min_c", "22", '"Warmest" must be at least 0.5 above "Coolest"'),
+        ("car/departure", "25:00", "such as 07:30"),
+        ("car/charge_now", "yes", "on or off"),
+        ("battery/max_kw", "50", "no control called"),
+    ],
+)
+def test_a_bad_choice_changes_nothing(home, tmp_path, key, text, said):
+    before = home.must_kw()
+    with pytest.raises(BadInput, match=said):
+        home.choices.choose({"pause": "on", key: text})
+    assert home.must_kw() == Home(tmp_path).must_kw() == before
+
+
+def test_a_choice_that_cannot_be_saved_does_not_count(tmp_path):
+    home = Home(tmp_path / "missing")
+    with pytest.raises(BadInput, match="can't be saved"):
+        home.choices.choose({"pause": "on"})
+    assert home.must_kw()["battery"] == -5
+
+
+def test_choices_that_no_longer_fit_or_are_damaged_do_not_stop_the_home(home, tmp_path):
+    home.choices.choose({"heat_pump/min_c": "21", "car/charge_now": "on", "battery/reserve_percent": "50"})
+    changed = {"battery": TABLES["battery"], "heat_pump": {"max_kw": 3, "max_c": 21}}
+    assert Home(tmp_path, changed).must_kw() == {"battery": 0, "heat_pump": 0}
+    (tmp_path / "choices.json").write_text("{")
+    assert Home(tmp_path).must_kw()["battery"] == -5
+
+
+def test_home_assistant_is_offered_each_control_and_a_retained_command_is_ignored(home, tmp_path):
+    port, announced = free_port(), "homeassistant/number/hushgrid_home/battery_reserve_percent/config"
+    adapters = Adapters(MqttConfig(port=port), OcppConfig(), home.devices, bytes, home.choices)
+    with mosquitto(tmp_path, port), MqttPeer(port, {"here": 1}) as peer:
+        eventually(lambda: peer.last("here"))
+        peer.client.publish("hushgrid/home/pause/set", "ON", qos=1, retain=True).wait_for_publish(30)
+        adapters.start()
+        topic = eventually(lambda: peer.last_json(announced))["command_topic"]
+        peer.client.publish(topic, "35.0")
+        peer.client.publish(topic, b"\xff")
+        assert b"from 0 to 99" in eventually(lambda: peer.last("hushgrid/home/refused"))
+        offered = {
+            json.loads(got[-1]).get("command_topic") for t, got in peer.heard.items() if "/config" in t
+        }
+        adapters.close()
+    assert (home.ports["battery"].model.reserve_percent, home.choices.values()["pause"]) == (35, False)
+    assert offered - {None} == {f"hushgrid/home/{key}/set" for key in home.choices.values()}
+
+
+def test_plans_use_the_cheap_hours_and_keep_their_duties(home):
+    forecast = (200,) * 4 + (40,) * 4 + (120,) * 8 + (220,) * 4 + (120,) * 4
+    home.household.take_outlook(SignedOutlook(0, 120.0, 100.0, "", forecast), NO_TERMS)
+    plans = home.household.plans()[1]
+    assert sum(plans["car"][:12]) == sum(plans["car"]) == pytest.approx(20, abs=0.05)
+    assert sum(plans["car"][:4]) == 0 and sum(plans["car"][4:8]) > 15
+    soc_percent = 50 - 10 * np.cumsum([-kw * 0.9 ** (0.5 if kw > 0 else -0.5) for kw in plans["battery"]])
+    assert soc_percent.min() > 19.5 and soc_percent.max() < 100.5
+    assert sum(plans["battery"][4:8]) > 5 and sum(plans["battery"][16:20]) < -5
+    assert sum(plans["heat_pump"][4:8]) > 2 * sum(plans["heat_pump"][16:20]) and plans["base"] == []
+
+
+def test_costs_add_the_fee_to_imports_only_and_start_afresh_each_day_and_month(tmp_path):
+    costs = Costs(tmp_path / "costs.json")
+    for minute in range(5 * 60 + 1):
+        costs.count(EVENING + 60 * minute - 1, 2.0 if minute <= 60 else -1.0, 100.0, fee=50.0)
+    costs.count(EVENING + 9 * 3600, 9.0, 100.0, 50.0)
+    costs.save().result()
+    costs = Costs(tmp_path / "costs.json")
+    january, february = costs.so_far(EVENING).month, costs.so_far(EVENING + 2 * 86_400)
+    assert (january.cost, january.imported_kwh, january.exported_kwh) == pytest.approx((0.3 - 0.3, 2, 3))
+    assert february.today == Spent() and february.month.cost == pytest.approx(-0.1)

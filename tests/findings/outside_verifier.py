@@ -1,0 +1,177 @@
+"""Verifies an exported ledger by docs/ledger.md alone. It must import nothing of hushgrid.
+
+    python outside_verifier.py records.jsonl directory.signed authority.crt
+
+It prints the last hash, or exits 1 and says what is wrong. It writes MessagePack itself, so that it does not
+depend on the choices of the library that hushgrid writes it with.
+"""
+
+import hashlib
+import json
+import struct
+import sys
+import zlib
+from pathlib import Path
+
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+from msgspec.msgpack import decode
+
+ROWS = [
+    ["version"],
+    ["interval"],
+    ["status", "reason"],
+    ["price", "homes_kw"],
+    ["generators"],
+    ["left_out"],
+    ["imbalance_kw"],
+    ["passes", "rounds"],
+    ["gate_closed_at", "committed_at"],
+    ["prev_hash"],
+    ["price_lo", "price_hi", "fill"],
+    ["pass_id"],
+    ["homes", "homes_enrolled"],
+    ["total_lo_kw", "total_hi_kw", "bound_kw"],
+    ["not_acted"],
+    ["consensus"],
+    ["ratio_terms"],
+    ["countersignature"],
+    ["outlooks"],
+    ["lists_root"],
+    ["wholesale_price", "residual_kw", "import_kw", "over_limit_kw"],
+    ["meter_stale"],
+    ["grid_terms"],
+    ["controls"],
+]
+_ROWS_OF_VERSION = {1: ROWS[1:13], 2: ROWS[:17], 3: ROWS[:18], 4: ROWS[:20], 5: ROWS}
+_LISTS = ("left_out", "not_acted")
+_UNSIGNED = {0xCC: "B", 0xCD: "H", 0xCE: "I", 0xCF: "Q"}
+_SIGNED = {0xD0: "b", 0xD1: "h", 0xD2: "i", 0xD3: "q"}
+
+
+class Altered(Exception):
+    pass
+
+
+def shortest(number, forms):
+    """In the first of these forms, by their first byte, that holds the number."""
+    for first_byte, form in forms.items():
+        try:
+            return struct.pack(f">B{form}", first_byte, number)
+        except struct.error:
+            continue
+    raise Altered(f"{number} does not fit in 64 bits")
+
+
+def header(length, fixed_byte, fixed_below, forms):
+    return bytes([fixed_byte + length]) if length < fixed_below else shortest(length, forms)
+
+
+def pack(value):
+    match value:
+        case None:
+            return b"\xc0"
+        case bool():
+            return b"\xc3" if value else b"\xc2"
+        case float():
+            return struct.pack(">Bd", 0xCB, value)
+        case int() if -32 <= value < 128:
+            return struct.pack("b", value)
+        case int():
+            return shortest(value, _UNSIGNED if value > 0 else _SIGNED)
+        case str():
+            text = value.encode()
+            return header(len(text), 0xA0, 32, {0xD9: "B", 0xDA: "H", 0xDB: "I"}) + text
+        case bytes():
+            return shortest(len(value), {0xC4: "B", 0xC5: "H", 0xC6: "I"}) + value
+        case list():
+            return header(len(value), 0x90, 16, {0xDC: "H", 0xDD: "I"}) + b"".join(map(pack, value))
+        case dict():
+            pairs = b"".join(
+                pack(int(key) if key.isdigit() else key) + pack(item) for key, item in value.items()
+            )
+            return header(len(value), 0x80, 16, {0xDE: "H", 0xDF: "I"}) + pairs
+
+
+def bitmap(agents):
+    if not agents:
+        return b""
+    bits = bytearray(max(agents) // 8 + 1)
+    for agent in agents:
+        bits[agent // 8] |= 0x80 >> agent % 8
+    return zlib.compress(bits, 6)
+
+
+def tree_root(record):
+    def hashed(first_byte, data):
+        return hashlib.sha256(first_byte + data).digest() if data.strip(b"\0") else bytes(32)
+
+    leaves = [bytearray(1024) for _ in range(8192)]
+    for start, name in zip((0, 512), _LISTS, strict=True):
+        for agent in record[name]:
+            leaves[agent // 4096][start + agent % 4096 // 8] |= 0x80 >> agent % 8
+    level = [hashed(b"\0", leaf) for leaf in leaves]
+    while len(level) > 1:
+        level = [hashed(b"\1", left + right) for left, right in zip(level[::2], level[1::2], strict=True)]
+    return level[0].hex()
+
+
+def has_tree(record):
+    return record["version"] >= 4 and record["lists_root"] is not None
+
+
+def hashed_bytes(record):
+    names = [name for row in _ROWS_OF_VERSION[record["version"]] for name in row]
+    lists = {name: b"" if has_tree(record) else bitmap(record[name]) for name in _LISTS if name in names}
+    return pack([(record | lists)[name] for name in names])
+
+
+def is_signed(key, signature, data):
+    try:
+        key.verify(signature, data)
+    except InvalidSignature:
+        return False
+    return True
+
+
+def auditor_keys(directory, authority_pem):
+    authority = x509.load_pem_x509_certificate(authority_pem).public_key()
+    signature, body = directory[:64], directory[64:]
+    if not is_signed(authority, signature, b"hushgrid directory 1\0" + body):
+        raise Altered("the authority did not sign this directory")
+    return [(Ed25519PublicKey.from_public_bytes(key), last) for key, last in decode(body)[20][1]]
+
+
+def is_countersigned(record, keys):
+    signature = bytes.fromhex(record["countersignature"] or "")
+    unsigned = hashed_bytes(record | {"committed_at": 0.0, "countersignature": None})
+    allowed = [key for key, last in keys if last is None or record["interval"] <= last]
+    return any(is_signed(key, signature, b"hushgrid countersignature 1\0" + unsigned) for key in allowed)
+
+
+def verify(lines, keys):
+    """Returns the last hash."""
+    before = {"hash": None, "version": 1}
+    for number, line in enumerate(lines):
+        record = {"version": 1} | json.loads(line)
+        if record["interval"] != number or record["prev_hash"] != before["hash"]:
+            raise Altered(f"record {number} does not follow the one before it")
+        if record["version"] not in _ROWS_OF_VERSION or record["version"] < before["version"]:
+            raise Altered(f"record {number} can't be of version {record['version']}")
+        if record["hash"] != hashlib.sha256(hashed_bytes(record)).hexdigest():
+            raise Altered(f"record {number} does not match its hash")
+        if has_tree(record) and record["lists_root"] != tree_root(record):
+            raise Altered(f"record {number} has other lists of agents than its root names")
+        if record["status"] == "fresh" and record["version"] >= 3 and not is_countersigned(record, keys):
+            raise Altered(f"record {number} is not countersigned")
+        before = record
+    return before["hash"]
+
+
+if __name__ == "__main__":
+    export, directory, authority = (Path(name).read_bytes() for name in sys.argv[1:])
+    try:
+        print(verify(export.splitlines(), auditor_keys(directory, authority)))
+    except Altered as error:
+        sys.exit(str(error))

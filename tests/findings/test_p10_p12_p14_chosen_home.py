@@ -1,0 +1,67 @@
+"""An operator read a home that it had taught other prices (P10), or whose host it timed (P12).
+
+It still can read one that it keeps from its setpoints (P14). The full attacks are in benchmarks/chosen_home.
+"""
+
+from unittest import mock
+
+import numpy as np
+import pytest
+
+from benchmarks.chosen_home import drift, other_prices, other_terms, timing
+from benchmarks.chosen_home.town import LIMITS
+from benchmarks.closed_loop.day import Day
+from hushgrid.devices.models.battery import Battery
+from hushgrid.devices.models.car import Car
+from hushgrid.devices.models.model import Outlook, to_bids
+from hushgrid.market.bids import Bids
+from hushgrid.market.outlook import HOUR
+from hushgrid.market.price_grid import price_grid
+from hushgrid.protocol.messages import MAX_PASSES_JOINED
+
+_UNTIL_THE_OUTLOOK_HAS_MOVED = 2 * HOUR
+
+
+@pytest.mark.parametrize("trick", other_prices.TRICKS)
+def test_a_home_bids_from_the_crowds_outlook_or_is_not_counted(tmp_path, trick):
+    found = other_prices.play(trick, _UNTIL_THE_OUTLOOK_HAS_MOVED, tmp_path)
+    assert found["counted"] == found["same_outlook"] == (trick in ("late", "newcomer"))
+    assert trick != "own_chain" or "another outlook" in found["it_says"]
+    assert trick != "late" or found["missed_records"] == HOUR
+
+
+def test_a_home_can_be_timed_only_on_the_grid_and_twenty_times_an_interval(tmp_path):
+    found = timing.play("car", 2, 1, MAX_PASSES_JOINED + 4, tmp_path)
+    assert found["most_passes_joined"] <= MAX_PASSES_JOINED
+    assert found["prices"] < len(price_grid(LIMITS))
+    assert {"impossible_announcement", "too_many_passes"} <= set(found["refusals"])
+
+
+def test_a_home_does_the_same_work_however_its_bid_meets_the_ladder():
+    agent, outlook, grid = np.zeros(1, np.int32), Outlook(1 / 12, 100, 112), price_grid(LIMITS)
+    work = set()
+    for soc_percent, needed_kwh in (20, 0), (30, 20), (100, 5):
+        battery = Battery(13.5, 5).bid({"soc_percent": soc_percent}, outlook)
+        car = Car().bid({"needed_kwh": needed_kwh, "leaves_in_h": 4}, outlook)
+        bids = to_bids([("battery", agent, battery), ("car", agent, car)])
+        for first in range(0, len(grid) - 100, 100):
+            with mock.patch.object(Bids, "_drop_kw", autospec=True, side_effect=Bids._drop_kw) as drop_kw:
+                bids.responses(agent, grid[first : first + 100], LIMITS)
+            work.add(tuple((len(call.args[1]), len(call.args[2])) for call in drop_kw.call_args_list))
+    assert work == {((4, 100),)}
+
+
+def test_a_home_that_is_kept_from_its_setpoints_still_stands_out_for_a_while():
+    market = drift.Market(Day(homes=2000))
+    market.play(12 * HOUR)
+    victims, tricks = drift.draw_victims(market), {trick.name: trick for trick in drift.TRICKS}
+    untouched, kept = (
+        drift.shares_alone(market, tricks[name], victims) for name in ("none", "misses three hours")
+    )
+    assert max(untouched) < 0.02 and kept[0] > 0.3 and kept[-1] < 0.02
+
+
+@pytest.mark.parametrize("trick", other_terms.CONTROLS)
+def test_a_home_that_is_shown_another_forecast_fee_or_envelope_is_not_read_but_would_be(trick):
+    assert other_terms.play(trick, seed=0) == (False, False)
+    assert other_terms.play(trick, seed=0, control=True) == (True, True)

@@ -1,0 +1,113 @@
+"""S10: two homes with fast clocks outvoted a correct leader and auditor, and used up intervals to come."""
+
+from collections import Counter
+
+import numpy as np
+import pytest
+
+from hushgrid.protocol import messages as m
+from hushgrid_testbed.transcripts.recorder import Recorder
+from tests.findings.simulated import LEADER, health, outcomes, steady
+from tests.findings.wrong_clocks import PERIOD_S, YEAR_S, Clocks, gate_s
+
+EVERYONE = "fresh", set()
+
+
+def test_two_fast_homes_that_are_back_first_after_a_power_cut_use_up_no_interval(monkeypatch):
+    clocks = Clocks(monkeypatch, 6, hosts=7)
+    cluster = clocks.cluster
+    clocks.play_to(gate_s(0.5))
+    clocks.restart(cluster.coordinators + cluster.auditors)
+    clocks.restart(cluster.hosts[-2:], ahead_s=3600)
+    clocks.restart(cluster.hosts[:-2], down_s=2 * PERIOD_S)
+    assert clocks.finish() == []
+    assert outcomes(cluster)[3:] == [("fresh", {5, 6})] * 3
+
+
+def test_hosts_count_by_their_agents_so_many_small_ones_that_are_behind_stop_nothing(monkeypatch):
+    agents = len(steady(12, 1).roles)
+    clocks = Clocks(monkeypatch, 3, host=np.arange(7 - agents, 7).clip(0))
+    clocks.play_to(gate_s(0.5))
+    clocks.restart(clocks.cluster.hosts[1:], ahead_s=-100)
+    clocks.restart(clocks.cluster.auditors, down_s=1000)
+    clocks.play_to(gate_s(3))
+    assert [record.reason for record in clocks.cluster.ledger.records] == [None, "no_auditor", "no_auditor"]
+
+
+@pytest.mark.parametrize("ahead_s", [-YEAR_S, -100.0, -12.0, 12.0, 2.5 * PERIOD_S, YEAR_S])
+@pytest.mark.parametrize("how", ["restart", "step"])
+@pytest.mark.parametrize("role", ["hosts", "coordinators", "auditors"])
+def test_one_role_with_wrong_clocks_costs_only_time(monkeypatch, role, how, ahead_s):
+    clocks = Clocks(monkeypatch, 5, coordinators=2, auditors=2)
+    peers = getattr(clocks.cluster, role)
+    clocks.play_to(gate_s(0.2))
+    getattr(clocks, how)(peers, ahead_s)
+    clocks.play_to(gate_s(2.9))
+    assert clocks.cluster.interval == 3
+    clocks.step(peers, 0)
+    assert clocks.finish() == []
+    unharmed = role == "coordinators" or (role, how) == ("hosts", "step")
+    assert all(outcome == EVERYONE for outcome in outcomes(clocks.cluster)[0 if unharmed else 3 :])
+
+
+@pytest.mark.parametrize("role", ["hosts", "coordinators"])
+@pytest.mark.parametrize(("ahead_s", "records"), [(YEAR_S, 3), (-YEAR_S, 1)])
+def test_of_two_clocks_the_earlier_counts(monkeypatch, role, ahead_s, records):
+    clocks = Clocks(monkeypatch, 5)
+    peers = getattr(clocks.cluster, role)
+    clocks.play_to(gate_s(0.2))
+    clocks.restart(clocks.cluster.auditors, down_s=3.5 * PERIOD_S)
+    clocks.restart(peers, ahead_s)
+    clocks.play_to(gate_s(2.9))
+    assert clocks.cluster.interval == records
+    assert "disagree" in health(clocks.cluster).problem
+    clocks.step(peers, 0)
+    assert clocks.finish() == []
+    assert outcomes(clocks.cluster)[4] == EVERYONE
+
+
+@pytest.mark.parametrize("ahead_s", [0.0, YEAR_S])
+def test_one_clock_alone_writes_no_record(monkeypatch, ahead_s):
+    clocks = Clocks(monkeypatch, 4)
+    clocks.play_to(gate_s(0.2))
+    clocks.restart(clocks.cluster.auditors + clocks.cluster.hosts[1:], down_s=2.5 * PERIOD_S)
+    clocks.step([LEADER, clocks.cluster.hosts[0]], ahead_s)
+    clocks.play_to(gate_s(2.6))
+    assert clocks.cluster.interval == 1
+    assert "can't tell the time" in health(clocks.cluster).problem
+    clocks.step(clocks.cluster.nodes, 0)
+    assert clocks.finish() == []
+    assert outcomes(clocks.cluster)[3] == EVERYONE
+
+
+def test_a_host_follows_no_record_whose_gate_is_still_to_come(monkeypatch):
+    """It takes both the leader and the auditor to write one."""
+    clocks = Clocks(monkeypatch, 20)
+    cluster = clocks.cluster
+    clocks.play_to(gate_s(0.2))
+    clocks.step(cluster.coordinators + cluster.auditors, 10 * PERIOD_S)
+    clocks.play_to(gate_s(1.2))
+    assert cluster.interval > 5
+    followed = {
+        interval for disk in cluster.disks.values() for kind, interval in disk.entries if kind == "record"
+    }
+    assert followed <= {0, 1}
+
+
+@pytest.mark.parametrize("ahead_s", [0.0, -YEAR_S])
+def test_the_time_costs_hosts_no_summons_and_a_slow_one_few_records(monkeypatch, ahead_s):
+    entries = []
+    clocks = Clocks(
+        monkeypatch, 6, wrap=lambda peer, world, build: Recorder(peer, entries.append, world, build)
+    )
+    host = clocks.cluster.hosts[3]
+    clocks.restart([host], ahead_s)
+    clocks.play_to(gate_s(1.5))
+    entries.clear()
+    clocks.play_to(gate_s(5.5))
+    sent = Counter(type(entry.message) for entry in entries if entry.sent and entry.node == LEADER)
+    assert not sent.keys() & {m.Summon, m.AskTime}
+    assert (
+        sum(entry.sent and entry.node == host and isinstance(entry.message, m.Acted) for entry in entries)
+        <= 16
+    )

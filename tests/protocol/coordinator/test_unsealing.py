@@ -1,0 +1,74 @@
+"""The openings that a leader asks for, held against the auditor's own rules."""
+
+import itertools
+
+import numpy as np
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from hushgrid.consensus.certificate import signed
+from hushgrid.market.search import Search, blur_kw
+from hushgrid.market.units import UNITS_PER_KW
+from hushgrid.protocol.auditor import rules
+from hushgrid.protocol.coordinator.sealed_totals import SealedTotals
+from hushgrid.protocol.coordinator.unsealing import Unsealing
+from hushgrid.protocol.record import pack_flags
+from tests.protocol.auditor.support import GRID, LIMITS, Replica, fleet_of, refused, seals_of
+
+HOMES = 3000
+FLEET = fleet_of(HOMES)
+
+
+def summed(auditor, search, number, crossing_at, kw_a_cell):
+    """A pass of the search. Demand exceeds supply below the cell `crossing_at`."""
+    blurred_left = rules.MAX_BLURRED - sum(not each.exact for each in auditor.standing().openings)
+    announce = auditor.announce(number, search.ladder(blurred_left).tolist())
+    seals = seals_of(FLEET, announce, FLEET.active)
+    totals_kw = (crossing_at - 0.5 - np.searchsorted(GRID, announce.probes)) * kw_a_cell
+    totals = [signed(int(kw * UNITS_PER_KW) + seals.total(column)) for column, kw in enumerate(totals_kw)]
+    canary, everyone = seals.total(len(totals)), pack_flags(FLEET.active)
+    return SealedTotals(announce, search.window, everyone, b"", totals, "tree", None, canary, [], b"")
+
+
+def unseal(auditor, sealed, search, dies_after=None):
+    """What a leader asks for, none of which may be refused, and what it finds."""
+    unsealing, asked = Unsealing(FLEET, sealed, search, auditor.standing()), []
+    while len(asked) != dies_after and (request := unsealing.next_request(0)):
+        reply = auditor.ask(request)
+        assert not refused(reply)
+        assert unsealing.enter(reply)
+        asked.append((request.column, request.exact))
+    return asked, unsealing.finding()
+
+
+def new_search(homes=HOMES):
+    return Search(LIMITS, homes, GRID[1000])
+
+
+passes = st.tuples(st.integers(1, len(GRID) - 1), st.integers(0, 12))
+
+
+@settings(max_examples=40, deadline=None, derandomize=True)
+@given(st.lists(passes, min_size=1, max_size=6), st.sampled_from([0.1, 5.0, 1000.0]))
+def test_the_price_is_found_wherever_it_moves_between_passes_and_a_successor_repeats_for_free(story, slope):
+    auditor, search = Replica(FLEET), new_search()
+    for number, (crossing_at, dies_after) in enumerate(itertools.islice(itertools.cycle(story), 16), 1):
+        sealed = summed(auditor, search, number, crossing_at, slope)
+        first, _ = unseal(auditor, sealed, search, dies_after)
+        second, finding = unseal(auditor, sealed, search := new_search())
+        assert second[: len(first)] == first
+        assert len(set(second)) == len(second)
+        if any(exact for _, exact in second):
+            break
+        search.move_window()
+    assert (finding.price_lo, finding.price_hi) == (GRID[crossing_at - 1], GRID[crossing_at])
+
+
+def test_a_successor_finishes_the_exact_pass_although_its_own_directory_means_a_larger_blur():
+    auditor, search = Replica(FLEET), new_search()
+    kw_a_cell = 2.1 * blur_kw(HOMES) / (1000 - search.window.low)
+    sealed = summed(auditor, search, 1, 1000, kw_a_cell)
+    asked, _ = unseal(auditor, sealed, search, dies_after=3)
+    assert [exact for _, exact in asked] == [False, False, True]
+    _, finding = unseal(auditor, sealed, new_search(homes=10 * HOMES))
+    assert finding.price_hi == GRID[1000]

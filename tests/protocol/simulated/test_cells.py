@@ -1,0 +1,303 @@
+"""A fleet of several cells: its generators in cell 0, and its homes in three that two concentrators run."""
+
+import dataclasses
+import itertools
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from hushgrid.fleet.names import Peer
+from hushgrid.market.outlook import HOUR
+from hushgrid.market.timetable import Timetable
+from hushgrid.market.units import price_tolerance
+from hushgrid.protocol import messages as m
+from hushgrid.protocol.auditor.log import IntervalLog
+from hushgrid.protocol.auditor.warnings import Lookout
+from hushgrid.protocol.coordinator.tuning import Tuning
+from hushgrid.protocol.merkle import LEAF_AGENTS
+from hushgrid.protocol.record import parse_record
+from hushgrid_testbed.faults.injection import Faults, Relay
+from hushgrid_testbed.faults.misdeeds import MISDEEDS, Misbehaving
+from hushgrid_testbed.simulator.audit import audit
+from hushgrid_testbed.simulator.campaign import play
+from hushgrid_testbed.simulator.machines import EPOCH
+from hushgrid_testbed.simulator.stores import FixedMembership
+from tests.findings.simulated import LEADER, health, outcomes, play_until, steady
+from tests.protocol.simulated.support import cluster_for
+
+HOSTS = 24
+"""Of homes. Host 0 has the generators."""
+KEEPERS = range(10)
+"""The hosts that get whole records: the generators', and three in each cell."""
+PERIOD_S = 30.0
+FRESH = "fresh", set()
+
+
+def cluster_of(
+    intervals, homes=HOSTS, concentrators=2, timetable=None, empty_cells=0, min_share=0.25, **setup
+):
+    market = steady(homes, intervals)
+    generators = len(market.roles) - homes
+    host = np.concatenate([np.zeros(generators, int), 1 + np.arange(homes) * HOSTS // homes])
+    fleet = {
+        "host_cell": np.concatenate([[0], 1 + np.arange(HOSTS) % 3]).astype(np.int32),
+        "cell_versions": (1,) * (4 + empty_cells),
+        "min_share": min_share,
+    }
+    timetable = timetable or Timetable(PERIOD_S, EPOCH + 5, PERIOD_S - 5, intervals)
+    return cluster_for(
+        market, host=host, fleet=fleet, timetable=timetable, concentrators=concentrators, **setup
+    )
+
+
+def excuse(cluster, hosts, kind, until=0):
+    agents = np.flatnonzero(np.isin(cluster.setup.fleet.host, list(hosts))).tolist()
+    cluster.notes.append({"interval": 0, "until": until, "kind": kind, "agents": agents})
+
+
+def altering(alter):
+    """For `Setup.wrap`: every message is replaced by `alter(receiver, message)`."""
+
+    class Altered(Relay):
+        def send(self, peers, message):
+            for peer in peers:
+                self.world.send([peer], alter(peer, message))
+
+    return lambda _, world, build: build(Altered(world))
+
+
+def watch_commits(alter=lambda _, signed: signed):
+    """By host, the records that it was last sent. And the `Setup.wrap` that notes them."""
+    sent = {}
+
+    def note(peer, message):
+        if isinstance(message, m.Commit) and message.records:
+            message = replace(message, records=[alter(peer, signed) for signed in message.records])
+            sent[peer.number] = parse_record(message.records[-1].body)
+        return message
+
+    return sent, altering(note)
+
+
+@pytest.mark.parametrize("concentrators", [0, 1, 2])
+def test_every_home_reaches_the_fleets_price_by_itself(concentrators):
+    cluster = cluster_of(1, concentrators=concentrators)
+    play_until(cluster, PERIOD_S)
+    assert (outcomes(cluster), audit(cluster)) == ([FRESH], [])
+    prices, price = np.concatenate([e.price for e in cluster.own_prices(0)]), cluster.ledger.records[0].price
+    assert prices.tolist() == pytest.approx([price] * cluster.setup.fleet.agents, abs=price_tolerance(price))
+
+
+@pytest.mark.parametrize("concentrators", [0, 2])
+def test_cells_begin_one_after_another_and_the_last_is_waited_for(concentrators):
+    began_at = {}
+
+    def note(peer, message):
+        if isinstance(message, m.Announce) and peer.role == "host":
+            began_at.setdefault(cluster.setup.fleet.cell_of(peer.number), worlds[LEADER].wall())
+        return message
+
+    def wrap(peer, world, build):
+        return altering(note)(peer, worlds.setdefault(peer, world), build)
+
+    worlds = {}
+    cluster = cluster_of(1, concentrators=concentrators, tuning=Tuning(spread_s=8.0), wrap=wrap)
+    play_until(cluster, PERIOD_S)
+    assert (outcomes(cluster), audit(cluster)) == ([FRESH], [])
+    assert [began_at[cell] - began_at[0] for cell in (1, 2, 3)] == pytest.approx([0, 4, 8], abs=0.5)
+
+
+def test_a_back_to_back_gate_closes_when_the_last_cell_is_ready():
+    cluster = cluster_of(1, timetable=Timetable(None, intervals=1))
+    cluster.kill(Peer("host", 1), down_s=40.0)
+    cluster.run()
+    assert outcomes(cluster) == [FRESH]
+    assert cluster.ledger.records[0].gate_closed_at >= EPOCH + 40.0
+
+
+def test_hosts_beyond_the_first_leaf_get_their_own_and_one_that_spans_two_gets_the_whole_record():
+    sent, wrap = watch_commits()
+    cluster = cluster_of(1, homes=LEAF_AGENTS + 800, wrap=wrap, faults=Faults(1, agent_churn=0.01))
+    play_until(cluster, PERIOD_S)
+    assert audit(cluster) == []
+    assert cluster.ledger.records[0].left_out.max() > LEAF_AGENTS
+    leaves = [sent[host].excerpt and sent[host].excerpt.leaf for host in range(1 + HOSTS)]
+    assert leaves == [None] * len(KEEPERS) + [0] * 11 + [None, 1, 1, 1]
+
+
+def test_no_home_acts_on_another_homes_excerpt():
+    def swap(peer, signed):
+        leaf_1 = cluster.ledger.records[0].excerpt_for(1)
+        return replace(signed, body=leaf_1.body) if peer.number == 5 else signed
+
+    cluster = cluster_of(1, wrap=watch_commits(swap)[1])
+    play_until(cluster, PERIOD_S)
+    assert {act.host for act in cluster.acts if act.setpoints.hash} == {*range(1 + HOSTS)} - {5}
+
+
+@pytest.mark.parametrize("wiped", [(), (0,), KEEPERS], ids=["nobody", "the generators", "every keeper"])
+def test_excerpts_cannot_heal_a_ledger_but_they_stop_a_fork(wiped):
+    cluster = cluster_of(3)
+    play_until(cluster, 2 * PERIOD_S)
+    confirmed = list(cluster.ledger.records)
+    cluster.kill(LEADER, down_s=2.0)
+    del cluster.ledger.records[1:]
+    excuse(cluster, wiped, "disk_wipe", until=1)
+    for host in wiped:
+        cluster.kill(cluster.hosts[host], down_s=1.0)
+        cluster.disks[cluster.hosts[host]].become({})
+    play_until(cluster, 4 * PERIOD_S)
+    if wiped is not KEEPERS:
+        assert (cluster.ledger.records[:2], outcomes(cluster), audit(cluster)) == (confirmed, [FRESH] * 3, [])
+    else:
+        assert cluster.ledger.records == confirmed[:1]
+        assert "restore a backup" in health(cluster).problem
+
+
+@pytest.mark.parametrize("kept", [{5}, {*range(2, 1 + HOSTS, 3)}], ids=["one home", "its whole cell"])
+def test_homes_that_are_kept_on_their_cells_old_directory_are_never_opened(monkeypatch, kept):
+    """The old one may list neighbours that have been revoked since. They are told that it is current."""
+
+    def membership(fleet, number, **named):
+        is_kept = fleet.part and number in kept
+        return FixedMembership(dataclasses.replace(fleet, version=0) if is_kept else fleet, number, **named)
+
+    def deceive(peer, message):
+        if isinstance(message, m.Hurry):
+            return replace(message, request=deceive(peer, message.request))
+        if isinstance(message, m.Announce) and peer.number in kept:
+            return replace(message, cell_version=0)
+        if isinstance(message, m.Hello):
+            return replace(message, standing=replace(message.standing, version=1))
+        if isinstance(message, m.Shares) and peer.number in kept:
+            joined.add(peer.number)
+        return message
+
+    monkeypatch.setattr("hushgrid_testbed.simulator.cluster.FixedMembership", membership)
+    cluster, joined = cluster_of(1, wrap=altering(deceive)), set()
+    play_until(cluster, 2 * PERIOD_S)
+    assert joined == kept
+    assert outcomes(cluster) == [("fresh", kept)]
+
+
+@pytest.mark.parametrize("misdeed", MISDEEDS)
+def test_a_liar_in_every_cell_costs_no_further_pass_and_no_honest_home_its_place(misdeed):
+    liars = {4, 5, 6}
+
+    def wrap(peer, world, build):
+        return build(Misbehaving(world, misdeed) if peer.role == "host" and peer.number in liars else world)
+
+    honest, cluster = cluster_of(2), cluster_of(2, wrap=wrap)
+    excuse(cluster, liars, "misbehaving", until=1)
+    for each in (honest, cluster):
+        play_until(each, 2 * PERIOD_S + 5)
+    assert audit(cluster) == []
+    assert all(reason == "fresh" and left_out <= liars for reason, left_out in outcomes(cluster))
+    first = int(misdeed in ("claims_a_replay", "false_hello"))  # these are believed by a new leader, once
+    passes, usual = ([record.passes for record in each.ledger.records[first:]] for each in (cluster, honest))
+    assert passes == usual
+
+
+def steps_of(victim, concentrators):
+    """Of the first interval: each place at which it begins to send another kind of message."""
+    cluster, names = cluster_of(2, concentrators=concentrators), []
+    cluster.on_moment = lambda peer, name: peer == victim and names.append(name)
+    play_until(cluster, 8)
+    steps = [(place, name) for place, name in enumerate(names) if name != names[place - 1]]
+    assert {"sending Announce", "sending RollCall", "sending Commit"} <= {name for _, name in steps}
+    return [(place + later, name) for place, name in steps for later in (0, 3)]
+
+
+@pytest.mark.parametrize("concentrators", [1, 2])
+@pytest.mark.parametrize("blow", ["kill", "power_loss", "pause"])
+def test_a_concentrator_that_fails_at_any_step_costs_at_most_its_own_cells_one_interval(blow, concentrators):
+    victim = Peer("concentrator", 0)
+    for place, name in steps_of(victim, concentrators):
+        cluster, steps = cluster_of(2, concentrators=concentrators), itertools.count()
+
+        def strike(peer, _name, cluster=cluster, steps=steps, place=place):
+            if peer == victim and next(steps) == place:
+                if blow == "pause":
+                    cluster.network.processes[victim].pause(10.0)
+                else:
+                    cluster.kill(victim, down_s=3.0, power_loss=blow == "power_loss")
+
+        cells = cluster.setup.fleet.host_cell
+        its_hosts = set(np.flatnonzero((cells > 0) & ((cells - 1) % concentrators == 0)).tolist())
+        excuse(cluster, its_hosts, blow)
+        cluster.on_moment = strike
+        cluster.run()
+        (reason, left_out), second = outcomes(cluster)
+        assert (reason, second, audit(cluster)) == ("fresh", FRESH, []), (place, name)
+        assert left_out <= its_hosts
+
+
+@pytest.mark.parametrize("first", [0, 10])
+def test_seeds_with_every_kind_of_fault_keep_the_promises(first):
+    for seed in range(first, first + 10):
+        assert play(seed, cells=True)[2] == [], f"hushgrid simulate --cells --seed {seed}"
+
+
+def test_a_concentrator_that_is_cut_off_from_its_hosts_loses_their_cell_after_one_interval():
+    cluster = cluster_of(3)
+    cut_off = Peer("concentrator", 1)
+    paths = [path for host in cluster.hosts for path in ((host, cut_off), (cut_off, host))]
+    cluster.network.after(4.0, lambda: cluster.network.cut(paths, 1e6))
+    cluster.run(limit_s=4 * PERIOD_S)
+    assert [len(record.left_out) for record in cluster.ledger.records] == [HOSTS // 3, 0, 0]
+
+
+def test_it_loses_them_too_if_the_interval_is_stale_without_them_and_their_links_seem_up():
+    def drop(peer, message):
+        is_cut = peer.role == "host" and worlds[LEADER].wall() > EPOCH + 4
+        return m.NewDirectory(b"") if is_cut else message
+
+    def wrap(peer, world, build):
+        worlds[peer] = world
+        return altering(drop)(peer, world, build) if peer == Peer("concentrator", 1) else build(world)
+
+    worlds = {}
+    cluster = cluster_of(3, min_share=0.9, wrap=wrap)
+    cluster.run(limit_s=4 * PERIOD_S)
+    assert [record.status for record in cluster.ledger.records] == ["stale", "fresh", "fresh"]
+
+
+def test_a_cell_that_is_cut_off_for_one_pass_invites_its_hosts_to_the_next():
+    def lose_the_first(peer, message):
+        request = message.request if isinstance(message, m.Hurry) else message
+        is_lost = isinstance(request, m.Announce) and request.number == 1 and peer.role == "host"
+        return m.Ping() if is_lost and cluster.setup.fleet.cell_of(peer.number) == 2 else message
+
+    cluster = cluster_of(1, homes=3000, timetable=Timetable(None, intervals=1), wrap=altering(lose_the_first))
+    play_until(cluster, 2 * PERIOD_S)
+    assert cluster.ledger.records[0].passes == 2
+    assert outcomes(cluster) == [FRESH]
+
+
+def test_an_empty_cell_is_no_reason_to_go_on_from_a_restored_ledger():
+    cluster = cluster_of(4, empty_cells=1)
+    play_until(cluster, 2 * PERIOD_S)
+    confirmed = list(cluster.ledger.records)
+    del cluster.ledger.records[1:]
+    cluster.kill(LEADER, down_s=1.0)
+    for host in cluster.hosts:
+        cluster.kill(host, down_s=40.0)
+    play_until(cluster, 5 * PERIOD_S)
+    assert cluster.ledger.records[:2] == confirmed
+
+
+def test_a_leader_that_is_cut_off_from_the_generators_alone_gives_way():
+    cluster = cluster_of(3, coordinators=2)
+    play_until(cluster, PERIOD_S)
+    leader, generators = cluster.ledger.lease[0].now.__self__.peer, cluster.hosts[0]
+    cluster.network.cut([(leader, generators), (generators, leader)], 1e6)
+    play_until(cluster, 3 * PERIOD_S)
+    assert outcomes(cluster) == [FRESH] * 3
+
+
+def test_an_honest_leader_draws_no_warning_of_its_outlook():
+    cluster, lookout = cluster_of(5 * HOUR), Lookout()
+    cluster.run()
+    logs = itertools.groupby(cluster.audit_log.entries, lambda entry: entry.interval)
+    assert [warning for _, log in logs for warning in lookout.see(IntervalLog(tuple(log)))] == []

@@ -1,0 +1,185 @@
+"""Every participant bids from the same outlook, and keeping to that shuts no healthy home out."""
+
+from functools import partial
+from statistics import fmean
+
+import pytest
+from msgspec.structs import replace
+
+from hushgrid.market.outlook import DAY, FIRST_OUTLOOK, HOUR, outlook_from
+from hushgrid.market.timetable import Timetable
+from hushgrid.protocol.coordinator import leader
+from hushgrid.protocol.coordinator.verdict import Verdict
+from hushgrid.protocol.signing import outlook_for
+from hushgrid.services.auditor.auditor import Auditor
+from hushgrid.services.host.host import Host
+from hushgrid_testbed.faults import injection
+from hushgrid_testbed.simulator import cluster as simulated
+from hushgrid_testbed.simulator.audit import audit
+from hushgrid_testbed.simulator.machines import EPOCH
+from hushgrid_testbed.simulator.stores import FixedMembership
+from tests.findings.simulated import outcomes, play_until, steady
+from tests.protocol.simulated.support import cluster_for
+
+PERIOD_S, INTERVALS = 20.0, 4 * HOUR + 2
+ALL_IN = "fresh", set()
+
+
+@pytest.fixture(params=[0])
+def cluster(request, monkeypatch):
+    """Its `taken` are the outlooks that the hosts' equipment was given."""
+    taken = []
+    monkeypatch.setattr(
+        injection, "Host", partial(Host, take_outlook=lambda outlook, _: taken.append(outlook))
+    )
+    timetable = Timetable(PERIOD_S, EPOCH + PERIOD_S, 10.0, INTERVALS)
+    cluster = cluster_for(steady(40, INTERVALS), hosts=8, seed=request.param, timetable=timetable)
+    cluster.taken = taken
+    return cluster
+
+
+def play_to(cluster, interval, before_s=5.0):
+    """Until just before its gate."""
+    at = (interval + 1) * PERIOD_S - before_s
+    cluster.network.after(at - cluster.network.now, lambda: None)
+    play_until(cluster, at)
+
+
+def troubles(cluster):
+    cluster.run()
+    assert len(cluster.ledger.records) == INTERVALS
+    return {interval: outcome for interval, outcome in enumerate(outcomes(cluster)) if outcome != ALL_IN}
+
+
+def test_one_is_signed_each_hour_from_the_prices_so_far_and_applies_an_hour_later(cluster):
+    assert not troubles(cluster)
+    prices = [record.price for record in cluster.ledger.records]
+    expected = [FIRST_OUTLOOK, *(outlook_from(prices[:at], at + HOUR) for at in range(0, 4 * HOUR, HOUR))]
+    assert [outlook._replace(signature="") for outlook in cluster.taken] == [
+        expected[interval // HOUR] for interval in range(INTERVALS) for _ in cluster.hosts
+    ]
+
+
+def test_any_record_of_the_hour_before_gives_the_same_one_and_a_forged_one_is_passed_over(cluster):
+    cluster.run()
+    records, membership = cluster.ledger.records, FixedMembership(cluster.setup.fleet, 0)
+    for interval in range(HOUR, INTERVALS):
+        (same,) = {outlook_for(interval, head, membership) for head in records[interval - HOUR : interval]}
+        assert same.first_interval == interval // HOUR * HOUR
+    older, newer = records[-1].outlooks
+    forged = replace(records[-1], outlooks=[older, newer._replace(usual_price=5000.0)])
+    assert outlook_for(newer.first_interval, forged, membership) == older
+
+
+@pytest.mark.parametrize("wiped", [False, True], ids=["after two hours", "new"])
+def test_a_host_that_has_had_no_record_by_the_gate_sits_out_that_interval_only(cluster, wiped):
+    host, back = cluster.hosts[-1], 3 * HOUR + 4
+    play_to(cluster, HOUR)
+    cluster.kill(host, down_s=(back - HOUR) * PERIOD_S + 5.0 - 1e-4)
+    if wiped:
+        cluster.disks[host].become({})
+    assert troubles(cluster) == dict.fromkeys(range(HOUR, back + 1), ("fresh", {host.number}))
+
+
+def test_a_host_that_is_back_before_the_gate_takes_part_at_once(cluster):
+    host, back = cluster.hosts[-1], 3 * HOUR + 4
+    play_to(cluster, HOUR)
+    cluster.kill(host, down_s=(back - HOUR) * PERIOD_S)
+    assert troubles(cluster) == dict.fromkeys(range(HOUR, back), ("fresh", {host.number}))
+
+
+@pytest.mark.parametrize("node", ["coordinators", "auditors"])
+def test_an_outage_over_the_turn_of_two_hours_costs_no_more_than_its_own_intervals(cluster, node):
+    play_to(cluster, HOUR + 1)
+    cluster.kill(getattr(cluster, node)[0], down_s=2 * HOUR * PERIOD_S)
+    assert list(troubles(cluster)) == list(range(HOUR + 1, 3 * HOUR + 1))
+
+
+@pytest.mark.parametrize("lost_before", [2 * HOUR, 2 * HOUR + 1])
+def test_an_auditor_that_loses_its_log_between_intervals_stops_nothing(cluster, lost_before):
+    play_to(cluster, lost_before)
+    cluster.audit_log.entries.clear()
+    cluster.audit_log.created_at = EPOCH + cluster.network.now
+    assert not troubles(cluster)
+    prices = [record.price for record in cluster.ledger.records[lost_before : 4 * HOUR]]
+    assert cluster.ledger.records[-1].outlooks[-1]._replace(signature="") == outlook_from(prices, 5 * HOUR)
+
+
+def test_an_auditor_whose_log_is_put_back_to_hours_ago_stops_nothing(cluster):
+    play_to(cluster, 2 * HOUR + 1)
+    backup = list(cluster.audit_log.entries)
+    play_to(cluster, 4 * HOUR)
+    cluster.audit_log.entries[:] = backup
+    assert not troubles(cluster)
+    assert cluster.ledger.records[-1].outlooks[-1].first_interval == 5 * HOUR
+
+
+def alter_records(monkeypatch, change):
+    """The operator's software is altered."""
+    record_of = leader.record_of
+    monkeypatch.setattr(leader, "record_of", lambda gate, *rest: change(record_of, gate, *rest))
+
+
+@pytest.mark.parametrize(("hours_old", "refused"), [(1, False), (2, True), (3, True)])
+def test_an_operator_can_take_everybody_back_by_one_outlook_and_no_more(
+    cluster, monkeypatch, hours_old, refused
+):
+    """The outside attack. The auditor can't check a stale record, and homes take their outlook from it."""
+    back = 3 * HOUR + 4
+
+    def change(record_of, gate, *rest):
+        record = record_of(gate, *rest)
+        if gate.interval != back - 1:
+            return record
+        return replace(record, outlooks=cluster.ledger.records[(3 - hours_old) * HOUR].outlooks[:-1])
+
+    alter_records(monkeypatch, change)
+    play_to(cluster, back - 1)
+    cluster.kill(cluster.auditors[0], down_s=PERIOD_S - 2)
+    found = troubles(cluster)
+    assert cluster.taken[back * len(cluster.hosts)].first_interval == (3 - hours_old) * HOUR
+    assert list(found) == [back - 1, back if refused else 4 * HOUR + 1]  # when a newer one is signed
+    assert (
+        any(entry.interval == back for entry in cluster.audit_log.entries if hasattr(entry, "price"))
+        != refused
+    )
+
+
+def test_an_operator_cannot_keep_an_outlook_by_wasting_the_first_interval_of_each_hour(cluster):
+    for hour in range(1, 5):
+        play_to(cluster, hour * HOUR)
+        cluster.kill(cluster.auditors[0], down_s=PERIOD_S - 2)
+    assert list(troubles(cluster)) == [hour * HOUR for hour in range(1, 5)]
+    assert cluster.taken[-1].first_interval == 3 * HOUR
+
+
+def test_a_ledger_that_never_got_the_newest_outlooks_costs_one_interval(cluster, monkeypatch):
+    """Each record that was countersigned with a new one missed its deadline."""
+
+    def change(record_of, gate, verdict, *rest):
+        is_lost = verdict.countersigned and gate.interval in (0, HOUR, 2 * HOUR)
+        return record_of(gate, Verdict("deadline") if is_lost else verdict, *rest)
+
+    alter_records(monkeypatch, change)
+    assert list(troubles(cluster)) == [0, HOUR, 2 * HOUR, 2 * HOUR + 1]
+
+
+def test_outlooks_whose_key_has_been_revoked_stop_nothing(cluster, monkeypatch):
+    play_to(cluster, 3 * HOUR + 4)
+    revoked = {each.signed_part for record in cluster.ledger.records for each in record.outlooks}
+    verify = FixedMembership.verify_auditor
+    monkeypatch.setattr(
+        FixedMembership, "verify_auditor", lambda *about: about[2] not in revoked and verify(*about)
+    )
+    assert not troubles(cluster)
+    assert cluster.taken[-1] == FIRST_OUTLOOK
+
+
+def test_the_auditor_forecasts_from_its_own_day_ahead_prices_and_the_records(monkeypatch):
+    day_ahead = {hour * HOUR: 500.0 + hour for hour in range(1, DAY // HOUR)} | {DAY + HOUR: -3.0}
+    monkeypatch.setattr(simulated, "Auditor", partial(Auditor, day_ahead=lambda: day_ahead))
+    cluster = cluster_for(steady(40, HOUR + 1))
+    cluster.run()
+    assert not audit(cluster)
+    first_hour = round(fmean(record.price for record in cluster.ledger.records[:HOUR]))
+    assert cluster.ledger.records[HOUR].outlooks[-1].forecast == (*range(502, 524), first_hour, -3)

@@ -1,0 +1,145 @@
+"""Hosts that are slow but healthy get more time, and those that stall get none. Times are virtual."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from hushgrid.fleet.names import Peer
+from hushgrid.market.timetable import Timetable
+from hushgrid.protocol import messages as m
+from hushgrid.protocol.device.jobs import CloseGate, NotePass
+from hushgrid.protocol.timeouts import ONE_HOME_EXTRA_S, SILENCE_S
+from hushgrid_testbed.faults.injection import Faults, Relay
+from hushgrid_testbed.simulator import campaign
+from hushgrid_testbed.simulator.audit import audit
+from hushgrid_testbed.simulator.machines import EPOCH
+from tests.findings.simulated import clearing_s, once_at, outcomes, sending_through, steady
+from tests.protocol.simulated.support import cluster_for
+
+INTERVALS, PERIOD_S, HOSTS = 4, 60.0, 20
+ODD = Peer("host", HOSTS)
+ALL_IN, ODD_OUT = ("fresh", set()), ("fresh", {ODD.number})
+
+
+def fleet_with(odd_agents, homes=40, seed=0, **setup):
+    """`odd_agents` picks the agents of the odd host, given the generators and the homes."""
+    market = steady(homes, INTERVALS)
+    is_home = np.array(market.roles) == "home"
+    host = np.arange(len(is_home)) % HOSTS
+    host[odd_agents(np.flatnonzero(~is_home), np.flatnonzero(is_home))] = ODD.number
+    timetable = Timetable(PERIOD_S, EPOCH + 11, PERIOD_S - 1, INTERVALS)
+    return cluster_for(market, seed=seed, host=host, timetable=timetable, **setup)
+
+
+def some_homes(count):
+    return lambda _, homes: homes[:count]
+
+
+def on_a_slow_line(homes, delay_s):
+    def send(world, peer, message):
+        cluster.network.after(delay_s, lambda: world.send([peer], message))
+
+    cluster = fleet_with(some_homes(homes), wrap=sending_through(ODD, send))
+    cluster.run()
+    return cluster
+
+
+@pytest.mark.parametrize(("homes", "delay_s"), [(1, 1.4), (2, 1.4), (8, 5.0)])
+def test_a_host_on_a_slow_line_is_left_out_only_once(homes, delay_s):
+    assert outcomes(on_a_slow_line(homes, delay_s)) == [ODD_OUT] + [ALL_IN] * (INTERVALS - 1)
+
+
+def test_a_host_whose_reply_comes_too_late_is_never_waited_for():
+    cluster = on_a_slow_line(2, 7.8)
+    assert outcomes(cluster) == [ODD_OUT] * INTERVALS
+    assert max(clearing_s(cluster)) < 1.5 * SILENCE_S
+
+
+@pytest.mark.parametrize("delay_s", [1.4, 2.0, 2.9, 5.0])
+def test_one_home_has_its_extra_time_once_a_pass_however_well_it_is_known(delay_s):
+    steps = 3
+    assert max(clearing_s(on_a_slow_line(1, delay_s))) < steps * 1.4 * SILENCE_S + ONE_HOME_EXTRA_S
+
+
+def test_a_host_with_a_slow_disk_is_never_left_out():
+    class SlowDisk(Relay):
+        def submit(self, work):
+            if isinstance(work.args[0], NotePass):
+                self.world._worker_free_at = self.now() + 1.5
+            return super().submit(work)
+
+    cluster = fleet_with(
+        some_homes(8), wrap=lambda peer, world, build: build(SlowDisk(world) if peer == ODD else world)
+    )
+    cluster.run()
+    assert outcomes(cluster) == [ALL_IN] * INTERVALS
+
+
+@pytest.mark.parametrize("saving", [CloseGate, NotePass])
+def test_on_a_narrow_ladder_a_far_home_with_a_slow_disk_is_never_left_out(saving):
+    class FarWithASlowDisk(Relay):
+        def submit(self, work):
+            if isinstance(work.args[0], saving):
+                self.world._worker_free_at = self.now() + 1.5
+            return super().submit(work)
+
+        def send(self, peers, message):
+            cluster.network.after(0.6, lambda: self.world.send(peers, message))
+
+    cluster = fleet_with(
+        some_homes(1),
+        homes=12_000,
+        wrap=lambda peer, world, build: build(FarWithASlowDisk(world) if peer == ODD else world),
+    )
+    cluster.run()
+    assert outcomes(cluster) == [ALL_IN] * INTERVALS
+    assert len(cluster.network.processes[ODD].node.device._passes[-1].probes) < 200
+
+
+@pytest.mark.parametrize("moment", ["sending Shares", "sending Present"])
+def test_generators_that_stall_once_cause_no_shortage(moment):
+    cluster = fleet_with(lambda generators, _: generators)
+    once_at(cluster, moment, 2, lambda: cluster.network.processes[ODD].pause(2.5))
+    cluster.run()
+    assert outcomes(cluster) == [ALL_IN] * INTERVALS
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_host_that_always_stalls_is_never_waited_for_although_it_carries_generators(seed):
+    market = steady(200, INTERVALS)
+    generators = np.array(market.roles) == "generator"
+    cluster = cluster_for(market, 8, seed, faults=Faults(seed, slow_hosts=1, slow_delay_ms=2000))
+    stalled = cluster.setup.faults.slow(cluster.setup.fleet)[0]
+    host = cluster.setup.fleet.host.copy()
+    host[generators.argmax()] = stalled
+    cluster = cluster_for(market, 8, seed, faults=cluster.setup.faults, host=host)
+    cluster.run()
+    assert [out for _, out in outcomes(cluster)] == [{stalled}] * INTERVALS
+    assert max(clearing_s(cluster)) < 3.2 * SILENCE_S  # most hosts wait for its secrets, which stretches t
+
+
+@pytest.mark.parametrize("homes", [2, 8])
+def test_a_host_that_cuts_off_its_homes_in_turn_costs_one_pass(homes):
+    def send(world, peer, message):
+        now = cluster.network.processes[ODD].node.device.current
+        if isinstance(message, m.Present):
+            hears = now.wiring.into.local_index != now.announce.number % homes
+            message = replace(message, heard=m.pack(m.view(message.heard, np.bool_) & hears))
+        elif isinstance(message, m.Shares) and message.phase == "secret" and len(message.edges):
+            edges, out = m.view(message.edges, np.int32), now.wiring.out
+            kept = out.local_index[edges + out.links[peer.number].start] != now.announce.number % homes
+            totals = m.view(message.totals, np.int64, len(edges), -1)
+            message = replace(message, edges=m.pack(edges[kept]), totals=m.pack(totals[kept]))
+        world.send([peer], message)
+
+    cluster = fleet_with(some_homes(homes), wrap=sending_through(ODD, send))
+    agents = cluster.setup.fleet.agents_of(ODD.number).tolist()
+    cluster.notes.append({"interval": 0, "until": INTERVALS, "kind": "misbehaving", "agents": agents})
+    cluster.run()
+    assert outcomes(cluster) == [ODD_OUT] * INTERVALS
+    assert [record.passes for record in cluster.ledger.records] == [2] * INTERVALS
+    assert audit(cluster) == []
+
+
+def test_a_home_whose_whole_cell_has_crashed_is_a_cause_for_a_stale_interval():
+    assert campaign.play(60, cells=True)[2] == []

@@ -1,0 +1,58 @@
+"""Passes in which healthy homes lack neighbours, or which lack much of the fleet."""
+
+import numpy as np
+import pytest
+
+from hushgrid.fleet.graph import draw_edges
+from hushgrid.protocol import messages as m
+from hushgrid_testbed.faults.injection import Faults
+from hushgrid_testbed.simulator.audit import audit
+from hushgrid_testbed.simulator.campaign import play
+from tests.findings.simulated import LEADER, outcomes, sending_through, steady
+from tests.protocol.simulated.support import cluster_for
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_home_whose_neighbours_have_all_crashed_on_live_hosts_takes_part(seed):
+    cluster = cluster_for(steady(100, 1), seed=seed)
+    fleet, home = cluster.setup.fleet, 50
+    edges = draw_edges(fleet)
+    neighbours = np.union1d(edges.src[edges.dst == home], edges.dst[edges.src == home])
+    crashed = neighbours[fleet.homes[neighbours]]
+    for host in cluster.hosts:
+        cluster.network.processes[host].node.device.lose(crashed)
+    cluster.run()
+    (record,) = cluster.ledger.records
+    assert (record.status, record.left_out.tolist()) == ("fresh", crashed.tolist())
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_copies_of_secret_messages_keep_the_promises_when_most_are_lost(seed):
+    cluster = cluster_for(steady(200, 1), hosts=40, seed=seed, faults=Faults(seed, loss=0.65))
+    cluster.run()
+    assert (cluster.ledger.records[0].status, audit(cluster)) == ("fresh", [])
+
+
+def test_a_thin_pass_is_opened_if_the_hosts_that_came_back_spoil_the_next():
+    def send(world, peer, message):
+        """Half of the hosts answer only pings. After the first pass, they all do."""
+        request = message.request if isinstance(message, m.Hurry) else message
+        if not (isinstance(request, m.Announce) and (peer.number % 2 or request.number > 1)):
+            world.send([peer], message)
+
+    cluster = cluster_for(steady(200, 1), hosts=4, wrap=sending_through(LEADER, send))
+    cluster.run()
+    assert (outcomes(cluster), cluster.ledger.records[0].passes) == ([("fresh", {1, 3})], 2)
+
+
+@pytest.mark.parametrize(("seed", "cells"), [(503534, False), (501832, True)])
+def test_seeds_in_which_a_liars_neighbours_were_once_left_out(seed, cells):
+    assert play(seed, cells=cells)[2] == []
+
+
+@pytest.mark.parametrize(
+    ("seed", "cells"),
+    [(200991, False), (202258, False), (303706, False), (306367, False), (201873, True), (400623, True)],
+)
+def test_seeds_that_once_failed_after_a_thin_pass(seed, cells):
+    assert play(seed, cells=cells)[2] == []

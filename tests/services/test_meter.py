@@ -1,0 +1,111 @@
+"""Coordinators that hear the meter through a real MQTT broker."""
+
+import threading
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from hushgrid.ledger.location import LedgerConfig
+from hushgrid.ledger.notices import FileNotices
+from hushgrid.market.controls import Posted
+from hushgrid.market.timetable import Timetable
+from hushgrid.services.coordinator.config import MeterMqtt
+from hushgrid.services.coordinator.meter import MqttMeter
+from tests.console.support import Site
+from tests.devices.support import MqttPeer, mosquitto
+from tests.support import eventually, free_port
+
+
+class Store(FileNotices):
+    """Lists the readings that it changes, and can hold its coordinator up just before a write."""
+
+    def __init__(self, ledger: Path) -> None:
+        super().__init__(ledger)
+        self.written: list[tuple[int, float]] = []
+        self.is_open, self.is_reached = threading.Event(), threading.Event()
+        self.is_open.set()
+
+    def change(self, topic, change):
+        def listed(data: bytes) -> bytes:
+            if (changed := change(data)) != data:
+                reading = Posted.from_bytes(changed).reading
+                self.written.append((reading.interval, reading.import_kw))
+            return changed
+
+        self.is_reached.set()
+        self.is_open.wait()
+        return super().change(topic, listed)
+
+
+class Substation:
+    def __init__(self, site: Site, port: int, peer: MqttPeer) -> None:
+        self.site, self._port, self._peer = site, port, peer
+        self.meters: list[MqttMeter] = []
+
+    def coordinator(self, period_s: float) -> Store:
+        ledger = LedgerConfig(path=self.site.ledger_file)
+        meter = MqttMeter(MeterMqtt("meter", port=self._port), ledger, Timetable(period_s, time.time()))
+        meter._notices = store = Store(self.site.ledger_file)
+        self.meters.append(meter)
+        meter.start()
+        eventually(lambda: meter.problem is None)
+        return store
+
+    def send(self, import_kw: float) -> None:
+        self._peer.client.publish("meter", str(import_kw))
+
+    def await_posted(self, import_kw: float) -> None:
+        def posted_kw() -> float | None:
+            reading = Posted.from_bytes(self.site.ledger.notice("grid")).reading
+            return reading and reading.import_kw
+
+        eventually(lambda: posted_kw() == import_kw)
+
+
+@pytest.fixture
+def substation(tmp_path: Path) -> Iterator[Substation]:
+    port, site = free_port(), Site(tmp_path)
+    site.commit()
+    with mosquitto(tmp_path, port), MqttPeer(port) as peer:
+        eventually(peer.client.is_connected)
+        substation = Substation(site, port, peer)
+        yield substation
+        for meter in substation.meters:
+            meter.stop()
+
+
+def test_a_reading_that_follows_closely_on_another_is_not_lost(substation: Substation) -> None:
+    substation.coordinator(period_s=60)
+    for import_kw in 100, 200:
+        substation.send(import_kw)
+        substation.await_posted(import_kw)
+
+
+def test_a_coordinator_that_was_held_up_never_posts_over_a_newer_reading(substation: Substation) -> None:
+    substation.coordinator(period_s=1)
+    slow = substation.coordinator(period_s=3600)
+    slow.is_open.clear()
+    substation.send(1000)
+    assert slow.is_reached.wait(30)
+    for import_kw in 2000, 300:
+        substation.send(import_kw)
+        substation.await_posted(import_kw)
+    slow.is_open.set()
+    eventually(lambda: slow.written)
+    assert slow.written == [(0, 300)]
+
+
+def test_what_came_during_a_pause_is_not_filed_under_a_later_record(substation: Substation) -> None:
+    paused = substation.coordinator(period_s=1)
+    paused.is_open.clear()
+    substation.send(100)
+    assert paused.is_reached.wait(30)
+    substation.send(200)
+    time.sleep(2.5)
+    substation.site.commit()
+    paused.is_open.set()
+    time.sleep(0.5)
+    eventually(lambda: substation.send(300) or (1, 300) in paused.written)
+    assert set(paused.written) == {(0, 100), (1, 300)}

@@ -1,0 +1,93 @@
+"""The rules by which a broker's guard cuts hosts off, and a real one."""
+
+import asyncio
+
+import pytest
+
+from benchmarks.transport.guard import Trial
+from hushgrid.fleet.broker_access import QUEUE_GROUPS
+from hushgrid.transport.guard import CUT_OFF_FOR_S, Debts, Reading
+
+HOME = Reading(connection=1, user="home", host=7, agents=1)
+
+
+def connected(*readings: Reading) -> Debts:
+    debts = Debts()
+    for reading in readings:
+        assert [*debts.connected(reading, 0.0)] == []
+    return debts
+
+
+def offences(debts: Debts) -> dict[int, str]:
+    return {cut.host: cut.offence for cut in debts.cut_off.values()}
+
+
+def test_a_flood_costs_every_connection_of_its_sender_for_an_hour():
+    debts = connected(HOME, HOME._replace(connection=2), Reading(3, "neighbour", 8, 1))
+    assert [*debts.read(HOME._replace(messages=100_000), 1.0)] == [1, 2]
+    debts.forgive(CUT_OFF_FOR_S)
+    assert offences(debts) == {7: "flooding"}
+    debts.forgive(CUT_OFF_FOR_S + 1)
+    assert offences(debts) == {}
+
+
+def test_so_do_few_but_large_messages():
+    assert [*connected(HOME).read(HOME._replace(messages=1000, sent_bytes=1000 << 18), 1.0)] == [1]
+
+
+def test_short_connections_between_two_looks_add_up():
+    debts = Debts()
+    for connection in range(10):
+        reading = HOME._replace(connection=connection)
+        [*debts.connected(reading, connection / 10)]
+        [*debts.disconnected(reading._replace(messages=5000), connection / 10 + 0.05)]
+    assert offences(debts) == {7: "flooding"}
+
+
+def test_a_month_of_honest_messages_is_no_flood_when_it_is_first_read():
+    month = HOME._replace(messages=250_000, sent_bytes=250_000 * 15_000)
+    assert [*connected(HOME).disconnected(month, 30 * 86_400.0)] == []
+    assert [*Debts().read(month, 1.0)] == []
+
+
+def test_a_host_of_many_agents_may_send_for_each():
+    large = HOME._replace(agents=12_500)
+    assert [*connected(large).read(large._replace(messages=10**6, sent_bytes=10**10), 1.0)] == []
+
+
+def test_a_home_on_a_bad_line_only_loses_its_dead_connections():
+    debts = Debts()
+    closed = [each for n in range(200) for each in debts.connected(HOME._replace(connection=n), 3.0 * n)]
+    assert (closed, offences(debts)) == ([*range(200 - QUEUE_GROUPS)], {})
+
+
+@pytest.mark.parametrize("jump_s", [-86_400.0, 86_400.0])
+def test_a_jump_of_the_servers_clock_cuts_nobody_off(jump_s):
+    debts = connected(HOME)
+    assert [*debts.read(HOME._replace(messages=30_000), jump_s)] == []
+
+
+@pytest.mark.parametrize("agents", [1, 12_500])
+def test_a_crowd_of_connections_is_cut_off(agents):
+    debts, host = Debts(), HOME._replace(agents=agents)
+    closed = {each for n in range(200) for each in debts.connected(host._replace(connection=n), n / 100)}
+    assert (closed, offences(debts)) == ({*range(200)}, {7: "opening too many connections"})
+
+
+def test_a_guard_that_was_paused_blames_no_home_whose_line_drops_each_connection(tmp_path):
+    async def play():
+        trial = Trial(
+            tmp_path, homes=22, seconds=16.0
+        )  # 30 connections each, which is over the limit at once
+        try:
+            await trial.dialling()
+            return await trial.measure(trial.bad_lines_with_the_guard_paused)
+        finally:
+            trial.close()
+
+    assert asyncio.run(play())["cut_off"] == []
+
+
+def test_a_home_that_does_not_read_loses_that_connection_and_is_not_blamed():
+    debts = connected(HOME)
+    assert ([*debts.read(HOME._replace(unread_bytes=10**8), 1.0)], offences(debts)) == ([1], {})

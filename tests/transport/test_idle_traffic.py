@@ -1,0 +1,170 @@
+"""What a one-home host says to stay connected, with 12 neighbours, three coordinators and a forgetful router.
+
+The links and the broker are real, and the nodes' clock is moved by hand. So the server's own ping, which
+comes every two minutes, is not counted here: `benchmarks.transport.idle_traffic` counts that too.
+"""
+
+import os
+import re
+import time
+from collections import Counter
+from contextlib import closing
+from types import SimpleNamespace
+
+import pytest
+
+from hushgrid.fleet.names import Peer
+from hushgrid.transport import broker_links, link_clock, nats
+from tests.transport import relay
+from tests.transport.test_broker_links import Brokered
+
+HOSTS = [Peer("host", number) for number in range(13)]
+COORDINATORS = [Peer("coordinator", number) for number in range(3)]
+HOME, SENDS_TO, HEARS_FROM = HOSTS[0], HOSTS[1:7], HOSTS[7:]
+MOST_IN_FIVE_MINUTES = 10 - 3  # less the answers to the server's pings
+COMMAND = re.compile(rb"(?:^|\r\n)(PUB|SUB|UNSUB|PING|PONG)\b")
+STEP_S = 0.5
+
+
+class Street(Brokered):
+    def __init__(self, folder, monkeypatch, hosts):
+        super().__init__(folder, hosts=hosts, agents=hosts, coordinators=len(COORDINATORS))
+        self.now, self.said, self.nodes = 0.0, Counter(), {}
+        for module in (broker_links, link_clock, nats, relay):
+            clock = SimpleNamespace(monotonic=lambda: self.now, thread_time=time.thread_time, time=time.time)
+            monkeypatch.setattr(module, "time", clock)
+        self.router = relay.Relay(self.servers[0].address, forgets_after_s=60)
+
+    def step(self):
+        self.router.turn(0)
+        super().step()
+
+    def join(self, peer):
+        address = self.router.address if peer == HOME else self.servers[0].address
+        node = self.nodes[peer] = self.start(peer, broker=(address,))
+        if peer == HOME:
+            node.links.prepare(SENDS_TO, HEARS_FROM)
+            write = node.links._client._write
+            node.links._client._write = lambda connection, data=b"": (
+                self.said.update(COMMAND.findall(data)) or write(connection, data)
+            )
+        elif peer.role == "host":
+            node.links.prepare([HOME] * (peer in HEARS_FROM), [HOME] * (peer in SENDS_TO))
+        self.until(lambda: node.links._client.up)
+
+    def said_in(self, seconds):
+        """The clock waits for the broker, so a slow machine counts the same."""
+        self.said.clear()
+        for _ in range(int(seconds / STEP_S)):
+            self.now += STEP_S
+            self.step()
+            self.until(
+                lambda: not any(node.open and node.links._client._pinged for node in self.nodes.values())
+            )
+            if self.now % 1 == 0:
+                self.arrives(COORDINATORS[0], SENDS_TO[-1])
+                self.arrives(SENDS_TO[-1], COORDINATORS[0])
+        del self.said[b"PONG"]
+        return self.said
+
+    def arrives(self, sender, receiver):
+        """A frame that is sent just once, while the clock stands still."""
+        frame = os.urandom(8)
+        self.nodes[sender].links.send(receiver, frame)
+        self.until(lambda: (sender, frame) in self.nodes[receiver].frames)
+
+    def every_path_works(self):
+        for peer in (*SENDS_TO, *COORDINATORS):
+            self.arrives(HOME, peer)
+        for peer in (*HEARS_FROM, *COORDINATORS):
+            self.arrives(peer, HOME)
+
+
+@pytest.fixture
+def street(tmp_path, monkeypatch):
+    street = Street(tmp_path, monkeypatch, len(HOSTS))
+    with closing(street.router), closing(street):
+        for peer in (*HOSTS, *COORDINATORS):
+            street.join(peer)
+        street.nodes[COORDINATORS[0]].links.leads = lambda: True
+        street.until(lambda: len(street.nodes[COORDINATORS[0]].events) == len(HOSTS))
+        street.said_in(10)
+        yield street
+
+
+@pytest.mark.parametrize("leads", [True, False])
+def test_an_idle_home_says_little_and_stays_reachable(street, leads):
+    street.nodes[COORDINATORS[0]].links.leads = lambda: leads
+    connection = street.nodes[HOME].links._client._connection
+    assert street.said_in(300).total() <= MOST_IN_FIVE_MINUTES
+    street.said.clear()
+    street.every_path_works()
+    del street.said[b"PONG"]
+    assert street.said == {b"PUB": len(SENDS_TO) + len(COORDINATORS)}, "one message a frame, and no more"
+    assert street.nodes[HOME].links._client._connection is connection
+
+
+def test_peers_that_are_down_are_left_in_peace_and_are_back_at_once(street):
+    down = (SENDS_TO[0], HEARS_FROM[0], COORDINATORS[1])
+    for peer in (*down, HOME):
+        street.nodes[peer].vanish()
+    street.join(HOME)
+    street.said_in(30)
+    assert street.said_in(60) == {}
+    street.nodes[HOME].links.send(SENDS_TO[0], b"in vain")
+    assert street.said_in(30) == {b"PUB": 1}, "it calls once"
+    for peer in down:
+        street.join(peer)
+    street.said_in(2)
+    street.every_path_works()
+    assert (HOME, b"in vain") not in street.nodes[SENDS_TO[0]].frames
+
+
+def test_a_frame_waits_for_a_neighbour_that_is_just_starting(street):
+    street.nodes[SENDS_TO[0]].close()
+    street.said_in(39)
+    street.nodes[HOME].links.send(SENDS_TO[0], b"early")
+    street.said_in(5)
+    street.join(SENDS_TO[0])
+    street.until(lambda: (HOME, b"early") in street.nodes[SENDS_TO[0]].frames)
+
+
+def test_a_home_that_was_long_offline_finds_the_peers_that_restarted_meanwhile(street):
+    client = street.nodes[HOME].links._client
+    client.close()
+    for peer in (SENDS_TO[0], HEARS_FROM[0], COORDINATORS[1]):
+        street.nodes[peer].vanish()
+        street.join(peer)
+    street.said_in(40)
+    street.until(street.loop.create_task(client._dial(0.0)).done)
+    street.said_in(2)
+    street.every_path_works()
+
+
+@pytest.mark.parametrize(("leads", "within_s"), [(True, 11), (False, 49)])
+def test_a_broker_that_falls_silent_is_left(street, leads, within_s):
+    street.nodes[COORDINATORS[0]].links.leads = lambda: leads
+    street.said_in(15)
+    street.router.silent = True
+    home = street.nodes[HOME]
+    home.dropped.clear()
+    for _ in range(int(within_s / 0.25)):
+        street.now += 0.25
+        home.links.tick()
+    assert home.dropped["no_broker"]
+
+
+@pytest.mark.parametrize(("hosts", "still_up_s", "gone_s"), [(13, 9, 13), (500, 19, 23)])
+def test_a_coordinator_knocks_for_longer_in_a_large_fleet(tmp_path, monkeypatch, hosts, still_up_s, gone_s):
+    """With a fixed 10 s, hosts that were all slow together lost their sessions in the middle of a pass."""
+    with closing(Street(tmp_path, monkeypatch, hosts)) as street:
+        for peer in (COORDINATORS[0], SENDS_TO[0], SENDS_TO[-1]):
+            street.join(peer)
+        coordinator = street.nodes[COORDINATORS[0]]
+        street.until(lambda: len(coordinator.events) == 2)
+        street.nodes[SENDS_TO[0]].vanish()
+        coordinator.links.send(SENDS_TO[0], b"anyone there?")
+        street.said_in(still_up_s)
+        assert ("down", SENDS_TO[0]) not in coordinator.events
+        street.said_in(gone_s - still_up_s)
+        assert ("down", SENDS_TO[0]) in coordinator.events

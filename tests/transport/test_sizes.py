@@ -1,0 +1,71 @@
+"""The limit on a frame is small for a home, and is never too small for an honest host."""
+
+from unittest import mock
+
+import msgspec
+import numpy as np
+import pytest
+
+from hushgrid.fleet.graph import draw_edges, most_edges_between, most_edges_of
+from hushgrid.fleet.names import Peer
+from hushgrid.protocol import messages as m
+from hushgrid.protocol.record import Record, pack_flags
+from hushgrid.services.host.journal import FileJournal
+from hushgrid.services.host.store import Store
+from hushgrid.transport.sizes import largest_frame_bytes
+from hushgrid_testbed.simulator.cluster import make_fleet
+from tests.transport.support import COORDINATOR, HOST_0, HOST_1
+
+HOME = Peer("host", 32)
+
+
+def one_home_among_large_hosts():
+    agents = np.arange(400_001)
+    return make_fleet(agents < 100, agents // 12_500, -500.0, 17_500.0)
+
+
+def test_a_home_may_send_little_however_large_the_others_are():
+    fleet = one_home_among_large_hosts()
+    assert largest_frame_bytes(fleet, 100_000, HOME, COORDINATOR) < 700_000
+    assert largest_frame_bytes(fleet, 100_000, HOME, HOST_0) < 200_000
+    assert largest_frame_bytes(fleet, 100_000, HOST_0, HOME) < 200_000
+    assert largest_frame_bytes(fleet, 100_000, HOST_0, HOST_1) > 12_500 * 1924 * 8
+
+
+@pytest.mark.parametrize("imposed", [False, True])
+@pytest.mark.parametrize("seed", range(20))
+def test_no_graph_has_more_edges_than_the_limits_allow_for(seed, imposed):
+    draw = np.random.default_rng(seed)
+    host = np.concatenate([np.repeat(np.arange(8), draw.choice([1, 3, 50], 8)) for _ in range(2)])
+    fleet = make_fleet(
+        host == 0,
+        host,
+        0.0,
+        1.0,
+        seed,
+        active=draw.random(len(host)) < 0.9,
+        cohort=np.sort(draw.integers(3, size=len(host), dtype=np.int32)),
+        links=draw.integers(8, size=(12, 2), dtype=np.int32) if imposed else None,
+    )
+    for absent in range(7):
+        edges = draw_edges(fleet, draw.permutation(8)[:absent].tolist())
+        between = np.zeros((8, 8), np.int64)
+        np.add.at(between, (fleet.host[edges.src], fleet.host[edges.dst]), 1)
+        for sender, receiver in np.ndindex(8, 8):
+            assert between[sender, receiver] <= most_edges_between(fleet, sender, receiver)
+            assert between[sender].sum() + between[:, sender].sum() <= most_edges_of(fleet, sender)
+
+
+def test_a_home_shows_no_more_records_at_once_than_fit(tmp_path):
+    fleet = one_home_among_large_hosts()
+    half = pack_flags(np.random.default_rng(0).random(fleet.agents) < 0.5)
+    journal = FileJournal(tmp_path, None)
+    for interval in range(10):
+        times = {"gate_closed_at": 0.0, "committed_at": 0.0, "prev_hash": None}
+        record = Record(
+            interval=interval, status="fresh", packed_left_out=half, packed_not_acted=half, **times
+        )
+        journal.save("record", interval, msgspec.msgpack.encode(m.SignedRecord(record.body, 0, bytes(64))))
+    store = Store(journal, mock.Mock(), mock.Mock(now=float), mock.Mock(fleet=fleet), 12)
+    shown = msgspec.msgpack.encode(store.account(0).records)
+    assert 2 * len(half) < len(shown) < largest_frame_bytes(fleet, 0, HOME, COORDINATOR)

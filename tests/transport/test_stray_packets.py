@@ -1,0 +1,78 @@
+"""What other hosts can make a host say, since a broker's guard charges it for that."""
+
+from contextlib import closing
+from types import SimpleNamespace
+
+import pytest
+
+from hushgrid.fleet.broker_access import subject
+from hushgrid.fleet.names import Peer, peer_name
+from hushgrid.transport import link_clock
+from hushgrid.transport.session import KNOCK, PART, RESET, WELCOME, Session
+from tests.transport.support import HOST_0, HOST_1, HOST_2
+from tests.transport.test_broker_links import Brokered
+
+HOSTS = 300
+STRAY = PART + bytes(8)
+
+
+class Victim:
+    """A home whose clock is moved by hand, and whose packets are only noted."""
+
+    def __init__(self, net, monkeypatch):
+        self.now, self.said = 0.0, []
+        monkeypatch.setattr(link_clock, "time", SimpleNamespace(monotonic=lambda: self.now))
+        self.links = net.start(HOST_0).links
+        self.links.prepare([HOST_1], [HOST_1])
+        self.links.outbox.publish = lambda _, packet: self.said.append(packet)
+        self._identities = {peer: net.start(peer).membership.identity for peer in (HOST_1, HOST_2)}
+
+    def wait(self, seconds):
+        self.links._client.clock.run_for(seconds)
+        self.now += seconds
+
+    def hear(self, peer, packet):
+        self.links.broker_message(subject(peer_name(peer), peer_name(HOST_0)).encode(), packet)
+
+    def hello(self, peer):
+        return Session.call(self._identities[peer], HOST_0).greeting
+
+    def welcomes(self, peer):
+        self.said.clear()
+        self.hear(peer, self.hello(peer))
+        return any(packet.startswith(WELCOME) for packet in self.said)
+
+
+@pytest.fixture
+def victim(tmp_path, monkeypatch):
+    with closing(Brokered(tmp_path, hosts=HOSTS, agents=HOSTS)) as net:
+        yield Victim(net, monkeypatch)
+
+
+@pytest.mark.parametrize("kind", ["part", "knock", "hello"])
+def test_a_neighbour_draws_few_answers(victim, kind):
+    packet = {"part": STRAY, "knock": KNOCK, "hello": victim.hello(HOST_1)}[kind]
+    for _ in range(10_000):
+        victim.hear(HOST_1, packet)
+        victim.wait(0.001)
+    assert 0 < len(victim.said) < 100
+
+
+def test_a_whole_cell_draws_few_answers_and_does_not_keep_a_neighbour_waiting(victim):
+    for _ in range(50):
+        for number in range(2, HOSTS):
+            victim.hear(Peer("host", number), STRAY)
+        victim.wait(0.2)
+    assert len(victim.said) < 3500  # in ten seconds, in which a guard allows 75,000
+    for _ in range(100):
+        for number in range(2, HOSTS):
+            victim.hear(Peer("host", number), KNOCK)
+    assert victim.welcomes(HOST_1)
+
+
+@pytest.mark.parametrize("peer", [HOST_1, HOST_2])
+def test_a_host_that_sent_much_in_a_lost_session_is_told_and_let_in_at_once(victim, peer):
+    for _ in range(500):
+        victim.hear(peer, STRAY)
+    assert RESET + bytes(8) in victim.said
+    assert victim.welcomes(peer)
