@@ -13,7 +13,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from hushgrid.fleet.authority import Authority, certificate_pem, key_pem
 from hushgrid.ledger.location import LedgerConfig, LedgerFile
 from hushgrid.system.config import load_table, write_table
-from hushgrid.system.files import replace_file
+from hushgrid.system.files import replace_file, write_key
 from hushgrid_etcd.config import MEMBER_NAME, Address, MemberConfig
 from hushgrid_etcd.process import member_name
 
@@ -51,6 +51,6 @@ def provision(folder: Path, members: Sequence[Address], data_dirs: Sequence[Path
 
 def _write_keys(folder: Path, authority: Authority, name: str, host: str | None) -> None:
     key = Ed25519PrivateKey.generate()
-    replace_file(folder / _KEY, key_pem(key), private=True)
+    write_key(folder / _KEY, key_pem(key))
     replace_file(folder / _CERT, certificate_pem(authority.issue_to_service(name, key.public_key(), host)))
     replace_file(folder / _CA, certificate_pem(authority.certificate))

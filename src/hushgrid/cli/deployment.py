@@ -28,7 +28,7 @@ from hushgrid.fleet.directory import FORMAT, NO_INTERVAL, Directory
 from hushgrid.fleet.identity import CERTIFICATE_FILE, KEY_FILE, read_issued, read_key
 from hushgrid.fleet.key_files import write_auditor_key, write_keys
 from hushgrid.fleet.names import Peer, Role, parse_peer, peer_name
-from hushgrid.fleet.register import REGISTER_FILE, Register
+from hushgrid.fleet.register import AUTHORITY_KEY_FILE, REGISTER_FILE, Register
 from hushgrid.ledger.location import LedgerConfig
 from hushgrid.market.timetable import Timetable
 from hushgrid.services.auditor.config import AuditorConfig
@@ -200,6 +200,14 @@ class Deployment:
     ) -> None:
         """A new key is made for each node that is given none, and likewise a serial number."""
         made = {peer: Ed25519PrivateKey.generate() for peer, keys in nodes.items() if keys is None}
+        for peer in made:
+            path = self.node_folder(peer) / KEY_FILE
+            if self.register.signed_last.address(peer) is None and os.path.lexists(path):
+                raise BadInput(
+                    f"nothing was signed, because {path} is a key that this authority does not know. If it "
+                    f"was restored from a backup, run: hushgrid enroll {self.folder} recover. If that node "
+                    "is not in use, move its folder aside"
+                )
         requests = {peer: keys or PublicKeys.of(made[peer]) for peer, keys in nodes.items()}
         for peer, certificate in zip(requests, self.register.issue_all(requests, days, serials), strict=True):
             self._new_keys[peer] = certificate, made.get(peer)
@@ -318,10 +326,10 @@ def _check_replacement(pairs: tuple[tuple[str, ...], ...], pair: int, addresses:
 @contextlib.contextmanager
 def creating(folder: Path, register: Register, settings: Settings) -> Iterator[Deployment]:
     deployment, authority = Deployment(folder, register, settings), folder / _AUTHORITY_FOLDER
+    _require_no_deployment(folder)
     yield deployment
     with _writing(folder), locked(authority):
-        if (authority / REGISTER_FILE).exists():
-            raise BadInput(f"{folder}: it holds a deployment already; add to it with `hushgrid enroll`")
+        _require_no_deployment(folder)  # another `init` may have run meanwhile
         write_table(authority / _SETTINGS_FILE, settings)
         deployment.save()
 
@@ -331,6 +339,11 @@ def opened(folder: Path) -> Iterator[Deployment]:
     """For one process at a time."""
     authority = folder / _AUTHORITY_FOLDER
     if not (authority / REGISTER_FILE).exists():
+        if _part_of_deployment(folder):
+            raise BadInput(
+                f"{authority / REGISTER_FILE} is missing; put it back, or restore {authority} from a backup "
+                f"and run: hushgrid enroll {folder} recover"
+            )
         raise BadInput(f"{folder}: it holds no enrolment authority; create one with `hushgrid init`")
     with _writing(folder), locked(authority):
         register = Register.load(authority)
@@ -352,6 +365,20 @@ def serving(folder: Path, otherwise: str) -> Iterator[None]:
 
 def has_served(folder: Path) -> bool:
     return (folder / _AUTHORITY_FOLDER / _SERVICE_FOLDER).exists()
+
+
+def _require_no_deployment(folder: Path) -> None:
+    if part := _part_of_deployment(folder):
+        raise BadInput(
+            f"{folder}: it holds a deployment already, or part of one ({part}); "
+            "add to it with `hushgrid enroll`, or choose another folder"
+        )
+
+
+def _part_of_deployment(folder: Path) -> Path | None:
+    authority = folder / _AUTHORITY_FOLDER
+    files = authority / REGISTER_FILE, authority / AUTHORITY_KEY_FILE, folder / DIRECTORY_FILE
+    return next(filter(os.path.lexists, (*files, folder / _NODES_FOLDER)), None)
 
 
 def _upgrade(register: Register, nodes: Path) -> None:

@@ -11,24 +11,26 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from hushgrid.cli import terms
 from hushgrid.cli.deployment import Deployment, has_served, opened, parse_rating, serving
 from hushgrid.cli.etcd_options import AUDITOR_ETCD
 from hushgrid.cli.joining import invite, service
-from hushgrid.fleet.authority import CERTIFICATE_DAYS, PublicKeys, key_pem, request_pem, requested_keys
+from hushgrid.fleet.authority import CERTIFICATE_DAYS, PublicKeys, request_pem, requested_keys
 from hushgrid.fleet.broker_access import BROKER_AUTHORITY_FILE, TOKEN_FILE
 from hushgrid.fleet.broker_servers import SERVER_CONFIG_FILE, server_name
 from hushgrid.fleet.cells import overfull_pairs
 from hushgrid.fleet.directory import BadDirectory, Directory, RecordKey, open_directory
-from hushgrid.fleet.identity import AUDITOR_KEY_FILE, CERTIFICATE_FILE, KEY_FILE, read_issued, read_key
+from hushgrid.fleet.identity import AUDITOR_KEY_FILE, CERTIFICATE_FILE, KEY_FILE, read_issued
 from hushgrid.fleet.invitations import is_an_invitations
+from hushgrid.fleet.key_files import own_key
 from hushgrid.fleet.names import Peer, parse_peer, peer_name
 from hushgrid.fleet.register import Issued, Register
 from hushgrid.market.units import Index
 from hushgrid.system.errors import BadInput
 from hushgrid.system.files import replace_file
+from hushgrid.system.process import locked
 from hushgrid.transport.config import CONFIG_FILE, DIRECTORY_FILE
 from hushgrid.transport.membership import KEPT_FILE
 
@@ -429,9 +431,8 @@ def _left_to_grow(deployment: Deployment) -> Iterator[str]:
 def _request(folder: Path) -> str:
     try:
         folder.mkdir(parents=True, exist_ok=True)
-        if not (folder / KEY_FILE).exists():
-            replace_file(folder / KEY_FILE, key_pem(Ed25519PrivateKey.generate()), private=True)
-        replace_file(folder / _REQUEST_FILE, request_pem(read_key(folder / KEY_FILE)))
+        with locked(folder):
+            replace_file(folder / _REQUEST_FILE, request_pem(own_key(folder)))
     except OSError as error:
         raise BadInput(f"{folder}: can't write to it: {error.strerror}") from error
     return f"Send {folder / _REQUEST_FILE} to the authority. {folder / KEY_FILE} never leaves this machine."

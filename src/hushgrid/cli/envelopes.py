@@ -19,7 +19,7 @@ from hushgrid.cli.terms import COLUMNS, read_rows
 from hushgrid.market.terms import LEAST_ENVELOPE_KW
 from hushgrid.market.units import Flags, Floats, Ints
 from hushgrid.system.errors import BadInput
-from hushgrid.system.files import replace_file
+from hushgrid.system.files import new_file
 
 USUAL_LOADING = 0.95
 """The rest is for losses, and for the larger current at a low voltage."""
@@ -68,10 +68,8 @@ def main(arguments: argparse.Namespace) -> int:
         raise BadInput(
             f"{arguments.homes}: no transformer feeds bus {bus[at]}, which agent {agent[at]} is on"
         )
-    try:
-        replace_file(arguments.out, "\n".join([*lines, ""]).encode())
-    except OSError as error:
-        raise BadInput(f"{arguments.out}: can't write it: {error.strerror}") from error
+    with new_file(arguments.out) as draft:
+        draft.write_text("\n".join([*lines, ""]))
     print(f"Proposed {len(agent):,} envelopes. The board signs them with:")
     print(f"    hushgrid enroll DIR terms --envelopes {arguments.out}")
     return 0

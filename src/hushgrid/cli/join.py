@@ -16,7 +16,6 @@ from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from hushgrid.fleet.authority import key_pem
 from hushgrid.fleet.broker_access import BROKER_AUTHORITY_FILE, TOKEN_FILE, answer_subject, beacon_subject
 from hushgrid.fleet.directory import BadDirectory, open_directory
 from hushgrid.fleet.identity import (
@@ -26,10 +25,11 @@ from hushgrid.fleet.identity import (
     Identity,
     date_problem,
     read_certificate,
-    read_key,
 )
 from hushgrid.fleet.invitations import GRACE_S, Credentials, Invitation, Refusal, Request, invited_name
+from hushgrid.fleet.key_files import own_key
 from hushgrid.fleet.names import peer_name
+from hushgrid.fleet.register import AUTHORITY_KEY_FILE
 from hushgrid.services.home.first_file import HOME_FILE, first_file
 from hushgrid.services.host.config import HostConfig
 from hushgrid.system.errors import BadInput
@@ -70,10 +70,9 @@ def main(arguments: argparse.Namespace) -> int:
     home_file = "" if had_file else first_file(arguments.sunspec, arguments.page)
     try:
         with _own_folder(folder):
+            _refuse_anothers_folder(folder, invitation)
             if not (folder / CONFIG_FILE).exists():
                 _join(folder, invitation, arguments.wait_s)
-            elif read_certificate(folder / CERTIFICATE_FILE).serial_number != invitation.grant.number:
-                raise BadInput(f"{folder.absolute()} holds an enrolled node already; give another --dir")
             if not (folder / HOME_FILE).exists():
                 replace_file(folder / HOME_FILE, home_file.encode(), private=True)
     except OSError as error:
@@ -93,6 +92,15 @@ def main(arguments: argparse.Namespace) -> int:
     return 0
 
 
+def _refuse_anothers_folder(folder: Path, invitation: Invitation) -> None:
+    """Its certificates and its token would be written over."""
+    if any(os.path.lexists(folder / name) for name in (CERTIFICATE_FILE, CONFIG_FILE)):
+        if read_certificate(folder / CERTIFICATE_FILE).serial_number != invitation.grant.number:
+            raise BadInput(f"{folder.absolute()} holds an enrolled node already; give another --dir")
+    elif any(os.path.lexists(folder / name) for name in (AUTHORITY_KEY_FILE, BROKER_AUTHORITY_FILE)):
+        raise BadInput(f"{folder.absolute()} holds an authority's or a broker's files; give another --dir")
+
+
 def _read_invitation(given: str) -> Invitation:
     with contextlib.suppress(OSError, ValueError):
         given = Path(given).read_text(errors="replace")
@@ -104,7 +112,7 @@ def _own_folder(folder: Path) -> Iterator[None]:
     """A join that is refused leaves it as it was."""
     made = [each for each in (folder, *folder.parents) if not each.exists()]
     with locked(folder):
-        had_key = (folder / KEY_FILE).exists()
+        had_key = os.path.lexists(folder / KEY_FILE)
         for each in made:
             sync(each.parent)
         try:
@@ -119,9 +127,7 @@ def _own_folder(folder: Path) -> Iterator[None]:
 
 
 def _join(folder: Path, invitation: Invitation, wait_s: float) -> None:
-    if not (folder / KEY_FILE).exists():
-        replace_file(folder / KEY_FILE, key_pem(Ed25519PrivateKey.generate()), private=True)
-    given = asyncio.run(_ask(invitation, read_key(folder / KEY_FILE), wait_s))
+    given = asyncio.run(_ask(invitation, own_key(folder), wait_s))
     replace_file(folder / AUTHORITY_FILE, given.authority_certificate)
     replace_file(folder / CERTIFICATE_FILE, given.certificate)
     replace_file(folder / DIRECTORY_FILE, given.directory)

@@ -17,7 +17,7 @@ from hushgrid.fleet.authority import certificate_pem, key_pem
 from hushgrid.fleet.broker_access import BROKER_AUTHORITY_FILE, MAX_PAYLOAD_BYTES, BrokerAccess
 from hushgrid.system import tcp
 from hushgrid.system.addresses import parse_address
-from hushgrid.system.files import replace_file
+from hushgrid.system.files import replace_file, write_key
 
 SERVER_CONFIG_FILE = "nats.conf"
 GUARD_KEY_FILE = "guard.key"
@@ -54,7 +54,7 @@ def write_servers(parent: Path, access: BrokerAccess, servers: Sequence[Server],
         key = Ed25519PrivateKey.generate()
         host, _ = parse_address(server.address)
         certificate = access.authority.issue_to_service(server_name(number), key.public_key(), host)
-        replace_file(folder / _KEY_FILE, key_pem(key), private=True)
+        write_key(folder / _KEY_FILE, key_pem(key))
         replace_file(folder / _CERTIFICATE_FILE, certificate_pem(certificate))
         replace_file(folder / BROKER_AUTHORITY_FILE, certificate_pem(access.authority.certificate))
     write_configs(parent, access, servers, first)
@@ -66,7 +66,7 @@ def write_configs(parent: Path, access: BrokerAccess, servers: Sequence[Server],
         folder.mkdir(parents=True, exist_ok=True)
         config = _config(servers, own, number) | access.server_settings(own.address, first)
         replace_file(folder / SERVER_CONFIG_FILE, json.dumps(config, indent=2).encode())
-        replace_file(folder / GUARD_KEY_FILE, access.guard_key(own.address).private_bytes_raw(), private=True)
+        write_key(folder / GUARD_KEY_FILE, access.guard_key(own.address).private_bytes_raw())
 
 
 def _config(servers: Sequence[Server], own: Server, number: int) -> dict[str, Any]:

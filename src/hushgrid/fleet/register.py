@@ -47,7 +47,7 @@ from hushgrid.fleet.names import Peer, Role, parse_peer, peer_name
 from hushgrid.market.units import Floats, Index
 from hushgrid.system.addresses import parse_address
 from hushgrid.system.errors import BadInput
-from hushgrid.system.files import replace_file
+from hushgrid.system.files import replace_file, write_key
 from hushgrid.system.forks import map_in_forks
 
 AUTHORITY_KEY_FILE = "authority.key"
@@ -241,7 +241,7 @@ class Register:
     def save(self, folder: Path) -> bytes:
         """Returns the signed directory, which has a new version if it has changed."""
         if not (folder / REGISTER_FILE).exists():
-            replace_file(folder / AUTHORITY_KEY_FILE, key_pem(self.authority.key), private=True)
+            write_key(folder / AUTHORITY_KEY_FILE, key_pem(self.authority.key))
             replace_file(folder / AUTHORITY_FILE, certificate_pem(self.authority.certificate))
         if self.changed:
             self.change_fleet(version=self.directory.fleet.version + 1)

@@ -1,5 +1,6 @@
 """Files that must be whole at every moment: another process may be reading, or the power may fail."""
 
+import itertools
 import os
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -27,6 +28,17 @@ def replace_file(path: Path, data: bytes, *, durable: bool = True, private: bool
         sync(path.parent)
 
 
+def write_key(path: Path, key: bytes, *, durable: bool = True) -> None:
+    """No key is ever lost: another that is there stays beside it, as `node.old-1.key` or the like."""
+    if os.path.lexists(path):
+        held = path.read_bytes()
+        if held == key:
+            return
+        names = (path.with_suffix(f".old-{number}{path.suffix}") for number in itertools.count(1))
+        replace_file(next(name for name in names if not os.path.lexists(name)), held, private=True)
+    replace_file(path, key, durable=durable, private=True)
+
+
 def sync(path: Path) -> None:
     """Puts a file's contents, or the names in a folder, on disk."""
     descriptor = os.open(path, os.O_RDONLY)
@@ -39,7 +51,7 @@ def sync(path: Path) -> None:
 @contextmanager
 def new_file(path: Path) -> Iterator[Path]:
     """Yields a draft to write. It appears as `path` only if the block succeeds, and replaces nothing."""
-    if path.exists():
+    if os.path.lexists(path):
         raise BadInput(f"{path} exists already: choose another name")
     draft = path.with_name(f".{path.name}.{os.getpid()}.draft")
     try:
