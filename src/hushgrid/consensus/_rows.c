@@ -177,11 +177,13 @@ VECTORISED static void respond_loop(Py_ssize_t width, double floor, double cap, 
     const place *local_index = b[2].buf;
     for (Py_ssize_t i = 0; i < count; i++) {
         level_kw[local_index[i]] += p_max[i];
-        double low = lo[i], span = clipped(hi[i] - low, 1e-300, INFINITY), swing_kw = p_max[i] - p_min[i];
-        double step_at_cap = (low == cap) & (hi[i] == low);
+        double low = lo[i], high = hi[i], swing_kw = p_max[i] - p_min[i];
+        double scale = isinf(high - low) ? 0.5 : 1, span = high * scale - low * scale + (high == low);
+        double step_at_cap = (low == cap) & (high == low);
         number *drop_kw = rows + local_index[i] * width;
         for (Py_ssize_t c = 0; c < probes; c++) {
-            double share = clipped((clipped(probe[c], floor, cap) - low) / span, 0, 1);
+            double price = clipped(probe[c], floor, cap);
+            double share = clipped((price * scale - low * scale) / span, price > high ? 1 : 0, 1);
             drop_kw[c] += (share + (probe[c] > cap ? step_at_cap : 0)) * swing_kw;
         }
     }

@@ -34,6 +34,15 @@ class Row(NamedTuple):
     price_hi: float
 
 
+def share_given_up(price: Floats, low: Floats, high: Floats) -> Floats:
+    """How far each row has fallen at a price, from 0 to 1. It is right for any finite `low` and `high`."""
+    with np.errstate(over="ignore"):
+        scale = np.where(np.isinf(high - low), 0.5, 1.0)
+        span = np.where(high > low, high * scale - low * scale, 1.0)
+        share: Floats = np.maximum(np.minimum((price * scale - low * scale) / span, 1.0), price > high)
+    return share
+
+
 @dataclass(frozen=True, eq=False)
 class Bids:
     """One interval's rows for some agents, in any order. `device` indexes `names`."""
@@ -144,15 +153,10 @@ class Bids:
 
     def _drop_kw(self, rows: Ints, prices: Floats, limits: Limits) -> Floats:
         """How far below `p_max_kw` each row is, as prices by rows."""
-        low, span, past = self.price_lo[rows], self._span[rows], np.clip(prices, *limits)[:, None]
-        with np.errstate(over="ignore"):
-            share: Floats = np.clip((past - low) / span, 0.0, 1.0)
-        share[prices > limits[1]] += (low == limits[1]) & (self.price_hi[rows] == low)
+        low, high = self.price_lo[rows], self.price_hi[rows]
+        share = share_given_up(np.clip(prices, *limits)[:, None], low, high)
+        share[prices > limits[1]] += (low == limits[1]) & (high == low)
         return share * self._swing_kw[rows]
-
-    @cached_property
-    def _span(self) -> Floats:
-        return np.maximum(self.price_hi - self.price_lo, 1e-300)
 
     @cached_property
     def _swing_kw(self) -> Floats:

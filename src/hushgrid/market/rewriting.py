@@ -9,7 +9,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from hushgrid.market.bids import Bids
+from hushgrid.market.bids import Bids, share_given_up
 from hushgrid.market.terms import HomeTerms
 from hushgrid.market.units import Flags, Floats, Index, Ints, Limits, among
 
@@ -103,7 +103,6 @@ class _Homes:
         bends = np.concatenate([rows.price_lo, rows.price_hi])
         self._bends = bends[np.lexsort((bends, np.tile(self._home, 2)))]
         self._is_step = rows.price_lo == rows.price_hi
-        self._span = np.maximum(rows.price_hi - rows.price_lo, 1e-300)
 
     def total(self, row_kw: Floats) -> Floats:
         return np.bincount(self._home, row_kw, len(self._counts)).astype(np.float64)
@@ -121,13 +120,14 @@ class _Homes:
         fill = np.clip((self.total(from_kw) - level_kw) / fall_kw, 0.0, 1.0)[self._home]
         rows = self._rows
         power_kw = np.clip(from_kw + fill * (to_kw - from_kw), rows.p_min_kw, rows.p_max_kw)
-        return power_kw, np.clip(from_price + fill * (to_price - from_price), rows.price_lo, rows.price_hi)
+        with np.errstate(over="ignore"):  # it works in halves, since the whole difference may overflow
+            price = 2 * (from_price / 2 + fill * (to_price / 2 - from_price / 2))
+        return power_kw, np.clip(np.clip(price, from_price, to_price), rows.price_lo, rows.price_hi)
 
     def _at(self, corner: Ints) -> tuple[Floats, Floats]:
         """Each row's power at its home's corner, and that corner's price."""
         rows, own = self._rows, corner[self._home]
         price = self._bends[own // 2]
-        with np.errstate(over="ignore"):
-            share = np.clip((price - rows.price_lo) / self._span, 0.0, 1.0)
+        share = share_given_up(price, rows.price_lo, rows.price_hi)
         share += self._is_step & (price == rows.price_lo) & (own % 2 == 1)
         return rows.p_max_kw - share * (rows.p_max_kw - rows.p_min_kw), price

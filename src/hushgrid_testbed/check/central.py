@@ -21,6 +21,14 @@ _ROUNDING = 16 * float(np.finfo(np.float64).eps)  # of the gross power; NumPy ad
 _WORTH_PRUNING_ROWS = 2048
 
 
+def way_along(price: Floats | float, low: Floats, high: Floats) -> Floats:
+    """From 0 at `low` to 1 at `high`. All three are first brought near 1, so that no difference overflows."""
+    exponent = -np.frexp(np.maximum(np.abs(low), np.abs(high)))[1]
+    at, start, end = (np.ldexp(each, exponent) for each in (price, low, high))
+    share: Floats = (at - start) / (end - start)
+    return share
+
+
 class Curves(NamedTuple):
     """Bid rows without their owners, as the scenario format defines them."""
 
@@ -45,7 +53,7 @@ class Curves(NamedTuple):
         sloping = np.flatnonzero(~(at_max | at_min))
         if len(sloping):
             p_max_kw, p_min_kw, low, high = (column[sloping] for column in self)
-            power_kw[sloping] = p_max_kw - (p_max_kw - p_min_kw) * ((price - low) / (high - low))
+            power_kw[sloping] = p_max_kw - (p_max_kw - p_min_kw) * way_along(price, low, high)
         return power_kw
 
 

@@ -1,6 +1,6 @@
 """Clips homes' bids to their envelopes, by another method than the one that homes use.
 
-It halves a range of prices until the two ends are neighbouring floats, or as good as. A home's own price lies
+It halves a range of prices until the two ends are neighbouring floats. A home's own price lies
 between them, and each of its rows is the same share of the way from its power at one to that at the other.
 """
 
@@ -9,10 +9,10 @@ from typing import NamedTuple
 import numpy as np
 
 from hushgrid.market.bids import Bids
-from hushgrid.market.units import Flags, Floats, Index
-from hushgrid_testbed.check.central import Curves
+from hushgrid.market.units import Flags, Floats, Index, Ints
+from hushgrid_testbed.check.central import Curves, way_along
 
-_HALVINGS = 80
+_HALVINGS = 64
 
 
 class Envelopes(NamedTuple):
@@ -53,18 +53,19 @@ def _meeting(curves: Curves, agent: Index, level_kw: Floats) -> tuple[Floats, Fl
 
     def power_kw(price: Floats) -> Floats:
         with np.errstate(all="ignore"):
-            sloping_kw = p_max_kw - (p_max_kw - p_min_kw) * (price - price_lo) / (price_hi - price_lo)
+            sloping_kw = p_max_kw - (p_max_kw - p_min_kw) * way_along(price, price_lo, price_hi)
         return np.where(price <= price_lo, p_max_kw, np.where(price >= price_hi, p_min_kw, sloping_kw))
 
     def excess_kw(row_kw: Floats) -> Floats:
         return (np.bincount(home, row_kw) - level_kw[agents])[home]
 
-    low = np.full(len(agent), price_lo.min(initial=0.0))
-    high = np.full(len(agent), price_hi.max(initial=0.0) + 1.0)
+    last = np.full(len(agent), np.inf).view(np.int64)
+    first = -last
     for _ in range(_HALVINGS):
-        middle = (low + high) / 2
-        is_over = excess_kw(power_kw(middle)) > 0
-        low, high = np.where(is_over, middle, low), np.where(is_over, high, middle)
+        middle = (first >> 1) + (last >> 1) + (first & last & 1)
+        is_over = excess_kw(power_kw(_nth_float(middle))) > 0
+        first, last = np.where(is_over, middle, first), np.where(is_over, last, middle)
+    low, high = _nth_float(first), _nth_float(last)
     past_steps_kw = np.where(low >= price_hi, p_min_kw, power_kw(low))
     is_past = excess_kw(past_steps_kw) > 0
     from_kw = np.where(is_past, past_steps_kw, power_kw(low))
@@ -72,3 +73,9 @@ def _meeting(curves: Curves, agent: Index, level_kw: Floats) -> tuple[Floats, Fl
     over_kw, fall_kw = excess_kw(from_kw), np.bincount(home, from_kw - to_kw)[home]
     share = np.divide(over_kw, fall_kw, out=np.zeros(len(agent)), where=fall_kw > 0)
     return from_kw + np.clip(share, 0, 1) * (to_kw - from_kw), np.clip(low, price_lo, price_hi)
+
+
+def _nth_float(place: Ints) -> Floats:
+    """Counting from zero, either way."""
+    price: Floats = np.copysign(np.abs(place).view(np.float64), place)
+    return price
