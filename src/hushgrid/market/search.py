@@ -17,7 +17,7 @@ import numpy as np
 from hushgrid.market.connection import GridBid, curve_kw
 from hushgrid.market.crossing import Crossing, likeliest_cell
 from hushgrid.market.price_grid import price_grid
-from hushgrid.market.units import UNITS_PER_KW, Floats, Limits, balance_tolerance_kw
+from hushgrid.market.units import Floats, Limits, most_rounding_kw
 
 _LEAST_BLUR_KW = 400.0
 _BLUR_KW = 12.0  # times the square root of the enrolled homes
@@ -169,14 +169,13 @@ class Search:
     def crossing(self, agents: int) -> Crossing:
         """For opening the window exactly."""
         probes = self._grid[self.window.low : self.window.high + 1]
-        rounding_kw = min(0.5 * agents / UNITS_PER_KW, balance_tolerance_kw(0.0) / 4)
         return Crossing(
             probes,
             self._limits,
             self._likeliest,
             self._kw_a_cell,
             self._bound_kw,
-            rounding_kw,
+            most_rounding_kw(agents),
             _NEAR_CELLS,
             self._connection,
         )

@@ -24,6 +24,11 @@ def to_units(power_kw: Floats) -> Ints:
     return np.rint(power_kw * UNITS_PER_KW).astype(np.int64)
 
 
+def most_rounding_kw(agents: int) -> float:
+    """How far a total of so many agents can be from the truth, since each is rounded to a whole unit."""
+    return 0.5 * agents / UNITS_PER_KW
+
+
 def among(agents: Index, others: Index) -> Flags:
     """As `np.isin`, which left to itself is several times slower, for one home and for a large host alike."""
     if not len(others):

@@ -161,6 +161,8 @@ class Clearing:
         if 2 * unsealing.bound_kw > balance_tolerance_kw(record.supply_kw):
             unsealing.read_the_sum()  # gossip left no sign in doubt, so the two prices stay
             record = self._record_of(unsealing.verdict(seals.each))
+        if not unsealing.is_balanced_enough(record.supply_kw):
+            return self._decide(Verdict("no_certificate"))
         request = m.AskCountersignature(self._context.nonce(), self.gate.interval, record.body)
         countersigned = yield from self._auditor.answer(request, m.Countersignature)
         return self._conclude(countersigned.record)

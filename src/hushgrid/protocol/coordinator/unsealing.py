@@ -13,7 +13,7 @@ from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.bracket import Bracket
 from hushgrid.market.crossing import Imbalance
 from hushgrid.market.search import Search
-from hushgrid.market.units import UNITS_PER_KW
+from hushgrid.market.units import UNITS_PER_KW, balance_tolerance_kw, most_rounding_kw
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.auditor import rules
 from hushgrid.protocol.coordinator.sealed_totals import SealedTotals
@@ -38,7 +38,9 @@ class Unsealing:
         self._gossiped = sealed.gossiped
         self._search = search
         search.begin(sealed.window, sealed.announce.ladder, self.bound_kw, sealed.operator.bid)
-        self._crossing = search.crossing(int(self._participants.sum()))
+        agents = int(self._participants.sum())
+        self._crossing = search.crossing(agents)
+        self._rounding_kw = most_rounding_kw(agents)
         self._seals: dict[int, int] = {}
         """By column, of the exact openings."""
         self._used = Counter(each.exact for each in standing.openings)
@@ -74,10 +76,8 @@ class Unsealing:
             self._search.opened_blurred(price, self._total_kw(column, opening.total))
             return True
         self._seals[column] = opening.total
-        if (
-            self._gossiped
-            and abs(self._crossing.with_grid_kw(price, self._exact_kw(price))) <= 2 * self.bound_kw
-        ):
+        doubt_kw = 2 * self.bound_kw + self._rounding_kw
+        if self._gossiped and abs(self._crossing.with_grid_kw(price, self._exact_kw(price))) <= doubt_kw:
             self.read_the_sum()
         self._crossing.opened(price, self._exact_kw(price))
         return True
@@ -88,6 +88,15 @@ class Unsealing:
 
     def finding(self) -> Bracket | Imbalance | None:
         return self._crossing.finding()
+
+    def is_balanced_enough(self, supply_kw: float) -> bool:
+        """Whether a total that was put down to rounding is within the margin, even if it is all real."""
+        bracket = self.finding()
+        assert isinstance(bracket, Bracket)
+        if bracket.price_lo != bracket.price_hi:
+            return True
+        net_kw = self._crossing.with_grid_kw(bracket.price_lo, bracket.total_lo_kw)
+        return abs(net_kw) <= balance_tolerance_kw(supply_kw) / 2
 
     def ask_for_generators(self, nonce: int) -> m.AskGeneratorSeals:
         announce, bracket = self.sealed.announce, self.finding()
