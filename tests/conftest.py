@@ -4,8 +4,11 @@ import secrets
 
 import msgspec
 import pytest
+from hypothesis import settings
 
 from tests.ledger.support import Cluster
+
+settings.load_profile("ci")  # the same examples and limits everywhere, whether or not CI is set
 
 
 @pytest.fixture(scope="session")

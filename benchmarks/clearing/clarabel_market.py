@@ -38,7 +38,7 @@ class Solution(NamedTuple):
     """Clarabel's own, set-up included. Building the matrices is not counted."""
 
 
-def solve_with_clarabel(curves: Curves, floor: float, cap: float) -> Solution:
+def solve_with_clarabel(curves: Curves, floor: float, cap: float, gap: float = 1e-8) -> Solution:
     flexible = curves.p_max_kw > curves.p_min_kw
     rows = curves.select(flexible)
     swing_mw, count = (rows.p_max_kw - rows.p_min_kw) / 1000, int(flexible.sum())
@@ -51,6 +51,7 @@ def solve_with_clarabel(curves: Curves, floor: float, cap: float) -> Solution:
     cones = [clarabel.ZeroConeT(1), clarabel.NonnegativeConeT(2 * count + 2)]
     settings = clarabel.DefaultSettings()
     settings.verbose = False
+    settings.tol_gap_abs = settings.tol_gap_rel = gap
 
     answer = clarabel.DefaultSolver(hessian, costs, constraints, bounds, cones, settings).solve()
 

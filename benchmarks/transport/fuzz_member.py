@@ -8,6 +8,7 @@ Prints a JSON line for each seed, and exits 1 if anything went wrong.
 
 import argparse
 import json
+import signal
 import subprocess
 import sys
 import tempfile
@@ -21,7 +22,7 @@ from hushgrid.ledger.source import records_at
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.record import Record
 from hushgrid.transport.config import write_config
-from tests.findings.enrolled import COORDINATOR, Enrolled
+from tests.findings.enrolled import AUDITOR, COORDINATOR, Enrolled
 from tests.findings.fuzzer import OVERSIZE_FILE, SENT_FILE
 from tests.support import eventually
 
@@ -78,7 +79,8 @@ class Fuzzed(Enrolled):
     def await_interval(self, interval: int) -> None:
         eventually(lambda: self.health().get("next_interval", 0) > interval)
 
-    def attack(self, seed: int, frames: int, broker: bool) -> Outcome:
+    def attack(self, seed: int, frames: int, broker: bool, long_pass: bool = False) -> Outcome:
+        """With `long_pass` the auditor is paused for the second half of the frames, so no new pass begins."""
         self.start()
         self.await_fresh(10 * HOSTS)
         config = self.machine(FUZZER) / "node.toml"
@@ -91,7 +93,11 @@ class Fuzzed(Enrolled):
         self.launch(FUZZER, "fuzzer", config, seed)
         if broker:
             self.launch(HOARDER, "hoarder", self.machine(HOARDER) / "node.toml", "nonsense", 2, 3600, 4)
+        if long_pass:
+            eventually(lambda: self.frames_sent() >= frames // 2)
+            victims[AUDITOR].send_signal(signal.SIGSTOP)
         eventually(lambda: self.frames_sent() >= frames)
+        victims[AUDITOR].send_signal(signal.SIGCONT)
         (config.parent / OVERSIZE_FILE).touch()
         for name in victims:
             if name.startswith(("host", "coordinator")):
@@ -110,9 +116,9 @@ class Fuzzed(Enrolled):
         )
 
 
-def fuzz(folder: Path, seed: int, frames: int, broker: bool) -> Outcome:
+def fuzz(folder: Path, seed: int, frames: int, broker: bool, long_pass: bool = False) -> Outcome:
     with Fuzzed(folder, HOSTS, "--min-share", 0.5, broker=broker) as deployment:
-        return deployment.attack(seed, frames, broker)
+        return deployment.attack(seed, frames, broker, long_pass)
 
 
 def main() -> int:

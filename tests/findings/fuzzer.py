@@ -4,14 +4,15 @@ They come from the `Message` union, so a new message is covered by itself. A fie
 the one that it last had in the real traffic, which is how a message gets past the checks of its occasion.
 Frames stay within their limit, until a file named `oversize` appears beside the config.
 
-`python -m tests.findings.fuzzer lenient WORDS...` runs that command with no budgets. A victim would otherwise
-cut the fuzzer off at its ninth bad message.
+`python -m tests.findings.fuzzer lenient WORDS...` runs that command with no budgets, of time or of bytes. A
+victim would otherwise cut the fuzzer off at its ninth bad message, or in a long pass, and hear no more.
 """
 
 import json
 import random
 import sys
 from collections import Counter
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, get_args
 from unittest import mock
@@ -29,6 +30,7 @@ from hushgrid.services.host.host import Host
 from hushgrid.services.host.journal import FileJournal
 from hushgrid.system.files import replace_file
 from hushgrid.transport.budget import Budgets
+from hushgrid.transport.byte_limit import ByteLimit
 from hushgrid.transport.config import Limits, load_config
 from hushgrid.transport.runtime import Runtime
 
@@ -48,7 +50,8 @@ class Fuzzer(Runtime):
         self._sent: Counter[str] = Counter()
 
     def frame(self, peer: Peer, frame: bytes | memoryview) -> None:
-        self._remember(m.decode(frame))
+        with suppress(m.Malformed):  # the leader's answer to an extreme uptime is out of range too
+            self._remember(m.decode(frame))
         super().frame(peer, frame)
 
     def send(self, peers, message: m.Message) -> None:
@@ -147,6 +150,9 @@ def main(path: str, seed: str) -> None:
 if __name__ == "__main__":
     if sys.argv[1] == "lenient":
         del sys.argv[1]
-        with mock.patch.object(Budgets, "charge", lambda *_: None):
+        with (
+            mock.patch.object(Budgets, "charge", lambda *_: None),
+            mock.patch.object(ByteLimit, "allows", lambda *_: True),
+        ):
             sys.exit(hushgrid())
     main(*sys.argv[1:])

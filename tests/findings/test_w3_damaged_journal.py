@@ -1,11 +1,14 @@
 """W3: a host believed whatever its journal held."""
 
 import struct
+from unittest import mock
 
+import msgspec
 import pytest
 
 from hushgrid.market.timetable import Timetable
 from hushgrid.services.host.journal import FileJournal
+from hushgrid.services.host.store import Store
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.machines import EPOCH
 from tests.findings.simulated import health, once_at, outcomes, play_until, steady
@@ -74,3 +77,17 @@ def test_devices_whose_newest_setpoints_are_lost_do_not_go_back_to_older_ones():
         damage(cluster, (kind, 1), lambda entry: entry[:9])
     play_until(cluster, 60)
     assert [act.setpoints for act in cluster.acts if act.host == 0][-1].expired.all()
+
+
+def test_a_damaged_pass_is_reported_although_a_newer_one_comes_back_from_its_draft(tmp_path, caplog):
+    """The host is killed in the sync of its next save, which has no name in the journal until it restarts."""
+    journal, no_passes = FileJournal(tmp_path, None), msgspec.msgpack.encode([])
+    journal.save("passes", 4, no_passes)
+    with mock.patch.object(FileJournal, "_link"):
+        journal.save("passes", 5, no_passes)
+    assert journal.intervals("passes") == [4]
+    (tmp_path / "passes/4").write_bytes(flipped((tmp_path / "passes/4").read_bytes(), 30))
+
+    Store(FileJournal(tmp_path, None), mock.Mock(), mock.Mock(now=float), mock.Mock(), 12).recover()
+    assert "passes/4 is damaged" in caplog.text
+    assert journal.intervals("passes") == [5]

@@ -63,7 +63,7 @@ class Injector:
         """The coordinator that most recently said that it leads."""
         names, claims = of_role(self._nodes.names, "coordinator"), []
         for name in names:
-            with suppress(OSError, msgspec.DecodeError):
+            with suppress(OSError, ValueError, KeyError, TypeError):  # a blow may have damaged it
                 report = self._run.disk(name) / HEALTH_FILE
                 if msgspec.json.decode(report.read_bytes())["health"]["leading"]:
                     claims.append((report.stat().st_mtime, name))

@@ -36,6 +36,13 @@ from tests.testbed.cluster.runs import hushgrid, lines
 FIELDS = {"attack", "control", "victims", "hit_rate", "baseline_hit_rate", "passed"}
 
 
+def first_messages(run: Path) -> np.ndarray:
+    shares = pq.read_table(run / "transcripts" / "secret_shares", filters=[("round", "=", 0)])
+    keys = np.stack([shares["pass_id"].to_numpy(), shares["edge"].to_numpy()])
+    values = pc.list_element(shares["values"], 0).to_numpy()
+    return values[np.unique(keys, axis=1, return_index=True)[1]]
+
+
 def test_runs_with_killed_hosts_are_recorded_whole_with_fresh_masks_and_hold(tmp_path: Path) -> None:
     scenario, runs = tmp_path / "scenario", [tmp_path / "first", tmp_path / "second"]
     faults = Faults(seed=1, agent_churn=0.02, host_churn=0.2, loss=0.01, duplicate=0.01)
@@ -53,12 +60,10 @@ def test_runs_with_killed_hosts_are_recorded_whole_with_fresh_masks_and_hold(tmp
             assert totals_kw == pytest.approx({at: theirs.power_kw(at).sum() for at in totals_kw}, abs=1e-3)
 
     # Were a key used twice, in two runs or two lives of a host, first messages would agree but for the input.
-    firsts = []
-    for run in runs:
-        shares = pq.read_table(run / "transcripts" / "secret_shares", filters=[("round", "=", 0)])
-        keys = np.stack([shares["pass_id"].to_numpy(), shares["edge"].to_numpy()])
-        values = pc.list_element(shares["values"], 0).to_numpy()
-        firsts.append(values[np.unique(keys, axis=1, return_index=True)[1]])
+    firsts = [first_messages(run) for run in runs]
+    if sum(map(len, firsts)) <= 10_001:  # a host that is killed before its first round sends none
+        assert hushgrid("run", scenario, "--out", tmp_path / "third", "--record-transcripts").returncode == 0
+        firsts.append(first_messages(tmp_path / "third"))
     gaps_kw = np.diff(np.sort(np.concatenate(firsts))) / UNITS_PER_KW
     assert len(gaps_kw) > 10_000 and np.mean(gaps_kw < 10) < 0.005
 

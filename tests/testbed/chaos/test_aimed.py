@@ -57,3 +57,14 @@ def test_damage_a_misdeed_and_a_new_key_cost_no_interval(tmp_path: Path) -> None
     assert ("malformed", liar) in {(line["reason"], line["peer"]) for line in dropped}
     assert len(launcher.prepared.provisioned.directory.revoked) == 1
     assert any(damaged.values())
+
+
+@pytest.mark.parametrize("damaged", [b'{"health":{"meading":true}}', b'{"health":{"leading":"\xff"}}', b"[]"])
+def test_the_injector_finds_a_leader_although_it_has_damaged_its_health_file(
+    tmp_path: Path, damaged: bytes
+) -> None:
+    with small_campaign(tmp_path, 1, Options(hosts=2)) as campaign:
+        disk = campaign.launcher.run.disk("coordinator-0")
+        disk.mkdir(parents=True, exist_ok=True)
+        (disk / "health.json").write_bytes(damaged)
+        assert campaign.injector.leader() == "coordinator-0"

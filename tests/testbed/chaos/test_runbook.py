@@ -35,6 +35,8 @@ def test_a_lost_ledger_is_healed_from_hosts_or_else_waits_for_a_backup(tmp_path:
         config = launcher.run.config("coordinator-0")
         campaign.start()
         launcher.wait_for(3)
+        # The ledger shows a record before any host has it, and a wipe just then takes the only copy.
+        campaign.wait_until((launcher.run.journal(0) / "record" / "3").exists)
         campaign.strike(Blow("wipe", _COORDINATOR))
         campaign.heal()
         clears_with_everyone(campaign, after=campaign.clients.newest + 1)

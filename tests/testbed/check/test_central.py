@@ -5,7 +5,7 @@ from itertools import pairwise
 
 import numpy as np
 import pytest
-from hypothesis import given, settings
+from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from benchmarks.clearing.clarabel_market import solve_with_clarabel
@@ -132,7 +132,7 @@ def test_agrees_with_exact_arithmetic(rows, copies):
 
 def assert_clarabel_agrees(rows: Curves, floor: float, cap: float, slack_kw: float):
     """An interior-point method stops near the optimum, so its price need only balance within `slack_kw`."""
-    ours, theirs = solve(rows, floor, cap), solve_with_clarabel(rows, floor, cap)
+    ours, theirs = solve(rows, floor, cap), solve_with_clarabel(rows, floor, cap, gap=1e-12)
     assert theirs.status in ("Solved", "AlmostSolved")
     if isinstance(ours, Imbalance):
         limit = cap if ours.net_kw > 0 else floor
@@ -146,6 +146,7 @@ def assert_clarabel_agrees(rows: Curves, floor: float, cap: float, slack_kw: flo
 
 
 @given(st.lists(coarse_rows, max_size=8))
+@example([(0.1, 0, 10, 15), (0.1, -0.1, 10, 15), (0.3, -0.1, 10, 15)])
 @settings(max_examples=200, deadline=None, derandomize=True)
 def test_agrees_with_clarabel_on_steps_and_ties(rows):
     assert_clarabel_agrees(curves(*rows), FLOOR, CAP, slack_kw=1e-3)

@@ -168,8 +168,9 @@ class Store:
         self._contradiction = self._judge(head[0]).fault if head else None
         if head and self._last and self._last.hash == head[0].hash:
             self._followed = self._last.agent[(self._last.stale_for == 0) & ~np.isnan(self._last.acted_at)]
-        newest = self._journal.intervals("passes")[-1:]
-        passes = [noted.announce for interval in newest for noted in self._passes(interval)]
+        # Only the newest is needed, but damage to any recent entry is reported.
+        recent = [self._passes(at) for at in self._journal.intervals("passes")[-self._expire_after - 1 :]]
+        passes = [noted.announce for noted in recent[-1]] if recent else []
         self._journal.prepare()  # again, since setting an entry aside uses up its drafts
         return Recovered(head[1] if head else None, passes)
 
