@@ -1,0 +1,115 @@
+"""All that depends on hushgrid's internals. If a lane ends in ERROR after a change, look here first.
+
+A record's fields come from `ledger export` and the API. A stored record is only hashed.
+"""
+
+import hashlib
+import re
+import sqlite3
+
+import msgspec
+
+# etcd keys.
+RECORDS, RECORDS_END = "/hushgrid/records/", "/hushgrid/records0"
+AUDIT_PAGE = "/hushgrid/audit/pages/%012d"
+
+
+def record_key(interval):
+    return f"{RECORDS}{interval:012d}"
+
+
+def record_hash(stored):
+    """With several cells, the hashed bytes are the first of an array of four: see ledger.md."""
+    items = msgspec.msgpack.decode(stored)
+    return hashlib.sha256(items[0] if len(items) == 4 else stored).hexdigest()
+
+
+# Log lines at which blows are aimed. A coordinator that writes any of them is the leader.
+LEADER_SAYS = {
+    "leading": b'"event": "leading"',
+    "append": b'"outcome": "decided"',  # a few milliseconds before the record is in the ledger
+    "sent": b'"event": "committed"',
+}
+JOINED_BROKER = re.compile(rb"connected to a broker.*?(\d+\.\d+\.\d+\.\d+)")
+
+
+def lone_auditor_page(data_dir, interval):
+    """Bytes that change when the auditor opens a total. Used only to aim blows."""
+    db = sqlite3.connect(f"file:{data_dir}/log.db?mode=ro", uri=True)
+    try:
+        return db.execute("select cast(data as blob) from pages where interval = ?", (interval,)).fetchone()
+    finally:
+        db.close()
+
+
+def newest_journal_file(data_dir, kind):
+    return max(
+        (p for p in (data_dir / "journal" / kind).iterdir() if p.name.isdigit()), key=lambda p: int(p.name)
+    )
+
+
+def altered(python, code):
+    """The command, with `code` run first."""
+    return [python, "-c", f"import sys\nfrom hushgrid.cli.main import main\n{code}\nsys.exit(main())"]
+
+
+DELIVERS_BEFORE_APPENDING = """
+import time
+from hushgrid.protocol.coordinator.leader import Leader
+from hushgrid.ledger.etcd import EtcdLedger
+store, append = EtcdLedger.append, Leader._append
+EtcdLedger.append = lambda *args: (time.sleep(.4), store(*args))[1]
+def early(s, record_now):
+    record = record_now()
+    s._cells.deliver(record, s._cells.audience(), True, 0.0, {})
+    return (yield from append(s, lambda: record))
+Leader._append = early
+"""
+
+DAWDLES_IN_EACH_OPEN_ROUND = """
+import time
+from hushgrid.protocol.device.device_pass import DevicePass as P
+real = P._play_open_round
+def slow(s):
+    if (left_s := getattr(s, "at", 0) - time.monotonic()) > 0:
+        return left_s
+    if not (left_s := real(s)):
+        s.at = time.monotonic() + 1.8
+    return left_s
+assert real in P._WORK.values()
+P._WORK = {k: slow if f is real else f for k, f in P._WORK.items()}
+"""
+
+# A home that subscribes as often as its token allows, sends to itself, and never reads. It tries its own
+# inbox plainly and in each queue group, and the beacons.
+DEAF_CONSUMER = r"""
+import json, socket, ssl, sys, threading, time
+folder, me, *servers = sys.argv[1:]
+subject = f"hushgrid.{me}.{me}".encode()
+plain, beacons = [subject], [b"hushgrid.all.*.*"]
+grouped = [f"hushgrid.{me}.* {group}".encode() for group in range(8)]
+tls = ssl.create_default_context(cafile=f"{folder}/broker-authority.crt")
+token = open(f"{folder}/broker.jwt").read().strip()
+def dial(server):
+    s = socket.create_connection((server, 22200)); s.recv(9999)
+    s = tls.wrap_socket(s, server_hostname=server)
+    s.sendall(b"CONNECT %b\r\n" % json.dumps(dict(jwt=token, verbose=False)).encode())
+    return s
+def deaf(server, to):
+    while True:
+        try:
+            s = dial(server)
+            s.sendall(b"".join(b"SUB %b %d\r\n" % (to[i % len(to)], i) for i in range(2040)))
+            while True: time.sleep(.3); s.sendall(b"PONG\r\n")
+        except OSError: time.sleep(.1)
+def talk(server):
+    while True:
+        try:
+            s = dial(server); time.sleep(2)
+            while True: s.sendall(b"PUB %b 0\r\n\r\n" % subject * 100); time.sleep(.1)
+        except OSError: time.sleep(.1)
+for server in servers:
+    for to in (plain, plain, grouped, grouped, beacons):
+        threading.Thread(target=deaf, args=(server, to)).start()
+    threading.Thread(target=talk, args=(server,)).start()
+"""

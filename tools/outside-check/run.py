@@ -1,0 +1,118 @@
+#!/usr/bin/env python3
+"""usage (root): run.py REPO OUT [LANE[:SEED] ...]
+
+Each lane ends as `kept`, `BROKEN` (exit 1) or `ERROR` (exit 2: the driver failed, or saw too little).
+"""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import threading
+import traceback
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+LIMIT_S = 1500 + float(os.environ.get("STORM_S", 0))
+
+
+def play(repo, out, name, seed):
+    """One lane, inside its own network, mount and pid namespaces."""
+    import check
+    import lanes
+    import rig
+
+    errors, lane = [], lanes.LANES[name]
+    threading.excepthook = lambda hook: errors.append("".join(traceback.format_exception(hook.exc_value)))
+    signal.signal(signal.SIGALRM, signal.default_int_handler)
+    signal.alarm(int(LIMIT_S))
+    sys.setswitchinterval(0.001)
+    deployment = rig.Rig(repo, out, seed, **lane.setup)
+    try:
+        if not deployment.settle(rig.now(), 150):
+            raise RuntimeError("the market never cleared")
+        lane(deployment)
+    except BaseException:
+        errors.append(traceback.format_exc())
+    deployment.finish()
+    judge = check.Judge(check.load(out)).judge()
+    judge.report()
+    errors += [
+        f"{promise} was never put to the test" for promise in lane.checks if not judge.evidence[promise]
+    ]
+    if sum(at > judge.h["t0"] for at in judge.h["overloaded"]) > max(30, 0.3 * (judge.end - judge.h["t0"])):
+        errors.append("the cores were full for much of the run: lower JOBS")
+    broken = sorted({promise for promise, _ in judge.broken})
+    if lane.must_break:
+        errors += [
+            f"the checker missed the planted breach of {p}" for p in lane.must_break if p not in broken
+        ]
+        broken = []
+    print(*(f"ERROR: {error}" for error in errors), sep="\n")
+    (out / "verdict.json").write_text(
+        json.dumps({"broken": broken, "errors": errors, "tests": judge.evidence})
+    )
+
+
+def launch(repo, out, job, phase):
+    name, _, seed = job.partition(":")
+    folder = out / job.replace(":", "-")
+    shutil.rmtree(folder, ignore_errors=True)
+    env = os.environ | {
+        "INSIDE": "1",
+        "PHASE": str(phase),
+        "OPENBLAS_NUM_THREADS": "1",
+        "PYTHONDONTWRITEBYTECODE": "1",
+        "PATH": os.environ["PATH"] + ":/usr/sbin",
+    }
+    inner = [
+        repo / ".venv/bin/python",
+        "-u",
+        __file__,
+        repo,
+        folder,
+        name,
+        seed or os.environ.get("SEED", "1"),
+    ]
+    with Path(f"{folder}.log").open("w") as log:
+        subprocess.run(
+            ["unshare", "-nmpf", "--mount-proc", "--kill-child", "sh", "-c", '"$@"; exit $?', "-", *inner],
+            env=env,
+            stdout=log,
+            stderr=log,
+        )
+    verdict = folder / "verdict.json"
+    result = (
+        json.loads(verdict.read_text())
+        if verdict.exists()
+        else {"broken": [], "errors": ["the driver crashed"]}
+    )
+    words = ["ERROR"] * bool(result["errors"]) + ["BROKEN " + " ".join(result["broken"])] * bool(
+        result["broken"]
+    )
+    print(
+        f"{job:22} {', and '.join(words) or ('caught' if name.startswith('control') else 'kept')}"
+        + f"    see {folder}.log" * bool(words),
+        flush=True,
+    )
+    return 2 if result["errors"] else int(bool(result["broken"]))
+
+
+def main():
+    if len(sys.argv) < 3:
+        sys.exit(__doc__)
+    repo, out = Path(sys.argv[1]).resolve(), Path(sys.argv[2]).resolve()
+    if os.environ.get("INSIDE"):
+        play(repo, out, sys.argv[3], int(sys.argv[4]))
+        sys.stdout.flush()
+        os._exit(0)
+    out.mkdir(parents=True, exist_ok=True)
+    jobs = sys.argv[3:] or Path(__file__).with_name("default-lanes.txt").read_text().split()
+    at_once = int(os.environ.get("JOBS", max(1, len(os.sched_getaffinity(0)) // 2)))
+    with ThreadPoolExecutor(at_once) as pool:
+        sys.exit(max(pool.map(lambda k: launch(repo, out, jobs[k], k * 0.382 % 1), range(len(jobs)))))
+
+
+main()
