@@ -37,3 +37,9 @@ def test_half_of_the_fleet_is_no_cover_and_nine_tenths_is() -> None:
     alone = {(share, device): last for share, device, *_, last in thin_sets.study(HOMES, range(100, 101))}
     assert alone["50%", "battery"] == "100.0 / 100.0"
     assert alone["90%", "battery"] == "0.0 / 0.0"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="P11: blurs average away, slowly")
+def test_a_week_of_blurred_second_sets_gains_under_a_point_in_a_small_fleet(day: chosen.Week) -> None:
+    week_of_blurs = chosen.two_sets(day, HOMES) * np.sqrt(7)
+    assert all(tally.gain < 0.01 for tally in chosen.judge(week_of_blurs, day.truth_kw, KNOWN))

@@ -51,14 +51,23 @@ def test_a_home_does_the_same_work_however_its_bid_meets_the_ladder():
     assert work == {((4, 100),)}
 
 
-def test_a_home_that_is_kept_from_its_setpoints_still_stands_out_for_a_while():
+@pytest.fixture(scope="module")
+def shares_alone():
+    """Over time, of homes that are left alone and of homes that have missed three hours of setpoints."""
     market = drift.Market(Day(homes=2000))
     market.play(12 * HOUR)
     victims, tricks = drift.draw_victims(market), {trick.name: trick for trick in drift.TRICKS}
-    untouched, kept = (
-        drift.shares_alone(market, tricks[name], victims) for name in ("none", "misses three hours")
-    )
-    assert max(untouched) < 0.02 and kept[0] > 0.3 and kept[-1] < 0.02
+    return [drift.shares_alone(market, tricks[name], victims) for name in ("none", "misses three hours")]
+
+
+def test_a_home_that_was_kept_from_its_setpoints_merges_with_the_crowd_again(shares_alone):
+    untouched, kept = shares_alone
+    assert max(untouched) < 0.02 and kept[-1] < 0.02
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="P14: its room and battery drift from the rest")
+def test_a_home_that_is_kept_from_its_setpoints_never_stands_out(shares_alone):
+    assert max(shares_alone[1]) < 0.02
 
 
 @pytest.mark.parametrize("trick", other_terms.CONTROLS)

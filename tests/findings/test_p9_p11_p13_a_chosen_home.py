@@ -17,9 +17,22 @@ LESS_VICTIM = without(EVERYONE, VICTIM)
 POWER = np.random.default_rng(1).integers(0, 5 * UNITS_PER_KW, FLEET.agents)
 
 
-def total_kw(auditor, announce, participants, column=0, exact=True):
+def still_open(reason):
+    return pytest.mark.xfail(strict=True, raises=HomeRead, reason=reason)
+
+
+class HomeRead(AssertionError):
+    """Only this is expected of an open hole, so that a broken attack still fails its test."""
+
+
+def check_not_read(guess_kw, power):
+    if abs(guess_kw / (power[VICTIM] / UNITS_PER_KW) - 1) <= 0.5:
+        raise HomeRead(f"the operator's guess of {guess_kw} kW is right")
+
+
+def total_kw(auditor, announce, participants, column=0, exact=True, power=POWER):
     """What the operator makes of an opening."""
-    sealed = int(POWER[participants].sum()) + seals_of(FLEET, announce, participants).total(column)
+    sealed = int(power[participants].sum()) + seals_of(FLEET, announce, participants).total(column)
     return signed(sealed - auditor.open(announce, participants, column, exact).total) / UNITS_PER_KW
 
 
@@ -61,16 +74,54 @@ def test_in_a_quiet_fleet_the_victim_is_named_at_its_fifteenth_drop(attack, inte
     ]
 
 
-def test_a_log_put_back_in_mid_interval_gives_a_home_away_and_draws_a_warning():
+@still_open("P9: a legal set can leave out all the other homes that respond between two prices")
+def test_p9_a_home_is_not_read_in_a_set_without_the_other_owners_of_its_device():
+    auditor, owners = Replica(FLEET), FLEET.homes & (np.arange(FLEET.agents) % 5 == VICTIM % 5)
+    chosen, announce, response = EVERYONE & ~without(owners, VICTIM), auditor.announce(), POWER * owners
+    low_kw, high_kw = (
+        total_kw(auditor, announce, chosen, column, power=POWER - column * response) for column in (0, 1)
+    )
+    check_not_read(low_kw - high_kw, response)
+
+
+@still_open("P13: exact totals of two intervals can differ by one home")
+def test_p13_a_home_is_not_read_by_leaving_it_out_of_the_next_interval_of_a_steady_fleet():
+    auditor = Replica(FLEET)
+    with_victim_kw = total_kw(auditor, auditor.announce(), EVERYONE)
+    auditor.clock.time += TIMETABLE.period_s
+    check_not_read(with_victim_kw - total_kw(auditor, auditor.announce(interval=1), LESS_VICTIM), POWER)
+
+
+@still_open("B9: with the auditor's key, the operator can unseal any total")
+def test_the_operator_and_the_auditor_together_read_no_home():
+    totals_kw = [
+        total_kw(auditor := Replica(FLEET), auditor.announce(number), participants)  # it keeps no log
+        for number, participants in enumerate((EVERYONE, LESS_VICTIM), 1)
+    ]
+    check_not_read(totals_kw[0] - totals_kw[1], POWER)
+
+
+def with_a_log_put_back():
+    """The exact total, the auditor as it restarts on a copy from just before that, and another pass."""
     auditor = Replica(FLEET)
     first, second = auditor.announce(1), auditor.announce(2)
     copy = list(auditor.log.entries)
     with_victim_kw = total_kw(auditor, first, EVERYONE)
     auditor.log.entries = copy
     auditor.clock.time += 1
-    restarted = Replica(FLEET, twin=auditor)
-    read_kw = with_victim_kw - total_kw(restarted, second, LESS_VICTIM)
-    assert read_kw == pytest.approx(POWER[VICTIM] / UNITS_PER_KW, abs=1e-9)
+    return with_victim_kw, Replica(FLEET, twin=auditor), second
+
+
+@still_open("H11: an auditor that restarts on a copy of the same interval's log opens a second exact set")
+def test_a_log_put_back_in_mid_interval_gives_no_home_away():
+    with_victim_kw, restarted, second = with_a_log_put_back()
+    if not refused(restarted.open(second, LESS_VICTIM)):
+        check_not_read(with_victim_kw - total_kw(restarted, second, LESS_VICTIM), POWER)
+
+
+def test_a_log_put_back_in_mid_interval_draws_a_warning():
+    _, restarted, second = with_a_log_put_back()
+    assert not refused(restarted.open(second, LESS_VICTIM))
     assert not refused(restarted.countersign(record_of(FLEET, second, LESS_VICTIM, (0, 0))))
     assert codes(restarted) == ["restarted"]
 

@@ -1,0 +1,13 @@
+# P12: an altered operator timed a home's host
+
+Status: fixed
+
+**How it showed.** It told whether the car was at home 25 times of 26.
+
+**Cause.** A host worked longer when more of its rows overlapped the ladder, and took any prices, a thousand times an interval.
+
+**Fix.** A one-home host does the same work however its bid meets the ladder. It takes only prices on the grid, and 20 passes an interval. A home with more devices still takes a few microseconds longer: see [outlook.md](outlook.md#timing-a-home).
+
+**Test.** `test_a_home_does_the_same_work_however_its_bid_meets_the_ladder` and `test_a_home_can_be_timed_only_on_the_grid_and_twenty_times_an_interval`, in `tests/findings/test_p10_p12_p14_chosen_home.py`.
+
+**Cost.** A home computes rows that it could have skipped.
