@@ -1,10 +1,11 @@
 """A member's data folder: one etcd data directory for each life, `life-1`, `life-2` and so on.
 
-Until the present life is verified, the most complete is kept, and the oldest, which was verified last. So a
-crash in the middle of a rejoin leaves the member knowing no less than before. A life that was found damaged
+Until the present life is verified, the oldest is kept, which was verified last. So is the most complete,
+unless the other members are known to hold all that it does. A life that was found damaged
 is renamed `damaged-life-N-TIME`, and only an operator deletes that.
 """
 
+import errno
 import fcntl
 import os
 import shutil
@@ -17,7 +18,7 @@ import msgspec
 
 from hushgrid.system.errors import BadInput
 from hushgrid.system.files import replace_file, sync
-from hushgrid_etcd.raft_log import RaftLog, read_log
+from hushgrid_etcd.raft_log import BAD_SECTOR, RaftLog, read_log
 from hushgrid_etcd.replica import Heads
 
 _LOCK_WAIT_S = 10.0
@@ -61,7 +62,7 @@ class Disk:
         """The newest records that have been verified here. A note that is itself damaged tells nothing."""
         heads: Heads = {}
         for file in (folder / _HEADS_FILE for folder in self._lives()):
-            content = file.read_bytes() if file.exists() else b""
+            content = _read_note(file)
             note = content[_CHECKSUM_BYTES:]
             if note and content == _with_checksum(note):
                 heads |= msgspec.json.decode(note, type=Heads)
@@ -100,6 +101,23 @@ class Disk:
     def _lives(self) -> list[Path]:
         self._folder.mkdir(parents=True, exist_ok=True)
         return sorted((folder for folder in self._folder.iterdir() if _number(folder)), key=_number)
+
+
+def last_written_at(life: Path) -> int:
+    """In nanoseconds. It is 0 at a moment when etcd renames a file."""
+    try:
+        return max((file.stat().st_mtime_ns for file in life.glob("member/*/*")), default=0)
+    except FileNotFoundError:
+        return 0
+
+
+def _read_note(file: Path) -> bytes:
+    try:
+        return file.read_bytes()
+    except OSError as error:
+        if error.errno not in (errno.ENOENT, *BAD_SECTOR):
+            raise
+        return b""
 
 
 def _with_checksum(note: bytes) -> bytes:

@@ -10,6 +10,7 @@ The checksum is CRC-32C over all the data so far. The log ends at the first fram
 A write that a crash tore leaves just that frame, or a gap of zeros. If more follows, the log is damaged.
 """
 
+import errno
 import os
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -17,6 +18,8 @@ from pathlib import Path
 
 import google_crc32c
 
+BAD_SECTOR = (errno.EIO, errno.EBADMSG, errno.EUCLEAN)
+"""What reading one gives. File systems give the last two for a failed checksum."""
 _ENTRY, _STATE, _CHECKSUM, _SNAPSHOT = 2, 3, 4, 5
 _WORD = 8
 _SECTOR = 512
@@ -36,13 +39,18 @@ class RaftLog:
 
 
 def read_log(etcd_dir: Path) -> RaftLog:
-    """A folder without a log gives an empty one. A log that can't be read raises `OSError`."""
+    """A folder without a log gives an empty one. A bad sector is damage. Other errors are raised."""
     log = RaftLog()
-    for file in _files(etcd_dir):
-        content = file.read_bytes()
-        if rest := content[_read_file(log, file, content) :].rstrip(b"\0"):
-            log.damaged = not _is_torn(rest)
-            break
+    try:
+        for file in _files(etcd_dir):
+            content = file.read_bytes()
+            if rest := content[_read_file(log, file, content) :].rstrip(b"\0"):
+                log.damaged = not _is_torn(rest)
+                break
+    except OSError as error:
+        if error.errno not in BAD_SECTOR:
+            raise
+        log.damaged = True
     return log
 
 

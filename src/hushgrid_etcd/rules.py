@@ -18,6 +18,9 @@ Nothing is copied unverified. A founder invites only once its own replica is ver
 that any member is known to have held. If it fails that, it is *damaged*, and the next in rank founds. That
 loses nothing while the two other disks are intact, as every confirmed record is on one of them.
 
+A member whose etcd crashes or does not start is not damaged: the fault may lie in its machine. It gives way
+only to a member whose log is as complete.
+
 Stopping etcd is always safe. A member stops when that is the only way to let a founding begin.
 """
 
@@ -46,6 +49,8 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     """Why its disk may not be copied."""
     failures: int = 0
     """Starts of etcd since it last served."""
+    copy_written_at: int = 0
+    """When etcd last wrote to a copy that is not verified yet. While this changes, the copy is growing."""
     invites: str | None = None
     """A founder's: the wait that may join it."""
     client_url: str = ""

@@ -19,7 +19,7 @@ from hushgrid.protocol.ledger import NeedsUpgrade, Unavailable
 from hushgrid.protocol.record import Record
 from hushgrid_etcd import rules
 from hushgrid_etcd.config import MemberConfig
-from hushgrid_etcd.disk import Disk, Life
+from hushgrid_etcd.disk import Disk, Life, last_written_at
 from hushgrid_etcd.process import CRASHED, find_etcd, member_name, start_etcd, stop_etcd
 from hushgrid_etcd.raft_log import RaftLog, commit_all
 from hushgrid_etcd.replica import Replica
@@ -29,12 +29,11 @@ from hushgrid_etcd.status import StatusServer, ask
 _LOOK_EVERY_S = 0.05
 _LOOK_WHILE_SERVING_S = 0.25
 _PATIENCE_S = 10.0
-"""How long all may be adrift before they start over. It doubles each time: a big ledger is slow to copy."""
+"""How long all may be adrift, with no copy growing, before they start over. It doubles each time."""
 _MAX_PATIENCE_S = 1800.0
 _MAX_BACKOFF_S = 5.0
 _CHANGE_S = 3.0
-_FAILURES_FORGIVEN = 2
-"""After so many, a disk from which etcd does not start counts as damaged."""
+_FAILURES_UNREMARKED = 2
 
 log = logging.getLogger("hushgrid.etcd")  # not `__name__`: outside "hushgrid", only warnings are written
 
@@ -53,7 +52,10 @@ class Supervisor:
         self._said = ""
         self._life: Path | None = None
         """What to set aside if it is damaged. Never a copy that is not verified yet: those could pile up."""
+        self._has_crashed = False
+        """Whether etcd has, on that life. It is then set aside too, though it may be intact."""
         self._founding = False
+        """From when it starts etcd as a founder until it has verified its replica."""
         self._verified = False
         self._reported: str | None = None
 
@@ -91,8 +93,8 @@ class Supervisor:
                 if self._timed_out(began_at):
                     self._status = replace(me, damage=None)
                     raise Unavailable("trying this disk again, in case the fault lay elsewhere")
-            if self._unheard:
-                away = "; ".join(f"member {number} ({why})" for number, why in sorted(self._unheard.items()))
+            if missing := self._unheard | _failing(others):
+                away = "; ".join(f"member {number} ({why})" for number, why in sorted(missing.items()))
                 self._say(f"no quorum, and this disk may be out of date: waiting for {away}")
             time.sleep(_LOOK_EVERY_S)
 
@@ -101,9 +103,9 @@ class Supervisor:
         if self._status.damage is None:
             self._life = life.folder if life else None
             if raft_log.damaged:
-                self._found_damage("etcd's log is altered")
+                self._found_damage("etcd's log is altered, or can't be read")
         # A failed founding has lengthened the log and added no record, so the rank from before it stands.
-        if self._status.damage is None or not self._founding:
+        if not self._founding:
             self._status = replace(self._status, last=raft_log.last)
         wait = secrets.token_hex(16)
         heads = self._disk.heads()
@@ -130,18 +132,19 @@ class Supervisor:
     def _join(self, sponsor: Status, life: Life | None) -> Path:
         """etcd refuses to add a peer URL that is in use, so a successful add proves the former self gone."""
         self._say(f"joining through member {sponsor.number}, with an empty log")
-        if self._status.damage is not None and self._life is not None:
+        if (self._status.damage is not None or self._has_crashed) and self._life is not None:
             log.warning("the damaged replica is set aside as %s", self._disk.set_aside(self._life))
             life = self._disk.most_complete()
         self._status = replace(self._status, damage=None)
-        self._life = None
-        folder = self._disk.begin_life(keep=life)
+        self._life, self._has_crashed, self._founding = None, False, False
         urls, gateway = self._config.peer_urls, Gateway(self._client, [sponsor.client_url])
         mine = [urls[self._config.number]]
         for member in gateway.call("cluster/member/list", {})["members"]:
             if member["peerURLs"] == mine:
                 gateway.call("cluster/member/remove", {"ID": member["ID"]}, attempt_s=_CHANGE_S)
         members = gateway.call("cluster/member/add", {"peerURLs": mine}, attempt_s=_CHANGE_S)["members"]
+        # Members that serve have just committed that change without this one, so they hold all that it did.
+        folder = self._disk.begin_life(keep=None if sponsor.state == "serving" else life)
         present = {url for member in members for url in member["peerURLs"]}
         cluster = ",".join(f"{member_name(at)}={url}" for at, url in enumerate(urls) if url in present)
         self._start(folder, [f"--initial-cluster={cluster}", "--initial-cluster-state=existing"])
@@ -157,12 +160,8 @@ class Supervisor:
             commit_all(life.folder, max(int(time.time()), *(one.term + 1 for one in members)))
             folder, flags = life.folder, ["--force-new-cluster"]
         self._start(folder, flags, self._config.address.founding_port)
-        try:
-            self._verify_founding(members)
-        except Unavailable as error:
-            if isinstance(error, NeedsUpgrade) or life is None or self._status.failures < _FAILURES_FORGIVEN:
-                raise
-            raise BrokenChain(str(error)) from error
+        self._verify_founding(members)
+        self._founding = self._has_crashed = False
         self._status = replace(self._status, invites=invitee.wait)
         return folder
 
@@ -186,6 +185,7 @@ class Supervisor:
     def _watch(self, folder: Path) -> None:
         """Until etcd exits, or ought to."""
         hopeful_at = time.monotonic()
+        writes: list[int] = []
         scrub = Scrub(lambda: self._walk_own_replica(folder))
         while not self._exited():
             founder = self._status.invites is not None
@@ -197,13 +197,15 @@ class Supervisor:
                 continue
             if self._status.state == "serving":
                 self._say("no quorum")
-            me = self._status = replace(self._status, state="running")
+            written_at = 0 if self._verified else last_written_at(folder)
+            me = self._status = replace(self._status, state="running", copy_written_at=written_at)
             others = self._others()
+            writes_before, writes = writes, [one.copy_written_at for one in (me, *others) if one]
             if founder and all(other and other.state == "serving" for other in others):
                 self._open_to_clients(folder)
             elif rules.deserted(me, others):
                 raise Unavailable("the other members have both restarted")
-            elif not rules.adrift(me, others):
+            elif not rules.adrift(me, others) or writes != writes_before:
                 hopeful_at = time.monotonic()
             elif self._timed_out(hopeful_at):
                 raise Unavailable("all members are up, but find no quorum; are their peer ports open?")
@@ -269,7 +271,8 @@ class Supervisor:
         if self._etcd is not None:
             stop_etcd(self._etcd, hand_over=any(one and one.state == "serving" for one in self._others()))
             if self._etcd.returncode == CRASHED and self._life is not None:
-                self._found_damage("etcd crashed on it")
+                log.error("etcd crashed; this member's replica may be damaged")
+                self._has_crashed = True
             self._etcd = None
 
     def _timed_out(self, since: float) -> bool:
@@ -306,3 +309,9 @@ class Supervisor:
         if news != self._said:
             self._said = news
             log.info("%s", news)
+
+
+def _failing(others: Others) -> dict[int, str]:
+    starting = (one for one in others if one and one.state == "starting")
+    why = "it keeps starting over; see its log"
+    return {one.number: why for one in starting if one.failures > _FAILURES_UNREMARKED}
