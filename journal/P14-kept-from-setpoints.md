@@ -6,6 +6,6 @@ Status: open
 
 **Cause.** A room's temperature and a battery's charge remember what the home was told.
 
-**Tried.** Only warnings so far: see [outlook.md](outlook.md). Bidding a fixed load for a while after missed records is not built.
+**Tried.** Bidding a fixed load for a while after missed records was modelled. One fresh price in six escapes it, and after a real outage it left most intervals with no balance: see [outlook.md](outlook.md#keeping-a-home-from-its-setpoints). There are warnings, which are no cure.
 
 **Test.** `test_a_home_that_is_kept_from_its_setpoints_never_stands_out` in `tests/findings/test_p10_p12_p14_chosen_home.py` is expected to fail.
