@@ -45,9 +45,10 @@ def test_what_may_be_rounding_is_not_called_fresh_if_it_may_be_beyond_the_balanc
     assert (record.status, record.reason) == ("stale", "no_certificate")
 
 
-def test_gossip_sizes_a_shortage_within_the_balance_margin():
+@pytest.mark.parametrize("loss", [0.02, 0.03])
+def test_gossip_sizes_a_shortage_within_the_balance_margin(loss):
     """Demand is 2 kW and supply 1 kW. The size comes from the exact sum, so it is right to the last unit."""
-    offer, faults = Row(0, "unit", 0.0, -1.0, 0.0, 40.0), Faults(loss=0.03)
+    offer, faults = Row(0, "unit", 0.0, -1.0, 0.0, 40.0), Faults(loss=loss)
     cluster = played(10_000, 2e-4, offer, intervals=5, faults=faults, tuning=Tuning("gossip"))
     assert min(record.rounds for record in cluster.ledger.records) > 80
     assert [record.imbalance_kw for record in cluster.ledger.records] == pytest.approx([1.0] * 5, abs=1e-7)

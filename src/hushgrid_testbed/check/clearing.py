@@ -39,6 +39,10 @@ def judge_fresh(
     truth = solve(offers.curves_of(taking_part), terms.price_floor, terms.price_cap, slack_kw)
     _judge_price(terms, entry.price, truth, blame)
 
+    if not 0 <= entry.fill <= 1:
+        blame.say(2, f"fill is {entry.fill:.10g}, which is not between 0 and 1")
+    if entry.price_lo > entry.price_hi:
+        blame.say(2, "price_lo is above price_hi")
     bracket = entry.price_lo, entry.price_hi
     from_kw, to_kw = (_power_kw(terms, offers.public, price) for price in bracket)
     judge_import(
@@ -209,6 +213,8 @@ def _judge_totals(
     generators = np.flatnonzero(terms.generator & taking_part).tolist()
     if strangers := entry.generators.keys() - set(generators):
         blame.say(1, f"the schedule has agent {min(strangers)}, which is not a generator that took part")
+    if unlisted := set(generators) - entry.generators.keys():
+        blame.say(1, f"the schedule lacks generator {min(unlisted)}, which took part")
     for agent in generators:
         listed_kw = entry.generators.get(agent, 0.0)
         if abs(listed_kw - agent_kw[agent]) > _WATT_KW:

@@ -39,6 +39,8 @@ class Terms:
     """If the graph is known: whether, with only these agents, too many homes have too few neighbours."""
     envelopes: Envelopes | None = None
     grid: Grid | None = None
+    enrolled: Callable[[int], Flags] | None = None
+    """By interval, if not all agents were enrolled all through the run."""
 
     @property
     def fewest_homes(self) -> float:

@@ -20,7 +20,7 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 import numpy as np
 
 from hushgrid.market.bids import Bids
-from hushgrid.market.units import Flags
+from hushgrid.market.units import Flags, Ints
 from hushgrid_testbed.check import clearing
 from hushgrid_testbed.check.devices import Blame, Conduct, Offers, Seating, seat_acts
 from hushgrid_testbed.check.evidence import Acts, Fault, Opening, Terms
@@ -77,6 +77,8 @@ class _Trial:
         self._feasible_but_stale: list[int] = []
         self._never_acted: list[int] = []
         self._clearing_s: dict[int, float] = {}
+        self._held: dict[int, Ints] = {}
+        """For the last interval heard: the participants that did not follow its fresh record."""
 
     def hear(self, entry: Entry, bids: Bids, acts: Acts) -> None:
         terms, interval = self._terms, entry.interval
@@ -98,6 +100,7 @@ class _Trial:
         disk_lost = self._excuses.disk_lost(interval)[offers.agent]
 
         ignored = _judge_rows(entry, taking_part, offers, conduct, disk_lost, blame)
+        self._judge_not_acted(entry, offers.agent[ignored], up, blame)
         self._memory.judge_holding(offers, conduct, disk_lost, blame)
         in_reach = (taking_part & ~self._excuses.may_hear_late(interval))[offers.agent] & ~disk_lost
         _judge_acting(offers.made & in_reach, ignored, conduct, blame)
@@ -147,6 +150,13 @@ class _Trial:
             clearing=ClearingTimes.of(list(self._clearing_s.values())),
             clearing_s=self._clearing_s,
         )
+
+    def _judge_not_acted(self, entry: Entry, holding: Ints, up: Flags, blame: Blame) -> None:
+        """One that crashed may have acted, and said so, and then have lost the row that showed it."""
+        held = self._held.get(entry.interval - 1, holding[:0])
+        if len(unnamed := np.setdiff1d(held[up[held]], entry.not_acted)):
+            blame.say(3, f"not_acted lacks agent {unnamed[0]}, which ignored its setpoint before")
+        self._held = {entry.interval: holding[up[holding]]}
 
     def _count_own_prices(
         self, interval: int, right: Flags, due: Flags, offers: Offers, conduct: Conduct

@@ -3,7 +3,7 @@
 import hashlib
 import math
 import zlib
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Literal
 
 import msgspec
@@ -11,6 +11,7 @@ import numpy as np
 
 from hushgrid.market.connection import Terms as GridTerms
 from hushgrid.market.controls import Controls
+from hushgrid.market.units import Flags
 from hushgrid_testbed.check.evidence import Number, Terms
 from hushgrid_testbed.check.verdict import Findings
 
@@ -110,6 +111,8 @@ def judge_ledger(terms: Terms, lines: Iterable[Mapping[str, object]], found: Fin
         if entry.hash != true_hash:
             found.add(3, entry.interval, "the record's hash is not the hash of its fields")
         _judge_place(terms, entry, previous, found)
+        for what in _false_statements(terms, entry, previous):
+            found.add(3, entry.interval, what)
         if entry.status == "stale":
             _judge_stale(entry, previous, found)
         else:
@@ -149,6 +152,36 @@ def _judge_place(terms: Terms, entry: Entry, previous: Entry | None, found: Find
             found.add(
                 3, interval, f"gate_closed_at is {entry.gate_closed_at - due_at:+.3f} s off the timetable"
             )
+
+
+def _false_statements(terms: Terms, entry: Entry, previous: Entry | None) -> Iterator[str]:
+    was_opened = entry.status == "fresh" or entry.reason in IMBALANCES
+    homes = _enrolled(terms, entry) & ~terms.generator
+    taking_part = int(np.delete(homes, entry.left_out).sum()) if was_opened else 0
+    if entry.homes != taking_part:
+        yield f"homes is {entry.homes}, and {taking_part} took part"
+    if entry.homes_enrolled != homes.sum():
+        yield f"homes_enrolled is {entry.homes_enrolled}, and {homes.sum()} were enrolled"
+    if not _enrolled(terms, entry)[entry.left_out].all():
+        yield "left_out names an agent that was not enrolled"
+    scheduled = np.zeros_like(homes)
+    if previous and previous.status == "fresh":
+        scheduled = _enrolled(terms, previous).copy()
+        scheduled[previous.left_out] = False
+    if blameless := [agent for agent in entry.not_acted if not scheduled[agent]]:
+        yield f"not_acted names agent {blameless[0]}, which had no setpoint in the interval before"
+    if entry.lists_root is not None and entry.lists_root != _lists_root(entry).hex():
+        yield "lists_root is not that of left_out and not_acted"
+    if was_opened and entry.passes < 1:
+        yield "the record has an answer, but says that no pass was run"
+    if entry.consensus and not was_opened:
+        yield "the record has no answer, but names a consensus"
+    if entry.status == "stale" and (entry.pass_id is not None or entry.ratio_terms):
+        yield "a stale record names a pass that found the price"
+
+
+def _enrolled(terms: Terms, entry: Entry) -> Flags:
+    return terms.enrolled(entry.interval) if terms.enrolled else np.ones_like(terms.generator)
 
 
 def _judge_fresh(terms: Terms, entry: Entry, found: Findings) -> None:

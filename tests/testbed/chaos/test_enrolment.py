@@ -47,7 +47,13 @@ def test_homes_join_and_leave_between_intervals(tmp_path: Path) -> None:
     enrolled = {int(agents.sum()) - _GENERATORS: agents for agents in (founding, whole.active, staying)}
     journals = [FileJournal(launcher.run.journal(host), None) for host in range(_HOSTS)]
     verdict = judge(
-        Terms(generator, _INTERVALS, PRICE_FLOOR, PRICE_CAP),
+        Terms(
+            generator,
+            _INTERVALS,
+            PRICE_FLOOR,
+            PRICE_CAP,
+            enrolled=lambda n: enrolled[records[n].homes_enrolled],
+        ),
         [record.to_json() for record in records],
         lambda n: bids[n].select(enrolled[records[n].homes_enrolled][bids[n].agent]),
         lambda n: Acts.from_journals([Setpoints.from_bytes(j.load("setpoints", n)) for j in journals]),

@@ -155,6 +155,9 @@ def _commit(run: Run, interval: int, absent: list[int], late: bool) -> dict:
         fields |= {"homes_kw": sum(agent_kw) - sum(generators.values()), "fill": fill}
         fields |= {"price_lo": low, "price_hi": high, "countersignature": "c5"}
         fields |= {"total_lo_kw": float(from_kw.sum()), "total_hi_kw": float(to_kw.sum()), "bound_kw": 0.0}
+    homes = ~generators_of(market)
+    fields |= {"homes_enrolled": int(homes.sum()), "passes": int(not late)}
+    fields |= {"homes": 0 if late else int(np.delete(homes, absent).sum())}
     times = {"gate_closed_at": 1000.0 + 300 * interval, "committed_at": 1002.0 + 301 * interval}
     packed = pack_agents(np.array(absent, np.int32))
     record = Record(

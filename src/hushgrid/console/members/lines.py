@@ -8,7 +8,7 @@ import msgspec
 
 from hushgrid.protocol.auditor.log import IntervalLog
 from hushgrid.protocol.auditor.warnings import AuditWarning
-from hushgrid.protocol.record import parse_record, unpack_agents
+from hushgrid.protocol.record import unpack_agents
 from hushgrid.services.auditor.review import Reviewed
 
 
@@ -37,8 +37,7 @@ class AuditedInterval(msgspec.Struct, frozen=True):
     begun_at: float
     sets: list[OpenedSet]
     countersigned: bool
-    price: float | None
-    """Of the countersigned record."""
+    """A record was. Its price is not shown, since only the ledger knows whether it came in time."""
     warnings: list[AuditWarning]
 
 
@@ -56,8 +55,7 @@ def selected(reviewed: Iterable[Reviewed], selection: Selection) -> Iterator[Aud
             continue
         sets = list(_sets(log, agent))
         if agent is None or warnings or any(each.left_out for each in sets):
-            price = parse_record(log.record).price if log.record else None
-            yield AuditedInterval(log.interval, log.begun.at, sets, bool(log.record), price, warnings)
+            yield AuditedInterval(log.interval, log.begun.at, sets, bool(log.record), warnings)
 
 
 def _sets(log: IntervalLog, agent: int | None) -> Iterator[OpenedSet]:
@@ -87,7 +85,7 @@ def text_of(intervals: Iterable[AuditedInterval], selection: Selection) -> Itera
 
 def _as_text(audited: AuditedInterval, agent: int | None) -> str:
     when = time.strftime("%F %T UTC", time.gmtime(audited.begun_at))
-    outcome = "no record countersigned" if audited.price is None else f"countersigned at {audited.price:,.2f}"
+    outcome = "a record countersigned" if audited.countersigned else "no record countersigned"
     lines = [f"interval {audited.interval}, {when}: {outcome}"]
     lines += [f"  pass {each.pass_number}: {_describe(each, agent)}" for each in audited.sets]
     lines += [f"  WARNING {warning.code}: {warning.message}" for warning in audited.warnings]

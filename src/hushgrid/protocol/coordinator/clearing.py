@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from hushgrid.market.bracket import Bracket
 from hushgrid.market.crossing import Imbalance
 from hushgrid.market.search import Search
-from hushgrid.market.units import balance_tolerance_kw
+from hushgrid.market.units import Flags, balance_tolerance_kw
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.coordinator.auditor_link import Refused
@@ -165,7 +165,7 @@ class Clearing:
             return self._decide(Verdict("no_certificate"))
         request = m.AskCountersignature(self._context.nonce(), self.gate.interval, record.body)
         countersigned = yield from self._auditor.answer(request, m.Countersignature)
-        return self._conclude(countersigned.record)
+        return self._conclude(countersigned.record, unsealing.participants)
 
     _WORK: ClassVar[dict[ClearingPhase, Callable[["Clearing"], Work[ClearingPhase]]]] = {
         ClearingPhase.CONSULTING: _consult,
@@ -204,11 +204,12 @@ class Clearing:
             return self._decide(Verdict("auditor_refused", outlooks=self._standing.outlooks))
         return self._decide(Verdict("auditor_refused"))
 
-    def _conclude(self, countersigned: bytes) -> ClearingPhase:
+    def _conclude(self, countersigned: bytes, participants: Flags | None = None) -> ClearingPhase:
         """It follows another record than the ledger's only if the ledger has lost that one for good."""
         record = parse_record(countersigned)
-        follows = record.follows(self.gate.previous)
-        return self._decide(Verdict(countersigned=record) if follows else Verdict("auditor_refused"))
+        if not record.follows(self.gate.previous):
+            return self._decide(Verdict("auditor_refused"))
+        return self._decide(Verdict(countersigned=record, participants=participants))
 
     def _decide(self, verdict: Verdict) -> ClearingPhase:
         self.verdict = verdict

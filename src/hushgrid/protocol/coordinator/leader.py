@@ -149,6 +149,9 @@ class Leader:
         audience = self._cells.audience()
         record = yield from self._append(self._record_to_try)
         self._committed_at = self._context.now()
+        if (participants := self._clearing.verdict.participants) is not None:
+            self._resources.took_part.clear()
+            self._resources.took_part[record.hash] = participants
         until_gate_s = self._until_gate_s()
         self._cells.deliver(
             record,

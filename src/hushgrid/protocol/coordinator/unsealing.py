@@ -34,11 +34,11 @@ class Unsealing:
         self.sealed = sealed
         self._only_blurred = may_gossip and not sealed.announce.fanout
         self._fleet = fleet
-        self._participants = unpack_flags(sealed.participants, fleet.agents)
+        self.participants = unpack_flags(sealed.participants, fleet.agents)
         self._gossiped = sealed.gossiped
         self._search = search
         search.begin(sealed.window, sealed.announce.ladder, self.bound_kw, sealed.operator.bid)
-        agents = int(self._participants.sum())
+        agents = int(self.participants.sum())
         self._crossing = search.crossing(agents)
         self._rounding_kw = most_rounding_kw(agents)
         self._seals: dict[int, int] = {}
@@ -109,7 +109,7 @@ class Unsealing:
         """Of a pass that has a finding. A bracket needs the generators' seals at its two prices."""
         sealed, finding = self.sealed, self.finding()
         verdict = Verdict(
-            participants=self._participants,
+            participants=self.participants,
             packed_left_out=sealed.left_out,
             operator=sealed.operator,
             consensus="gossip" if self._gossiped else sealed.consensus,
@@ -117,7 +117,7 @@ class Unsealing:
         if isinstance(finding, Imbalance):
             return verdict._replace(reason=finding.reason, imbalance_kw=finding.imbalance_kw)
         assert finding
-        generators = np.flatnonzero(self._participants & self._fleet.generator).tolist()
+        generators = np.flatnonzero(self.participants & self._fleet.generator).tolist()
         rows = m.view(sealed.generators, np.int64, len(generators), len(sealed.at_probes))
         seals = m.view(generator_seals, np.int64, len(generators), 2)
         low_kw, high_kw = (rows[:, self._columns(finding)] - seals).T / UNITS_PER_KW

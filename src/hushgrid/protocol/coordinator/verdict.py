@@ -12,7 +12,7 @@ from hushgrid.market.controls import AtGate
 from hushgrid.market.outlook import SignedOutlook
 from hushgrid.market.units import Flags
 from hushgrid.protocol.messages import Source
-from hushgrid.protocol.record import Record, pack_flags
+from hushgrid.protocol.record import Record, pack_flags, unpack_flags
 
 
 @dataclass(frozen=True, eq=False)
@@ -82,11 +82,11 @@ def record_of(gate: Gate, verdict: Verdict, passes: int, rounds: int, not_acted:
         packed_not_acted=pack_flags(not_acted),
         **operator.figures(verdict.bracket, fleet.limits, previous.import_kw if previous else None),
     )
-    if verdict.participants is not None:
+    if verdict.participants is not None:  # the pass's directory may be older than the gate's
+        homes = int((verdict.participants & ~fleet.generator).sum())
+        absent = int((unpack_flags(verdict.packed_left_out, fleet.agents) & ~fleet.generator).sum())
         record = replace(
-            record,
-            packed_left_out=verdict.packed_left_out,
-            homes=int((verdict.participants & ~fleet.generator).sum()),
+            record, packed_left_out=verdict.packed_left_out, homes=homes, homes_enrolled=homes + absent
         )
     if len(fleet.cells) > 1:
         record = record.with_lists_root()

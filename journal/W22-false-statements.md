@@ -1,0 +1,20 @@
+# W22: a change of directory put false statements in the ledger
+
+Status: fixed
+
+**How it showed.** Homes that had just been enrolled stood in `not_acted`, for an interval in which they did not exist. A successor that finished a pass under an older directory wrote a `homes_enrolled` that
+was not `homes` plus those left out. The members' log showed "countersigned at" a price for an interval whose record came too late, and ended stale. `hushgrid check` read neither count, nor `not_acted`.
+
+**Cause.** Both fields were worked out from the newest directory, and not from the one that they speak of. The auditor never learns whether a record was committed.
+
+**Fix.**
+- `not_acted` is drawn only from the agents that were enrolled when the record before it was cleared. A coordinator remembers those of its own last record. Of another's, it takes the least that the record's count and lists prove.
+- With a set, `homes_enrolled` is counted from that set and its `left_out`.
+- The members' log says that a record was countersigned, and gives no clearing price.
+- The judge now fails a wrong `homes`, `homes_enrolled`, `lists_root` or `fill`, a `not_acted` that names a bystander or omits a participant that held, a schedule that omits a generator,
+  an answer with no pass, and a stale record that names a pass or a consensus that it did not have.
+
+**Test.** `tests/findings/test_w22_false_statements.py`.
+
+**Cost.** The JSON lines of the auditor's log have lost `price`. In the one record after a change of leader, `not_acted` may omit the newest homes, at most as many as have ever been retired:
+a record does not name its directory, and naming too few is the safe side. `docs/ledger.md` says so.
