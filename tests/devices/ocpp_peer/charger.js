@@ -16,7 +16,7 @@ let booted = false;
 let profile = null;
 let status = "Preparing";
 let registerWh = 50000;
-let clockMs = Date.now();
+let clockMs = Date.now() - 3600e3; // `meter` moves it on, and it must not get ahead of the real time
 
 const stamp = () => new Date(clockMs).toISOString();
 const tellStatus = () => client.call("StatusNotification", { connectorId: 1, errorCode: "NoError", status });

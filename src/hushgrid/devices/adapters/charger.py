@@ -4,6 +4,10 @@ A setpoint becomes one charging profile, always under the same id so that each r
 its own end, so a charger that hears no more from us goes back to its own default. We steer charging and don't
 police it: every tag is accepted.
 
+A profile's times are by the charger's clock, and outside them it runs flat out. So a profile starts long ago,
+for a clock that is slow, and is put off by as much as the charger's own timestamps show its clock to be fast.
+A timestamp never shows a clock to be slow, since its message may have waited in the charger's queue.
+
 The charger speaks first, since one that is booting may take no call until we have accepted it. One that has
 only reconnected need say nothing, so we don't wait for ever.
 """
@@ -25,7 +29,7 @@ from ocpp.v16 import ChargePoint, call, call_result
 from websockets.asyncio.server import ServerConnection
 
 from hushgrid.devices.adapters.charging_session import ChargingSession
-from hushgrid.devices.adapters.port import POLL_S, Command, Port
+from hushgrid.devices.adapters.port import POLL_S, Command, Port, uptime
 from hushgrid.devices.adapters.settings import ChargerConfig
 from hushgrid.devices.models.car import Car
 
@@ -36,6 +40,8 @@ _FIRST_WORD_S = 20.0
 _TIMEOUT_S = 10
 _RETRY_S = 30.0
 _HEARTBEAT_S = 60
+_MOST_CLOCK_ERROR_S = 86_400
+_CLOCK_SLACK_S = 2.0
 _METERING = {
     "MeterValuesSampledData": "Energy.Active.Import.Register,Power.Active.Import",
     "MeterValueSampleInterval": "30",
@@ -47,20 +53,23 @@ _frames_log = logging.getLogger(f"{__name__}.frames")
 _frames_log.setLevel(logging.CRITICAL)
 
 
-def profile(car: Car, command: Command, wall_s: float, stack_level: int) -> dict[str, Any]:
-    start_s = math.floor(wall_s)
+def profile(car: Car, command: Command, wall_s: float, ahead_s: float, stack_level: int) -> dict[str, Any]:
+    """For a charger whose clock is `ahead_s` ahead of ours."""
+    now_s = math.floor(wall_s)
+    start_s = now_s - _MOST_CLOCK_ERROR_S
     amps, share = car.current(command.setpoint_kw)
     periods = [{"start_period": 0, "limit": round(float(amps), 1) if share > 0 else 0.0}]
     if 0 < share < 1:
-        periods.append({"start_period": max(1, math.ceil(share * (command.ends_at - start_s))), "limit": 0.0})
+        on_s = max(1, math.ceil(share * (command.ends_at - now_s)))
+        periods.append({"start_period": _MOST_CLOCK_ERROR_S + on_s, "limit": 0.0})
     return {
         "charging_profile_id": PROFILE_ID,
         "stack_level": stack_level,
         "charging_profile_purpose": "TxDefaultProfile",
         "charging_profile_kind": "Absolute",
-        "valid_to": _stamp(command.valid_until),
+        "valid_to": _stamp(command.valid_until + ahead_s),
         "charging_schedule": {
-            "start_schedule": _stamp(start_s),
+            "start_schedule": _stamp(start_s + ahead_s),
             "duration": max(1, math.ceil(command.valid_until - start_s)),
             "charging_rate_unit": "A",
             "charging_schedule_period": periods,
@@ -83,6 +92,13 @@ class Charger(ChargePoint):
         self._stack_levels = list(_STACK_LEVELS)
         self._has_spoken = False
         self._needs_setting_up = True
+        self._told_offset_s = _clock_offset_s()
+        """Of the time that it last had from us. It does not learn at once that our clock has been set."""
+        self._fast_by_s = 0.0
+        """Than that time."""
+        self._sent: Command | None = None
+        self._sent_ahead_s = 0
+        session.connect(time.time())
 
     async def route_message(self, raw_msg: str) -> None:
         await super().route_message(raw_msg)
@@ -95,26 +111,50 @@ class Charger(ChargePoint):
             await asyncio.sleep(POLL_S)
         stopping = False
         while not stopping:
-            if self._needs_setting_up:
-                await self._set_up()
-                sent = self._port.command
-                await self._follow(sent)
-            await asyncio.sleep(POLL_S)
-            stopping = stop.is_set()
-            self._session.report(time.time())
-            self._port.fault = self._fault()
-            if (command := self._port.command) != sent:
-                await self._follow(command)
-                sent = command
-            elif self._refused_at is not None and time.monotonic() - self._refused_at > _RETRY_S:
-                await self._follow(command or self._harmless_command())
-            await self._start_a_waiting_car()
+            try:
+                if self._needs_setting_up:
+                    await self._set_up()
+                await asyncio.sleep(POLL_S)
+                stopping = stop.is_set()
+                await self._keep_on_command()
+            except TimeoutError:
+                if not self._needs_setting_up:  # or else it has booted since, and ignored us until then
+                    raise
 
     async def _set_up(self) -> None:
         self._needs_setting_up = False
-        await self._ask(call.TriggerMessage("StatusNotification", self._connector))
-        for key, value in _METERING.items():
-            await self._ask(call.ChangeConfiguration(key, value))
+        with suppress(TimeoutError):  # it can be steered without these
+            await self._ask(call.TriggerMessage("StatusNotification", self._connector))
+            for key, value in _METERING.items():
+                await self._ask(call.ChangeConfiguration(key, value))
+        self._sent = self._port.command
+        await self._follow(self._sent)
+
+    async def _keep_on_command(self) -> None:
+        self._session.report(time.time())
+        self._port.fault = self._fault()
+        command = self._port.command
+        if command != self._sent or (command and abs(self._ahead_s() - self._sent_ahead_s) > _CLOCK_SLACK_S):
+            self._sent = command
+            await self._follow(command)
+        elif self._refused_at is not None and time.monotonic() - self._refused_at > _RETRY_S:
+            await self._follow(command or self._harmless_command())
+        await self._start_a_waiting_car()
+
+    def _ahead_s(self) -> int:
+        """Its clock, of ours."""
+        return round(self._told_offset_s - _clock_offset_s() + self._fast_by_s)
+
+    def _tell_time(self) -> str:
+        self._told_offset_s = _clock_offset_s()
+        return _stamp(time.time())
+
+    def _read_clock(self, stamp: str) -> None:
+        """One without a time zone could mean either of two times."""
+        with suppress(ValueError, OverflowError):
+            if (stamped := datetime.datetime.fromisoformat(stamp)).tzinfo is not None:
+                fast_by_s = stamped.timestamp() - (uptime() + self._told_offset_s)
+                self._fast_by_s = min(max(0.0, fast_by_s), _MOST_CLOCK_ERROR_S)
 
     async def _start_a_waiting_car(self) -> None:
         if self._start_tag and self._session.status == "Preparing" and time.monotonic() >= self._may_start_at:
@@ -140,9 +180,10 @@ class Charger(ChargePoint):
         if command is None:
             await self._ask(call.ClearChargingProfile(id=PROFILE_ID))
             return
+        self._sent_ahead_s = self._ahead_s()
         for level in self._stack_levels:
             request = call.SetChargingProfile(
-                self._connector, profile(self._car, command, time.time(), level)
+                self._connector, profile(self._car, command, time.time(), self._sent_ahead_s, level)
             )
             if await self._ask(request):
                 self._stack_levels = [level]
@@ -158,7 +199,7 @@ class Charger(ChargePoint):
 
     @on("BootNotification")
     def _on_boot(self, **_: object) -> object:
-        return call_result.BootNotification(_stamp(time.time()), _HEARTBEAT_S, "Accepted")
+        return call_result.BootNotification(self._tell_time(), _HEARTBEAT_S, "Accepted")
 
     @after("BootNotification")
     def _after_boot(self, **_: object) -> None:
@@ -167,34 +208,45 @@ class Charger(ChargePoint):
 
     @on("Heartbeat")
     def _on_heartbeat(self) -> object:
-        return call_result.Heartbeat(_stamp(time.time()))
+        return call_result.Heartbeat(self._tell_time())
 
     @on("Authorize")
     def _on_authorize(self, **_: object) -> object:
         return call_result.Authorize(_ACCEPTED)
 
     @on("StatusNotification")
-    def _on_status(self, connector_id: int, status: str, **_: object) -> object:
+    def _on_status(self, connector_id: int, status: str, timestamp: str = "", **_: object) -> object:
+        self._read_clock(timestamp)
         if connector_id == self._connector:
             self._session.set_status(status, time.time())
         return call_result.StatusNotification()
 
     @on("StartTransaction")
-    def _on_start(self, connector_id: int, meter_start: int, **_: object) -> object:
+    def _on_start(self, connector_id: int, meter_start: int, timestamp: str, **_: object) -> object:
+        self._read_clock(timestamp)
+        transaction = next(self._transactions)
         if connector_id == self._connector:
-            self._session.read_register(meter_start / 1000)
-        return call_result.StartTransaction(next(self._transactions), _ACCEPTED)
+            self._session.start_transaction(transaction, meter_start / 1000)
+        return call_result.StartTransaction(transaction, _ACCEPTED)
 
     @on("StopTransaction")
-    def _on_stop(self, **_: object) -> object:
+    def _on_stop(self, transaction_id: int, **_: object) -> object:
+        self._session.stop_transaction(transaction_id)
         return call_result.StopTransaction()
 
     @on("MeterValues")
-    def _on_meter(self, connector_id: int, meter_value: list[dict[str, Any]], **_: object) -> object:
-        if connector_id == self._connector:
-            for sampled in meter_value:
-                self._session.read_meter(sampled["sampled_value"], _seconds(sampled["timestamp"]))
+    def _on_meter(
+        self, connector_id: int, meter_value: list[dict[str, Any]], transaction_id: int | None = None
+    ) -> object:
+        for sampled in meter_value:
+            self._read_clock(stamp := sampled["timestamp"])
+            if connector_id == self._connector:
+                self._session.read_meter(sampled["sampled_value"], _seconds(stamp), transaction_id)
         return call_result.MeterValues()
+
+
+def _clock_offset_s() -> float:
+    return time.time() - uptime()
 
 
 def _seconds(stamp: str) -> float:

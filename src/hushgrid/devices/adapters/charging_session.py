@@ -1,7 +1,8 @@
 """What a charger has told us, turned into a car's readings. No I/O.
 
-A session lasts from plugging in to unplugging, across reconnections. If we start in the middle of one, we
-count its energy from then on: the car may get more than it asked for, never less.
+A session is one car's stay, and lasts across reconnections. We may not hear that a car has left, so anything
+that could mean another car starts a new one, as does our own start. The car may get more than it asked for,
+never less.
 """
 
 import math
@@ -13,50 +14,92 @@ from hushgrid.devices.choices import next_time
 from hushgrid.devices.models.model import METER_SLACK
 
 _PLUGGED_IN = {"Preparing", "Charging", "SuspendedEV", "SuspendedEVSE"}
+_BETWEEN_TRANSACTIONS = {"Available", "Reserved", "Preparing", "Finishing"}
 _ENERGY, _POWER = "Energy.Active.Import.Register", "Power.Active.Import"
 _LEAST_SPAN_S = 20.0
+_POWER_KEPT_S = 60.0
 
 
 class ChargingSession:
     def __init__(self, config: ChargerConfig, port: Port) -> None:
         self.status: str | None = None
         self._config, self._port = config, port
-        self._leaves_at = 0.0
-        self._first_kwh: float | None = None
-        self._delivered_kwh = 0.0
-        self._meters_power = False
+        self._has_car = False
+        self._reported_at = 0.0
+        self._metered: tuple[float, float] | None = None
+        """The charger's time, and the power that it gave then."""
         self._full_kw = port.ranges["power_kw"][1] / METER_SLACK
         self._average_kw = self._full_kw
         self._span_start: tuple[float, float] | None = None
         """The charger's time, and its register."""
+        self._start_afresh()
+
+    def _start_afresh(self) -> None:
+        self._leaves_at = 0.0
+        self._transaction: int | None = None
+        self._meter_start_kwh = 0.0
+        self._first_kwh: float | None = None
+        self._delivered_kwh = 0.0
+
+    def connect(self, wall_s: float) -> None:
+        """A charger does not repeat the statuses that we missed, and may have lost its other messages."""
+        if self._reported_at < self._leaves_at <= wall_s:
+            self._start_afresh()
 
     def set_status(self, status: str, wall_s: float) -> None:
-        if status == "Available":
-            self._leaves_at, self._first_kwh, self._delivered_kwh = 0.0, None, 0.0
-        elif status in _PLUGGED_IN and not self._leaves_at:
-            self._leaves_at = next_time(self._config.departure, wall_s)
         if status != self.status:
             self._span_start = None
+            if status in _BETWEEN_TRANSACTIONS:
+                self._start_afresh()
         self.status = status
+        self._has_car = status in _PLUGGED_IN
+        self._set_departure(wall_s)
+
+    def start_transaction(self, transaction: int, meter_start_kwh: float) -> None:
+        self._start_afresh()
+        self._transaction, self._meter_start_kwh = transaction, meter_start_kwh
+        self._has_car = True
+
+    def stop_transaction(self, transaction: int) -> None:
+        """It may be another connector's."""
+        if transaction == self._transaction:
+            self._start_afresh()
+        self._has_car = self.status in _PLUGGED_IN
 
     def read_register(self, register_kwh: float) -> None:
-        if self.status == "Available":
-            return
-        if self._first_kwh is None and math.isfinite(register_kwh):
-            self._first_kwh = register_kwh
-        delivered_kwh = math.nan if self._first_kwh is None else register_kwh - self._first_kwh
-        self._delivered_kwh = delivered_kwh if delivered_kwh >= 0 else math.nan
+        """Some chargers start from 0, or in another unit, and go on with the total of their whole life."""
+        if self._first_kwh is None:
+            if not self._has_car or not 0 < register_kwh < math.inf:
+                return
+            continues = self._meter_start_kwh <= register_kwh <= 2 * self._meter_start_kwh
+            self._first_kwh = self._meter_start_kwh if continues else register_kwh
+        delivered_kwh = register_kwh - self._first_kwh
+        self._delivered_kwh = delivered_kwh if 0 <= delivered_kwh < math.inf else math.nan
 
-    def read_meter(self, samples: list[dict[str, Any]], at_s: float) -> None:
+    def read_meter(self, samples: list[dict[str, Any]], at_s: float, transaction: int | None = None) -> None:
         """`at_s` is by the charger's clock."""
+        if transaction is not None and transaction > 0:  # chargers put 0 or -1 for none
+            if self._transaction not in (None, transaction):
+                self._start_afresh()
+            self._transaction = transaction
         if (power_kw := _total(samples, _POWER)) is not None:
-            self._meters_power = True
+            self._metered = at_s, power_kw
             self._port.report("power_kw", power_kw)
         if (register_kwh := _total(samples, _ENERGY)) is not None:
             self.read_register(register_kwh)
-            if not self._meters_power and self.status == "Charging":
+            if self.status == "Charging":
                 self._average(register_kwh, at_s)
-                self._port.report("power_kw", self._average_kw)
+                self._port.report("power_kw", self._power_kw(at_s))
+
+    def _power_kw(self, at_s: float) -> float:
+        """Power and energy may come in separate messages, and a charger may stop giving power."""
+        if self._metered is not None and abs(at_s - self._metered[0]) <= _POWER_KEPT_S:
+            return self._metered[1]
+        return self._average_kw
+
+    def _set_departure(self, wall_s: float) -> None:
+        if self._has_car and not self._leaves_at:
+            self._leaves_at = next_time(self._config.departure, wall_s)
 
     def _average(self, register_kwh: float, at_s: float) -> None:
         """A register may count in coarse steps, so that a short span shows more than the charger can give."""
@@ -72,7 +115,9 @@ class ChargingSession:
         """Call often while connected. A charger speaks only of changes, so its silence means none."""
         if self.status is None:
             return
-        needed_kwh = self._config.energy_kwh - self._delivered_kwh if self.status in _PLUGGED_IN else 0.0
+        self._reported_at = wall_s
+        self._set_departure(wall_s)
+        needed_kwh = self._config.energy_kwh - self._delivered_kwh if self._has_car else 0.0
         self._port.report("needed_kwh", 0.0 if needed_kwh < 0 else needed_kwh)
         self._port.report("leaves_in_h", max(0.0, self._leaves_at - wall_s) / 3600)
         if self.status != "Charging":

@@ -16,6 +16,11 @@ POLL_S = 0.1
 _LAST_POWER_KEPT_S = 3600.0
 
 
+def uptime() -> float:
+    """Seconds that nobody can set. Unlike `time.monotonic`, they go on while the computer sleeps."""
+    return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+
 class DeviceProblem(Exception):
     """A device can't be bid from its model. The message is for its owner."""
 

@@ -1,0 +1,249 @@
+"""Chargers that miss statuses, have odd meters or wrong clocks, or ignore calls, played frame by frame."""
+
+import contextlib
+import datetime
+import itertools
+import json
+import threading
+import time
+
+import pytest
+from websockets import WebSocketException
+from websockets.headers import build_authorization_basic
+from websockets.sync.client import connect
+
+from hushgrid.devices.adapters import charger
+from hushgrid.devices.adapters.charging_session import ChargingSession
+from tests.devices.test_adapters import PASSWORD, command, reading, running
+from tests.devices.test_other_charger import car
+from tests.support import eventually, free_port
+
+FLAT_OUT = 32
+
+
+def dial(port, **options):
+    headers = {"Authorization": build_authorization_basic("garage", PASSWORD)}
+    url = f"ws://127.0.0.1:{port}/garage"
+    return connect(url, subprotocols=["ocpp1.6"], additional_headers=headers, proxy=None, **options)
+
+
+class Box:
+    """It accepts every call but the `ignored`. It shares no OCPP library with us."""
+
+    def __init__(self, port, stack, ahead_s=0):
+        self.ahead_s = ahead_s
+        self.ignored = ()
+        self.heard = []
+        self.profiles = []
+        self.transaction = 1
+        self._port = port
+        self._stack = stack
+        self._answers = {}
+        self._keys = itertools.count()
+        self.reconnect()
+
+    def reconnect(self):
+        self.link = self._stack.enter_context(dial(self._port))
+        threading.Thread(target=self._listen, args=[self.link], daemon=True).start()
+
+    def call(self, action, **payload):
+        self.link.send(json.dumps([2, key := str(next(self._keys)), action, payload]))
+        kind, _, *answer = eventually(lambda: self._answers.get(key))
+        assert kind == 3, answer
+        return answer[0]
+
+    def stamp(self, ago_s=0):
+        return datetime.datetime.fromtimestamp(time.time() + self.ahead_s - ago_s, datetime.UTC).isoformat()
+
+    def boot(self):
+        self.call("BootNotification", chargePointVendor="any", chargePointModel="any")
+
+    def say(self, status):
+        self.call("StatusNotification", connectorId=1, errorCode="NoError", status=status)
+
+    def start(self, register_wh):
+        facts = {"connectorId": 1, "idTag": "tag", "meterStart": register_wh, "timestamp": self.stamp()}
+        self.transaction = self.call("StartTransaction", **facts)["transactionId"]
+
+    def meter(self, register_wh, ago_s=0):
+        values = [{"timestamp": self.stamp(ago_s), "sampledValue": [{"value": str(register_wh)}]}]
+        self.call("MeterValues", connectorId=1, transactionId=self.transaction, meterValue=values)
+
+    def stop(self, register_wh):
+        facts = {"meterStop": register_wh, "timestamp": self.stamp()}
+        self.call("StopTransaction", transactionId=self.transaction, **facts)
+
+    def amps(self, wall_s):
+        """At that true time."""
+        if not self.profiles:
+            return FLAT_OUT
+        profile, clock_s = self.profiles[-1], wall_s + self.ahead_s
+        schedule = profile["chargingSchedule"]
+        into_s = clock_s - datetime.datetime.fromisoformat(schedule["startSchedule"]).timestamp()
+        begun = [
+            each["limit"] for each in schedule["chargingSchedulePeriod"] if each["startPeriod"] <= into_s
+        ]
+        is_valid = clock_s < datetime.datetime.fromisoformat(profile["validTo"]).timestamp()
+        return begun[-1] if begun and is_valid and into_s < schedule["duration"] else FLAT_OUT
+
+    def _listen(self, link):
+        with contextlib.suppress(WebSocketException, OSError):
+            for frame in map(json.loads, link):
+                if frame[0] != 2:
+                    self._answers[frame[1]] = frame
+                    continue
+                is_ignored = frame[2] in self.ignored
+                self.heard.append(frame[2])
+                if not is_ignored:
+                    if frame[2] == "SetChargingProfile":
+                        self.profiles.append(frame[3]["csChargingProfiles"])
+                    link.send(json.dumps([3, frame[1], {"status": "Accepted"}]))
+
+
+@pytest.fixture
+def device():
+    return car()
+
+
+@pytest.fixture
+def box(device):
+    port = free_port()
+    with running(device, port), contextlib.ExitStack() as stack:
+        yield Box(port, stack)
+
+
+def needs(device, needed_kwh):
+    eventually(lambda: (reading(device) or {}).get("needed_kwh") == pytest.approx(needed_kwh))
+
+
+def filled(box, device):
+    box.say("Preparing")
+    box.start(50_000)
+    box.say("SuspendedEVSE")
+    box.meter(70_000)
+    needs(device, 0)
+
+
+@pytest.mark.parametrize("how", ["queued", "offline", "finishing", "no_stop", "no_start_either"])
+def test_the_next_car_gets_its_energy_though_available_was_never_heard(box, device, how):
+    filled(box, device)
+    if how == "offline":
+        box.link.close()
+        box.reconnect()
+    if not how.startswith("no_"):
+        box.stop(70_000)
+    if how == "finishing":
+        box.say("Finishing")
+        box.say("Preparing")
+        needs(device, 20)
+    if how == "no_start_either":
+        box.transaction += 1
+    else:
+        box.start(70_000)
+    box.say("SuspendedEVSE")
+    box.meter(70_000)
+    box.meter(71_000)
+    needs(device, 19)
+
+
+def test_a_transaction_means_a_car_whatever_the_last_status_said(box, device):
+    box.say("Available")
+    needs(device, 0)
+    box.start(50_000)
+    needs(device, 20)
+    assert reading(device)["leaves_in_h"] > 0
+    box.stop(50_000)
+    needs(device, 0)
+
+
+@pytest.mark.parametrize(
+    ("start_wh", "registers_wh"),
+    [
+        (0, [4_000_000, 4_001_000]),
+        (0, [0, 4_000_000, 4_001_000]),
+        (4000, [4_000_000, 4_001_000]),
+        (4_000_000, [0, 100, 1100]),
+        (4_000_000, [4_001_000]),
+    ],
+    ids=["from_zero", "from_zero_twice", "started_in_kwh", "counts_each_stay", "as_it_should"],
+)
+def test_a_register_that_does_not_go_on_from_the_start_costs_the_car_nothing(
+    box, device, start_wh, registers_wh
+):
+    box.say("Preparing")
+    box.start(start_wh)
+    box.say("SuspendedEVSE")
+    for register_wh in registers_wh:
+        box.meter(register_wh)
+    needs(device, 19)
+
+
+@pytest.mark.parametrize(("away_h", "needed_kwh", "leaves_in_h"), [(1, 0, 8), (24, 20, 9)])
+def test_a_charger_that_was_away_at_the_departure_may_have_another_car(
+    device, away_h, needed_kwh, leaves_in_h
+):
+    session = ChargingSession(device.wiring.ocpp, device.port)
+    evening = datetime.datetime(2027, 1, 4, 22).timestamp()
+    session.set_status("SuspendedEVSE", evening)
+    for register_kwh in (50, 70):
+        session.read_register(register_kwh)
+    session.report(evening)
+    session.connect(evening + 3600 * away_h)
+    session.report(evening + 3600 * away_h)
+    assert reading(device) == {"power_kw": 0, "needed_kwh": needed_kwh, "leaves_in_h": leaves_in_h}
+
+
+@pytest.mark.parametrize("ahead_s", [-2, -600, -12 * 3600, 60, 3600])
+def test_a_charger_whose_clock_is_wrong_is_limited_for_the_whole_interval(box, device, ahead_s):
+    box.ahead_s = ahead_s
+    began_at = time.time()
+    device.port.command = sent = command(0.0)
+    box.say("SuspendedEVSE")
+    eventually(lambda: box.profiles)
+
+    def is_held_back():
+        box.meter(50_000)
+        return box.amps(began_at) == box.amps(sent.ends_at + 10) == 0
+
+    eventually(is_held_back)
+    assert box.amps(sent.valid_until + max(0, -ahead_s) + 2) == FLAT_OUT
+
+
+def test_a_message_that_waited_in_the_chargers_queue_does_not_end_its_profile_early(box, device):
+    box.say("SuspendedEVSE")
+    box.meter(50_000, ago_s=23 * 3600)
+    device.port.command = sent = command(0.0)
+    eventually(lambda: box.profiles)
+    assert box.amps(sent.valid_until - 1) == 0 and box.amps(sent.valid_until + 1) == FLAT_OUT
+
+
+def test_a_charger_that_speaks_before_it_boots_and_ignores_calls_until_then_is_steered(
+    device, monkeypatch, request
+):
+    monkeypatch.setattr(charger, "_TIMEOUT_S", 3)
+    device.port.command = command(2.3)
+    box = request.getfixturevalue("box")
+    box.ignored = "TriggerMessage", "ChangeConfiguration", "SetChargingProfile"
+    box.say("SuspendedEVSE")
+    eventually(lambda: box.heard)
+    box.ignored = ()
+    box.boot()
+    eventually(lambda: box.amps(time.time()) == 10)
+
+
+def test_a_charger_that_never_answers_what_it_does_not_know_is_steered(device, monkeypatch, request):
+    monkeypatch.setattr(charger, "_TIMEOUT_S", 3)
+    device.port.command = command(2.3)
+    box = request.getfixturevalue("box")
+    box.ignored = ("TriggerMessage",)
+    box.boot()
+    eventually(lambda: box.amps(time.time()) == 10)
+
+
+def test_a_charger_that_stops_giving_its_power_is_metered_by_its_register(device):
+    session = ChargingSession(device.wiring.ocpp, device.port)
+    session.set_status("Charging", 0)
+    session.read_meter([{"value": "0", "measurand": "Power.Active.Import"}], 0)
+    for minute in range(1, 4):
+        session.read_meter([{"value": str(1000 + 50 * minute)}], 60 * minute)
+    assert device.port.latest("power_kw") == pytest.approx(3)
