@@ -12,7 +12,6 @@ from websockets import WebSocketException
 from websockets.headers import build_authorization_basic
 from websockets.sync.client import connect
 
-from hushgrid.devices.adapters import charger
 from hushgrid.devices.adapters.charging_session import ChargingSession
 from tests.devices.test_adapters import PASSWORD, command, reading, running
 from tests.devices.test_other_charger import car
@@ -217,12 +216,8 @@ def test_a_message_that_waited_in_the_chargers_queue_does_not_end_its_profile_ea
     assert box.amps(sent.valid_until - 1) == 0 and box.amps(sent.valid_until + 1) == FLAT_OUT
 
 
-def test_a_charger_that_speaks_before_it_boots_and_ignores_calls_until_then_is_steered(
-    device, monkeypatch, request
-):
-    monkeypatch.setattr(charger, "_TIMEOUT_S", 3)
+def test_a_charger_that_speaks_before_it_boots_and_ignores_calls_until_then_is_steered(box, device):
     device.port.command = command(2.3)
-    box = request.getfixturevalue("box")
     box.ignored = "TriggerMessage", "ChangeConfiguration", "SetChargingProfile"
     box.say("SuspendedEVSE")
     eventually(lambda: box.heard)
@@ -231,10 +226,8 @@ def test_a_charger_that_speaks_before_it_boots_and_ignores_calls_until_then_is_s
     eventually(lambda: box.amps(time.time()) == 10)
 
 
-def test_a_charger_that_never_answers_what_it_does_not_know_is_steered(device, monkeypatch, request):
-    monkeypatch.setattr(charger, "_TIMEOUT_S", 3)
+def test_a_charger_that_never_answers_what_it_does_not_know_is_steered(box, device):
     device.port.command = command(2.3)
-    box = request.getfixturevalue("box")
     box.ignored = ("TriggerMessage",)
     box.boot()
     eventually(lambda: box.amps(time.time()) == 10)

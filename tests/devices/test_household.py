@@ -227,3 +227,37 @@ def test_held_setpoints_give_way_when_the_rest_of_the_house_draws_more():
         assert ports["battery"].command.setpoint_kw + ports["car"].command.setpoint_kw == pytest.approx(
             9 - base_kw
         )
+
+
+@pytest.mark.parametrize("name", ["base", "battery"])
+def test_a_home_that_has_been_silent_for_an_hour_sits_out_until_it_is_heard_again(name):
+    """Or else it would bid `fallback_kw`, which anyone can guess, and count as cover for the others."""
+    now = [0.0]
+    port = Port(BaseLoad() if name == "base" else Battery(10, 5), 600, now=lambda: now[0])
+    household = Household({name: port}, 300, lambda: now[0])
+    port.report("power_kw", 0.8)
+    now[0] = 3599
+    assert household.bids(0, AGENT).p_max_kw.tolist() == [0.8] and household.bid_problem is None
+    now[0] = 3601
+    assert household.bids(1, AGENT).unsound_agents().tolist() == [7]
+    assert "no device has reported" in household.bid_problem
+    port.report("power_kw", 0.5)
+    assert not len(household.bids(2, AGENT).unsound_agents()) and household.bid_problem is None
+
+
+def test_an_idle_device_does_not_stand_in_for_a_meter_that_has_been_silent_for_an_hour(home):
+    home.base = Port(BaseLoad(), 600, now=lambda: home.now)
+    household = Household({"battery": home.battery, "base": home.base}, 300, lambda: home.now)
+    home.base.report("power_kw", 0.8)
+    home.now += 3601
+    home.report(50, power_kw=0)
+    assert household.bids(0, AGENT).unsound_agents().tolist() == [7]
+
+
+@pytest.mark.xfail(strict=True, reason="N-home-1: with no meter, an idle charger's zero counts as cover")
+def test_a_home_whose_only_device_is_an_idle_charger_does_not_count_as_cover():
+    port = Port(Car(), 600)
+    for name in port.ranges:
+        port.report(name, 0.0)
+    bids = Household({"car": port}, 300).bids(0, AGENT)
+    assert len(bids.unsound_agents()) or bids.p_max_kw.any()

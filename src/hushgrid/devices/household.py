@@ -4,8 +4,9 @@ Rules:
 - A device with a problem is bid as fixed load, left to its own default, and reported. It spoils no other bid.
   That load goes under another name, so that no journal can hand our guess back as the device's setpoint.
 - So is every device while its owner has paused the home. The home still takes part, so nobody can tell.
-- Until its meter, or with none some device, has reported its power, the home takes no part. Its bid would be
-  known to anyone, and yet would count as one of the homes that hide each other in a total.
+- Unless its meter, or with none some device, has reported its power within the hour, the home takes no part.
+  Its bid would be known to anyone, and yet would count as one of the homes that hide each other in a total.
+- A home that takes no part, for that reason or another, runs on its own defaults from the next record.
 - A bid is safe for one interval, so no command outlives its bid by more than a short grace. At each gate, or
   when a gate fails to come, the held setpoint is cut to the device's present limits and renewed.
 - A fresh setpoint turns stale when its period ends. If the next gate has closed on time, it first runs on
@@ -26,8 +27,9 @@ from dataclasses import dataclass, field, replace
 import msgspec
 import numpy as np
 
-from hushgrid.devices.adapters.port import Command, DeviceProblem, Port
+from hushgrid.devices.adapters.port import Command, DeviceProblem, Port, SetBack, uptime
 from hushgrid.devices.models.base_load import BaseLoad
+from hushgrid.devices.models.generator import Generator
 from hushgrid.devices.models.model import Outlook, Segment, fixed, to_bids
 from hushgrid.devices.plans import plan_kw
 from hushgrid.market.bids import Bids
@@ -44,9 +46,7 @@ _PROMPT_CLEARING_S = GRACE_S / 2
 _MAX_SEGMENTS = 64
 _FUSE_SHARE_TO_PLAN_ON = 0.6
 """The rest is for the load that nobody steers."""
-_NO_READINGS = (
-    "no device has reported its power since the start, or the meter has not; it joins once that has"
-)
+_NO_READINGS = "no device has reported its power lately, or the meter has not; it joins once that has"
 
 log = logging.getLogger(__name__)
 
@@ -87,11 +87,14 @@ class Household:
         self,
         ports: Mapping[str, Port],
         period_s: float,
-        now: Callable[[], float] = time.monotonic,
+        now: Callable[[], float] = uptime,
         wall: Callable[[], float] = time.time,
         main_fuse_kw: float = math.inf,
         limits: Limits = (-MAX_PRICE, MAX_PRICE),
+        objection: Callable[[Bids], str | None] = lambda _: None,
     ) -> None:
+        """`objection` says why the host will leave out those bids, if it will."""
+        self._objection = objection
         self._devices = {name: _Device(port) for name, port in ports.items()}
         self._period_s, self._now, self._wall = period_s, now, wall
         self._outlook, self._terms = FIRST_OUTLOOK, NO_TERMS
@@ -106,6 +109,8 @@ class Household:
         self._fresh_until = -math.inf
         self._period_ends_at = 0.0
         """Unix seconds. Of the latest setpoints."""
+        self._set_back = SetBack(now, wall)
+        """Since they came."""
         self._resuming_kw: dict[str, float] | None = None
         """Between a restart and the next bid: the setpoints of the devices that have yet to be heard from."""
         self.bid_problem: str | None = None
@@ -127,10 +132,10 @@ class Household:
             self._rebid()
             self._command()
             bids = self._rows() if len(agents) else to_bids([])
+            problems = None if has_readings else _NO_READINGS, self._objection(bids)
+            self.bid_problem = "; and ".join(filter(None, problems)) or None
             if has_readings:
-                self.bid_problem = None
                 return bids
-            self.bid_problem = _NO_READINGS
             log.warning("this home sits out interval %d: %s", interval, self.bid_problem)
             return replace(bids, price_lo=np.full_like(bids.price_lo, np.nan))  # which a host leaves out
 
@@ -196,11 +201,14 @@ class Household:
         """An idle battery or inverter reports a zero that anyone could guess, so a meter has to be heard."""
         ports = [device.port for device in self._devices.values()]
         meters = [port for port in ports if isinstance(port.model, BaseLoad)]
-        return any(port.has_reported_power for port in meters or ports)
+        if all(isinstance(port.model, Generator) for port in ports):  # it is public, and hides nobody
+            return any(port.has_reported_power for port in ports)
+        return any(port.knows_power for port in meters or ports)
 
     def _accept(self, setpoints: Setpoints, left_s: float) -> None:
         self._latest, self._acted_at = setpoints, self._now()
         self._period_ends_at = self._wall() + left_s
+        self._set_back = SetBack(self._now, self._wall)
         self._fresh_until = self._now() + left_s + _GATE_JITTER_S if _are_fresh(setpoints) else -math.inf
 
     def _take_up(self, resuming_kw: dict[str, float]) -> None:
@@ -269,7 +277,8 @@ class Household:
     def _command(self) -> None:
         host_is_silent = self._now() - self._acted_at > 2 * self._period_s + GRACE_S
         stale = not self._is_fresh()
-        ends_at = self._wall() + self._bid_left_s() if stale else self._period_ends_at
+        period_ends_at = self._period_ends_at - self._set_back.seconds()
+        ends_at = self._wall() + self._bid_left_s() if stale else period_ends_at
         is_out = self._is_switched_off()
         rows = self._rows()
         held_kw = np.array([device.held_kw or 0.0 for device in self._devices.values()])

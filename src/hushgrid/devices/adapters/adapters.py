@@ -12,14 +12,13 @@ from collections.abc import Callable, Sequence
 
 from hushgrid.devices.adapters.central_system import CentralSystem
 from hushgrid.devices.adapters.mqtt import Bridge
-from hushgrid.devices.adapters.port import POLL_S
+from hushgrid.devices.adapters.port import PAUSED_S, POLL_S, uptime
 from hushgrid.devices.adapters.settings import Device, MqttConfig, OcppConfig
 from hushgrid.devices.adapters.sunspec import SunSpecLink
 from hushgrid.devices.choices import Choices
 from hushgrid.system.errors import BadInput
 
 _SIGN_OFF_S = 5.0
-_PAUSED_S = 2.0
 _CATCH_UP_S = 0.5
 
 log = logging.getLogger(__name__)
@@ -68,7 +67,7 @@ class Adapters:
 
     def _catch_up_s(self) -> float:
         """After this process was paused, the present readings are still waiting in its sockets."""
-        return _CATCH_UP_S if time.monotonic() - self._ticked_at > _PAUSED_S else 0.0
+        return _CATCH_UP_S if uptime() - self._ticked_at > PAUSED_S else 0.0
 
     def _run(self) -> None:
         try:
@@ -88,7 +87,7 @@ class Adapters:
             while not stop.is_set():
                 if self._closing.is_set():
                     stop.set()
-                self._ticked_at = time.monotonic()
+                self._ticked_at = uptime()
                 self._status = self._tick()
                 await asyncio.sleep(POLL_S)
                 await asyncio.sleep(self._catch_up_s())

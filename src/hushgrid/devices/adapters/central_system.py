@@ -7,32 +7,39 @@ past the handshake. Each has one connection, and a new one replaces the old.
 import asyncio
 import hmac
 import logging
+import math
 import socket
 import ssl
+import time
 from collections.abc import Sequence
 from http import HTTPStatus
 
-from websockets import ConnectionClosed, Request, Response, Subprotocol
+from websockets import Request, Response, Subprotocol
 from websockets.asyncio.server import ServerConnection, serve
 from websockets.headers import build_authorization_basic, build_www_authenticate_basic
 
 from hushgrid.devices.adapters.charger import Charger
 from hushgrid.devices.adapters.charging_session import ChargingSession
 from hushgrid.devices.adapters.settings import Device
+from hushgrid.system.listener import Listener
 
 _MAX_FRAME_BYTES = 1 << 16
-_MAX_CONNECTIONS = 64
+_MAX_REQUEST_BYTES = 1 << 16
 _HANDSHAKE_S = 10
 _SIGN_OFF_S = 3.0
+_WARN_EVERY_S = 10.0
 
 log = logging.getLogger(__name__)
+# The library logs a traceback for each caller that sends rubbish.
+_callers_log = logging.getLogger(f"{__name__}.callers")
+_callers_log.setLevel(logging.CRITICAL)
 
 
 class CentralSystem:
     def __init__(
         self, listener: socket.socket, devices: Sequence[Device], tls: ssl.SSLContext | None = None
     ) -> None:
-        self._listener, self._tls = listener, tls
+        self._listener, self._tls = Listener(listener), tls
         self._chargers = {
             config.id: (config, device.port, ChargingSession(config, device.port))
             for device in devices
@@ -40,6 +47,7 @@ class CentralSystem:
         }
         self._current: dict[str, ServerConnection] = {}
         self._stop = asyncio.Event()
+        self._warned_at: dict[str, float] = {}
 
     async def run(self, stop: asyncio.Event) -> None:
         """Serve until `stop`, then give each charger its last command."""
@@ -50,11 +58,13 @@ class CentralSystem:
             ssl=self._tls,
             subprotocols=[Subprotocol("ocpp1.6")],
             process_request=self._authenticate,
-            create_connection=_CountedConnection,
+            create_connection=_LimitedConnection,
             open_timeout=_HANDSHAKE_S,
             close_timeout=1,
             max_size=_MAX_FRAME_BYTES,
+            compression=None,  # one packet could unpack to hundreds of megabytes
             server_header=None,
+            logger=_callers_log,
         ):
             await stop.wait()
             closing = [asyncio.create_task(link.wait_closed()) for link in self._current.values()]
@@ -67,7 +77,7 @@ class CentralSystem:
             given = "".join(request.headers.get_all("Authorization")).encode(errors="replace")
             if hmac.compare_digest(given, expected):
                 return None
-        log.warning("refused a charger at %s: unknown id or wrong password", connection.remote_address[0])
+        self._warn("refused a charger at %s: unknown id or wrong password", connection.remote_address[0])
         response = connection.respond(HTTPStatus.UNAUTHORIZED, "Unknown charger or wrong password\n")
         response.headers["WWW-Authenticate"] = build_www_authenticate_basic("hushgrid")
         return response
@@ -75,6 +85,7 @@ class CentralSystem:
     async def _serve(self, connection: ServerConnection) -> None:
         assert connection.request is not None
         config, port, session = self._chargers[_charger_id(connection.request)]
+        self._listener.trust(connection.transport.get_extra_info("socket").fileno())
         if old := self._current.get(config.id):
             old.transport.abort()
         self._current[config.id] = connection
@@ -84,20 +95,35 @@ class CentralSystem:
                 listening = tasks.create_task(charger.start())
                 await charger.steer(self._stop)
                 listening.cancel()
-        except* (ConnectionClosed, TimeoutError):
-            log.warning("lost charger %s", config.id)
+        except* Exception as errors:  # the library has no one class for what a charger can send
+            self._warn("lost charger %s: %s", config.id, type(errors.exceptions[0]).__name__)
         finally:
             if self._current.get(config.id) is connection:
                 port.fault = "silent: the charger is not connected"
 
+    def _warn(self, message: str, *details: object) -> None:
+        """Seldom, so that no caller can fill the disk."""
+        if time.monotonic() - self._warned_at.get(message, -math.inf) >= _WARN_EVERY_S:
+            self._warned_at[message] = time.monotonic()
+            log.warning(message, *details)
 
-class _CountedConnection(ServerConnection):
-    """Strangers that never finish a handshake must not use up the agent's file descriptors."""
 
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        super().connection_made(transport)
-        if len(self.server.handler_tasks) > _MAX_CONNECTIONS:
+class _LimitedConnection(ServerConnection):
+    """The library keeps a megabyte of a stranger's headers, and any number of pongs that nobody reads."""
+
+    _request_bytes = 0
+
+    def data_received(self, data: bytes) -> None:
+        if self.request is None:
+            self._request_bytes += len(data)
+        if self._request_bytes > _MAX_REQUEST_BYTES:
             self.transport.abort()
+        else:
+            super().data_received(data)
+
+    def pause_writing(self) -> None:
+        super().pause_writing()
+        self.transport.abort()
 
 
 def _charger_id(request: Request) -> str:

@@ -20,10 +20,12 @@ import itertools
 import logging
 import math
 import time
+import uuid
 from contextlib import suppress
 from typing import Any
 
 from ocpp.exceptions import OCPPError
+from ocpp.messages import Call, unpack
 from ocpp.routing import after, on
 from ocpp.v16 import ChargePoint, call, call_result
 from websockets.asyncio.server import ServerConnection
@@ -91,6 +93,8 @@ class Charger(ChargePoint):
         self._may_start_at = 0.0
         self._stack_levels = list(_STACK_LEVELS)
         self._has_spoken = False
+        self._awaited: str | None = None
+        """The id of the call that has yet to be answered."""
         self._needs_setting_up = True
         self._told_offset_s = _clock_offset_s()
         """Of the time that it last had from us. It does not learn at once that our clock has been set."""
@@ -101,6 +105,12 @@ class Charger(ChargePoint):
         session.connect(time.time())
 
     async def route_message(self, raw_msg: str) -> None:
+        """The library would keep every answer, even to a call that we never made."""
+        with suppress(OCPPError):
+            if not isinstance(message := unpack(raw_msg), Call):
+                if self._awaited is None or message.unique_id != self._awaited:
+                    return
+                self._awaited = None
         await super().route_message(raw_msg)
         self._has_spoken = True
 
@@ -192,8 +202,10 @@ class Charger(ChargePoint):
         self._refused_at = time.monotonic()
 
     async def _ask(self, request: object) -> bool:
+        self._awaited = str(uuid.uuid4())
         try:
-            return bool((await self.call(request, suppress=False)).status == "Accepted")
+            answer = await self.call(request, suppress=False, unique_id=self._awaited)
+            return bool(answer.status == "Accepted")
         except OCPPError:
             return False
 

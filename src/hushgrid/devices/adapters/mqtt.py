@@ -3,6 +3,7 @@
 Rules:
 - Retained readings are ignored, because their age is unknown. Setpoints are never retained, because they
   would outlive us; they are repeated instead, for a device that has just connected.
+- Readings that may have waited through a pause, ours or the broker's, are dated from its start.
 - Retained commands are ignored too, or an old one would undo its owner's later choice at each restart.
 - Every setpoint says when it lapses, and our last will marks us offline.
 - Without the broker we keep dialling, and its devices simply fall silent.
@@ -10,19 +11,21 @@ Rules:
 
 import asyncio
 import logging
+import math
 import ssl
 import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from typing import Any
 
 import aiomqtt
 import msgspec
 
 from hushgrid.devices.adapters.discovery import announcements, command_topic
-from hushgrid.devices.adapters.port import POLL_S, Command, Port
+from hushgrid.devices.adapters.port import PAUSED_S, POLL_S, Command, Port, uptime
 from hushgrid.devices.adapters.settings import Device, MqttConfig
 from hushgrid.devices.adapters.sg_ready import Relays
-from hushgrid.devices.adapters.sources import Source
+from hushgrid.devices.adapters.sources import MAX_PAYLOAD_BYTES, Source
 from hushgrid.devices.choices import Choices
 from hushgrid.system.errors import BadInput
 
@@ -31,8 +34,63 @@ _REPEAT_S = 10.0
 _TIMEOUT_S = 10.0
 _KEEPALIVE_S = 20
 _MAX_QUEUED = 1000
+_UNUSED_TOPIC = "unused"
 
 log = logging.getLogger(__name__)
+# The library logs a line for each packet that it dislikes, and so would let a broker fill the disk.
+_packets_log = logging.getLogger(f"{__name__}.packets")
+_packets_log.setLevel(logging.CRITICAL)
+
+
+class _Client(aiomqtt.Client):
+    """Mends the library, through its private parts: it keeps payloads of any size, and a broken socket."""
+
+    def __init__(self, *args: Any, **options: Any) -> None:
+        super().__init__(*args, logger=_packets_log, **options)
+        self._disconnected.add_done_callback(lambda _: self.hang_up())
+
+    def hang_up(self) -> None:
+        """Or else it would fail on the same bad packet for ever, as fast as it can."""
+        if self._disconnected.done() and not self._disconnected.cancelled():
+            self._disconnected.exception()  # asyncio logs one that nobody has looked at
+        self._client._sock_close()
+
+    def _on_message(self, client: Any, userdata: Any, message: Any) -> None:
+        message.payload = message.payload[: MAX_PAYLOAD_BYTES + 1]
+        super()._on_message(client, userdata, message)
+
+
+class _Backlog:
+    """How long a message may have waited for us, on one connection."""
+
+    def __init__(self) -> None:
+        self._ran_at = uptime()
+        self._since = math.inf
+        self._taken = 0
+
+    def take(self) -> float:
+        """The most that the next message's age can be."""
+        self._taken += 1
+        return max(0.0, self._notice_pause() - self._since)
+
+    async def clear(self, client: aiomqtt.Client, unused_topic: str) -> None:
+        """Call often. A broker's answer comes behind every message that it had for us when we asked."""
+        asked_at = self._notice_pause()
+        if self._since == math.inf:
+            return
+        await client.unsubscribe(unused_topic)
+        last = self._taken + len(client.messages)
+        await asyncio.sleep(POLL_S)
+        while self._taken < last:
+            await asyncio.sleep(POLL_S)
+        self._since = asked_at if self._notice_pause() - asked_at > PAUSED_S else math.inf
+
+    def _notice_pause(self) -> float:
+        now = uptime()
+        if now - self._ran_at > PAUSED_S:
+            self._since = min(self._since, self._ran_at)
+        self._ran_at = now
+        return now
 
 
 class Bridge:
@@ -60,20 +118,23 @@ class Bridge:
     async def run(self, stop: asyncio.Event) -> None:
         """Serve until `stop`, then send the last commands and sign off."""
         while not stop.is_set():
+            client = self._client()
             try:
-                async with self._client() as client:
+                async with client:
                     await self._serve(client, stop)
             except* aiomqtt.MqttError as errors:
                 problem = f"{self._config.host}:{self._config.port}: {errors.exceptions[0]}"
                 if problem != self.problem:
                     log.warning("no MQTT broker at %s", problem)
                 self.problem = problem
+            finally:
+                client.hang_up()
             with suppress(TimeoutError):
                 await asyncio.wait_for(stop.wait(), _REDIAL_S)
 
-    def _client(self) -> aiomqtt.Client:
+    def _client(self) -> _Client:
         config = self._config
-        return aiomqtt.Client(
+        return _Client(
             config.host,
             config.port,
             username=config.username,
@@ -89,6 +150,7 @@ class Bridge:
 
     async def _serve(self, client: aiomqtt.Client, stop: asyncio.Event) -> None:
         availability = f"{self._config.prefix}/availability"
+        backlog = _Backlog()
         for topic in (*self._listeners, *self._controls):
             await client.subscribe(topic)
         for topic, announcement in self._announcements.items():
@@ -96,18 +158,19 @@ class Bridge:
         await client.publish(availability, "online", qos=1, retain=True)
         self.problem = None
         async with asyncio.TaskGroup() as tasks:
-            listening = tasks.create_task(self._listen(client))
-            await self._speak(client, stop)
+            listening = tasks.create_task(self._listen(client, backlog))
+            await self._speak(client, backlog, stop)
             listening.cancel()
         await client.publish(availability, "offline", qos=1, retain=True)
 
-    async def _listen(self, client: aiomqtt.Client) -> None:
+    async def _listen(self, client: aiomqtt.Client, backlog: _Backlog) -> None:
         async for message in client.messages:
+            age_s = backlog.take()
             if message.retain:
                 continue
             for port, reading, source in self._listeners.get(message.topic.value, ()):
                 if (value := source.value(reading, message.payload)) is not None:
-                    port.report(reading, value)
+                    port.report(reading, value, age_s)
             if key := self._controls.get(message.topic.value):
                 await self._choose(client, key, message.payload.decode(errors="replace"))
 
@@ -118,12 +181,13 @@ class Bridge:
         except BadInput as error:
             await client.publish(f"{self._config.prefix}/refused", f"Nothing was changed: {error}")
 
-    async def _speak(self, client: aiomqtt.Client, stop: asyncio.Event) -> None:
+    async def _speak(self, client: aiomqtt.Client, backlog: _Backlog, stop: asyncio.Event) -> None:
         sent: dict[str, Command | None] = {}
         switched: dict[str, str] = {}
         sent_status, repeat_at, stopping = b"", 0.0, False
         while not stopping:
             await asyncio.sleep(POLL_S)
+            await backlog.clear(client, f"{self._config.prefix}/{_UNUSED_TOPIC}")
             stopping = stop.is_set()
             if time.monotonic() >= repeat_at:
                 sent = {name: command for name, command in sent.items() if _is_running_out(command)}

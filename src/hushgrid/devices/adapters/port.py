@@ -13,12 +13,39 @@ from hushgrid.devices.models.model import Model
 
 POLL_S = 0.1
 """How often adapters look for a new command."""
+PAUSED_S = 2.0
+"""An adapter that has not run for this long may have old readings waiting in its socket."""
 _LAST_POWER_KEPT_S = 3600.0
+_CLOCK_NOISE_S = 0.1
 
 
 def uptime() -> float:
     """Seconds that nobody can set. Unlike `time.monotonic`, they go on while the computer sleeps."""
     return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+
+class SetBack:
+    """How far the computer's clock has been set back since this was made.
+
+    A time that was noted then must be brought forward by as much, or it would come that much later.
+    """
+
+    def __init__(self, now: Callable[[], float] = uptime, wall: Callable[[], float] | None = None) -> None:
+        self._now = now
+        self._wall = wall or time.time
+        self._offset_s = self._present_offset_s()
+        self._seconds = 0.0
+
+    def seconds(self) -> float:
+        """The same number each time, until the clock is set again."""
+        seconds = max(0.0, self._offset_s - self._present_offset_s())
+        if abs(seconds - self._seconds) > _CLOCK_NOISE_S:
+            self._seconds = seconds
+        return self._seconds
+
+    def _present_offset_s(self) -> float:
+        """The middle of three, since a thread can be held up between one clock and the other."""
+        return sorted(self._wall() - self._now() for _ in range(3))[1]
 
 
 class DeviceProblem(Exception):
@@ -45,12 +72,11 @@ class Port:
         model: Model,
         silent_after_s: float,
         fallback_kw: float = 0.0,
-        now: Callable[[], float] = time.monotonic,
+        now: Callable[[], float] = uptime,
     ) -> None:
         self.model = model
         self.ranges = {name: (float(low), float(high)) for name, (low, high) in model.readings().items()}
-        self.command: Command | None = None
-        """None leaves the device to its own default."""
+        self._given_command: tuple[Command, SetBack] | None = None
         self.fault: str | None = None
         """Set by an adapter while the device won't do as it is told."""
         self.paused = False
@@ -61,16 +87,34 @@ class Port:
         self._last_power: _Sample | None = None
 
     @property
+    def command(self) -> Command | None:
+        """None leaves the device to its own default. Its times are by the clock as it is set now."""
+        if (given := self._given_command) is None:
+            return None
+        command, back_s = given[0], given[1].seconds()
+        return command._replace(ends_at=command.ends_at - back_s, valid_until=command.valid_until - back_s)
+
+    @command.setter
+    def command(self, command: Command | None) -> None:
+        self._given_command = None if command is None else (command, SetBack())
+
+    @property
     def has_reported_power(self) -> bool:
         return self._last_power is not None
+
+    @property
+    def knows_power(self) -> bool:
+        """Or else `fixed_kw` is the figure in the home's file."""
+        kept_s = max(_LAST_POWER_KEPT_S, self._silent_after_s)
+        return self._last_power is not None and self._now() - self._last_power.at <= kept_s
 
     def believe_at_most(self, most_kw: float) -> None:
         low, high = self.ranges["power_kw"]
         self.ranges["power_kw"] = max(low, -most_kw), min(high, most_kw)
 
-    def report(self, name: str, value: float) -> None:
-        """Take a reading. NaN stands for one that was not a number."""
-        self._samples[name] = sample = _Sample(value, self._now())
+    def report(self, name: str, value: float, age_s: float = 0.0) -> None:
+        """Take a reading that may be as old as that. NaN stands for one that was not a number."""
+        self._samples[name] = sample = _Sample(value, self._now() - age_s)
         if name == "power_kw" and self.ranges[name][0] <= value <= self.ranges[name][1]:
             self._last_power = sample
 
@@ -102,5 +146,4 @@ class Port:
 
     def fixed_kw(self) -> float:
         """The best guess at what a device with a problem is drawing."""
-        last = self._last_power
-        return last.value if last and self._now() - last.at <= _LAST_POWER_KEPT_S else self._fallback_kw
+        return self._last_power.value if self._last_power and self.knows_power else self._fallback_kw

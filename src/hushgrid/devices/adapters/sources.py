@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
-_MAX_PAYLOAD_BYTES = 1 << 16
+MAX_PAYLOAD_BYTES = 1 << 16
 
 Topic = Annotated[str, msgspec.Meta(pattern=r"^[^#+\x00-\x1f]{1,256}\Z")]
 
@@ -38,7 +38,7 @@ class Source(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     def value(self, reading: str, payload: bytes) -> float | None:
         """NaN if it is not a number. None if `path` is not in it."""
-        if len(payload) > _MAX_PAYLOAD_BYTES:
+        if len(payload) > MAX_PAYLOAD_BYTES:
             return math.nan
         try:
             found = payload if self.path is None else _at(self.path, msgspec.json.decode(payload))

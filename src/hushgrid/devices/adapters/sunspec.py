@@ -17,7 +17,7 @@ from typing import Any
 
 import msgspec
 
-from hushgrid.devices.adapters.port import POLL_S, Command, DeviceProblem
+from hushgrid.devices.adapters.port import POLL_S, Command, DeviceProblem, uptime
 from hushgrid.devices.adapters.settings import Device, SunSpecConfig
 from hushgrid.devices.adapters.sunspec_registers import Registers
 from hushgrid.devices.models.battery import Battery
@@ -121,22 +121,24 @@ class SunSpecLink:
         return available_kw is None or -command.setpoint_kw < _NEARLY * available_kw
 
     def _read(self, registers: Registers) -> None:
+        asked_at = uptime()
         is_steered = registers.is_steered(self._is_battery)
         power_kw = registers.power_kw(self._is_battery)
-        self._report("power_kw", power_kw)
+        self._report("power_kw", power_kw, asked_at)
         if self._is_battery:
-            self._report("soc_percent", registers.soc_percent())
+            self._report("soc_percent", registers.soc_percent(), asked_at)
         else:
             limit_kw = -self._sent.setpoint_kw if self._sent and is_steered else math.inf
             at_least_kw = self._available_kw if -power_kw >= _NEARLY * limit_kw - 0.05 else 0.0
             self._available_kw = max(-power_kw, at_least_kw)
-            self._report("available_kw", self._available_kw)
+            self._report("available_kw", self._available_kw, asked_at)
         if self._steers and not is_steered:
             self._follow(registers)
 
-    def _report(self, reading: str, value: float) -> None:
+    def _report(self, reading: str, value: float, asked_at: float) -> None:
+        """We may have been paused since we asked."""
         if reading not in self._over_mqtt:
-            self._port.report(reading, value)
+            self._port.report(reading, value, uptime() - asked_at)
 
     def _complain(self, problem: str) -> None:
         if problem != self._port.fault:

@@ -92,7 +92,13 @@ class _Home:
         self.adapters = Adapters(config.mqtt, config.ocpp, config.devices, self._tick, self._choices)
         self._page = Site(config.page, self._choices, ports, lambda: self._status) if config.page else None
         period_s, limits = config.host.timetable.period_s or _USUAL_PERIOD_S, membership.fleet.limits
-        self._household = Household(ports, period_s, main_fuse_kw=config.main_fuse_kw, limits=limits)
+        self._household = Household(
+            ports,
+            period_s,
+            main_fuse_kw=config.main_fuse_kw,
+            limits=limits,
+            objection=lambda bids: rating_problem(bids, membership.fleet.rating_of),
+        )
         only_generators = all(isinstance(port.model, Generator) for port in ports.values())
         self.take_outlook = None if only_generators else self._household.take_outlook
         """No home is exempt, whatever its devices: the operator could tell which have nothing to steer."""
@@ -100,7 +106,6 @@ class _Home:
         self._has_bid = False
         self._status_path, self._show = config.host.data_dir / STATUS_FILE, show
         self._membership = membership
-        self._bid_problem: str | None = None
         self._saved = b""
         self._shown: tuple[int | None, int] = None, 0
         self._status = HomeStatus(self._household.status(), self.world.traffic, None)
@@ -118,8 +123,6 @@ class _Home:
         self.adapters.catch_up()
         bids = self._household.bids(interval, agents)
         self._has_bid = True
-        problems = self._household.bid_problem, rating_problem(bids, self._membership.fleet.rating_of)
-        self._bid_problem = "; and ".join(filter(None, problems)) or None
         return bids
 
     def act(self, setpoints: Setpoints) -> None:
@@ -165,7 +168,7 @@ class _Home:
         household = self._household.status()
         clock = self.host.device.clock
         clock_problem = clock.problem or date_problem(self._membership.certificate, self.world.wall())
-        bid_problem = self._bid_problem or self.host.outlook_problem
+        bid_problem = self._household.bid_problem or self.host.outlook_problem
         return msgspec.structs.replace(
             self._status,
             household=household,

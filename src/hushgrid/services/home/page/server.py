@@ -7,7 +7,6 @@ import asyncio
 import socket
 import ssl
 import threading
-from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
 from http import HTTPStatus
@@ -15,9 +14,9 @@ from typing import NamedTuple
 
 import h11
 
+from hushgrid.system.listener import Listener
+
 _MAX_BYTES = 16_384
-_MAX_CONNECTIONS = 64
-_MAX_CONNECTIONS_EACH = 16
 _REQUEST_S = 10.0
 
 
@@ -41,10 +40,9 @@ class Server:
     def __init__(
         self, listener: socket.socket, tls: ssl.SSLContext | None, answer: Callable[[Request], Response]
     ) -> None:
-        self._listener = listener
+        self._listener = Listener(listener)
         self._tls = tls
         self._answer = answer
-        self._open: Counter[str] = Counter()
 
     def start(self) -> None:
         """It ends with the process."""
@@ -56,15 +54,11 @@ class Server:
 
     async def _visit(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         client = (writer.get_extra_info("peername") or ("",))[0]
-        if self._open.total() >= _MAX_CONNECTIONS or self._open[client] >= _MAX_CONNECTIONS_EACH:
-            return writer.transport.abort()
-        self._open[client] += 1
         try:
             with suppress(OSError, h11.RemoteProtocolError):
                 async with asyncio.timeout(_REQUEST_S):
                     await self._converse(client, reader, writer)
         finally:
-            self._open -= Counter([client])
             writer.transport.abort()
 
     async def _converse(

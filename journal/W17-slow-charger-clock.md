@@ -1,0 +1,17 @@
+# W17: a charger whose clock was wrong ran flat out
+
+Status: fixed
+
+**How it showed.** At a setpoint of 0 kW, a charger whose clock was 2 s slow drew 32 A for 45% of each 4 s interval. One that is fast did so at the interval's end.
+
+**Cause.** A profile started at our present second, and replaced the last one. Outside a profile's times, by its own clock, a charger has no limit.
+
+**Fix.** A profile starts a day ago. All its times are put off by as much as the charger's latest timestamp is ahead of our clock, and it is sent again when that changes.
+
+**Test.** `tests/devices/test_charger_quirks.py`: `clock_is_wrong`, from 12 hours slow to an hour fast. The clock of `ocpp_peer/charger.js` now starts an hour back,
+because its `meter` command moved it into the future, which now earns a new profile.
+
+**Not chosen.** Bringing the end forward for a clock that seems slow. An old timestamp may only have waited in the charger's queue, and the profile would then be over before it came.
+
+**Cost.** Profiles last a day longer on paper. As before, a slow charger ends its last profile late by its slowness. A car that charges for part of an interval, at the least current, goes on longer by as much.
+A clock that is over 20 s fast is noticed only at its first timestamp.

@@ -1,0 +1,184 @@
+"""Readings keep their age through a pause, and commands their end when the clock is set back."""
+
+import asyncio
+import contextlib
+import json
+import signal
+import time
+
+import numpy as np
+import psutil
+import pytest
+
+from hushgrid.devices.adapters.settings import parse_device
+from hushgrid.devices.adapters.sg_ready import Relays
+from hushgrid.devices.adapters.sunspec_registers import Registers
+from hushgrid.devices.household import GRACE_S, Household
+from hushgrid.market.setpoints import Setpoints
+from hushgrid_testbed.sunspec import SimulatedBattery
+from tests.devices.support import MqttPeer, mosquitto
+from tests.devices.test_adapters import POWER, SETPOINT, SOC, command, reading, running
+from tests.devices.test_charger_quirks import FLAT_OUT, Box
+from tests.devices.test_other_charger import car
+from tests.devices.test_sg_ready import pump
+from tests.devices.test_sunspec import connected
+from tests.support import eventually, free_port
+
+SILENT_AFTER_S = 3
+BATTERY = {"capacity_kwh": 10, "max_kw": 5, "silent_after_s": SILENT_AFTER_S}
+
+
+def battery():
+    return parse_device("battery", BATTERY | {"topics": {"soc_percent": SOC}}, "test")
+
+
+def watch_charge(port):
+    """Each state of charge that the port is given, and whether it counts as a present one just then."""
+    given, report = [], port.report
+
+    def spy(name, value, *age_s):
+        report(name, value, *age_s)
+        if name == "soc_percent":
+            given.append((value, port.latest(name) is not None))
+
+    port.report = spy
+    return given
+
+
+@pytest.mark.parametrize("waiting", [1, 600])
+def test_readings_from_early_in_a_pause_are_not_dated_as_new(tmp_path, waiting):
+    port, device, pauses = free_port(), battery(), []
+    given = watch_charge(device.port)
+
+    def pause():
+        for _ in range(waiting):
+            sent = peer.client.publish(SOC, 60, qos=1)
+        sent.wait_for_publish(60)
+        time.sleep(SILENT_AFTER_S + 1)
+
+    def tick():
+        if pauses:
+            asyncio.get_running_loop().call_soon(pauses.pop())
+        return b"{}"
+
+    with mosquitto(tmp_path, port), MqttPeer(port, {POWER: 0}) as peer, running(device, port, tick):
+        eventually(lambda: device.port.has_reported_power)
+        pauses.append(pause)
+        eventually(lambda: len(given) == waiting)
+        assert set(given) == {(60, False)}
+        peer.readings[SOC] = 20
+        assert eventually(lambda: reading(device))["soc_percent"] == 20
+
+
+def test_nor_are_those_that_waited_in_a_paused_broker(tmp_path):
+    port, device = free_port(), battery()
+    given = watch_charge(device.port)
+    with mosquitto(tmp_path, port) as broker, MqttPeer(port, {POWER: 0}) as peer, running(device, port):
+        eventually(lambda: device.port.has_reported_power)
+        broker.send_signal(signal.SIGSTOP)
+        eventually(lambda: psutil.Process(broker.pid).status() == psutil.STATUS_STOPPED)
+        peer.client.publish(SOC, 60)
+        device.port.command = command(1.0)
+        time.sleep(SILENT_AFTER_S + 2)
+        broker.send_signal(signal.SIGCONT)
+        eventually(lambda: peer.last(SOC) and peer.last_json(SETPOINT).get("setpoint_kw"))
+        assert (60, True) not in given
+        peer.readings[SOC] = 20
+        assert eventually(lambda: reading(device))["soc_percent"] == 20
+
+
+def test_nor_is_one_that_a_sunspec_battery_gave_just_before_a_pause(monkeypatch):
+    read, pauses = Registers.soc_percent, []
+
+    def read_and_pause(registers):
+        if pauses:
+            time.sleep(pauses.pop())
+            return 60.0
+        return read(registers)
+
+    monkeypatch.setattr(Registers, "soc_percent", read_and_pause)
+    with SimulatedBattery(soc_percent=20) as simulated:
+        table = BATTERY | {"kind": "battery", "sunspec": {"host": "127.0.0.1", "port": simulated.port}}
+        with connected(simulated.port, table) as device:
+            given = watch_charge(device.port)
+            pauses.append(SILENT_AFTER_S + 1)
+            assert eventually(lambda: [each for each in given if each[0] == 60]) == [(60, False)]
+
+
+class Clock:
+    def __init__(self):
+        self.back_s = 0
+        self.true = time.time
+
+    def __call__(self):
+        return self.true() - self.back_s
+
+
+@pytest.fixture
+def clock(monkeypatch):
+    monkeypatch.setattr(time, "time", clock := Clock())
+    return clock
+
+
+def test_a_clock_that_is_set_back_does_not_lengthen_a_command_over_mqtt(tmp_path, clock, monkeypatch):
+    monkeypatch.setattr("hushgrid.devices.adapters.mqtt._REPEAT_S", 0.0)
+    port, device = free_port(), battery()
+    device.port.command = command(2.5)
+    with mosquitto(tmp_path, port), MqttPeer(port) as peer, running(device, port):
+        eventually(lambda: peer.last(SETPOINT))
+        clock.back_s = 3600
+        heard = len(peer.heard[SETPOINT])
+        eventually(lambda: len(peer.heard[SETPOINT]) > heard + 10)
+        assert peer.last_json(SETPOINT)["valid_until"] <= clock() + 320
+    assert max(json.loads(each)["valid_for_s"] for each in peer.heard[SETPOINT]) <= 320
+
+
+def test_nor_a_sunspec_batterys_timeout(clock):
+    with SimulatedBattery() as simulated, connected(simulated.port) as device:
+        device.port.command = command(2.5)
+        eventually(lambda: simulated.setpoint_kw == 2.5)
+        clock.back_s = 3600
+        simulated.forget()
+        eventually(lambda: simulated.setpoint_kw == 2.5)
+        assert simulated.timeout_s <= 320
+
+
+def test_nor_the_time_that_a_heat_pumps_relays_stay_closed(clock):
+    device = pump()
+    relays = Relays(device.wiring.sg_ready, device.port)
+    device.port.command = command(3)
+    clock.back_s = 3600
+    assert relays.messages(0, clock())["two"] == "on"
+    assert relays.messages(321, clock() + 321)["two"] == "off"
+
+
+def test_nor_a_charging_profile_once_the_charger_has_taken_our_time(clock):
+    port, device = free_port(), car()
+    device.port.command = sent = command(0.0)
+    with running(device, port), contextlib.ExitStack() as stack:
+        box = Box(port, stack)
+        box.boot()
+        eventually(lambda: box.profiles)
+        count = len(box.profiles)
+        clock.back_s = 3600
+        eventually(lambda: len(box.profiles) > count)
+        assert box.amps(sent.valid_until - 2) == 0 and box.amps(sent.valid_until + 2) == FLAT_OUT
+        box.call("Heartbeat")
+        eventually(lambda: box.amps(sent.valid_until - 3600 + 2) == FLAT_OUT)
+        assert box.amps(sent.valid_until - 3600 - 2) == 0
+
+
+def test_nor_a_fresh_setpoint_that_is_cut_at_the_next_gate(clock):
+    port, agent = (
+        parse_device("battery", {"capacity_kwh": 10, "max_kw": 5}, "test").port,
+        np.zeros(1, np.int32),
+    )
+    port.report("power_kw", 0)
+    port.report("soc_percent", 50)
+    household = Household({"battery": port}, 300, wall=clock)
+    household.bids(0, agent)
+    columns = [0], [2.0], [0], [False], [0.0]
+    household.act(Setpoints(0, "hash", 80.0, ("battery",), agent, *map(np.array, columns)))
+    clock.back_s = 3600
+    household.bids(1, agent)
+    assert not port.command.stale and 0 < port.command.valid_until - clock() <= 300 + GRACE_S
