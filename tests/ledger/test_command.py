@@ -4,6 +4,7 @@ import csv
 import json
 import sqlite3
 import sys
+import zlib
 from contextlib import closing
 
 import pyarrow.parquet as pq
@@ -43,7 +44,8 @@ def test_every_format_holds_every_field(run, tmp_path):
         assert run(f"export source.db --out out.{kind}")[0] == 0
     rows = [record.to_json() for record in RECORDS]
     lines = [json.loads(line) for line in (tmp_path / "out.jsonl").read_text().splitlines()]
-    assert lines == json.loads(json.dumps(rows))
+    packed = [{"packed_left_out": each.packed_left_out.hex(), "packed_not_acted": ""} for each in RECORDS]
+    assert lines == json.loads(json.dumps([row | more for row, more in zip(rows, packed, strict=True)]))
     table = pq.read_table(tmp_path / "out.parquet").to_pylist()
     assert [row | {"generators": dict(row["generators"])} for row in table] == rows
     cells = list(csv.DictReader((tmp_path / "out.csv").read_text().splitlines()))[3]
@@ -131,3 +133,12 @@ def test_each_folder_from_init_can_be_moved_to_its_machine(run, tmp_path):
     assert member.data_dir == moved / "data" and member.key_file.stat().st_mode & 0o077 == 0
     ledger = load_table(tmp_path / "new" / "client" / "ledger.toml", LedgerFile).ledger
     assert ledger.endpoints[2] == "https://[fd00::3]:2379" and ledger.cert_file.exists()
+
+
+def test_an_export_is_verified_and_restored_where_zlib_packs_differently(run, tmp_path, monkeypatch):
+    """As zlib-ng does."""
+    assert run("export source.db --out out.jsonl")[0] == 0
+    monkeypatch.setattr(zlib, "compress", lambda data, _level, compress=zlib.compress: compress(data, 0))
+    assert run(f"verify out.jsonl --expect {RECORDS[-1].hash}")[0] == 0
+    assert run("restore out.jsonl --into restored.db")[0] == 0
+    assert contents(LedgerConfig(path=tmp_path / "restored.db")) == RECORDS

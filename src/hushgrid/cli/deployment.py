@@ -49,6 +49,7 @@ _AUTHORITY_FOLDER = "authority"
 _SERVICE_FOLDER = "service"
 _NODES_FOLDER = "nodes"
 _SETTINGS_FILE = "settings.toml"
+_UNFINISHED_FILE = "unfinished"
 _AGENTS_FILE = "agents.csv"
 _WHOLE_DIRECTORY_ROLES: tuple[Role, ...] = ("coordinator", "auditor", "concentrator")
 _MOST_SYNCED_ONE_BY_ONE = 100  # folders
@@ -96,6 +97,11 @@ class Deployment:
     @property
     def authority_folder(self) -> Path:
         return self.folder / _AUTHORITY_FOLDER
+
+    @property
+    def is_unfinished(self) -> bool:
+        """The last `save` was cut short, so the register may hold a change that the other files lack."""
+        return (self.authority_folder / _UNFINISHED_FILE).exists()
 
     def nodes(self, role: Role) -> list[Peer]:
         return self.register.nodes(role)
@@ -227,6 +233,7 @@ class Deployment:
         authority = self.authority_folder
         if self.settings != self._saved_settings:
             write_table(authority / _SETTINGS_FILE, self.settings)
+        replace_file(authority / _UNFINISHED_FILE, b"")
         signed = self.register.save(authority)
         for peer in self._touched.intersection(self.nodes("auditor")):
             write_auditor_key(self.node_folder(peer), self.register.auditor_key)
@@ -242,6 +249,7 @@ class Deployment:
         self._write_brokers(access, anew=bool(revoked))
         if self.has_brokers and not self._had_brokers:
             self._write_first_tokens(access)
+        (authority / _UNFINISHED_FILE).unlink()
 
     def _write_node(
         self, peer: Peer, signed: bytes, access: BrokerAccess, written: dict[bytes, Path], durable: bool
@@ -394,6 +402,7 @@ def _writing(folder: Path) -> Iterator[None]:
         yield
     except OSError as error:
         raise BadInput(
-            f"{error.filename or folder}: {error.strerror}. Fix that, see with `hushgrid enroll DIR list` "
-            "whether the change was made, and if a node's folder lacks its keys, renew it with --new-key"
+            f"{error.filename or folder}: {error.strerror}. Fix that, and run `hushgrid enroll DIR list`, "
+            "which finishes the change if it was made. If a node's folder lacks its keys, renew it with "
+            "--new-key"
         ) from error

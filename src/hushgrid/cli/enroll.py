@@ -11,13 +11,13 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
 from hushgrid.cli import terms
 from hushgrid.cli.deployment import Deployment, has_served, opened, parse_rating, serving
 from hushgrid.cli.etcd_options import AUDITOR_ETCD
 from hushgrid.cli.joining import invite, service
-from hushgrid.fleet.authority import CERTIFICATE_DAYS, PublicKeys, request_pem, requested_keys
+from hushgrid.fleet.authority import CERTIFICATE_DAYS, PublicKeys, key_pem, request_pem, requested_keys
 from hushgrid.fleet.broker_access import BROKER_AUTHORITY_FILE, TOKEN_FILE
 from hushgrid.fleet.broker_servers import SERVER_CONFIG_FILE, server_name
 from hushgrid.fleet.cells import overfull_pairs
@@ -29,7 +29,7 @@ from hushgrid.fleet.names import Peer, parse_peer, peer_name
 from hushgrid.fleet.register import Issued, Register
 from hushgrid.market.units import Index
 from hushgrid.system.errors import BadInput
-from hushgrid.system.files import replace_file
+from hushgrid.system.files import replace_file, write_key
 from hushgrid.system.process import locked
 from hushgrid.transport.config import CONFIG_FILE, DIRECTORY_FILE
 from hushgrid.transport.membership import KEPT_FILE
@@ -72,7 +72,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     revoke_keys = action("revoke-auditor-keys", _revoke_auditor_keys, "end all of those keys but the newest")
     recover = action("recover", _recover, "after restoring a backup: catch up with the nodes' directory")
     action("list", None, "show every node")
-    action("request", None, "on a node: make a key in DIR, and a request to send to the authority")
+    request = action("request", None, "on a node: make a key in DIR, and a request to send to the authority")
+    request.add_argument("--new-key", action="store_true", help="even if DIR has one; that is kept too")
     for command in (agents, renew, revoke, move):
         command.add_argument("node", metavar="NODE", help="such as host-3")
     brokers.add_argument("addresses", nargs="+", metavar="HOST:PORT", help="of every server of the pair")
@@ -122,7 +123,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def main(arguments: argparse.Namespace) -> int:
     if arguments.action == "request":
-        print(_request(arguments.folder))
+        print(_request(arguments.folder, arguments.new_key))
         return 0
     if arguments.action in _FOR_JOINING:
         _FOR_JOINING[arguments.action](arguments)
@@ -137,10 +138,10 @@ def main(arguments: argparse.Namespace) -> int:
 def _change(arguments: argparse.Namespace) -> int:
     with opened(arguments.folder) as deployment:
         register, listing = deployment.register, arguments.action == "list"
-        if arguments.change is not _recover and (register.changed or not listing):
+        if arguments.change is not _recover and (register.changed or deployment.is_unfinished or not listing):
             _check_against_nodes(deployment)
         report = _listing(deployment) if listing else arguments.change(deployment, arguments)
-        changed = register.changed  # even by `list`, if it was in an older format
+        changed = register.changed or deployment.is_unfinished  # `list` too upgrades, and finishes
         cells_before = len(register.directory.fleet.cells)
         if changed or not listing:
             deployment.save()
@@ -287,6 +288,12 @@ def _change_rules(deployment: Deployment, arguments: argparse.Namespace) -> str:
 
 def _renew(deployment: Deployment, arguments: argparse.Namespace) -> str:
     peer, keys = _peer(arguments.node), _requested_keys(arguments.csr)
+    known = {(each.key, each.exchange_key) for each in deployment.register.certificates(peer)}
+    if keys and (keys.signing.public_bytes_raw(), keys.exchange) in known:
+        raise BadInput(
+            f"{arguments.csr} is for a key that {arguments.node} has had. To change it, run on the node: "
+            "hushgrid enroll . request --new-key. To keep it, leave out --csr"
+        )
     if keys is None and not arguments.new_key:
         newest = _certificates(deployment.register, peer)[-1]
         keys = PublicKeys(Ed25519PublicKey.from_public_bytes(newest.key), newest.exchange_key)
@@ -308,8 +315,19 @@ def _revoke(deployment: Deployment, arguments: argparse.Namespace) -> str:
     chosen = certificates[:-1] if arguments.superseded else certificates
     if arguments.compromised_since is not None and peer.role != "coordinator":
         raise BadInput("--compromised-since is for a coordinator, or for revoke-auditor-keys")
+    spared_key = certificates[-1].key if arguments.superseded else None
+    newly = {each.key for each in chosen if each.serial not in register.directory.revoked}
+    keeps_its_key = spared_key in newly or all(each.key == spared_key for each in chosen)
+    same_key = (
+        f"The newest certificate of {arguments.node} has the same key, so whoever holds that is not cut off. "
+        "If it is stolen, first renew with --new-key, or with a --csr for a new one."
+    )
+    if keeps_its_key and arguments.compromised_since is not None:
+        raise BadInput(f"nothing was revoked. {same_key}")
     register.revoke(chosen, _last_interval(deployment, arguments.compromised_since))
     lines = [f"Revoked {len(chosen)} of the {len(certificates)} certificates of {arguments.node}."]
+    if keeps_its_key:
+        lines.append(same_key)
     if peer.role == "coordinator":
         lines += _ended(register.directory.record_keys[peer.number])
     if peer.role != "auditor" and deployment.has_brokers:
@@ -428,10 +446,12 @@ def _left_to_grow(deployment: Deployment) -> Iterator[str]:
         )
 
 
-def _request(folder: Path) -> str:
+def _request(folder: Path, new_key: bool) -> str:
     try:
         folder.mkdir(parents=True, exist_ok=True)
         with locked(folder):
+            if new_key:
+                write_key(folder / KEY_FILE, key_pem(Ed25519PrivateKey.generate()))
             replace_file(folder / _REQUEST_FILE, request_pem(own_key(folder)))
     except OSError as error:
         raise BadInput(f"{folder}: can't write to it: {error.strerror}") from error

@@ -1,7 +1,11 @@
 """`hushgrid token`: make or revoke a token in a node's config, and leave the rest of it as it is."""
 
 import argparse
+import contextlib
+import fcntl
+import os
 import sys
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, get_args
 
@@ -23,7 +27,28 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def main(arguments: argparse.Namespace) -> int:
-    path, name = arguments.config, arguments.name
+    path = Path(os.path.realpath(arguments.config))
+    with _one_at_a_time(path):
+        return _change(path, arguments)
+
+
+@contextlib.contextmanager
+def _one_at_a_time(path: Path) -> Iterator[None]:
+    """A command that had the lock before has replaced the file, and then the new one must be locked."""
+    while True:
+        try:
+            file = path.open("rb")
+        except OSError as error:
+            raise BadInput(f"{path}: can't be read: {error.strerror}") from error
+        with file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            if os.path.samestat(os.fstat(file.fileno()), path.stat()):
+                yield
+                return
+
+
+def _change(path: Path, arguments: argparse.Namespace) -> int:
+    name = arguments.name
     table = load_served_config(path).http
     tokens = parse_http(table or {}, path).tokens
     kept = [token for token in tokens if token.name != name]

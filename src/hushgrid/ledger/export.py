@@ -1,6 +1,7 @@
 """Records as JSON lines, CSV or Parquet, a few at a time, and back again from JSON lines.
 
 All three have the fields of `Record.to_json`. In CSV, the map and the lists are JSON in their cells.
+A JSON line also has the compressed lists, if its hash covers those: another zlib may pack them otherwise.
 """
 
 import csv
@@ -64,6 +65,7 @@ _OUTLOOK_FIELDS = {
 }
 _NESTED_KINDS = ("map", "list", "numbers", "outlooks", "terms", "controls")
 _NESTED = [name for name, kind in _COLUMNS.items() if kind in _NESTED_KINDS]
+_PACKED = ("packed_left_out", "packed_not_acted")
 _ROW_GROUP_RECORDS = 96
 
 _Agents = list[Annotated[int, msgspec.Meta(ge=0, lt=1 << 25)]]
@@ -79,7 +81,8 @@ class _Derived(msgspec.Struct):
 
 def jsonl_lines(records: Iterable[Record]) -> Iterator[bytes]:
     for record in records:
-        yield msgspec.json.encode(record.to_json()) + b"\n"
+        packed = {} if record.lists_root else {name: getattr(record, name).hex() for name in _PACKED}
+        yield msgspec.json.encode(record.to_json() | packed) + b"\n"
 
 
 def csv_lines(records: Iterable[Record]) -> Iterator[bytes]:
@@ -118,16 +121,21 @@ def from_jsonl(lines: Iterable[bytes]) -> Iterator[Record]:
         try:
             fields = {"version": 1} | msgspec.json.decode(line, type=dict[str, Any])
             derived = msgspec.convert(fields, _Derived)
-            fields["packed_left_out"] = pack_agents(np.array(derived.left_out, np.int32))
-            fields["packed_not_acted"] = pack_agents(np.array(derived.not_acted, np.int32))
+            for name, agents in zip(_PACKED, (derived.left_out, derived.not_acted), strict=True):
+                fields[name] = _packed(fields.get(name), agents)
             claimed = msgspec.convert(fields, Record, str_keys=True)
             record = parse_record(claimed.body)  # without any fields that its version does not hash
-        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, BadRecord) as error:
+        except (msgspec.DecodeError, ValueError, RecursionError, BadRecord) as error:
             raise BrokenChain(f"line {number} is not a record: {error}") from error
         rebuilt = _Derived(record.hash, record.left_out.tolist(), record.not_acted.tolist())
         if record != claimed or rebuilt != derived:
             raise BrokenChain(f"line {number}: record {record.interval} does not match its hash")
         yield record
+
+
+def _packed(given: object, agents: list[int]) -> bytes:
+    """None is given with a `lists_root`, or in an export of an earlier release."""
+    return bytes.fromhex(given) if isinstance(given, str) else pack_agents(np.array(agents, np.int32))
 
 
 def _csv_line(cells: Iterable[object]) -> bytes:

@@ -4,12 +4,14 @@ Opening touches neither disk nor network: a ledger that is away shows as `Unavai
 A store's module is imported only when it is used.
 """
 
+import contextlib
 from pathlib import Path
 from typing import Literal
 
 import msgspec
 
 from hushgrid.protocol.ledger import Ledger, ReportingReader
+from hushgrid.system.addresses import parse_address
 
 
 class LedgerConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -35,8 +37,19 @@ class LedgerConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             raise ValueError(
                 "etcd needs `endpoints`: https://HOST:PORT with a `ca_file`, or http://HOST:PORT without one"
             )
+        for url in self.endpoints:
+            if not _is_address(url.removeprefix(scheme).partition("/")[0]):
+                raise ValueError(f"{url!r} in `endpoints` is not an address, such as {scheme}10.0.0.5:2379")
         if bool(self.cert_file) != bool(self.key_file) or (self.cert_file and not self.ca_file):
             raise ValueError("a client certificate needs all of `ca_file`, `cert_file` and `key_file`")
+
+
+def _is_address(address: str) -> bool:
+    """Its port may be left out."""
+    for whole in (address, f"{address}:443"):
+        with contextlib.suppress(ValueError):
+            return bool(parse_address(whole)[0].encode("idna"))
+    return False
 
 
 class LedgerFile(msgspec.Struct, frozen=True):

@@ -27,7 +27,8 @@ class _ConsoleProcess:
     """The console watches its parent, and ends by itself if the node is killed."""
 
     def __init__(self, config_path: Path) -> None:
-        self._argv = [sys.executable, "-m", "hushgrid.console", str(config_path), str(os.getpid())]
+        # Without -P it would import from the current folder, which others may be able to write to.
+        self._argv = [sys.executable, "-P", "-m", "hushgrid.console", str(config_path), str(os.getpid())]
         self._process: subprocess.Popen[bytes] | None = None
         self._start_after = 0.0
 

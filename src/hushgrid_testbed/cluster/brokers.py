@@ -14,7 +14,7 @@ FEW_THREADS = {"GOMAXPROCS": "2"}  # or each broker's idle threads spin on cores
 
 def broker_argv(config: Path) -> list[str]:
     find_server()
-    return [sys.executable, "-m", "hushgrid.cli", "broker", str(config)]
+    return [sys.executable, "-P", "-m", "hushgrid.cli", "broker", str(config)]
 
 
 class Stay(NamedTuple):

@@ -28,7 +28,10 @@ class EtcdCluster:
 
     @property
     def argv(self) -> list[list[str]]:
-        return [[sys.executable, "-m", "hushgrid.cli", "ledger", "member", str(f)] for f in self.member_files]
+        return [
+            [sys.executable, "-P", "-m", "hushgrid.cli", "ledger", "member", str(f)]
+            for f in self.member_files
+        ]
 
     def serving(self) -> list[int]:
         """The members that have caught up and have a quorum. A cluster is ready when all are."""
