@@ -42,6 +42,9 @@ class Terms:
     enrolled: Callable[[int], Flags] | None = None
     """By interval, if not all agents were enrolled all through the run."""
 
+    def enrolled_in(self, interval: int) -> Flags:
+        return self.enrolled(interval).copy() if self.enrolled else np.ones_like(self.generator)
+
     @property
     def fewest_homes(self) -> float:
         return max(self.min_homes, round(self.min_share * int((~self.generator).sum()), 6))

@@ -93,10 +93,10 @@ class _Trial:
         offers = Offers(self._seating, bids, seat, terms)
         offers.public = grid_curves(terms, entry)
         conduct = seat_acts(acts, offers, entry.hash, blame)
-        taking_part = np.ones(len(terms.generator), np.bool_)
+        taking_part = terms.enrolled_in(interval)
         taking_part[entry.left_out] = False
         up, healthy = self._excuses.stayed_up_and_healthy(interval)
-        healthy &= ~out
+        healthy &= terms.enrolled_in(interval) & ~out
         disk_lost = self._excuses.disk_lost(interval)[offers.agent]
 
         ignored = _judge_rows(entry, taking_part, offers, conduct, disk_lost, blame)

@@ -11,7 +11,6 @@ import numpy as np
 
 from hushgrid.market.connection import Terms as GridTerms
 from hushgrid.market.controls import Controls
-from hushgrid.market.units import Flags
 from hushgrid_testbed.check.evidence import Number, Terms
 from hushgrid_testbed.check.verdict import Findings
 
@@ -156,17 +155,18 @@ def _judge_place(terms: Terms, entry: Entry, previous: Entry | None, found: Find
 
 def _false_statements(terms: Terms, entry: Entry, previous: Entry | None) -> Iterator[str]:
     was_opened = entry.status == "fresh" or entry.reason in IMBALANCES
-    homes = _enrolled(terms, entry) & ~terms.generator
+    enrolled = terms.enrolled_in(entry.interval)
+    homes = enrolled & ~terms.generator
     taking_part = int(np.delete(homes, entry.left_out).sum()) if was_opened else 0
     if entry.homes != taking_part:
         yield f"homes is {entry.homes}, and {taking_part} took part"
     if entry.homes_enrolled != homes.sum():
         yield f"homes_enrolled is {entry.homes_enrolled}, and {homes.sum()} were enrolled"
-    if not _enrolled(terms, entry)[entry.left_out].all():
+    if not enrolled[entry.left_out].all():
         yield "left_out names an agent that was not enrolled"
     scheduled = np.zeros_like(homes)
     if previous and previous.status == "fresh":
-        scheduled = _enrolled(terms, previous).copy()
+        scheduled = terms.enrolled_in(previous.interval)
         scheduled[previous.left_out] = False
     if blameless := [agent for agent in entry.not_acted if not scheduled[agent]]:
         yield f"not_acted names agent {blameless[0]}, which had no setpoint in the interval before"
@@ -178,10 +178,6 @@ def _false_statements(terms: Terms, entry: Entry, previous: Entry | None) -> Ite
         yield "the record has no answer, but names a consensus"
     if entry.status == "stale" and (entry.pass_id is not None or entry.ratio_terms):
         yield "a stale record names a pass that found the price"
-
-
-def _enrolled(terms: Terms, entry: Entry) -> Flags:
-    return terms.enrolled(entry.interval) if terms.enrolled else np.ones_like(terms.generator)
 
 
 def _judge_fresh(terms: Terms, entry: Entry, found: Findings) -> None:

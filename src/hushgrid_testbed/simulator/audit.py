@@ -13,7 +13,7 @@ from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.graph import draw_edges, to_bitmap
 from hushgrid.fleet.wiring import Graph
 from hushgrid.market.units import Flags
-from hushgrid.protocol.auditor.log import Begun, Countersigned, Entry, IntervalLog
+from hushgrid.protocol.auditor.log import Begun, Countersigned, Entry, IntervalLog, SetFixed
 from hushgrid.protocol.auditor.rules import MAX_BLURRED, MAX_EXACT
 from hushgrid.protocol.record import parse_record, unpack_flags
 from hushgrid_testbed.check.envelopes import Envelopes
@@ -35,6 +35,7 @@ def audit(cluster: Cluster) -> list[str]:
             min_share=fleet.min_share,
             grid=cluster.setup.grid,
             lacks_cover=partial(_lacks_cover, fleet),
+            enrolled=partial(_enrolled, cluster),
             envelopes=Envelopes(*fleet.terms[0].envelopes_of(fleet.agent_numbers)) if fleet.terms else None,
         ),
         records=[record.to_json() for record in cluster.ledger.records],
@@ -53,6 +54,15 @@ def audit(cluster: Cluster) -> list[str]:
         *_countersignatures(cluster),
     ]
     return [*map(str, verdict.findings), *wrong, *witnessed]
+
+
+def _enrolled(cluster: Cluster, interval: int) -> Flags:
+    """By the directory of the last set that the auditor had opened by then, since a test may change that."""
+    fleet = cluster.setup.fleet
+    for entry in reversed(cluster.audit_log.confirmed):
+        if isinstance(entry, SetFixed) and entry.interval <= interval:
+            return unpack_flags(entry.participants, fleet.agents) | unpack_flags(entry.left_out, fleet.agents)
+    return fleet.active
 
 
 def _lacks_cover(whole: Fleet, healthy: Flags) -> bool:

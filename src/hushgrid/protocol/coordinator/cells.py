@@ -184,21 +184,22 @@ class Cells:
             if each.next_interval == self.next_interval
         ]
         excused = np.concatenate([self.head.left_out, *acted])
-        waited_for = fleet.active.copy()
-        waited_for[self._enrolled_before(self.head) :] = False
+        waited_for = fleet.active & self._were_enrolled(self.head)
         waited_for[excused[excused < fleet.agents]] = False
         return waited_for
 
-    def _enrolled_before(self, record: Record) -> int:
-        """Numbers rise and are never reused, so all agents below this one were enrolled when it was cleared.
+    def _were_enrolled(self, record: Record) -> Flags:
+        """When it was cleared. It is right for the agents that are enrolled now, and were not left out.
 
-        Of another leader's record, it is the least that its lists and its count of homes prove.
+        Of another leader's record, it is the least that its lists and its count of homes prove: numbers rise,
+        and are never reused.
         """
+        fleet = self._membership.fleet
         if (participants := self._resources.took_part.get(record.hash)) is not None:
-            return int(np.flatnonzero(participants).max(initial=-1)) + 1
-        homes = np.setdiff1d(np.flatnonzero(~self._membership.fleet.generator), record.left_out)
+            return np.pad(participants, (0, fleet.agents - len(participants)))
+        homes = np.setdiff1d(np.flatnonzero(~fleet.generator), record.left_out)
         named = [*homes[: record.homes][-1:], *record.left_out[-1:], *record.generators]
-        return int(max(named, default=-1)) + 1
+        return np.arange(fleet.agents) <= int(max(named, default=-1))
 
     # Keeping them going.
 
