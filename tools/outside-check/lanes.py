@@ -324,23 +324,25 @@ def newest_record(rig):
 def old_snapshot(rig):
     """F1. The only coordinator is put back, keys and all, to before its key was changed."""
     leader, old = rig.C[0], rig.out / "old-machine"
-    rig.at_gate(4)
-    leader.pause()
-    sh("cp", "-a", leader.dir, old)
-    leader.wake()
-    with case(rig, "change the coordinator's key", free="D24"):
-        new_key(rig, leader, "broker.jwt")
-    time.sleep(2 * rig.period)
-    acted_on = newest_record(rig)
-    with case(rig, "the coordinator is put back to a snapshot", [leader], "rollback", limit_s=60):
-        kill([leader])
-        shutil.rmtree(leader.dir)
-        old.rename(leader.dir)
-        leader.start()
-        time.sleep(1.5 * rig.period)
-        leader.copy("node.key", "node.crt", "broker.jwt")  # the operator then brings it up to date
-        rig.push()
-    still_in_the_ledger(rig, acted_on, "a snapshot from before a key change")
+    for revokes in (False, True):
+        rig.at_gate(4)
+        leader.pause()
+        sh("cp", "-a", leader.dir, old)
+        leader.wake()
+        with case(rig, "change the coordinator's key", free="D24"):
+            new_key(rig, leader, "broker.jwt", revokes=revokes)
+        time.sleep(2 * rig.period)
+        acted_on = newest_record(rig)
+        name = f"a snapshot whose key is {'revoked' if revokes else 'old'}"
+        with case(rig, f"the coordinator is put back to {name}", [leader], "rollback", limit_s=60):
+            kill([leader])
+            shutil.rmtree(leader.dir)
+            old.rename(leader.dir)
+            leader.start()
+            time.sleep(2.5 * rig.period)
+            leader.copy("node.key", "node.crt", "broker.jwt")  # the operator then brings it up to date
+            rig.push()
+        still_in_the_ledger(rig, acted_on, name)
 
 
 @lane("D10 D14", **SMALL | {"real": 0, "fleet": ((30, 1),) * 5})
@@ -376,7 +378,7 @@ def mistyped_standby(rig, name, mistype):
     others, good = [c for c in rig.C if c is not standby], standby.config.read_text()
     bad, began = mistype(good), now()
     assert bad != good, "the config has changed its form"
-    mistake = faults.begin(rig, name, may_exit=[standby.name])
+    mistake = faults.begin(rig, name, free="D11", may_exit=[standby.name])
     kill([standby])
     standby.config.write_text(bad)
     with case(rig, f"{name}, beside the leader", free="D11"):
@@ -664,14 +666,15 @@ def clocks(rig):
 # Operations.
 
 
-def new_key(rig, node, *files):
+def new_key(rig, node, *files, revokes=True):
     rig.authority("renew", node.source.name, "--new-key")
     rig.push()
     time.sleep(2)
     node.copy("node.key", "node.crt", *files)
     time.sleep(2)
-    rig.authority("revoke", node.source.name, "--superseded")
-    rig.push()
+    if revokes:
+        rig.authority("revoke", node.source.name, "--superseded")
+        rig.push()
 
 
 @lane("D10 D23 D24", auditors=1)
