@@ -313,17 +313,13 @@ class Judge:
                 if not set(a["left_out"]) - self.generators <= set(b["left_out"]):
                     self.note("a set grew, after or before a blurred opening", t, which)
             if page["countersigned"] and r and r["status"] == "fresh":
-                self.hold(
-                    "D17",
-                    page["price"] == r["price"] and [s["homes"] for s in exact] == [r["homes"]],
-                    "the record names the exact set",
-                    t,
-                    f"interval {n}",
-                )
-            elif page["countersigned"] and r:
-                self.note(
-                    "the members' log shows a price for an interval that is stale", t, f"{n}: {page['price']}"
-                )
+                named = [(s["homes"], {r["price_lo"], r["price_hi"]} <= set(s["prices"])) for s in exact]
+                self.hold("D17", named == [(r["homes"], True)], "the record is of what was opened", t, which)
+                between = r["price_lo"] - 0.01 <= r["price"] <= r["price_hi"] + 0.01
+                self.hold("D17", between, "the price is between two that were opened", t, which)
+            if page.get("price") is not None and r:
+                is_committed = r["status"] == "fresh" and page["price"] == r["price"]
+                self.hold("B7", is_committed, "the members' log shows only committed prices", t, which)
         opened = collections.Counter(
             n
             for (n, _), versions in pages.items()
