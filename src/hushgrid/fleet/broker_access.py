@@ -4,6 +4,11 @@ A node's token lets it publish only as itself and never to itself, and read only
 cells' beacons. It keeps nodes from disturbing each other. No secret and no answer rests on it, since the
 broker is not trusted. An invitation's token reaches only the enrolment service.
 
+What a member writes must not close the route between two servers, and NATS 2.15 lets it in two ways. A
+carriage return in a reply subject is misread there, unless the message is for a queue group. So whatever a
+member can publish to is read only in queue groups. And a message's line names every group that wants it, and
+has a limit. So a member can't choose the names of groups.
+
 Tokens are bearer tokens: otherwise a node would sign whatever challenge a broker chose. All keys are derived
 from the authority's, so its backup covers them.
 
@@ -15,6 +20,7 @@ import base64
 import binascii
 import hashlib
 import json
+import secrets
 import time
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
@@ -23,6 +29,7 @@ from typing import Any
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from hushgrid.fleet.authority import Authority, certificate_pem
+from hushgrid.fleet.graph import BACKUPS, LAYERS
 from hushgrid.fleet.invitations import invited_name
 from hushgrid.fleet.names import Peer, Role, peer_name
 from hushgrid.system.files import replace_file
@@ -31,7 +38,7 @@ TOKEN_FILE = "broker.jwt"
 BROKER_AUTHORITY_FILE = "broker-authority.crt"
 MAX_PAYLOAD_BYTES = 1 << 18
 MOST_SUBSCRIPTIONS = 2048
-"""Of one connection of a host."""
+"""Of one connection of a host of one agent."""
 QUEUE_GROUPS = 8
 """A host reads its inbox only in one of so many queue groups. A server makes one copy of a message for each
 group, where it would make one for each subscription, and NATS can't limit a host's connections."""
@@ -40,6 +47,8 @@ ENROLMENT = "enrolment"
 MOST_REQUEST_BYTES = 2048
 """Of a message to that service."""
 
+_SUBSCRIPTIONS_AN_AGENT = 2 * LAYERS * (1 + BACKUPS)  # one for each host that may become its neighbour
+_MOST_SUBSCRIPTIONS_OF_ANY_HOST = 8192  # twice the hosts of the largest usual cell
 _UNLIMITED = -1
 _END_OF_TIME = 1 << 40
 """A revocation holds for tokens that were issued before its time."""
@@ -73,6 +82,19 @@ def answer_subject(receiver: str) -> str:
 def renewal_inbox(host: str) -> str:
     """With its queue group."""
     return f"{answer_subject(host)} 0"
+
+
+def new_queue_group() -> bytes:
+    """For one connection of a node that is not a host, which then gets every message."""
+    return secrets.token_hex(8).encode()
+
+
+def subscriptions_allowed(token: str) -> int:
+    """By a host's token."""
+    try:
+        return int(_claims(token)["nats"]["subs"])
+    except (ValueError, LookupError, TypeError):
+        return MOST_SUBSCRIPTIONS
 
 
 def guard_subject(server: str) -> str:
@@ -127,15 +149,17 @@ class BrokerAccess:
         A guard's limits on a host are for so many `agents`.
         """
         claims = {"sub": self._user(serial), "name": peer_name(peer), "exp": int(expires_at)}
-        tags = [f"host:{peer.number}", f"agents:{max(1, agents)}"] if peer.role == "host" else []
-        return _jwt(_ACCOUNT, self._account, claims, _rights(peer.role, peer_name(peer)) | {"tags": tags})
+        agents = max(1, agents)
+        tags = [f"host:{peer.number}", f"agents:{agents}"] if peer.role == "host" else []
+        rights = _rights(peer.role, peer_name(peer), agents)
+        return _jwt(_ACCOUNT, self._account, claims, rights | {"tags": tags})
 
     def invitation_token(self, number: int, expires_at: float) -> str:
         """Its user is not that of the home's token, so misusing a copy of it can't get the home cut off."""
         name = invited_name(number)
         rights = {
             "pub": {"allow": [request_subject(name)]},
-            "sub": {"allow": [answer_subject(name)]},
+            "sub": {"allow": _in_no_group_of_its_choice(answer_subject(name))},
             "subs": 1,
             "payload": MOST_REQUEST_BYTES,
             "tags": [f"invitation:{number}"],
@@ -162,8 +186,7 @@ class GuardAccess:
         self._key = Ed25519PrivateKey.from_private_bytes(key)
         self._system: str = config["system_account"]
         self.account: str = next(each for each in config["resolver_preload"] if each != self._system)
-        claims = config["resolver_preload"][self.account].split(".")[1]
-        self._revoked = [*json.loads(base64.urlsafe_b64decode(claims + "=="))["nats"]["revocations"]]
+        self._revoked = [*_claims(config["resolver_preload"][self.account])["nats"]["revocations"]]
 
     def system_token(self) -> str:
         return self._token(self._system)
@@ -192,16 +215,26 @@ def _account_jwt(
     return _jwt(_OPERATOR, issuer, {"sub": account, "name": "hushgrid"}, details)
 
 
-def _rights(role: Role, me: str) -> dict[str, Any]:
+def _rights(role: Role, me: str, agents: int) -> dict[str, Any]:
     inbox = subject("*", me)
     groups = [f"{inbox} {group}" for group in range(QUEUE_GROUPS)]
     inboxes = [*groups, renewal_inbox(me)] if role == "host" else [inbox]
     also = request_subject(me) if role == "host" else beacon_subject("*", me)
+    subscriptions = MOST_SUBSCRIPTIONS + _SUBSCRIPTIONS_AN_AGENT * (agents - 1)
     return _BEARER | {
         "pub": {"allow": [subject(me, "*"), also], "deny": [subject(me, me)]},
-        "sub": {"allow": [*inboxes, beacon_subject("*", "*")]},
-        "subs": MOST_SUBSCRIPTIONS if role == "host" else _UNLIMITED,
+        "sub": {"allow": [*inboxes, *_in_no_group_of_its_choice(beacon_subject("*", "*"))]},
+        "subs": min(subscriptions, _MOST_SUBSCRIPTIONS_OF_ANY_HOST) if role == "host" else _UNLIMITED,
     }
+
+
+def _in_no_group_of_its_choice(readable: str) -> list[str]:
+    """The right to read a subject covers every queue group, unless another right names one."""
+    return [readable, f"{readable} unused"]
+
+
+def _claims(token: str) -> Any:
+    return json.loads(base64.urlsafe_b64decode(token.split(".")[1] + "=="))
 
 
 def _nkey(kind: int, key: Ed25519PrivateKey) -> str:

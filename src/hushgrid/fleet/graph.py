@@ -98,6 +98,23 @@ def most_edges_of(fleet: Fleet, host: int) -> int:
     return max(in_rings, LAYERS * int(fleet.ever_on_host[links].max(axis=1).sum()))
 
 
+def possible_neighbours(fleet: Fleet, host: int) -> set[int]:
+    """Hosts that may share an edge with this one, whichever hosts and homes are absent."""
+    if fleet.links is not None:
+        return set(fleet.links[(fleet.links == host).any(axis=1)].ravel().tolist())
+    found: set[int] = set()
+    src = np.flatnonzero(fleet.active)
+    for ring in _rings(fleet) if len(src) else ():
+        ahead = _stepping_over(ring, lambda ahead: ~fleet.active[ahead])
+        next_host = _stepping_over(ahead, lambda ahead: fleet.host[ahead] == fleet.host)
+        dst = ahead[src]
+        for _ in range(1 + BACKUPS):
+            senders, receivers = fleet.host[src], fleet.host[dst]
+            found.update(senders[receivers == host].tolist(), receivers[senders == host].tolist())
+            dst = next_host[dst]
+    return found
+
+
 def _ring_edges(fleet: Fleet, taking_part: Flags) -> Iterator[tuple[Index, Index, int]]:
     src = np.flatnonzero(taking_part).astype(np.int32)
     absent = fleet.active & ~taking_part

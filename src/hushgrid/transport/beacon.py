@@ -1,9 +1,12 @@
-"""A cell's *beacon*: an empty message to its hosts from whoever runs it, a few times a minute.
+"""A cell's *beacon*: a small message to its hosts from whoever runs it, a few times a minute.
 
 Its subject names the sender, so a host learns whom to call, wherever the leader has put its cell.
 A broker may be up and useless, because it can't reach the one that the leader is on. So a node that hears
 nothing from the leader tries another. Hearing costs a home no message, and keeps its router from forgetting
 the connection. The beacon is not signed: a broker that forges it does no more than dropping messages would.
+
+The route between two brokers may also come and go. So a beacon names its sender's broker, and is numbered.
+A node at another broker that finds one missing moves to the sender's, where it needs no route.
 """
 
 import asyncio
@@ -11,7 +14,7 @@ import contextlib
 import random
 import time
 from collections.abc import Sequence
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 
@@ -36,13 +39,40 @@ BrokerState = Literal["up", "down", "cut_off"]
 """Cut off: it takes connections, but the leader's beacon does not come through it."""
 
 
+class Beacon(NamedTuple):
+    broker: str
+    """The sender's."""
+    number: int
+    """It starts again when the sender connects."""
+
+
 class BrokerTrial:
     """Leaves a broker that has long been of no use, and gives the next one twice as long."""
 
     def __init__(self, client: NatsClient) -> None:
         self._client = client
         self._spread = random.uniform(1, _SPREAD)
+        self.connected()
         self.passed()
+
+    def connected(self) -> None:
+        self._last_subject, self._last = b"", Beacon("", 0)
+
+    def heard_beacon(self, subject: bytes, payload: bytes) -> None:
+        self.passed()
+        try:
+            beacon = msgspec.msgpack.decode(payload, type=Beacon)
+        except (msgspec.DecodeError, UnicodeDecodeError):
+            return
+        is_same_way = (subject, beacon.broker) == (self._last_subject, self._last.broker)
+        if is_same_way and beacon.number > self._last.number + 1:
+            self._client.move_to(beacon.broker, "its route to the leader's broker loses messages")
+        self._last_subject, self._last = subject, beacon
+
+    def heard_frame(self) -> None:
+        """On a thin line the beacon may be far behind. But a route that is seldom up carries frames too."""
+        if not self._client.could_move_to(self._last.broker):
+            self.passed()
 
     def passed(self) -> None:
         """The broker has just been of use."""

@@ -8,10 +8,14 @@ import logging
 import math
 import ssl
 import time
+from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
 from functools import lru_cache, partial
 from pathlib import Path
 from typing import NamedTuple
+
+import msgspec
 
 from hushgrid.fleet.broker_access import (
     BROKER_AUTHORITY_FILE,
@@ -20,11 +24,13 @@ from hushgrid.fleet.broker_access import (
     TOKEN_FILE,
     beacon_subject,
     subject,
+    subscriptions_allowed,
 )
 from hushgrid.fleet.directory import Directory
+from hushgrid.fleet.graph import possible_neighbours
 from hushgrid.fleet.names import Peer, parse_peer, peer_name
 from hushgrid.system.errors import BadInput, Rejected
-from hushgrid.transport.beacon import BEACON_EVERY_S, BEACONS, BrokerTrial
+from hushgrid.transport.beacon import BEACON_EVERY_S, BEACONS, Beacon, BrokerTrial
 from hushgrid.transport.byte_limit import ByteLimit
 from hushgrid.transport.config import NodeConfig
 from hushgrid.transport.contact import Contact, RateLimit
@@ -44,7 +50,9 @@ CONNECTED = "connected to a broker"
 _REDIAL_WITHIN_S_A_HOST = 0.001  # of a home's cell. Half the homes of five cells dial, at 1 ms of work each
 _MOST_REDIAL_S = 5.0
 _STRANGERS = 50  # hosts that are not neighbours are heeded, together, like so many and one for each agent
-_MOST_NAMED_SENDERS = MOST_SUBSCRIPTIONS - 64  # new subscriptions start before old ones end
+_SPARE_SUBSCRIPTIONS = 64  # new ones start before old ones end
+_FEW_HOSTS = 100  # about as many as one home may have for neighbours
+_NAMES_SENDERS_FOR_S = 3600.0  # after a message whose sender it could not tell
 _READING_S = 2e-6  # what a message has cost before its sender is known
 _READING_S_A_BYTE = 2e-9
 
@@ -110,10 +118,13 @@ class BrokerLinks:
         self._prepared: set[Peer] = set()
         self._callers: set[Peer] = set()
         self._shut_out: set[Peer] = set()
+        self._names_senders_until = -math.inf
+        """By the monotonic clock."""
+        self._may_become_neighbours: set[Peer] | None = None
         self._strangers = RateLimit()
         self.byte_limit = ByteLimit()
         self._failures: dict[str, str] = {}
-        self._group = QueueGroup(config.data_dir)
+        self._group = QueueGroup(config.data_dir, is_host=self.me.role == "host")
         self._new_directory = Parts(MOST_DIRECTORY_BYTES) if self.me.role == "coordinator" else None
         """From the enrolment service."""
         self._tended: set[Contact] = set()
@@ -127,12 +138,15 @@ class BrokerLinks:
         check_credentials(config.keys)
         servers = brokers_of(config, membership.directory, cells[0])
         self._client = new_client(loop, servers, config.number, partial(credentials, config.keys), self)
+        self._client.on_reply_subject = self._hear_reply_subject
         self.now = self._client.clock.now
         self.outbox = Outbox(self._client)
         self.trial = BrokerTrial(self._client)
         self.leads: Callable[[], bool] = lambda: False
         """While this is so, it sends its cells' beacons."""
         self._beacon_at = 0.0
+        self._beacons_sent: Counter[int] = Counter()
+        """By cell, on this connection."""
         self._heard_beacon_at = -math.inf
         self._follow_directory()
         self._review()
@@ -240,6 +254,8 @@ class BrokerLinks:
         log.info(CONNECTED, extra={"fields": {"address": address}})
         self._failures.clear()
         self._group.connected()
+        self._beacons_sent.clear()
+        self.trial.connected()
         if time.monotonic() - self._online_at > self.config.limits.silence_s:
             for session in (session for contact in self._contacts.values() for session in contact.sessions):
                 self.outbox.forget(session)
@@ -265,7 +281,7 @@ class BrokerLinks:
     def broker_message(self, subject: bytes, payload: bytes) -> None:
         contact = self._by_subject.get(subject)
         if contact is None and subject.startswith(BEACONS):
-            return self._hear_beacon(subject)
+            return self._hear_beacon(subject, payload)
         if contact is None and self._new_directory and subject == self._subject_from(ENROLMENT):
             self.membership.handed_over = self._new_directory.add(payload) or self.membership.handed_over
             return None
@@ -294,10 +310,17 @@ class BrokerLinks:
         if not self.byte_limit.allows(peer.number, len(packet), frame_limit_bytes, self.now()):
             self.events.drop("too_many_bytes", peer)
 
-    def _hear_beacon(self, subject: bytes) -> None:
+    def _hear_reply_subject(self, subject: bytes | None) -> None:
+        """No node sends one. If it hides its sender, a subscription for each sender shows the next one's."""
+        self.events.drop("reply_subject", _sender_in(subject) if subject else None)
+        if subject is None and time.monotonic() >= self._names_senders_until:
+            self._names_senders_until = time.monotonic() + _NAMES_SENDERS_FOR_S
+            self._review()
+
+    def _hear_beacon(self, subject: bytes, payload: bytes) -> None:
         self._heard_beacon_at = time.monotonic()
         if not self.leads():
-            self.trial.passed()
+            self.trial.heard_beacon(subject, payload)
         if self.me.role == "host" and (contact := self._sender(subject)):
             contact.call_back()
 
@@ -321,7 +344,9 @@ class BrokerLinks:
     def _send_beacon(self) -> None:
         """Its own broker is of use while most of its cells' agents are connected."""
         for cell in self._cells:
-            self.outbox.publish(beacon_subject(cell, peer_name(self.me)).encode(), b"")
+            self._beacons_sent[cell] += 1
+            beacon = msgspec.msgpack.encode(Beacon(self._client.server, self._beacons_sent[cell]))
+            self.outbox.publish(beacon_subject(cell, peer_name(self.me)).encode(), beacon)
         self._beacon_at = self.now() + BEACON_EVERY_S
         fleet = self.membership.fleet
         hosts = [peer.number for peer, contact in self._contacts.items() if contact.answered]
@@ -352,7 +377,7 @@ class BrokerLinks:
         if self._reviewed is not self.membership.directory:
             self._follow_directory()
         self._shut_out = set(filter(self.events.is_cut_off, self._shut_out))
-        self._review_at = time.time() + REVIEW_EVERY_S if self._shut_out else math.inf
+        self._review_at = time.time() + REVIEW_EVERY_S if self._names_senders else math.inf
         for contact in list(self._contacts.values()):
             contact.is_shut_out = contact.peer in self._shut_out
             for session in contact.sessions:
@@ -364,6 +389,7 @@ class BrokerLinks:
     def _follow_directory(self) -> None:
         self._reviewed = directory = self.membership.directory
         self._review_at = -math.inf  # so that the next tick does the rest
+        self._may_become_neighbours = None
         self._tick_soon()
         fleet, me = directory.fleet, self.me
         for contact in list(self._contacts.values()):
@@ -383,17 +409,40 @@ class BrokerLinks:
             self._contact(peer)
         self._client.use(brokers_of(self.config, directory, self._cells[0]), me.number)
 
-    def _subscribe(self) -> None:
+    @property
+    def _names_senders(self) -> bool:
         """A wildcard can't leave a sender out, so while one is shut out the others are named one by one."""
-        senders = {"*"}
-        if self._shut_out:
-            hosts = self.membership.fleet.host_numbers
-            few = (Peer("host", number) for number in (hosts if 2 * len(hosts) <= MOST_SUBSCRIPTIONS else ()))
-            others = (Peer("concentrator", number) for number in self.membership.concentrators)
-            senders = set(map(peer_name, {*self._contacts, *few, *others} - self._shut_out))
-            senders |= {ENROLMENT} if self._new_directory else set()
-        if self.me.role == "host" and len(senders) > _MOST_NAMED_SENDERS:
-            senders = {"*"}
-        group = b" %d" % self._group.number if self.me.role == "host" else b""
-        beacon = beacon_subject(self._cells[0], "*").encode()
-        self._client.subscribe_to({beacon} | {self._subject_from(sender) + group for sender in senders})
+        return bool(self._shut_out) or time.monotonic() < self._names_senders_until
+
+    def _subscribe(self) -> None:
+        senders = self._senders() if self._names_senders else ["*"]
+        inboxes = {b"%b %b" % (self._subject_from(sender), self._group.name) for sender in senders}
+        self._client.subscribe_to({beacon_subject(self._cells[0], "*").encode(), *inboxes})
+
+    def _senders(self) -> list[str]:
+        """If its token allows too few subscriptions even for its neighbours, it hears everyone."""
+        runners = {Peer("concentrator", number) for number in self.membership.concentrators}
+        runners |= {peer for peer in self._contacts if peer.role != "host"}
+        needed = (runners | self._prepared | self._callers) - self._shut_out
+        wanted = {*self._contacts, *self._possible_senders()} - needed - self._shut_out
+        names = [*map(peer_name, [*needed, *sorted(wanted)])]
+        if self.me.role != "host":
+            return [*names, ENROLMENT] if self._new_directory else names
+        most = MOST_SUBSCRIPTIONS
+        with suppress(OSError):
+            most = subscriptions_allowed(credentials(self.config.keys)[1])
+        most -= _SPARE_SUBSCRIPTIONS
+        return names[:most] if len(needed) <= most else ["*"]
+
+    def _possible_senders(self) -> set[Peer]:
+        """Not a whole cell, or one flooder could have each of its homes subscribe thousands of times."""
+        if self._may_become_neighbours is None:
+            fleet = self.membership.fleet
+            if self.me.runs_cells:
+                hosts: Iterable[int] = range(fleet.hosts if 2 * fleet.hosts <= MOST_SUBSCRIPTIONS else 0)
+            elif fleet.hosts <= _FEW_HOSTS:
+                hosts = range(fleet.hosts)
+            else:
+                hosts = possible_neighbours(fleet, fleet.own_host.get(self.me.number, -1))
+            self._may_become_neighbours = {Peer("host", fleet.host_numbers[host]) for host in hosts}
+        return self._may_become_neighbours

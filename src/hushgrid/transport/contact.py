@@ -256,7 +256,7 @@ class Contact:
             self._came_up()
         self._doubt_at = math.inf
         if self.peer.role != "host":
-            self._own.trial.passed()  # on a thin line, the beacon may be far behind
+            self._own.trial.heard_frame()
         elif frame and session.calling:
             raise Rejected("wrong_way")
         if frame:

@@ -1,7 +1,11 @@
 """A client of core NATS over TLS, which keeps one connection up to any one of some servers.
 
 It knows nothing of hushgrid, and has no thread or timer of its own, so a process can run thousands.
-Reply subjects are ignored. Whatever was in flight when a connection ended is lost.
+Whatever was in flight when a connection ended is lost.
+
+A server passes on a reply subject unchecked, and one that begins `$JS.ACK` after a carriage return replaces
+the message's subject on its way through a second server. Such a message is delivered only if it came by a
+subscription with no wildcard, which shows its true subject.
 
 A frozen server's kernel still answers, so a server that has been quiet is pinged, and left if it stays quiet.
 """
@@ -35,7 +39,9 @@ _FIRST_RETRY_S = 0.1
 _LONGEST_RETRY_S = 2.0
 _BRIEF_CONNECTION_S = 1.0  # it waits longer after one, or a line that drops each at once would alarm a guard
 _LOG_IN_S = 15.0  # once a server has spoken. A whole fleet may be dialling, and giving up wastes its work
-_MSG = re.compile(rb"MSG (\S+) [^\n]* (\d{1,8})\r\n")  # a sender may put almost anything in its reply subject
+# A sender chooses the subject, the reply subject and how the size is spelt: all but a space or a line feed.
+_MSG = re.compile(rb"MSG ([^ \n]*) (\d{1,18}) (?:([^\n]*) )?(\d{1,18})\r\n")
+_REPLACES_THE_SUBJECT = b"$JS.ACK"
 _SCRATCH = memoryview(bytearray(_CHUNK_BYTES))  # shared: emptied before anything else can run
 
 Credentials = Callable[[], tuple[ssl.SSLContext, str]]
@@ -147,6 +153,8 @@ class NatsClient:
     ) -> None:
         self.redial_within_s = 0.0
         """Clients that lose their server together must not all dial the next at once."""
+        self.on_reply_subject: Callable[[bytes | None], None] = lambda subject: None
+        """Told of each message that has one. The message's own subject is None if it can't be known."""
         self._loop = loop
         self._servers = servers
         self._server = servers[first % len(servers)]
@@ -154,6 +162,8 @@ class NatsClient:
         self._owner = owner
         self._subscriptions: dict[bytes, int] = {}
         self._subscriptions_made = 0
+        self._subject_of: dict[int, bytes] = {}
+        """By subscription."""
         self._connection: _Connection | None = None
         self._connected_at = 0.0
         self._gathered = bytearray()
@@ -166,6 +176,13 @@ class NatsClient:
     @property
     def up(self) -> bool:
         return self._connection is not None
+
+    @property
+    def server(self) -> str:
+        return self._server
+
+    def could_move_to(self, server: str) -> bool:
+        return server != self._server and server in self._servers
 
     @property
     def has_room(self) -> bool:
@@ -196,6 +213,11 @@ class NatsClient:
         if self._connection and len(set(self._servers)) > 1:
             self._lose(self._connection, why)
 
+    def move_to(self, server: str, why: str) -> None:
+        if self._connection and self.could_move_to(server):
+            self._lose(self._connection, why)
+            self._server = server
+
     def use(self, servers: Sequence[str], first: int) -> None:
         """These from now on. It stays with its server, if that is among them."""
         self._servers = servers
@@ -212,8 +234,10 @@ class NatsClient:
         for subject in subjects - self._subscriptions.keys():
             self._subscriptions_made += 1
             self._subscriptions[subject] = self._subscriptions_made
+            self._subject_of[self._subscriptions_made] = subject
             lines.append(b"SUB %b %d\r\n" % (subject, self._subscriptions_made))
         for subject in self._subscriptions.keys() - subjects:
+            del self._subject_of[self._subscriptions[subject]]
             lines.append(b"UNSUB %d\r\n" % self._subscriptions.pop(subject))
         self._send(b"".join(lines))
 
@@ -286,11 +310,12 @@ class NatsClient:
         while at < len(received) and self._connection is connection:
             if line := _MSG.match(received, at):
                 start = line.end()
-                end = start + int(line[2])
+                end = start + int(line[4])
                 if end + 2 > len(received):
                     break
                 at = end + 2
-                self._owner.broker_message(line[1], received[start:end])
+                if subject := line[1] if line[3] is None else self._true_subject(*line.group(1, 2, 3)):
+                    self._owner.broker_message(subject, received[start:end])
             elif (end := received.find(b"\r\n", at)) >= 0:
                 self._obey(received[at:end])
                 at = end + 2
@@ -299,6 +324,14 @@ class NatsClient:
         connection.received = received[at:]
         if len(connection.received) > _LARGEST_MESSAGE_BYTES + _LONGEST_LINE_BYTES:
             raise _Refused("it sent a line with no end")
+
+    def _true_subject(self, subject: bytes, subscription: bytes, reply: bytes) -> bytes | None:
+        known: bytes | None = subject
+        if reply.startswith(_REPLACES_THE_SUBJECT):
+            wanted = self._subject_of.get(int(subscription), b"*").partition(b" ")[0]
+            known = None if b"*" in wanted else wanted
+        self.on_reply_subject(known)
+        return known
 
     def _obey(self, line: bytes) -> None:
         if line == b"PING" and not self._blocked:

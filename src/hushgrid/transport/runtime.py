@@ -60,6 +60,7 @@ _MOST_REASONS = 256
 _OFFENCES: dict[str, Offence] = {
     "oversized": "sending too large a frame",
     "too_many_bytes": "sending too much",
+    "reply_subject": "sending rubbish",
 }
 _EXPIRY_CHECK_S = 6 * 3600.0
 _EXPIRY_WARNING_S = 30 * 86_400.0

@@ -22,6 +22,7 @@ from hushgrid.fleet.broker_access import (
     ENROLMENT,
     MOST_REQUEST_BYTES,
     answer_subject,
+    new_queue_group,
     request_subject,
     subject,
 )
@@ -72,7 +73,7 @@ class _Server:
         self._waiting = waiting
         self._failure: str | None = None
         self.client = NatsClient(asyncio.get_running_loop(), [address], 0, credentials, self)
-        self.client.subscribe_to({request_subject("*").encode()})
+        self._subscribe()
 
     async def send(self, to: str, whole: bytes) -> None:
         for part in split(whole):
@@ -88,6 +89,7 @@ class _Server:
         if why != self._failure:
             log.warning("can't use a broker", extra={"fields": {"address": address, "error": why}})
         self._failure = why
+        self._subscribe()
 
     def broker_message(self, subject: bytes, payload: bytes) -> None:
         if len(self._waiting) < _LARGEST_BATCH and len(payload) <= MOST_REQUEST_BYTES:
@@ -95,6 +97,9 @@ class _Server:
 
     def broker_has_room(self) -> None:
         """`send` looks for itself."""
+
+    def _subscribe(self) -> None:
+        self.client.subscribe_to({b"%b %b" % (request_subject("*").encode(), new_queue_group())})
 
 
 class _Service:
