@@ -52,6 +52,8 @@ _COMPLAINTS = {
     "nonsense": "sent a reply that makes no sense",
     "spoiled_the_total": "spoiled a total",
     "disputed_a_sum": "disagrees with a neighbour about what passed between them",
+    "no_generator_row": "lost a generator in the middle of a pass, which had to be run again",
+    "keeps_restarting": "says again and again that it has restarted",
 }
 _CONTRADICTIONS = {
     "not_countersigned": "the auditor has not countersigned it, with any key that their directory lists",

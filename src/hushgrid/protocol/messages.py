@@ -567,6 +567,8 @@ Complaint = Literal[
     "nonsense",
     "spoiled_the_total",
     "disputed_a_sum",
+    "no_generator_row",
+    "keeps_restarting",
 ]
 """Why a host, or some of its agents, lost their place in an interval."""
 TOO_SLOW: tuple[Complaint, ...] = ("silent", "isolated")
@@ -764,11 +766,16 @@ Message = (
     | Summon | Hello | NewDirectory | Commit | Acted | Ping
     | AskTime | Time | AuditRequest | AuditReply
 )  # fmt: skip
+SentByHosts = Reply | Refusal | Shares | Ratio | Hello | Acted | Ping | NewDirectory
+"""None of these takes much more memory than its bytes. Some of the operator's do."""
 
 _PREFIX = msgspec.msgpack.encode((VERSION, None))[:-1]
 _ANY_VERSION = re.compile(rb"\x92[\x00-\x7f]|[\x91-\x9f][\xa4-\xac][A-Z]")  # version 1 began with a name
 _encoder = msgspec.msgpack.Encoder()
 _decoder: msgspec.msgpack.Decoder[tuple[int, Message]] = msgspec.msgpack.Decoder(tuple[int, Message])
+_hosts_decoder: msgspec.msgpack.Decoder[tuple[int, Message]] = msgspec.msgpack.Decoder(
+    tuple[int, SentByHosts]
+)
 
 
 def widest_row_bytes(limits: Limits) -> int:
@@ -785,12 +792,15 @@ def encode(message: Message) -> bytes:
     return _encoder.encode((VERSION, message))
 
 
-def decode(frame: bytes | bytearray | memoryview) -> Message:
-    """Arrays in the result point into `frame`, so it must not be reused."""
+def decode(frame: bytes | bytearray | memoryview, *, from_a_host: bool = False) -> Message:
+    """Arrays in the result point into `frame`, so it must not be reused.
+
+    `from_a_host`, a kind that no host sends is refused by its name, before any of it is built.
+    """
     if frame[: len(_PREFIX)] != _PREFIX:
         raise (OtherVersion if _ANY_VERSION.match(frame) else Malformed)(f"it is not of version {VERSION}")
     try:
-        return _decoder.decode(frame)[1]
+        return (_hosts_decoder if from_a_host else _decoder).decode(frame)[1]
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise Malformed(str(error)) from error
 

@@ -164,13 +164,13 @@ class NodeRuntime(abc.ABC):
 
     # The links' side.
 
-    def _decode(self, frame: bytes | memoryview) -> Message:
-        return decode(frame)
+    def _decode(self, peer: Peer, frame: bytes | memoryview) -> Message:
+        return decode(frame, from_a_host=peer.role == "host")
 
     def frame(self, peer: Peer, frame: bytes | memoryview) -> None:
         if self._node is not None:
             try:
-                message = self._decode(frame)
+                message = self._decode(peer, frame)
                 if peer.runs_cells:
                     self._note_pass(message.request if isinstance(message, Hurry) else message)
                 self._node.receive(peer, message)

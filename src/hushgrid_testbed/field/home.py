@@ -146,8 +146,9 @@ class Home(NodeRuntime):
             self._wake()
         self._jobs.clear()
 
-    def _decode(self, frame: bytes | memoryview) -> m.Message:
-        return _announcement(bytes(frame)) if _ANNOUNCEMENT.match(frame) else m.decode(frame)
+    def _decode(self, peer: Peer, frame: bytes | memoryview) -> m.Message:
+        is_announcement = peer.runs_cells and _ANNOUNCEMENT.match(frame)
+        return _announcement(bytes(frame)) if is_announcement else super()._decode(peer, frame)
 
     def _stop(self) -> None:
         self._street.fail()

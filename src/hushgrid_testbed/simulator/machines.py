@@ -224,7 +224,7 @@ class Process:
     def receive(self, peer: Peer, frame: bytes, link: _Link) -> None:
         if peer.role == self.peer.role or self.linked.get(peer) is link:
             try:
-                self.node.receive(peer, decode(frame))
+                self.node.receive(peer, decode(frame, from_a_host=peer.role == "host"))
             except Rejected as rejection:
                 self._network.dropped[str(rejection)] += 1
             except Malformed:

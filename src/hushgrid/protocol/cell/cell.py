@@ -218,6 +218,8 @@ class Cell:
 
     def _host_health(self, host: int, agents: int) -> m.HostHealth:
         complaint = "wrong_clock" if self.delivery.has_wrong_clock(host) else self._complaints.get(host)
+        if self.delivery.keeps_restarting(host):
+            complaint = "keeps_restarting"
         if host not in self._attendance.connected:
             return m.HostHealth(host, agents, "gone", complaint)
         if complaint is None and self.delivery.is_silent(host):

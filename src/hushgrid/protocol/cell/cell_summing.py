@@ -92,7 +92,7 @@ class CellSumming:
 
     def _take_reports(self) -> None:
         if (silent := self.current.begin_recovery() & self._fleet.generator).any():
-            self._roster.exclude(silent, self.exchange)
+            self._roster.exclude_generators(silent, self.exchange)
             return self._finish("generator_silent")  # it gave no row, so its setpoint can't be in a record
         self.phase.enter(CellPhase.RECOVERING)
 

@@ -29,6 +29,8 @@ from hushgrid.protocol.world import Membership
 
 BATCH = 64
 _KEEPERS = 3
+_HELLO_S = 1.0  # no host dials more often than this ...
+_HELLOS_AHEAD_S = 20.0  # ... so one that is so far ahead of that rate only claims to restart
 _SHARE_WORTH_COPIES = 0.1
 _HISTORY_FOR_AN_EMPTY_HOST = 288
 
@@ -72,6 +74,7 @@ class Delivery:
         """Connected, but their newest record is not the ledger's. They are sent nothing."""
         self._last_words: dict[int, m.Acted] = {}
         """Also of hosts that have gone since."""
+        self._hellos_spent_until: dict[int, float] = {}
         self._may_lack_the_time: set[int] = set()
         self._wait: Wait | None = None
         """For the hosts that the newest record was broadcast to. Only those that are late get it again."""
@@ -84,14 +87,23 @@ class Delivery:
         self._clocks_counted = False
 
     def greet(self, host: int, hello: m.Hello, greeted: int) -> None:
+        """It joins the back of the queue for records, so that no host can stay at the front."""
+        now = self._context.now()
+        spent_until = max(self._hellos_spent_until.get(host, now), now) + _HELLO_S
+        self._hellos_spent_until[host] = min(spent_until, now + 2 * _HELLOS_AHEAD_S)
+        in_turn = Resend(now + timeouts.LONGEST_RESEND_S * self.keeps_restarting(host))
         self.forked.discard(host)
         said, oldest = hello.standing, max(0, self.orders.next_interval - _HISTORY_FOR_AN_EMPTY_HOST)
         first = said.next_interval if hello.head_hash else oldest
-        self.hosts[host] = Standing(hello, greeted, said, said.version, first, first)
+        self.hosts[host] = Standing(hello, greeted, said, said.version, first, first, in_turn)
         self._note(host, said)
         self._may_lack_directory.add(host)
         self._may_lack_records.add(host)
         self._may_lack_the_time.add(host)
+
+    def keeps_restarting(self, host: int) -> bool:
+        now = self._context.now()
+        return self._hellos_spent_until.get(host, now) > now + _HELLOS_AHEAD_S
 
     def forget(self, host: int) -> None:
         self.hosts.pop(host, None)
@@ -128,7 +140,7 @@ class Delivery:
         elif self._period_s and self.has_wrong_clock(host):  # it takes the records to be from the future
             standing.records_again = Resend(self._context.now() + timeouts.WRONG_CLOCK_SHARE * self._period_s)
         if had_wrong_clock and not self.has_wrong_clock(host):
-            standing.records_again = Resend()
+            standing.records_again = Resend(self._context.now())
 
     def has_wrong_clock(self, host: int) -> bool:
         """It would read its bids at another time than the gate. A slow link only makes it seem behind."""
@@ -233,11 +245,11 @@ class Delivery:
         return max(wait.late_at(), wait.crowd_heard_at + wait.patience_s if is_queue else 0.0)
 
     def wants_records_from(self) -> int | None:
-        """For one batch, which starts with the host that has waited longest."""
+        """For one batch. At least half of it is for the host that has waited longest."""
         if not (due := self._due_for_records()):
             return None
         anchor = min(due.values(), key=lambda at: (at.records_again.due_at, -at.acted)).acted
-        return min(at.acted for at in due.values() if at.acted > anchor - BATCH)
+        return min(at.acted for at in due.values() if at.acted > anchor - BATCH // 2)
 
     def catch_up(self, deliver: m.Deliver) -> None:
         records = _Records(deliver.records, self._membership.fleet, self.cell)

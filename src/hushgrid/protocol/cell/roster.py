@@ -3,6 +3,7 @@
 A host that is given up on is left out of the rest of the interval, and gets a fresh chance in the next.
 """
 
+from collections import Counter
 from collections.abc import Callable
 
 import numpy as np
@@ -18,6 +19,7 @@ from hushgrid.protocol.messages import CellGate, Complaint
 
 _BEYOND_CHANCE = 1e-6
 _MANY_EDGES = 24
+_PASSES_LOST_TO_A_HOSTS_GENERATORS = 3  # then all are left out, or it could give them up one pass at a time
 _EDGES_OF_A_CUT = 8  # most of a home's twelve. One that lacks cover by chance had few to lose
 
 
@@ -29,12 +31,14 @@ class Roster:
         self.known = known
         self._ready = ready
         self.offenders: dict[int, Complaint] = {}
-        """The hosts that a repair has named."""
+        """The hosts that a repair has named, or whose generators have cost a pass."""
         self.excluded: Flags = fleet.generator & np.isin(fleet.agent_numbers, gate.generators_out)
         self.crashed = np.zeros(fleet.agents, np.bool_)
         """The homes that were down in the last pass, on hosts that stayed."""
         self._edges_lost = np.zeros(fleet.hosts)
         """By host: unheard in earlier passes, at the agent that was most cut off in each."""
+        self._passes_lost: Counter[int] = Counter()
+        """By host, to its generators."""
         self.dropped: dict[int, Complaint] = {}
         self._reset_before: set[int] = set()
         self._renumbered_for: set[int] = set()
@@ -64,6 +68,14 @@ class Roster:
         silent = silent & np.isin(self.fleet.host, list(exchange.staying))
         self.excluded |= silent
         return silent
+
+    def exclude_generators(self, silent: Flags, exchange: Exchange) -> None:
+        """They gave no row, so the pass is lost."""
+        for host in np.unique(self.fleet.host[self.exclude(silent, exchange)]).tolist():
+            self.offenders.setdefault(host, "no_generator_row")
+            self._passes_lost[host] += 1
+            if self._passes_lost[host] >= _PASSES_LOST_TO_A_HOSTS_GENERATORS:
+                self.excluded |= self.fleet.generator & (self.fleet.host == host)
 
     def note_losses(self, ended: CellPass) -> None:
         """After a pass. A host whose link was reset, as when it restarts, is welcome back once.

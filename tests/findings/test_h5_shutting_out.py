@@ -1,0 +1,99 @@
+"""H5: a host of many homes could not shut one sender out, and a home that did lost its backup neighbours."""
+
+from contextlib import closing
+
+import numpy as np
+import pytest
+
+from hushgrid.fleet.graph import draw_edges, possible_neighbours, to_bitmap
+from hushgrid.fleet.names import Peer
+from hushgrid.services.host.config import HostConfig
+from hushgrid_testbed.cluster.provision import provision, write_nodes
+from hushgrid_testbed.simulator.cluster import make_fleet
+from tests.transport import support
+from tests.transport.support import HOST_0, HOST_1, HOST_2, BareAuditorConfig, BareCoordinatorConfig
+from tests.transport.test_broker_links import Brokered, Client
+
+HOST = np.concatenate([np.arange(1, 3001), np.zeros(600, np.int64)])
+"""Host 0 has 600 homes, which have joined 3,000 that are hosts of their own."""
+FLEET = make_fleet(HOST == 1, HOST, 0.0, 1.0, cohort=(HOST == 0).astype(np.int32))
+
+
+@pytest.fixture
+def net(tmp_path, monkeypatch):
+    def provision_large(folder, brokers):
+        configs = BareCoordinatorConfig(number=0), BareAuditorConfig(number=0)
+        return provision(folder, FLEET, list(zip(support.free_addresses(2), configs, strict=True)), brokers)
+
+    monkeypatch.setattr(support, "provision_small", provision_large)
+    with closing(Brokered(tmp_path)) as network:
+        yield network
+
+
+def start(net, peer):
+    write_nodes(net.made.folder, net.made.authority, net.made.directory, [HostConfig(number=peer.number)])
+    return net.start(peer, listen="127.0.0.1:1")
+
+
+def neighbours(fleet, host, *absent):
+    edges = draw_edges(fleet, *absent)
+    src, dst = fleet.host[edges.src], fleet.host[edges.dst]
+    return {*src[dst == host].tolist(), *dst[src == host].tolist()} - {host}
+
+
+def test_a_host_with_thousands_of_neighbours_shuts_one_out_and_keeps_its_broker(net, monkeypatch):
+    victim, honest = start(net, HOST_0), start(net, HOST_1)
+    start(net, HOST_2).close()
+    usual = neighbours(FLEET, 0)
+    assert len(usual) > 2048
+    for host in usual:
+        victim.links._contact(Peer("host", host)).tend_at = np.inf  # as in a pass, but with no calls
+    net.reaches(honest, victim)
+    victim.dropped.clear()
+    victim.cut_off.add(HOST_2)
+    victim.links.hang_up(HOST_2)
+    delivered, receive = set(), victim.links.broker_message
+    monkeypatch.setattr(victim.links, "broker_message", lambda *got: receive(*got) or delivered.add(got[0]))
+    net.reaches(victim, honest)  # so its server has read the new subscriptions
+    server = next(each for each in net.servers if each.address == victim.links._client.server)
+    flooder, heard = (
+        Client(net, net.keys(HOST_2), server=server),
+        Client(net, net.keys(HOST_1), server=server),
+    )
+    heard.nats.subscribe_to({b"hushgrid.host-1.host-2 %d" % group for group in range(8)})
+    publish = flooder.nats.publish
+    net.until(lambda: [publish(b"hushgrid.host-%d.host-2" % host, b"K") for host in (0, 1)] and heard.got)
+    heard.nats.close()
+    net.reaches(honest, victim)
+    assert b"hushgrid.host-0.host-2" not in delivered and not victim.dropped["no_broker"]
+
+
+def test_a_home_that_has_shut_one_out_hears_a_new_backup_neighbour(net):
+    usual = neighbours(FLEET, HOST_1.number)
+    backup = Peer("host", max(neighbours(FLEET, HOST_1.number, sorted(usual)) - usual))
+    victim = start(net, HOST_1)
+    victim.cut_off.add(HOST_2)
+    victim.links.hang_up(HOST_2)
+    net.reaches(start(net, backup), victim)
+    assert len(victim.links._client._subscriptions) < 200
+
+
+@pytest.mark.parametrize("imposed", [False, True])
+@pytest.mark.parametrize("seed", range(10))
+def test_no_graph_gives_a_host_a_neighbour_that_it_did_not_allow_for(seed, imposed):
+    draw = np.random.default_rng(seed)
+    host = np.concatenate([np.repeat(np.arange(300), draw.choice([1, 1, 1, 9], 300)) for _ in range(2)])
+    fleet = make_fleet(
+        host == 0,
+        host,
+        0.0,
+        1.0,
+        seed,
+        active=draw.random(len(host)) < 0.9,
+        cohort=np.sort(draw.integers(3, size=len(host), dtype=np.int32)),
+        links=draw.integers(300, size=(900, 2), dtype=np.int32) if imposed else None,
+    )
+    for share in (0.0, 0.3, 0.6, 0.9):
+        absent = np.flatnonzero(draw.random(300) < share).tolist(), to_bitmap(draw.random(len(host)) < share)
+        for number in range(10):
+            assert neighbours(fleet, number, *absent) <= possible_neighbours(fleet, number)
