@@ -99,3 +99,21 @@ def test_a_host_with_too_many_peers_to_name_still_hears_when_it_cuts_one_off(tmp
         victim.cut_off.add(HOST_2)
         victim.links.hang_up(HOST_2)
         net.reaches(neighbour, victim)
+
+
+@pytest.mark.parametrize("fanout", range(1, 7))
+def test_in_gossip_a_home_may_send_a_row_on_so_many_edges_a_round_and_little_more(fanout):
+    limit, rounds = ByteLimit(), gossip_rounds(fanout, 2)
+    limit.announced(announce(1, fanout))
+    sizes = [ROWS, 0] * 2 * TREE_ROUNDS + [fanout * ROWS // 6, 0] * 2 * rounds
+    assert all(limit.allows(7, size, FRAME, 0.0, ROWS // 6) for size in sizes)
+    assert not all(limit.allows(7, 100_000, FRAME, 0.0, ROWS // 6) for _ in range(20))
+
+
+def test_a_home_that_floods_in_gossip_is_cut_off_long_before_it_has_filled_a_line(tmp_path):
+    with closing(Brokered(tmp_path, agents=3)) as net, ExitStack() as stack:
+        victim, leader = Host(net, stack), net.start(COORDINATOR)
+        net.until(lambda: leader.links.send(HOST_0, encode(announce(1, fanout=2))) or victim.heard)
+        for _ in range(60):
+            victim._links["host"].broker_message(subject("host-1", "host-0").encode(), RESET * 200_000)
+        assert victim.cut_off() == {HOST_1.number: "sending too much"}

@@ -63,6 +63,8 @@ REDIAL_S = 10.0  # after a power loss, hosts take up to this long to notice that
 PAUSE_S = 3.0  # away for longer than this, it may have missed hosts that dialled
 SUMMON_EVERY_S = 3.0
 PROMPT_HELLO_S = 8.0  # or its reading of the clock is too old to use
+HELLO_EVERY_S = 1.0  # no host dials more often than this ...
+HELLOS_AHEAD_S = 20.0  # ... so one that is so far ahead of that rate only claims to restart
 ACTS_WITHIN_S = 2.0  # or a generator raises the alarm
 
 # Between the leader and the concentrators.

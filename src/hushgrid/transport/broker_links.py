@@ -287,9 +287,9 @@ class BrokerLinks:
             return None
         if (contact := contact or self._sender(subject)) is None:
             if stranger := _sender_in(subject):
-                self._count(stranger, payload, SMALL_FIELDS_BYTES)
+                self._count(stranger, payload, SMALL_FIELDS_BYTES, 0)
             return self.events.drop("unknown_peer", None)
-        self._count(contact.peer, payload, contact.limit_bytes)
+        self._count(contact.peer, payload, contact.limit_bytes, contact.rows_bytes)
         if contact.is_shut_out:
             return None
         began_s = time.thread_time()
@@ -304,10 +304,10 @@ class BrokerLinks:
             self.events.used(contact.peer, used_s)
         return None
 
-    def _count(self, peer: Peer, packet: bytes, frame_limit_bytes: int) -> None:
+    def _count(self, peer: Peer, packet: bytes, frame_limit_bytes: int, rows_bytes: float) -> None:
         if peer.role != "host" or self.me.role != "host":
             return
-        if not self.byte_limit.allows(peer.number, len(packet), frame_limit_bytes, self.now()):
+        if not self.byte_limit.allows(peer.number, len(packet), frame_limit_bytes, self.now(), rows_bytes):
             self.events.drop("too_many_bytes", peer)
 
     def _hear_reply_subject(self, subject: bytes | None) -> None:

@@ -3,12 +3,18 @@
 A broker sends a host everything down one line, so a few megabytes a second from anyone would hold up the
 rest, at almost no cost in CPU. But hosts speak only in passes, and a pass has few rounds. So the count starts
 again with each pass, however fast they come, and the limit is in the largest frames of that link.
+Gossip adds many rounds, but in each an agent sends on only some of its edges.
 """
 
+import math
+
+from hushgrid.consensus.open_rounds import gossip_rounds
+from hushgrid.fleet.graph import LAYERS
 from hushgrid.protocol.messages import Announce
 
 _TREE_FRAMES = 24  # two passes, each with three copies of three secret rounds, the masked inputs and the mass
-_GOSSIP_FRAMES = 400  # two passes of the most rounds
+_GOSSIP_PASSES = 2
+_ROUNDS = {fanout: gossip_rounds(fanout, agents=2) for fanout in range(1, LAYERS + 1)}  # the most
 _PACKET_BYTES = 4096  # its sender can make the broker's own line this long
 _FORGET_AFTER_S = 30.0
 _STARTING_S = 120.0  # a node may start in the middle of gossip that was never announced to it
@@ -21,20 +27,34 @@ class ByteLimit:
         """By host."""
         self._forget_at = 0.0
         self._pass_id: int | None = None
-        self._has_gossiped = False
+        self._fanouts: set[int] = set()
 
     def announced(self, announce: Announce) -> None:
         """A slow neighbour may still be sending gossip long after, so that is never forgotten."""
-        self._has_gossiped |= announce.consensus == "gossip"
+        if announce.fanout:
+            self._fanouts.add(min(announce.fanout, LAYERS))
         if announce.pass_id != self._pass_id:
             self._pass_id = announce.pass_id
             self._bytes.clear()
 
-    def allows(self, host: int, packet_bytes: int, frame_limit_bytes: int, now: float) -> bool:
-        """`now` is by the `LinkClock`, which starts at zero."""
+    def allows(
+        self, host: int, packet_bytes: int, frame_limit_bytes: int, now: float, rows_bytes: float = math.inf
+    ) -> bool:
+        """`now` is by the `LinkClock`, which starts at zero. `rows_bytes` is a row for each of its agents."""
         if now >= self._forget_at or len(self._bytes) > _MOST_SENDERS:
             self._forget_at = now + _FORGET_AFTER_S
             self._bytes.clear()
         total = self._bytes[host] = self._bytes.get(host, 0) + packet_bytes + _PACKET_BYTES
-        may_gossip = self._has_gossiped or (self._pass_id is None and now < _STARTING_S)
-        return total <= frame_limit_bytes * (_GOSSIP_FRAMES if may_gossip else _TREE_FRAMES)
+        if (over_bytes := total - frame_limit_bytes * _TREE_FRAMES) <= 0:
+            return True
+        fanouts = _ROUNDS.keys() if self._pass_id is None and now < _STARTING_S else self._fanouts
+        return any(
+            over_bytes
+            <= _GOSSIP_PASSES * _ROUNDS[fanout] * _round_bytes(min(frame_limit_bytes, fanout * rows_bytes))
+            for fanout in fanouts
+        )
+
+
+def _round_bytes(rows_bytes: float) -> float:
+    """A second packet says that the round is over."""
+    return rows_bytes + 2 * _PACKET_BYTES

@@ -1,5 +1,7 @@
 """The largest frame that one node may send another. Both ends work it out from the directory."""
 
+import math
+
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.graph import most_edges_between, most_edges_of
 from hushgrid.fleet.names import Peer
@@ -31,6 +33,14 @@ def largest_frame_bytes(fleet: Fleet, directory_bytes: int, sender: Peer, receiv
         passes_directories_on = len(fleet.cells) == 1 and not fleet.part
         largest = max(reply, hello, _DIRECTORY_GROWTH * directory_bytes * passes_directories_on)
     return min(SMALL_FIELDS_BYTES + largest, _LARGEST_BYTES)
+
+
+def rows_bytes(fleet: Fleet, sender: Peer) -> float:
+    """The most that a host sends in a round of gossip, if each of its agents uses one edge."""
+    if fleet.links is not None:
+        return math.inf  # an agent may have many edges in one layer
+    host = fleet.own_host.get(sender.number)
+    return 0 if host is None else widest_row_bytes(fleet.limits) * int(fleet.ever_on_host[host])
 
 
 def _in_cell(cell: Fleet, peer: Peer) -> Peer:

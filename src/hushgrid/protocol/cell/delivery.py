@@ -29,8 +29,6 @@ from hushgrid.protocol.world import Membership
 
 BATCH = 64
 _KEEPERS = 3
-_HELLO_S = 1.0  # no host dials more often than this ...
-_HELLOS_AHEAD_S = 20.0  # ... so one that is so far ahead of that rate only claims to restart
 _SHARE_WORTH_COPIES = 0.1
 _HISTORY_FOR_AN_EMPTY_HOST = 288
 
@@ -89,8 +87,8 @@ class Delivery:
     def greet(self, host: int, hello: m.Hello, greeted: int) -> None:
         """It joins the back of the queue for records, so that no host can stay at the front."""
         now = self._context.now()
-        spent_until = max(self._hellos_spent_until.get(host, now), now) + _HELLO_S
-        self._hellos_spent_until[host] = min(spent_until, now + 2 * _HELLOS_AHEAD_S)
+        spent_until = max(self._hellos_spent_until.get(host, now), now) + timeouts.HELLO_EVERY_S
+        self._hellos_spent_until[host] = min(spent_until, now + 2 * timeouts.HELLOS_AHEAD_S)
         in_turn = Resend(now + timeouts.LONGEST_RESEND_S * self.keeps_restarting(host))
         self.forked.discard(host)
         said, oldest = hello.standing, max(0, self.orders.next_interval - _HISTORY_FOR_AN_EMPTY_HOST)
@@ -103,7 +101,7 @@ class Delivery:
 
     def keeps_restarting(self, host: int) -> bool:
         now = self._context.now()
-        return self._hellos_spent_until.get(host, now) > now + _HELLOS_AHEAD_S
+        return self._hellos_spent_until.get(host, now) > now + timeouts.HELLOS_AHEAD_S
 
     def forget(self, host: int) -> None:
         self.hosts.pop(host, None)
