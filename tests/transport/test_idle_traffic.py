@@ -27,12 +27,13 @@ STEP_S = 0.5
 
 
 class Street(Brokered):
-    def __init__(self, folder, monkeypatch, hosts):
-        super().__init__(folder, hosts=hosts, agents=hosts, coordinators=len(COORDINATORS))
+    def __init__(self, folder, monkeypatch, hosts, homes_each=1):
+        super().__init__(folder, hosts=hosts, agents=hosts * homes_each, coordinators=len(COORDINATORS))
         self.now, self.said, self.nodes = 0.0, Counter(), {}
         for module in (broker_links, link_clock, nats, relay):
             clock = SimpleNamespace(monotonic=lambda: self.now, thread_time=time.thread_time, time=time.time)
             monkeypatch.setattr(module, "time", clock)
+        self.neighbours = (SENDS_TO, HEARS_FROM) if homes_each == 1 else ((), ())
         self.router = relay.Relay(self.servers[0].address, forgets_after_s=60)
 
     def step(self):
@@ -43,7 +44,7 @@ class Street(Brokered):
         address = self.router.address if peer == HOME else self.servers[0].address
         node = self.nodes[peer] = self.start(peer, broker=(address,))
         if peer == HOME:
-            node.links.prepare(SENDS_TO, HEARS_FROM)
+            node.links.prepare(*self.neighbours)
             write = node.links._client._write
             node.links._client._write = lambda connection, data=b"": (
                 self.said.update(COMMAND.findall(data)) or write(connection, data)
@@ -168,3 +169,22 @@ def test_a_coordinator_knocks_for_longer_in_a_large_fleet(tmp_path, monkeypatch,
         assert ("down", SENDS_TO[0]) not in coordinator.events
         street.said_in(gone_s - still_up_s)
         assert ("down", SENDS_TO[0]) in coordinator.events
+
+
+def test_a_host_of_many_homes_that_awaits_its_neighbours_soon_leaves_a_broker_that_died_in_silence(
+    tmp_path, monkeypatch
+):
+    """S24: it has said its part, and the last thing that it heard put off its ping."""
+    with closing(Street(tmp_path, monkeypatch, 2, homes_each=2)) as street, closing(street.router):
+        for peer in (*COORDINATORS, HOME):
+            street.join(peer)
+        home = street.nodes[HOME]
+        for peer in COORDINATORS:
+            street.until(lambda peer=peer: street.nodes[peer].events)
+        street.arrives(HOME, COORDINATORS[0])
+        street.arrives(COORDINATORS[0], HOME)
+        street.router.silent = True
+        for _ in range(int(5 / 0.25)):
+            street.now += 0.25
+            home.links.tick()
+        assert home.dropped["no_broker"]

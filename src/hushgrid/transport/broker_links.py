@@ -192,6 +192,7 @@ class BrokerLinks:
 
     def tick(self) -> None:
         """It books its own ticks. Call it too, if the directory or `leads` may have changed."""
+        self.outbox.tick()
         due_in_s = self._client.tick()
         if (
             self._reviewed is not self.membership.directory

@@ -4,21 +4,32 @@ Frames wait in their sessions until the connection has room, and the sessions th
 frame never waits behind another peer's large frame.
 """
 
+import math
+
 from hushgrid.transport.nats import NatsClient
 from hushgrid.transport.session import PART_BYTES, Session
+
+_AWAITS_AN_ANSWER_S = 10.0  # longer than a step of a pass
 
 
 class Outbox:
     def __init__(self, client: NatsClient) -> None:
         self.speaks_for_many = False
-        """Such a node makes sure at once that its broker is still there."""
+        """Such a node keeps making sure that its broker is still there, for a while after it has spoken."""
         self._client = client
+        self._spoke_at = -math.inf
         self._taking_turns: dict[Session, bytes] = {}
         """Those with something to send, and their subjects."""
 
     def publish(self, subject: bytes, packet: bytes) -> None:
         self._client.publish(subject, packet)
         if self.speaks_for_many:
+            self._spoke_at = self._client.clock.now()
+            self._client.check()
+
+    def tick(self) -> None:
+        """Whatever is heard puts off a check, and the broker may die just after that."""
+        if self._client.clock.now() < self._spoke_at + _AWAITS_AN_ANSWER_S:
             self._client.check()
 
     def send(self, subject: bytes, session: Session, frame: bytes) -> None:
