@@ -18,6 +18,7 @@ from pathlib import Path
 import msgspec
 
 from benchmarks.transport.broker_memory import peak_mb
+from hushgrid.fleet.chain_listing import ChainListing, LedgerPlace
 from hushgrid.ledger.source import records_at
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.record import Record
@@ -31,6 +32,7 @@ HOSTS = 7
 FUZZER = f"host-{HOSTS - 1}"
 HOARDER = f"host-{HOSTS - 2}"
 MOST_GROWTH_MB = 150
+_BACK_TO_BACK = Timetable(period_s=None)
 
 
 @dataclass
@@ -59,7 +61,7 @@ class Fuzzed(Enrolled):
     def run(self, name: str, *words: str) -> None:
         """Intervals follow at once, with the usual deadline, so a slow machine makes none stale."""
         if words[0] != "broker":
-            back_to_back = msgspec.structs.replace(self.config(name), timetable=Timetable(period_s=None))
+            back_to_back = msgspec.structs.replace(self.config(name), timetable=_BACK_TO_BACK)
             write_config(self.machine(name) / "node.toml", back_to_back)
         self.launch(name, "fuzzer", "lenient", words[0], self.machine(name) / words[1])
 
@@ -118,6 +120,7 @@ class Fuzzed(Enrolled):
 
 def fuzz(folder: Path, seed: int, frames: int, broker: bool, long_pass: bool = False) -> Outcome:
     with Fuzzed(folder, HOSTS, "--min-share", 0.5, broker=broker) as deployment:
+        deployment.sign_chain(ChainListing(_BACK_TO_BACK, LedgerPlace()))
         return deployment.attack(seed, frames, broker, long_pass)
 
 

@@ -14,7 +14,10 @@ import psutil
 import pytest
 
 from hushgrid.cli.broker import find_server
+from hushgrid.cli.deployment import opened
 from hushgrid.cli.main import main
+from hushgrid.fleet.chain_listing import ChainListing, LedgerPlace
+from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.signing import by_revoked_key, open_record, sign_record
 from hushgrid.services.auditor.config import AuditorConfig
@@ -256,8 +259,11 @@ def test_a_revoked_key_signs_only_the_intervals_that_had_closed(hushgrid, node):
     assert not by_revoked_key(sign_record(records[0], 0, new), new)
 
 
-def test_with_no_period_a_revoked_key_signs_nothing(grid, hushgrid, tmp_path):
-    (tmp_path / "grid/authority/settings.toml").write_text('[timetable]\nperiod_s = "none"\n')
+def test_with_no_period_a_revoked_key_signs_nothing(hushgrid, tmp_path):
+    hushgrid("init grid --first-gate-at 1000")
+    with opened(tmp_path / "grid") as deployment:
+        deployment.list_chain(ChainListing(Timetable(period_s=None), LedgerPlace()), None)
+        deployment.save()
     assert "from interval 0 on" in hushgrid("enroll grid revoke coordinator-0")
 
 
@@ -319,6 +325,9 @@ def test_a_deployment_in_format_2_is_told_what_it_lacks(hushgrid, node, auditor,
     hushgrid("enroll grid auditor --address 127.0.0.1:1 --auditor-etcd http://board:1")
     hushgrid("enroll grid auditor --address 127.0.0.1:2")
     hushgrid("enroll own request")
+    assert "chain --period-s" in printed
+    timetable = load_config(tmp_path / "grid/nodes/host-0/node.toml", HostConfig).timetable
+    hushgrid(f"enroll grid chain --period-s {timetable.period_s} --first-gate-at {timetable.first_gate_at}")
     assert "To do" not in hushgrid("enroll grid renew host-1 --csr own/node.csr")
     shutil.copy(tmp_path / "own/node.key", tmp_path / "grid/nodes/host-1")
     for number in range(2):

@@ -2,6 +2,7 @@
 
 import contextlib
 import csv
+import dataclasses
 import io
 import json
 import shutil
@@ -10,7 +11,9 @@ import sys
 from pathlib import Path
 from unittest import mock
 
+from hushgrid.cli.deployment import opened
 from hushgrid.cli.main import main
+from hushgrid.fleet.chain_listing import ChainListing
 from hushgrid.services.auditor.config import AuditorConfig
 from hushgrid.services.coordinator.config import CoordinatorConfig
 from hushgrid.services.host.config import HostConfig
@@ -80,6 +83,14 @@ class Enrolled(contextlib.AbstractContextManager):
         assert code == 0, printed
         return printed
 
+    def sign_chain(self, chain: ChainListing | None) -> None:
+        """One that no command would sign. With none, it is a deployment from before chains were listed."""
+        with opened(self.grid) as deployment:
+            deployment.register.directory = dataclasses.replace(deployment.register.directory, chain=chain)
+            deployment.save()
+        for machine in self._machines.iterdir():
+            self.copy("directory.signed", machine.name)
+
     def machine(self, name: str) -> Path:
         return self._machines / name
 
@@ -108,6 +119,10 @@ class Enrolled(contextlib.AbstractContextManager):
     def stop(self, name: str) -> None:
         with self._running.pop(name) as process:
             process.kill()
+
+    def exit_code(self, name: str) -> int | None:
+        """None while it runs."""
+        return self._running[name].poll()
 
     def health(self) -> dict:
         path = self.machine(COORDINATOR) / "data/health.json"

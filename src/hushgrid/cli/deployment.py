@@ -2,6 +2,7 @@
 
     DIR/authority/          the authority's private key, its register and the shared settings; never on a node
     DIR/directory.signed    the newest directory, whole
+    DIR/chain-0.signed      once a new chain has begun: the last directory of the old one
     DIR/nodes/host-0/       all that one node needs, ready to be copied to it, with its cell's directory
     DIR/nodes/auditor-0/    likewise, with the auditor's key; never on a machine of the operator's
     DIR/nodes/broker-0/     all that one NATS server needs
@@ -16,6 +17,7 @@ import os
 import time
 from collections.abc import Iterator, Mapping
 from pathlib import Path
+from typing import Any
 
 import msgspec
 from cryptography import x509
@@ -24,7 +26,8 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from hushgrid.fleet.authority import PublicKeys
 from hushgrid.fleet.broker_access import BrokerAccess
 from hushgrid.fleet.broker_servers import Server, server_name, write_configs, write_servers
-from hushgrid.fleet.directory import FORMAT, NO_INTERVAL, Directory
+from hushgrid.fleet.chain_listing import ChainListing, LedgerPlace
+from hushgrid.fleet.directory import FORMAT, NO_INTERVAL, Directory, sign_directory
 from hushgrid.fleet.identity import CERTIFICATE_FILE, KEY_FILE, read_issued, read_key
 from hushgrid.fleet.key_files import write_auditor_key, write_keys
 from hushgrid.fleet.names import Peer, Role, parse_peer, peer_name
@@ -54,6 +57,7 @@ _AGENTS_FILE = "agents.csv"
 _WHOLE_DIRECTORY_ROLES: tuple[Role, ...] = ("coordinator", "auditor", "concentrator")
 _MOST_SYNCED_ONE_BY_ONE = 100  # folders
 _SQLITE_LEDGER = LedgerConfig(path=Path("data", "ledger.db"))
+_ETCD_FILES = Path("ledger-authority.crt"), Path("ledger.crt"), Path("ledger.key")
 _SQLITE_LOG = LedgerConfig(path=Path("data", "log.db"))
 
 
@@ -65,6 +69,29 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     home_rating_kw: float = HOME_RATING_KW
     auditor_etcd: LedgerConfig | None = None
     grid: GridConfig | None = None
+
+    def under(self, chain: ChainListing | None) -> "Settings":
+        """What is signed counts, since this file may have been edited, or come from an older backup."""
+        if chain is None:
+            return self
+        etcd = self.etcd
+        if chain.ledger.kind == "sqlite":
+            etcd = None
+        elif place_of(etcd) != chain.ledger:
+            etcd = _etcd_at(chain.ledger, etcd or _SQLITE_LEDGER)
+        return msgspec.structs.replace(self, timetable=chain.timetable, etcd=etcd)
+
+
+def place_of(etcd: LedgerConfig | None) -> LedgerPlace:
+    return (etcd or _SQLITE_LEDGER).place
+
+
+def _etcd_at(place: LedgerPlace, known: LedgerConfig) -> LedgerConfig:
+    """The directory does not say where its TLS files are. If `known` has none, they get the usual names."""
+    files: tuple[Path | None, ...] = (None, None, None)
+    if place.endpoints[0].startswith("https://"):
+        files = (known.ca_file, known.cert_file, known.key_file) if known.ca_file else _ETCD_FILES
+    return LedgerConfig("etcd", LedgerConfig().path, place.endpoints, place.prefix, *files)
 
 
 def parse_rating(text: str) -> float:
@@ -82,12 +109,34 @@ class Deployment:
     def __init__(self, folder: Path, register: Register, settings: Settings) -> None:
         self.folder = folder
         self.register = register
-        self.settings = settings
+        self._settings = settings
         self._saved_settings = settings
         self._new_keys: dict[Peer, tuple[x509.Certificate, Ed25519PrivateKey | None]] = {}
         self._touched: set[Peer] = set()
         self._placed_pair: int | None = None
+        self._kept_directories: dict[Path, bytes] = {}
         self._had_brokers = self.has_brokers
+
+    @property
+    def settings(self) -> Settings:
+        return self._settings.under(self.register.directory.chain)
+
+    @property
+    def settings_file(self) -> Path:
+        return self.authority_folder / _SETTINGS_FILE
+
+    def change_settings(self, **changes: Any) -> None:
+        self._settings = msgspec.structs.replace(self._settings, **changes)
+
+    def list_chain(self, chain: ChainListing, etcd: LedgerConfig | None) -> None:
+        self.register.list_chain(chain)
+        self.change_settings(etcd=etcd)
+
+    def keep_directory(self, name: str) -> Path:
+        """Have `save` keep the directory as it now is. Returns where."""
+        path = self.folder / f"{name}.signed"
+        self._kept_directories[path] = sign_directory(self.register.directory, self.register.authority.key)
+        return path
 
     @property
     def has_brokers(self) -> bool:
@@ -194,7 +243,7 @@ class Deployment:
             raise BadInput("the first replica fixed where the auditor's log is; leave out --auditor-etcd")
         if self.settings.etcd and set(etcd.endpoints) & set(self.settings.etcd.endpoints):
             raise BadInput("the auditor needs an etcd of its own, since the operator holds the ledger's")
-        self.settings = msgspec.structs.replace(self.settings, auditor_etcd=etcd)
+        self.change_settings(auditor_etcd=etcd)
 
     def add_auditor(self, address: str) -> Peer:
         if self.settings.auditor_etcd is None and self.nodes("auditor"):
@@ -219,9 +268,9 @@ class Deployment:
             self._new_keys[peer] = certificate, made.get(peer)
             self.touch(peer)
 
-    def last_closed_interval(self) -> int:
+    def last_closed_interval(self, chain: ChainListing | None = None) -> int:
         """With no period there is no telling, so it is taken that no gate has closed."""
-        interval = self.settings.timetable.interval_at(time.time())
+        interval = (chain or self.settings).timetable.interval_at(time.time())
         return NO_INTERVAL if interval is None else max(interval, NO_INTERVAL)
 
     def touch(self, peer: Peer) -> None:
@@ -231,6 +280,8 @@ class Deployment:
     def save(self) -> None:
         """In the order that nodes need things: the auditor's key, the directory, and then their own keys."""
         authority = self.authority_folder
+        for path, kept in self._kept_directories.items():
+            replace_file(path, kept)
         if self.settings != self._saved_settings:
             write_table(authority / _SETTINGS_FILE, self.settings)
         replace_file(authority / _UNFINISHED_FILE, b"")

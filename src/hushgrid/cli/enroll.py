@@ -13,7 +13,7 @@ from typing import Any
 import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
-from hushgrid.cli import terms
+from hushgrid.cli import chain, terms
 from hushgrid.cli.deployment import Deployment, has_served, opened, parse_rating, serving
 from hushgrid.cli.etcd_options import AUDITOR_ETCD
 from hushgrid.cli.joining import invite, service
@@ -26,7 +26,7 @@ from hushgrid.fleet.identity import AUDITOR_KEY_FILE, CERTIFICATE_FILE, KEY_FILE
 from hushgrid.fleet.invitations import is_an_invitations
 from hushgrid.fleet.key_files import own_key
 from hushgrid.fleet.names import Peer, parse_peer, peer_name
-from hushgrid.fleet.register import Issued, Register
+from hushgrid.fleet.register import Issued, Register, newest_whole
 from hushgrid.market.units import Index
 from hushgrid.system.errors import BadInput
 from hushgrid.system.files import replace_file, write_key
@@ -37,7 +37,15 @@ from hushgrid.transport.membership import KEPT_FILE
 _REQUEST_FILE = "node.csr"
 _MOST_NAMED = 1000
 _FOR_JOINING = {"invite": invite.invite, "withdraw": invite.withdraw, "serve": service.serve}
-_TAKE_OTHER_STEPS_FIRST = ("brokers", "concentrator", "hosts", "move", "replace-auditor-key")
+_TAKE_OTHER_STEPS_FIRST = (
+    "brokers",
+    "chain",
+    "concentrator",
+    "hosts",
+    "move",
+    "new-chain",
+    "replace-auditor-key",
+)
 
 Change = Callable[[Deployment, argparse.Namespace], str]
 
@@ -64,6 +72,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     rate = action("rate", _rate, "change the most that agents may bid, either way")
     rules = action("rules", _change_rules, "change the least share of homes that a fresh interval needs")
     terms.add_arguments(action("terms", terms.change, "change the fee or the envelopes, from midnight"))
+    chain.add_arguments(action("chain", chain.change, "change the deadline, or move the ledger"))
+    chain.add_arguments(action("new-chain", chain.begin, "give up the chain of records, and begin another"))
     renew = action("renew", _renew, "issue a node a new certificate")
     revoke = action("revoke", _revoke, "cut off everyone who holds a node's certificates")
     move = action("move", _move, "change a node's address")
@@ -179,7 +189,7 @@ def _tell_auditor(deployment: Deployment) -> None:
 
 
 def _recover(deployment: Deployment, arguments: argparse.Namespace) -> str:
-    register, last_interval = deployment.register, deployment.last_closed_interval()
+    register = deployment.register
     held = [
         *deployment.ask_nodes().values(),
         *(_read_directory(register, path) for path in arguments.directory),
@@ -187,6 +197,7 @@ def _recover(deployment: Deployment, arguments: argparse.Namespace) -> str:
     if all(directory.fleet.part for directory in held):
         lacking = "a host holds only its own cell's directory" if held else "no node answered"
         raise BadInput(f"{lacking}; copy a coordinator's {KEPT_FILE} here, and give it as --directory")
+    last_interval = deployment.last_closed_interval(newest_whole(held).chain)
     paths = [*deployment.handed_out(), *arguments.certificate]
     found = [read_issued(path, register.authority.certificate) for path in paths]
     unlisted = register.recover(held, found, last_interval)
@@ -419,8 +430,13 @@ def _listing(deployment: Deployment) -> str:
 
 
 def _left_to_upgrade(deployment: Deployment) -> Iterator[str]:
-    """What a deployment from before the auditor still lacks. Said after every command, until it is done."""
+    """What a deployment from an earlier release still lacks. Said after every command, until it is done."""
     enroll = f"hushgrid enroll {deployment.folder}"
+    if deployment.register.directory.chain is None:
+        yield (
+            "To do: the timetable and the ledger are not signed, so a mistyped config can fork the chain. "
+            f"With a running coordinator's values: {enroll} chain --period-s S --first-gate-at UNIX_S"
+        )
     if not deployment.nodes("auditor"):
         yield f"To do: with no auditor every interval is stale. Add one: {enroll} auditor --address HOST:PORT"
     if hosts := deployment.register.hosts_without_exchange_key():

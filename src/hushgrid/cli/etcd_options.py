@@ -16,22 +16,29 @@ class EtcdOptions(NamedTuple):
 
     def add_to(self, parser: argparse.ArgumentParser) -> None:
         parser.add_argument(self.option, action="append", metavar="URL", help="once for each member")
+        parser.add_argument(
+            f"{self.option}-prefix", metavar="TEXT", help="of its keys, in an etcd that is shared"
+        )
         for name, what in _FILES.items():
             summary = f"{what}, as a path on the {self.clients}"
             parser.add_argument(f"{self.option}-{name}", type=Path, metavar="FILE", help=summary)
 
-    def read(self, arguments: argparse.Namespace) -> LedgerConfig | None:
+    def read(
+        self, arguments: argparse.Namespace, usual_prefix: str = LedgerConfig().prefix
+    ) -> LedgerConfig | None:
         """None if none of them is given."""
         stem = self.option.removeprefix("--").replace("-", "_")
         endpoints = getattr(arguments, stem) or []
         files = [getattr(arguments, f"{stem}_{name}") for name in _FILES]
-        if not endpoints and not any(files):
+        prefix = getattr(arguments, f"{stem}_prefix")
+        if not (endpoints or prefix or any(files)):
             return None
         ca_file, cert_file, key_file = (None if path is None else path.absolute() for path in files)
         try:
             return LedgerConfig(
                 kind="etcd",
                 endpoints=tuple(endpoints),
+                prefix=prefix or usual_prefix,
                 ca_file=ca_file,
                 cert_file=cert_file,
                 key_file=key_file,

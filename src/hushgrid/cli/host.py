@@ -14,6 +14,7 @@ from hushgrid.services.host.service import serve
 from hushgrid.services.host.timed_equipment import TimedEquipment
 from hushgrid.system.errors import BadInput
 from hushgrid.transport.config import load_config
+from hushgrid.transport.membership import FileMembership
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -24,7 +25,8 @@ def main(arguments: argparse.Namespace) -> int:
     config = load_config(arguments.config, HostConfig)
 
     def build(world: World, membership: Membership) -> Node:
-        journal = FileJournal(config.data_dir / "journal", config.keep_intervals)
+        assert isinstance(membership, FileMembership)
+        journal = FileJournal(config.journal_folder(membership.directory.chain_number), config.keep_intervals)
         equipment = _equipment(config, membership)
         timed = TimedEquipment(equipment, config.timetable)
         take_outlook = _take_outlook(config, equipment)

@@ -1,21 +1,20 @@
 """`hushgrid init`: create a deployment, with its enrolment authority, its auditor and its coordinators."""
 
 import argparse
-import math
-import time
 from datetime import UTC, datetime
 from pathlib import Path
 
 import msgspec
 
-from hushgrid.cli.deployment import HOME_RATING_KW, Settings, creating, parse_rating
+from hushgrid.cli.chain import timetable_of
+from hushgrid.cli.deployment import HOME_RATING_KW, Settings, creating, parse_rating, place_of
 from hushgrid.cli.etcd_options import AUDITOR_ETCD, LEDGER_ETCD
 from hushgrid.fleet.authority import CERTIFICATE_DAYS
 from hushgrid.fleet.broker_servers import SERVER_CONFIG_FILE
+from hushgrid.fleet.chain_listing import ChainListing
 from hushgrid.fleet.directory import CELL_HOSTS
 from hushgrid.fleet.register import Register
 from hushgrid.ledger.location import LedgerConfig
-from hushgrid.market.timetable import Timetable, check_timetable
 from hushgrid.market.units import MAX_AGENT_KW
 from hushgrid.services.coordinator.config import GridConfig
 from hushgrid.system.errors import BadInput
@@ -24,7 +23,6 @@ from hushgrid.transport.config import CONFIG_FILE
 _COORDINATOR = "127.0.0.1:7400"
 _AUDITOR = "127.0.0.1:7300"
 _BROKER = "127.0.0.1:7200"
-_DEADLINE_SHARE = 0.8
 _NO_LIMIT_KW = 1e6
 _METER_RANGE = 20  # times the larger limit. A reading in watts is far beyond it
 _GRID_FLAGS = {
@@ -65,9 +63,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def main(arguments: argparse.Namespace) -> int:
-    settings = Settings(
-        _timetable(arguments), _ledger_etcd(arguments), arguments.rating_kw, grid=_grid(arguments)
-    )
+    timetable = timetable_of(arguments.period_s, arguments.first_gate_at, arguments.deadline_s)
+    settings = Settings(timetable, _ledger_etcd(arguments), arguments.rating_kw, grid=_grid(arguments))
     register = Register.create(
         arguments.price_floor,
         arguments.price_cap,
@@ -76,6 +73,7 @@ def main(arguments: argparse.Namespace) -> int:
         arguments.cell_hosts,
     )
     with creating(arguments.folder, register, settings) as deployment:
+        register.list_chain(ChainListing(timetable, place_of(settings.etcd)))
         if not arguments.direct:
             deployment.place_brokers(arguments.broker or [_BROKER])
         if etcd := AUDITOR_ETCD.read(arguments):
@@ -97,24 +95,6 @@ def main(arguments: argparse.Namespace) -> int:
     for peer in nodes:
         print(f"Start:      hushgrid {peer.role} {deployment.node_folder(peer) / CONFIG_FILE}")
     return 0
-
-
-def _timetable(arguments: argparse.Namespace) -> Timetable:
-    period_s, deadline_s, first_gate_at = arguments.period_s, arguments.deadline_s, arguments.first_gate_at
-    if not 1 <= period_s <= 86_400:
-        raise BadInput(f"--period-s must be from 1 to 86400, not {period_s:g}")
-    if deadline_s is None:
-        deadline_s = _DEADLINE_SHARE * period_s
-    if not 0 < deadline_s <= period_s:
-        raise BadInput(f"--deadline-s must be above 0 and at most the period, not {deadline_s:g}")
-    if first_gate_at is None:
-        first_gate_at = math.ceil(time.time() / period_s) * period_s
-    timetable = Timetable(period_s, first_gate_at, deadline_s)
-    try:
-        check_timetable(timetable)
-    except ValueError as error:
-        raise BadInput(str(error)) from error
-    return timetable
 
 
 def _grid(arguments: argparse.Namespace) -> GridConfig | None:

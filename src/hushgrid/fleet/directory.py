@@ -20,6 +20,7 @@ import numpy as np
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
+from hushgrid.fleet.chain_listing import ChainListing, age_of
 from hushgrid.fleet.exchange import KEY_BYTES, NO_KEY, ExchangeKey
 from hushgrid.fleet.fleet import Fleet, Part
 from hushgrid.fleet.names import Peer, Role
@@ -28,10 +29,10 @@ from hushgrid.market.units import MAX_PRICE, Flags, Floats, Index
 from hushgrid.system.addresses import parse_address
 from hushgrid.system.errors import Rejected
 
-FORMAT = 5
-"""Format 4 had no fee or envelopes. Format 3 also had no cells, concentrators or brokers. Format 2 also had
-no auditor and no exchange keys. Format 1 also had no ratings, no least share of homes, and no last interval
-for a key.
+FORMAT = 6
+"""Format 5 listed no chain. Format 4 also had no fee or envelopes. Format 3 also had no cells, concentrators
+or brokers. Format 2 also had no auditor and no exchange keys. Format 1 also had no ratings, no least share of
+homes, and no last interval for a key.
 """
 NO_INTERVAL = -1
 """The last interval of a key that may sign none."""
@@ -119,6 +120,8 @@ class Directory:
     revoked_hosts: dict[int, int] = field(default_factory=dict)
     """By serial number: the host whose certificate it was, if any. Other cells need not know of it."""
     signed_cells: tuple[bytes, ...] = ()
+    chain: ChainListing | None = None
+    """None in a deployment from before format 6 until its authority lists it, and in the testbed's runs."""
 
     def __post_init__(self) -> None:
         _check_fleet(self.fleet)
@@ -130,6 +133,14 @@ class Directory:
             raise ValueError("every cell needs a pair of brokers")
         for address in filter(None, self.every_address):
             parse_address(address)
+
+    @property
+    def chain_number(self) -> int:
+        return self.chain.number if self.chain else 0
+
+    def labels(self, interval: int) -> list[bytes]:
+        """See `ChainListing.labels`."""
+        return list(self.chain.labels(interval)) if self.chain else [b""]
 
     @property
     def every_address(self) -> tuple[str, ...]:
@@ -201,6 +212,8 @@ class Directory:
             return f"two different directories have version {version}"
         if version > held.fleet.version and not self.fleet.part and not self.revoked >= held.revoked:
             return f"version {version} of the directory lacks a revocation of version {held.fleet.version}"
+        if version > held.fleet.version and age_of(self.chain) < age_of(held.chain):
+            return f"version {version} of the directory goes back to an earlier chain or ledger"
         return None
 
 
@@ -257,6 +270,7 @@ class _Body(msgspec.Struct, array_like=True):
     signed_cells: tuple[bytes, ...] = ()
     part: tuple[Count, bytes, bytes] | None = None
     terms: tuple[_PackedTerms, ...] = ()
+    chain: ChainListing | None = None
 
 
 def sign_cells(directory: Directory, authority: Ed25519PrivateKey) -> Directory:
@@ -322,6 +336,7 @@ def encode_directory(directory: Directory) -> bytes:
         signed_cells=directory.signed_cells,
         part=(fleet.part.cell, _pack(fleet.part.hosts), _pack(fleet.part.agents)) if fleet.part else None,
         terms=tuple(map(_PackedTerms.of, fleet.terms)),
+        chain=directory.chain,
     )
     return msgspec.msgpack.encode(body)
 
@@ -367,6 +382,7 @@ def decode_directory(data: bytes) -> Directory:
             cell_hosts=body.cell_hosts,
             revoked_hosts=dict(body.revoked_hosts),
             signed_cells=body.signed_cells,
+            chain=body.chain,
         )
     except (msgspec.DecodeError, ValueError, RecursionError, zlib.error) as error:
         raise BadDirectory(str(error)) from error

@@ -28,6 +28,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from hushgrid.fleet.authority import MOST_CERTIFICATE_DAYS, Authority, PublicKeys, certificate_pem, key_pem
 from hushgrid.fleet.cells import divide
+from hushgrid.fleet.chain_listing import ChainListing, age_of
 from hushgrid.fleet.directory import (
     CELL_HOSTS,
     FORMAT,
@@ -153,8 +154,7 @@ class Register:
         cell is signed anew, since its hosts may hold a later version than the whole directory knows of.
         """
         every = [*held, self.directory]
-        wholes = [directory for directory in held if not directory.fleet.part]
-        self.directory = max(wholes, key=lambda directory: directory.fleet.version)
+        self.directory = newest_whole(held)
         self.change_fleet(version=max(directory.fleet.version for directory in every))
         revoked = {serial for directory in every for serial in directory.revoked}
         unlisted = [one for one in self.issued if one.serial not in revoked and not self._is_listed(one)]
@@ -336,6 +336,23 @@ class Register:
         auditor = self.directory.auditor._replace(record_keys=keys)
         self.directory = dataclasses.replace(self.directory, auditor=auditor)
 
+    def list_chain(self, chain: ChainListing) -> None:
+        if chain != self.directory.chain:
+            self.directory = dataclasses.replace(self.directory, chain=chain)
+
+    def end_chain(self) -> None:
+        """The next one counts its intervals from 0 again, so a key that has ended may sign none of them.
+
+        A countersignature names no chain, so the auditor gets a new key.
+        """
+        keys = tuple(
+            tuple(key if key.last_interval is None else key.ending_by(NO_INTERVAL) for key in own)
+            for own in self.directory.record_keys
+        )
+        self.directory = dataclasses.replace(self.directory, record_keys=keys)
+        self.replace_auditor_key()
+        self.revoke_auditor_keys(NO_INTERVAL)
+
     def _add_auditor_key(self) -> None:
         auditor = self.directory.auditor
         key = self.authority.auditor_key(len(auditor.record_keys))
@@ -484,6 +501,11 @@ class Register:
             raise BadInput(f"{address} can't be dialled; give the address at which others reach the node")
         if address in self.directory.every_address:
             raise BadInput(f"another node is at {address} already; `hushgrid enroll DIR list` shows which")
+
+
+def newest_whole(held: Iterable[Directory]) -> Directory:
+    wholes = (directory for directory in held if not directory.fleet.part)
+    return max(wholes, key=lambda directory: (age_of(directory.chain), directory.fleet.version))
 
 
 def _entry(certificate: x509.Certificate, exchange_key: bytes = b"") -> Issued:

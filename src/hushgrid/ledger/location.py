@@ -10,6 +10,7 @@ from typing import Literal
 
 import msgspec
 
+from hushgrid.fleet.chain_listing import LedgerPlace
 from hushgrid.protocol.ledger import Ledger, ReportingReader
 from hushgrid.system.addresses import parse_address
 
@@ -26,6 +27,12 @@ class LedgerConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """etcd over TLS: the authority that signed the members' certificates."""
     cert_file: Path | None = None
     key_file: Path | None = None
+
+    @property
+    def place(self) -> LedgerPlace:
+        if self.kind == "sqlite":
+            return LedgerPlace()
+        return LedgerPlace(self.kind, tuple(sorted({url.rstrip("/") for url in self.endpoints})), self.prefix)
 
     def __post_init__(self) -> None:
         if self.kind == "sqlite":

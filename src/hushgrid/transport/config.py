@@ -8,6 +8,7 @@ from typing import Annotated, ClassVar, Literal, TypeVar
 
 import msgspec
 
+from hushgrid.fleet.chain_listing import ChainListing
 from hushgrid.fleet.names import Peer, Role, parse_peer
 from hushgrid.market.timetable import Timetable, check_timetable
 from hushgrid.system.addresses import parse_address
@@ -51,6 +52,10 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     @property
     def peer(self) -> Peer:
         return Peer(self.role, self.number)
+
+    def differences_from(self, chain: ChainListing) -> list[str]:
+        """The settings that are not as the authority has signed them."""
+        return chain.wrong_in_timetable(self.timetable)
 
     def __post_init__(self) -> None:
         try:

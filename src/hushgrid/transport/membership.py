@@ -3,6 +3,7 @@
 A node starts from the newer of the directory that it was given and the one kept on its own disk, and
 never goes back. If the disk is full the directory is adopted all the same, and saved when there is room.
 It refuses a genuine directory that conflicts with its own, and raises an alarm.
+It does not run under a directory whose timetable or ledger is not that of its config.
 
 A new key, its certificate and the directory that lists it may arrive in any order, with restarts in between.
 So a node keeps a copy of the last key that the directory listed. A coordinator signs with that one, and a
@@ -26,6 +27,7 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from hushgrid.fleet.directory import (
+    END_OF_TIME,
     BadDirectory,
     ConflictingDirectory,
     Directory,
@@ -40,7 +42,7 @@ from hushgrid.fleet.names import Peer, peer_name
 from hushgrid.system.errors import BadInput, Rejected
 from hushgrid.system.files import Watch, replace_file
 from hushgrid.system.kept_file import KeptFile
-from hushgrid.transport.config import DIRECTORY_FILE, NodeConfig
+from hushgrid.transport.config import CONFIG_FILE, DIRECTORY_FILE, NodeConfig
 
 KEPT_FILE = "adopted-directory.signed"
 OFFER_FILE = "offered-directory.signed"
@@ -77,16 +79,20 @@ class FileMembership:
         """The two keys that last gave a seal key, and that key."""
         self.conflict: str | None = None
         """Why a directory of the authority's was refused, until a newer one is adopted."""
+        self.must_stop: str | None = None
+        """Why the node can't go on under the newest directory, which it has kept for its next start."""
         given = self.signed
         kept = self._kept_directory.load(self._go_back_to)
         with contextlib.suppress(Rejected):
-            self._switch(given)
+            self.signed, self.directory = self._if_newer(given) or (self.signed, self.directory)
         if self.directory.address(config.peer) is None:
             raise BadInput(f"{config.directory}: it does not list {peer_name(config.peer)}; get a newer one")
         if self.directory.format == 1 and self.directory.revoked:
             log.warning("the directory is too old to say which keys are revoked; get a newer one")
         if kept != self.signed:  # the given file may be overwritten with one that conflicts
             self._kept_directory.save(self.signed)
+        if problem := self._wrong_settings(self.directory):
+            raise BadInput(problem)
         self._keep_listed_key()
 
     @property
@@ -117,7 +123,12 @@ class FileMembership:
         return None
 
     def adopt(self, signed: bytes) -> None:
-        if self._switch(signed):
+        if not self.must_stop and (newer := self._if_newer(signed)):
+            self.must_stop = self._why_not_go_on(newer[1])
+            if self.must_stop:
+                self._kept_directory.save(signed)
+                raise Rejected("other_chain")
+            (self.signed, self.directory), self.conflict = newer, None
             log.info("adopted a directory", extra={"fields": {"version": self.fleet.version}})
             self._kept_directory.save(signed)
             self._keep_listed_key()
@@ -134,14 +145,19 @@ class FileMembership:
 
     def sign(self, data: bytes) -> bytes:
         """A coordinator's signature is held against the directory, and a host's against its certificate."""
-        signer = self._listed if self._config.role == "coordinator" else None
-        return (signer or self.identity).key.sign(SIGNATURE_CONTEXT + data)
+        if self._config.role != "coordinator":
+            return self.identity.key.sign(SIGNATURE_CONTEXT + data)
+        label = self.directory.labels(END_OF_TIME)[0]
+        return (self._listed or self.identity).key.sign(SIGNATURE_CONTEXT + label + data)
 
     def verify(self, coordinator: int, interval: int, data: bytes, signature: bytes) -> bool:
         keys = self.directory.record_keys
         if not 0 <= coordinator < len(keys):
             return False
-        return _signed_by_any(keys[coordinator], interval, SIGNATURE_CONTEXT + data, signature)
+        return any(
+            _signed_by_any(keys[coordinator], interval, SIGNATURE_CONTEXT + label + data, signature)
+            for label in self.directory.labels(interval)
+        )
 
     def verify_auditor(self, interval: int, data: bytes, signature: bytes) -> bool:
         keys = self.directory.auditor.record_keys
@@ -244,20 +260,31 @@ class FileMembership:
             self.signed, self.directory = self.open_genuine(signed)
         return signed
 
-    def _switch(self, signed: bytes) -> bool:
+    def _wrong_settings(self, directory: Directory) -> str | None:
+        if directory.chain is None or not (wrong := self._config.differences_from(directory.chain)):
+            return None
+        return (
+            f"{self._config.source or CONFIG_FILE}: {'; '.join(wrong)}. Correct the file or, if the "
+            f"authority has signed a change since version {directory.fleet.version}, copy the newest "
+            f"{DIRECTORY_FILE} here. See the runbook, under 'The chain'"
+        )
+
+    def _why_not_go_on(self, newer: Directory) -> str | None:
+        if problem := self._wrong_settings(newer):
+            return problem
+        is_new = newer.chain_number != self.directory.chain_number
+        return "the authority has begun a new chain; start this node again" if is_new else None
+
+    def _if_newer(self, signed: bytes) -> tuple[bytes, Directory] | None:
         if signed == self.signed:
-            return False
+            return None
         signed, directory = self.open_genuine(signed)
         if conflict := directory.conflict_with(self.directory):
             if conflict != self.conflict:
                 log.error("refused a directory: %s; the authority must run `enroll DIR recover`", conflict)
             self.conflict = conflict
             raise ConflictingDirectory("conflicting_directory")
-        if directory.fleet.version <= self.fleet.version:
-            return False
-        self.directory, self.signed = directory, signed
-        self.conflict = None
-        return True
+        return (signed, directory) if directory.fleet.version > self.fleet.version else None
 
     def open_genuine(self, signed: bytes) -> tuple[bytes, Directory]:
         try:

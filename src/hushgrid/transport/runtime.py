@@ -3,6 +3,7 @@
 The sockets are read after each millisecond of polls, and again if that took long or the process was paused,
 so a node never takes a peer for silent whose message is already waiting. Nothing that a peer sends can stop
 the node. An exception from `poll` is our own bug, and ends the process for its supervisor to restart.
+Only `BadInput` is not: it says that a setting has turned out to be wrong, and ends it as a bad config does.
 What each host costs is charged to its budget, and one that overspends is cut off. So is one that
 exceeds its limit on a frame, or on the bytes of a pass.
 """
@@ -84,7 +85,7 @@ class NodeRuntime(abc.ABC):
         self._due_at = math.inf
         """Of the next poll. The timer may ring sooner, since most polls put it off."""
         self._poll_booked = False
-        self._failed = False
+        self._failure: BaseException | None = None
 
     def _attach(
         self,
@@ -310,13 +311,17 @@ class NodeRuntime(abc.ABC):
         if self._node is None:
             return math.inf
         try:
+            if self.membership.must_stop:
+                raise BadInput(self.membership.must_stop)
             return self._node.poll()
+        except BadInput as error:
+            self._failure = error
         except Exception:
             log.critical("the node failed", exc_info=True)
-            self._node = None
-            self._failed = True
-            self._stop()
-            return math.inf
+            self._failure = SystemExit(1)
+        self._node = None
+        self._stop()
+        return math.inf
 
 
 class Runtime(NodeRuntime):
@@ -350,7 +355,7 @@ class Runtime(NodeRuntime):
         self._cleanup.close()
 
     def run(self, node: Node) -> None:
-        """Until SIGTERM or SIGINT. Raises `SystemExit(1)` if the node fails."""
+        """Until SIGTERM or SIGINT. Raises `SystemExit(1)` if the node fails, or `BadInput`."""
         self._node = node
         is_a_home = self._me.role == "host" and self.membership.fleet.size_of(self._me.number) == 1
         self.every(_HOME_TICK_S if is_a_home and self._has_brokers else TICK_S, self._tick)
@@ -362,8 +367,8 @@ class Runtime(NodeRuntime):
         log.info("started", extra={"fields": {"pid": os.getpid(), "version": self.membership.fleet.version}})
         self._loop.run_until_complete(self._stopped)
         log.info("stopped", extra={"fields": {"dropped": dict(self.dropped)}})
-        if self._failed:
-            raise SystemExit(1)
+        if self._failure:
+            raise self._failure
 
     def every(self, period_s: float, job: Callable[[], None]) -> None:
         """Run `job` on the node's thread, from when the node starts."""
@@ -397,7 +402,7 @@ class Runtime(NodeRuntime):
         self.membership.refresh()
         for links in set(self._links.values()):
             links.tick()
-        if directory is not self.membership.directory:
+        if directory is not self.membership.directory or self.membership.must_stop:
             self._wake()
 
     def _warn_of_expiry(self) -> None:

@@ -8,10 +8,13 @@ from pathlib import Path
 from hushgrid.ledger.audit.log import AuditReader, StoredAuditLog
 from hushgrid.ledger.audit.store import Store
 from hushgrid.ledger.location import LedgerConfig
+from hushgrid.market.timetable import Timetable
 
 
-def open_audit_log(config: LedgerConfig, replica: int = 0) -> StoredAuditLog:
-    return StoredAuditLog(_store(config, replica, read_only=False))
+def open_audit_log(
+    config: LedgerConfig, replica: int = 0, timetable: Timetable | None = None
+) -> StoredAuditLog:
+    return StoredAuditLog(_store(config, replica, read_only=False), timetable)
 
 
 def open_audit_reader(config: LedgerConfig) -> AuditReader:

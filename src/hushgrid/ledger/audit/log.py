@@ -15,6 +15,7 @@ from typing import NamedTuple, TypeVar
 import msgspec
 
 from hushgrid.ledger.audit.store import KEPT_INTERVALS, Fetch, Page, Store
+from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.auditor.log import Entry, IntervalLog, Newest
 from hushgrid.protocol.ledger import Conflict, Damaged, NeedsUpgrade, Unavailable
 
@@ -92,8 +93,10 @@ class AuditReader:
 class StoredAuditLog(AuditReader):
     """An `AuditLog`. Only one thread may call `newest` and `append`."""
 
-    def __init__(self, store: Store) -> None:
+    def __init__(self, store: Store, timetable: Timetable | None = None) -> None:
+        """With a `timetable`, it refuses the log of an earlier chain."""
         super().__init__(store)
+        self._timetable = timetable
         self._known: _State | None = None
         """The last that was read or written. While the head is the same, no page need be read."""
 
@@ -101,6 +104,8 @@ class StoredAuditLog(AuditReader):
         self._known = self._look() or self._look()
         if self._known is None:
             raise Unavailable("the store does not keep the new log that it is given")
+        if self._timetable and (audit := self._known.newest.log):
+            _check_chain(audit, self._timetable)
         return self._known.newest
 
     def append(self, after: Newest, entries: list[Entry]) -> None:
@@ -151,6 +156,15 @@ class StoredAuditLog(AuditReader):
         if known and state and _has_forgotten(state.newest, known.newest):
             raise Damaged("it has lost entries that it held before")
         return state
+
+
+def _check_chain(audit: IntervalLog, timetable: Timetable) -> None:
+    """No interval is begun before its gate."""
+    if audit.begun.at < (timetable.gate_at(audit.interval) or 0.0):
+        raise Unavailable(
+            f"its interval {audit.interval} began before that gate of [timetable]. If a new chain has begun, "
+            "move the old log to the archive, or on etcd give [log] the new `prefix`"
+        )
 
 
 def _read_state(head: bytes, fetch: Fetch) -> _State | None:

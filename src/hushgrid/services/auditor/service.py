@@ -27,7 +27,7 @@ def serve(config: AuditorConfig) -> None:
     with contextlib.ExitStack() as stack:
         runtime = stack.enter_context(Runtime(config))
         keys = FileAuditorKeys(config, runtime.membership)
-        audit_log = open_audit_log(config.log, config.number)
+        audit_log = open_audit_log(config.log, config.number, config.timetable)
         stack.callback(runtime.submit, audit_log.close)  # on the thread that uses it, after its last call
         runtime.every(_LOOK_EVERY_S, _Upkeep(runtime, audit_log).look)
         threading.Thread(target=log_warnings, args=(open_audit_reader(config.log),), daemon=True).start()

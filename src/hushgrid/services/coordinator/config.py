@@ -5,6 +5,7 @@ from typing import Annotated, Any, Self
 
 import msgspec
 
+from hushgrid.fleet.chain_listing import ChainListing
 from hushgrid.ledger.location import LedgerConfig
 from hushgrid.market.connection import Terms
 from hushgrid.market.units import MAX_PRICE
@@ -59,3 +60,6 @@ class CoordinatorConfig(NodeConfig, frozen=True, kw_only=True):
     grid: GridConfig | None = None
     http: dict[str, Any] | None = None
     """The console's settings. The console is another process, and reads them for itself."""
+
+    def differences_from(self, chain: ChainListing) -> list[str]:
+        return chain.wrong_in_timetable(self.timetable) + chain.wrong_in_ledger(self.ledger.place)

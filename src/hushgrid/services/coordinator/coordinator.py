@@ -27,7 +27,10 @@ class Coordinator(CellsDriver):
         tuning: Tuning,
         may_close_gate: Callable[[int], bool] = lambda _: True,
         grid: GridConfig | None = None,
+        check_head: Callable[[Record], None] = lambda _: None,
     ) -> None:
+        """`check_head` is shown the ledger's newest record before each term as leader, and may raise."""
+        self._check_head = check_head
         self._grid = grid
         self._ledger = ledger
         self.machine = CoordinatorMachine(world, number, membership, timetable, tuning, may_close_gate)
@@ -42,7 +45,9 @@ class Coordinator(CellsDriver):
             case jobs.ReadControls(previous):
                 return self._read_controls(previous)
             case jobs.ReadHead():
-                return self._ledger.head()
+                if head := self._ledger.head():
+                    self._check_head(head)
+                return head
             case jobs.ReadPage(first, limit):
                 return self._ledger.head(), self._ledger.read(first, limit)
             case jobs.Campaign(leading, free_if):

@@ -10,16 +10,20 @@ import msgspec
 import numpy as np
 
 from hushgrid.ledger.location import open_ledger
+from hushgrid.market.timetable import Timetable
+from hushgrid.protocol.record import Record
 from hushgrid.protocol.world import Node, World
 from hushgrid.services.console_process import console_beside
 from hushgrid.services.coordinator.config import HEALTH_FILE, CoordinatorConfig
 from hushgrid.services.coordinator.coordinator import Coordinator
 from hushgrid.services.coordinator.meter import MqttMeter
+from hushgrid.system.errors import BadInput
 from hushgrid.system.files import replace_file
 from hushgrid.transport.runtime import Runtime
 
 Wrap = Callable[[World, Callable[[World], Node]], Node]
 
+_SAME_TIME_S = 0.001
 _HEALTH_EVERY_S = 0.25
 _HEALTH_EVERY_S_A_HOST = 2e-4  # the file lists every host
 _HEALTH_AT_LEAST_EVERY_S = 5.0  # or the console would take this process for dead
@@ -52,6 +56,7 @@ def serve(
                 config.tuning,
                 may_close_gate,
                 config.grid,
+                functools.partial(_check_head, config.timetable),
             )
             every_s = max(_HEALTH_EVERY_S, _HEALTH_EVERY_S_A_HOST * runtime.membership.fleet.cell(0).hosts)
             every_s = min(every_s, _HEALTH_AT_LEAST_EVERY_S)
@@ -63,6 +68,17 @@ def serve(
         if config.http is not None and config.source is not None:
             stack.enter_context(console_beside(runtime, config.source))
         runtime.run(node)
+
+
+def _check_head(timetable: Timetable, head: Record) -> None:
+    """Under another timetable, the next records would be of gates that are long past or far ahead."""
+    gate_at = timetable.gate_at(head.interval)
+    if gate_at is not None and abs(gate_at - head.gate_closed_at) > _SAME_TIME_S:
+        raise BadInput(
+            f"the gate of the ledger's record {head.interval} closed at {head.gate_closed_at}, but by "
+            f"`timetable.first_gate_at` and `timetable.period_s` at {gate_at}. "
+            "Correct those or, if a new chain has begun, move the old ledger to the archive"
+        )
 
 
 @functools.cache

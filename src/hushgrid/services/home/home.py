@@ -48,7 +48,8 @@ def run_home(config: HomeConfig, show: Callable[[str], None]) -> bool:
         host = config.host
         if (agents := membership.fleet.size_of(host.number)) > 1:
             raise BadInput(f"{config.source}: `host` carries {agents} agents; enrol a host with just one")
-        journal = FileJournal(host.data_dir / "journal", host.keep_intervals)
+        folder = host.journal_folder(runtime.membership.directory.chain_number)
+        journal = FileJournal(folder, host.keep_intervals)
         home = _Home(config, runtime, show)
         home.host = Host(
             home.world,

@@ -21,3 +21,7 @@ class HostConfig(NodeConfig, frozen=True, kw_only=True):
     """A setpoint expires after this many stale intervals in a row."""
     renews: bool = False
     """It asks the enrolment service for new certificates. Only a home that joined by invitation gets them."""
+
+    def journal_folder(self, chain: int) -> Path:
+        """Each chain has its own, since its intervals count from 0 again."""
+        return self.data_dir / (f"journal-{chain}" if chain else "journal")
