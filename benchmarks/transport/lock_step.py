@@ -146,7 +146,8 @@ class LockStep:
         """By live device and column: its own ratio times the head count, less the truth, unsettled."""
         mass, present = self.open.mass[self.alive], self.roll.present
         in_play = float(present.sum()) * self._columns.weight_unit
-        return (mass[:, :-1] * (in_play / mass[:, -1:]) - self.inputs[present].sum(axis=0)) / UNITS_PER_KW
+        truth = self.inputs[present, :-1].sum(axis=0)
+        return (mass[:, :-2] * (in_play / mass[:, -1:]) - truth) / UNITS_PER_KW
 
     def totals(self, settled: bool = True) -> tuple[Totals, Floats]:
         """What the coordinator would certify now, and the true error at each probe."""

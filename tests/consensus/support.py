@@ -10,6 +10,7 @@ from hypothesis import settings
 from hypothesis import strategies as st
 
 from hushgrid.consensus.certificate import Columns, Totals, canaries, certify, is_exact
+from hushgrid.consensus.checksum import checksums
 from hushgrid.consensus.cover import home_edges_needed
 from hushgrid.consensus.masks import SECRET_ROUNDS, Masks
 from hushgrid.consensus.open_rounds import Gossip, OpenRounds, Tree, gossip_rounds
@@ -68,6 +69,7 @@ class Pass:
         self.seals = Seals(seed.to_bytes(32), b"").of(self.wiring.agents, range(self.columns.sealed))
         self.inputs = np.hstack([self._power, canaries(PASS_ID, self.wiring.agents, self.columns.canaries)])
         self.inputs[:, : self.columns.sealed] += self.seals
+        self.inputs = np.column_stack([self.inputs, checksums(self.inputs)])
         self.secret = SecretRounds(self.wiring, self.columns.secret, masks_for(seed))
         self.spoiled = np.zeros((len(self.graph), self.columns.secret), np.int64)
         """By edge: what is added to its secret message on the way."""
@@ -175,9 +177,10 @@ class Pass:
 
     def unsealed(self, row: Ints, participants: Flags) -> Ints:
         """As if the auditor had opened every column."""
-        row = row.copy()
-        row[: self.columns.sealed] -= self.seals[participants].sum(axis=0)
-        return row
+        seals, columns = np.zeros_like(row), self.columns
+        seals[: columns.sealed] = self.seals[participants].sum(axis=0)
+        seals[columns.checksum] = checksums(seals[: columns.checksum])
+        return row - seals
 
     def unsealed_sums(self) -> tuple[Ints, Ints]:
         """One device's mass, and its correction."""

@@ -7,6 +7,7 @@ from hypothesis import strategies as st
 from scipy import stats
 
 from hushgrid.consensus.certificate import Columns, canaries, certify, is_exact
+from hushgrid.consensus.checksum import checksums
 from hushgrid.consensus.recovery import Fact
 from hushgrid.consensus.seals import Seals
 from hushgrid.market.units import MAX_AGENT_KW, MAX_FLEET_KW, UNITS_PER_KW, balance_tolerance_kw
@@ -42,7 +43,8 @@ def error_kw(run, totals):
 def whole_mass(columns, power):
     """The mass of the whole fleet, if its total is `power` in every real column."""
     canary_totals = canaries(PASS_ID, EVERYONE, columns.canaries).sum(axis=0)
-    return np.array([*[power] * PROBES, *canary_totals, AGENTS * columns.weight_unit])
+    row = np.array([*[power] * PROBES, *canary_totals])
+    return np.array([*row, checksums(row), AGENTS * columns.weight_unit])
 
 
 def test_canaries_are_public_so_anyone_can_work_out_any_agents():
@@ -97,7 +99,7 @@ def test_a_false_pass_has_a_chance_below_one_in_a_billion(fanout):
     """A real column's error over the canaries' is Student's t. A bracket rests on three real columns."""
     columns = Columns.of(PROBES, fanout, AGENTS)
     read = whole_mass(columns, 0)
-    read[columns.first_canary : -1] += UNITS_PER_KW * np.resize([1, -1], columns.canaries)
+    read[columns.first_canary : columns.checksum] += UNITS_PER_KW * np.resize([1, -1], columns.canaries)
     bound_for_1_kw = certify(columns, PASS_ID, EVERYONE, read, np.zeros_like(read)).bound_kw
     assert 3 * 2 * stats.t.sf(bound_for_1_kw, df=columns.canaries) < 1e-9
 
@@ -172,9 +174,9 @@ def test_a_pass_in_which_nothing_was_read_fails_the_certificate():
 
 
 @pytest.mark.parametrize("fanout", [TREE, GOSSIP])
-def test_one_unit_too_many_in_any_canary_or_in_the_weight_fails_the_certificate(fanout):
+def test_one_unit_too_many_in_any_column_fails_the_certificate(fanout):
     columns = Columns.of(PROBES, fanout, AGENTS)
     total = whole_mass(columns, 0)
     assert is_exact(columns, PASS_ID, EVERYONE, total)
-    for one_unit in np.eye(columns.open, dtype=np.int64)[columns.first_canary :]:
+    for one_unit in np.eye(columns.open, dtype=np.int64):
         assert not is_exact(columns, PASS_ID, EVERYONE, total + one_unit)

@@ -1,14 +1,15 @@
 """The columns of a device's mass, and the canaries that certify their totals.
 
-A row is: net power at each probe, the canaries, and, in the open rounds only, a weight. Canaries are public
-numbers as large as the largest bid and its seal. They cross the same edges under the same masks as the real
-columns, and their true total is known, so their error measures the real columns' error whatever its cause.
+A row is: net power at each probe, the canaries, a checksum, and, in the open rounds only, a weight. Canaries
+are public numbers as large as the largest bid and its seal. They cross the same edges under the same masks as
+the real columns, and their true total is known, so their error measures any error that befalls whole rows.
 They also prove who is in the total, since each depends on its agent's number. The first is *sealed* as the
-probes are, so a wrong seal key shows as well. All this is known before any real column is opened.
+probes are, so a wrong seal key shows as well. The checksum shows damage that spares the canaries.
+All this is known before any real column is opened.
 
 The ratio of a real column's error to the canaries' root mean square is about Student's t. The factors
 below put a false pass under 1e-9, with room for a bracket's two probes. That is for one
-gossiping device's ratio. The sum of all the mass is exact, so there any error at all is someone's lie.
+gossiping device's ratio. The sum of all the mass is exact, so there any error at all is damage or a lie.
 """
 
 import math
@@ -16,6 +17,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from hushgrid.consensus.checksum import mismatches
 from hushgrid.market.units import UNITS_PER_KW, Index, Ints
 
 _CANARY_BITS = 52
@@ -48,8 +50,13 @@ class Columns:
         return self.probes + 1
 
     @property
-    def secret(self) -> int:
+    def checksum(self) -> int:
+        """Its place, after the canaries."""
         return self.probes + self.canaries
+
+    @property
+    def secret(self) -> int:
+        return self.checksum + 1
 
     @property
     def open(self) -> int:
@@ -77,14 +84,22 @@ def canaries(pass_id: int, agents: Index, count: int) -> Ints:
 def public_terms(columns: Columns, pass_id: int, participants: Index, correction: Ints) -> list[int]:
     """By column, the correction less what is known of the true total. The last is the weight in play."""
     *terms, weight = correction.tolist()
-    truth = [0] * columns.probes + canaries(pass_id, participants, columns.canaries).sum(axis=0).tolist()
+    truth = [0] * columns.secret
+    due = canaries(pass_id, participants, columns.canaries).sum(axis=0)
+    truth[columns.first_canary : columns.checksum] = due.tolist()
     in_play = len(participants) * columns.weight_unit - weight
-    return [signed(term) for term in [*(term - due for term, due in zip(terms, truth, strict=True)), in_play]]
+    return [
+        signed(term) for term in [*(term - known for term, known in zip(terms, truth, strict=True)), in_play]
+    ]
 
 
 def is_exact(columns: Columns, pass_id: int, participants: Index, total: Ints) -> bool:
-    """Whether a total's canaries and weight are just those of the participants. Its canary is unsealed."""
-    return not any(public_terms(columns, pass_id, participants, total)[columns.first_canary :])
+    """Whether a total's canaries and weight are just those of the participants, and its checksum holds.
+
+    Its canary is unsealed, and the checksum of those seals has been taken off too.
+    """
+    *errors, _, in_play = public_terms(columns, pass_id, participants, total)[columns.first_canary :]
+    return not (any(errors) or in_play or mismatches(total[: columns.secret]))
 
 
 def certify(columns: Columns, pass_id: int, participants: Index, read: Ints, correction: Ints) -> Totals:
@@ -96,7 +111,7 @@ def certify(columns: Columns, pass_id: int, participants: Index, read: Ints, cor
     *terms, in_play = public_terms(columns, pass_id, participants, correction)
     scaled = [(2 * value * in_play + weight) // (2 * weight) if weight > 0 else 0 for value in mass]
     total = [signed(value + term) for value, term in zip(scaled, terms, strict=True)]
-    errors = total[columns.first_canary :]
+    errors = total[columns.first_canary : columns.checksum]
     bound = BOUND_FACTORS[columns.canaries] * math.sqrt(sum(error**2 for error in errors) / len(errors))
     return Totals(total[: columns.probes], bound / UNITS_PER_KW)
 

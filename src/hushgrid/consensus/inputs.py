@@ -4,6 +4,7 @@ import numpy as np
 
 from hushgrid.consensus import rows
 from hushgrid.consensus.certificate import Columns, canaries
+from hushgrid.consensus.checksum import checksums
 from hushgrid.consensus.seals import Seals
 from hushgrid.market.bids import Bids
 from hushgrid.market.units import UNITS_PER_KW, Floats, Index, Ints, Limits
@@ -13,8 +14,9 @@ def inputs(
     bids: Bids, limits: Limits, agents: Index, probes: Floats, columns: Columns, pass_id: int, seals: Seals
 ) -> Ints:
     mass = responses(bids, agents, probes, limits, columns.secret)
-    mass[:, columns.first_canary :] = canaries(pass_id, agents, columns.canaries)
+    mass[:, columns.first_canary : columns.checksum] = canaries(pass_id, agents, columns.canaries)
     mass[:, : columns.sealed] += seals.of(agents, range(columns.sealed))
+    mass[:, columns.checksum] = checksums(mass[:, : columns.checksum])
     return mass
 
 

@@ -18,14 +18,14 @@ _ZEROS = bytes(1 << 16)
 
 
 class Masks:
-    def __init__(self, key: bytes) -> None:
+    def __init__(self, key: bytes, with_checksum: bool = False) -> None:
+        """A checksum, in the last column, fills all 64 bits. So its masks must too."""
+        self._with_checksum = with_checksum
         self._aes = algorithms.AES(key)
         self._stream = Cipher(self._aes, modes.CTR(bytes(16))).encryptor()
 
     def for_round(self, round_number: int, edges: int, columns: int) -> Ints:
-        noise = self._uniform(edges, columns)
-        noise >>= 63 - FIRST_MASK_BITS + DECAY_BITS * round_number
-        return noise
+        return self._sized(self._uniform(edges, columns), round_number)
 
     def again(self, round_number: int, places: Ints, columns: int) -> Ints:
         """Rows that `for_round` has given, by how many it had given before each."""
@@ -34,8 +34,13 @@ class Masks:
         counters[..., 1] = first_block + np.arange(columns // 2 + 1)
         drawn = Cipher(self._aes, modes.ECB()).encryptor().update(counters.reshape(-1).view(np.uint8).data)
         words = np.frombuffer(drawn, np.int64).reshape(len(places), 2 * counters.shape[1])
-        noise: Ints = np.where(is_halfway, words[:, 1 : columns + 1], words[:, :columns])
+        return self._sized(np.where(is_halfway, words[:, 1 : columns + 1], words[:, :columns]), round_number)
+
+    def _sized(self, noise: Ints, round_number: int) -> Ints:
+        last = noise[:, -1].copy()
         noise >>= 63 - FIRST_MASK_BITS + DECAY_BITS * round_number
+        if self._with_checksum:
+            noise[:, -1] = last
         return noise
 
     def _uniform(self, rows: int, columns: int) -> Ints:

@@ -13,7 +13,7 @@ import math
 
 import numpy as np
 
-from hushgrid.consensus.conservation import assert_conserved, checksum
+from hushgrid.consensus.conservation import assert_conserved, tally
 from hushgrid.consensus.rows import EdgeRows, split
 from hushgrid.consensus.running_sums import HeardSums
 from hushgrid.fleet.graph import LAYERS
@@ -127,10 +127,10 @@ class OpenRounds:
         self.sent.expect(len(weighting.witnesses))
         self.heard.total.expect(weighting.in_edges)
         self.copies.expect(weighting.in_edges)
-        heard_so_far = checksum(self.mass)
+        heard_so_far = tally(self.mass)
         self.mass[:, :-1] += masked_inputs
         self.mass[:, -1] += weight
-        self._began_with = checksum(self.mass) - heard_so_far
+        self._began_with = tally(self.mass) - heard_so_far
 
     def push(self, round_number: int) -> Index:
         """Play one round, and return the out-edges whose running sums have changed."""

@@ -33,7 +33,12 @@ def bracketing(columns: Columns, probes: Floats, price_lo: float, price_hi: floa
     found = [np.flatnonzero(probes == price) for price in (price_lo, price_hi)]
     if not all(map(len, found)):
         return None
-    return [int(found[0][0]), int(found[1][0]), *range(columns.first_canary, columns.open)]
+    return [
+        int(found[0][0]),
+        int(found[1][0]),
+        *range(columns.first_canary, columns.checksum),
+        columns.open - 1,
+    ]
 
 
 def own_totals(ratios: Ints, terms: list[int]) -> OwnTotals:

@@ -10,6 +10,7 @@ from collections.abc import Mapping
 from hushgrid.consensus.cover import gives_cover
 from hushgrid.consensus.recovery import Fact
 from hushgrid.consensus.rows import Rows, add_rows
+from hushgrid.consensus.secret_rounds import safe_to_show
 from hushgrid.fleet.wiring import Wiring
 from hushgrid.market.units import Flags, Index, Ints, among
 from hushgrid.system.errors import Rejected
@@ -64,9 +65,9 @@ class RecoveryReplies:
         return giving, rows.sum(axis=0, where=giving[:, None])
 
     def canaries(self, fact: Fact, first_canary: int, alive: Flags) -> Ints:
-        """Those columns of every secret message that was sent, or heard."""
+        """Those columns of every secret message that was sent, or heard, and its mismatch."""
         side = self._wiring.out if fact.at_sender else self._wiring.into
-        shown: Ints = self._facts[fact][:, first_canary:] * alive[side.local_index, None]
+        shown: Ints = safe_to_show(self._facts[fact], first_canary) * alive[side.local_index, None]
         return shown
 
     def _give_up(self, into: Flags, out: Flags) -> Flags:

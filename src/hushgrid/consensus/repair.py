@@ -1,8 +1,9 @@
 """The repair: a total from the bare masked inputs, when someone has spoiled the open rounds' own.
 
 Each host hands in the sum of its agents' masked inputs, and the canaries' columns of their secret messages.
-Canaries start from public numbers, and each column has masks of its own, so those reveal nothing. Three tests
-then leave a total whose canaries are right:
+Canaries start from public numbers, and each column has masks of its own, so those reveal nothing. A row's
+mismatch with its checksum counts as one more canary, which starts from zero. Three tests then leave a total
+whose canaries are right:
 
 1. A host's row must be its agents' canaries, plus what they heard, less what they sent. One whose row is not,
    or that hands in none, is evicted.
@@ -21,6 +22,7 @@ from collections import Counter
 import numpy as np
 
 from hushgrid.consensus.certificate import Columns, canaries
+from hushgrid.consensus.checksum import mismatches
 from hushgrid.consensus.cover import stripped
 from hushgrid.consensus.recovery import Fact, Recovery
 from hushgrid.consensus.roll_call import Roll
@@ -39,10 +41,11 @@ class Repair:
         self._graph = graph
         self._roll = roll
         self._columns = columns
-        self._inputs = canaries(pass_id, graph.fleet.agent_numbers, columns.canaries)
+        self._inputs = np.zeros((graph.fleet.agents, columns.canaries + 1), np.int64)
+        self._inputs[:, :-1] = canaries(pass_id, graph.fleet.agent_numbers, columns.canaries)
         self._inputs[:, 0] += canary_seals
         self._recovery = recovery
-        self._sent, self._heard = np.zeros((2, len(graph), columns.canaries), np.int64)
+        self._sent, self._heard = np.zeros((2, len(graph), columns.canaries + 1), np.int64)
         self._rows: dict[int, Ints] = {}
         self._shown: set[int] = set()
         self._disputes: set[frozenset[int]] = set()
@@ -74,10 +77,9 @@ class Repair:
     def settle(self) -> None:
         """After each step, once the copies are in."""
         graph, host, counted = self._graph, self._graph.fleet.host, self.counted
-        due = np.zeros((graph.fleet.hosts, self._columns.canaries), np.int64)
+        due = np.zeros((graph.fleet.hosts, self._columns.canaries + 1), np.int64)
         add_rows(due, host[self.live], self._due()[self.live])
-        first_canary = self._columns.first_canary
-        self.guilty |= {each for each, row in self._rows.items() if (row[first_canary:] != due[each]).any()}
+        self.guilty |= {each for each, row in self._rows.items() if (self._tested(row) != due[each]).any()}
         self.live &= np.isin(host, list(self._rows.keys() - self.guilty))
         disputed = counted & self.live[graph.src] & self.live[graph.dst] & (self._sent != self._heard).any(1)
         ends = host[graph.src[disputed]].tolist(), host[graph.dst[disputed]].tolist()
@@ -85,7 +87,7 @@ class Repair:
         silent, rows = self._recovery.recovered()
         self._silent, self._silent_rows = silent[self.participants[silent]], rows[self.participants[silent]]
         self._keep(counted & ~disputed)
-        errors = self._silent_rows[:, first_canary:] - self._due()[self._silent]
+        errors = self._tested(self._silent_rows) - self._due()[self._silent]
         adds_up = ~errors.any(axis=1) | ~errors.sum(axis=0).any()  # nobody shows an edge between two of them
         self._unexplained |= set(host[self._silent[~adds_up]].tolist())
         self._silent, self._silent_rows = self._silent[adds_up], self._silent_rows[adds_up]
@@ -126,6 +128,11 @@ class Repair:
         """As the open rounds would have found it, with a weight."""
         total = sum(self._rows.values(), self._silent_rows.sum(axis=0))
         return np.append(total, int(self.participants.sum()) * self._columns.weight_unit)
+
+    def _tested(self, rows: Ints) -> Ints:
+        tested = rows[..., self._columns.first_canary :].copy()
+        tested[..., -1] = mismatches(rows)
+        return tested
 
     def _keep(self, edges: Flags) -> None:
         self.participants = self.live.copy()

@@ -16,9 +16,10 @@ from typing import Literal
 
 import numpy as np
 
-from hushgrid.consensus.conservation import assert_conserved, checksum
+from hushgrid.consensus.checksum import mismatches
+from hushgrid.consensus.conservation import assert_conserved, tally
 from hushgrid.consensus.masks import SECRET_ROUNDS, Masks
-from hushgrid.consensus.rows import Edges, add_rows, charge, deal
+from hushgrid.consensus.rows import Edges, Rows, add_rows, charge, deal
 from hushgrid.consensus.running_sums import HeardSums
 from hushgrid.fleet.graph import LAYERS
 from hushgrid.fleet.wiring import Side, Wiring
@@ -40,7 +41,7 @@ class SecretRounds:
     """It is whole once every round has been pushed."""
 
     def __init__(self, wiring: Wiring, columns: int, masks: Masks, canaries: int = 0) -> None:
-        """Given how many of the `columns` are `canaries`, a large host keeps only those of what it sends."""
+        """Given how many last `columns` are `canaries` or a checksum, a large host keeps only those."""
         self._wiring = wiring
         self._masks = masks
         self._canaries = canaries
@@ -55,7 +56,7 @@ class SecretRounds:
             self.sent = Redrawn(out, inputs, self._masks, self._canaries)
         else:
             self.sent = np.empty((len(out), columns), np.int64)
-        self._began_with = checksum(inputs)
+        self._began_with = tally(inputs)
 
     def begin(self, round_number: int) -> Index:
         """Returns the round's out-edges. Each must then be pushed, once."""
@@ -118,6 +119,7 @@ class Redrawn:
         self._inputs = inputs
         self._masks = masks
         self._canaries = np.empty((len(out), canaries), np.int64)
+        self.mismatches = np.empty(len(out), np.int64)
         self._place = np.empty(len(out), np.int64)
         """Among the masks, in the order drawn."""
         self._drawn = 0
@@ -130,9 +132,10 @@ class Redrawn:
         """Their messages, as soon as they are made. Or zero, once they are void."""
         if isinstance(rows, int):
             self._is_void[edges] = True
-            self._canaries[edges] = 0
+            self._canaries[edges] = self.mismatches[edges] = 0
         else:
             self._canaries[edges] = rows[:, -self._canaries.shape[1] :]
+            self.mismatches[edges] = mismatches(rows)
             self._place[edges] = np.arange(self._drawn, self._drawn + len(edges))
             self._drawn += len(edges)
 
@@ -161,6 +164,17 @@ class Redrawn:
             charge(messages, senders, dealer.debt, dealer.each)
             rows[is_due] = messages
         return rows[np.searchsorted(theirs, wanted)]
+
+
+def safe_to_show(messages: Rows, first_canary: int) -> Ints:
+    """Each secret message's canaries, and its mismatch. The checksum's own mask hides all else in that."""
+    shown = messages[:, first_canary:].copy()
+    if isinstance(messages, Redrawn):
+        shown[:, -1] = messages.mismatches
+    else:
+        for edges in _pieces(np.arange(len(messages)), first_canary):
+            shown[edges, -1] = mismatches(messages[edges])
+    return shown
 
 
 def _pieces(edges: Ints, columns: int) -> Iterator[Ints]:

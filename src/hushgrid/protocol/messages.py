@@ -24,7 +24,7 @@ from hushgrid.market.outlook import SignedOutlook
 from hushgrid.market.price_grid import price_grid
 from hushgrid.market.units import Floats, Limits
 
-VERSION = 4
+VERSION = 5
 """Every frame starts with it. Nodes of different versions do not talk to each other."""
 MAX_PASSES = 1000
 MOST_COPIES = 3
@@ -38,7 +38,7 @@ VOID, COUNTED = -2, -1
 """In a roll call: an edge that has no turn in a tree."""
 HELLO_RECORDS_BYTES = 1 << 18
 """A `Hello` takes no further record once it holds this much."""
-_OTHER_COLUMNS = 64  # the canaries, the weight, and what names the row
+_OTHER_COLUMNS = 64  # the canaries, the checksum, the weight, and what names the row
 
 Count = Annotated[int, msgspec.Meta(ge=0, lt=2**31)]
 Round = Annotated[int, msgspec.Meta(ge=0, le=MAX_ROUNDS)]
@@ -315,6 +315,8 @@ class Report(InPass, frozen=True):
     """bool by in-edge: a copy of the sender's masked input is held."""
     generators: memoryview
     """int64, a row for each of its generators: its power at each probe, under its seal alone."""
+    generators_checksum: Int64
+    """Of the sum of those rows."""
 
     turn = 1
 
@@ -361,7 +363,7 @@ class RepairReply(_InSteps, frozen=True):
     """int64, one row: their sum."""
     sent: memoryview
     heard: memoryview
-    """int64, a row for each edge: the canaries of its secret message."""
+    """int64, a row for each edge: the canaries of its secret message, and its mismatch with its checksum."""
 
 
 class Hurry(_Message, frozen=True):

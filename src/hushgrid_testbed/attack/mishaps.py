@@ -130,5 +130,5 @@ class Scripted(Relay):
 def _spoiled(shares: m.Shares) -> m.Shares:
     """Every row's last canary is off by one unit, which is too little to hide anything from an attacker."""
     totals = m.view(shares.totals, np.int64, len(shares.edges) // 4, -1).copy()
-    totals[:, -2] += 1
+    totals[:, -3] += 1
     return replace(shares, totals=m.pack(totals))

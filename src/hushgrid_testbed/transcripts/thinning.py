@@ -12,8 +12,8 @@ from hushgrid.market.units import Ints
 from hushgrid.protocol import messages as m
 
 _MOST_SPREAD = 128
-_LAST = GOSSIP_CANARIES + 1
-"""So many at the end are always kept, which takes in the highest probe and the canaries."""
+_LAST = GOSSIP_CANARIES + 2
+"""So many at the end are always kept, which takes in the highest probe, the canaries and the checksum."""
 
 
 def kept_columns(secret_columns: int, weighted: bool = False) -> Ints:

@@ -31,7 +31,7 @@ SEALED = SealedTotals(
     consensus="sum",
     gossiped=Totals([-(2**63), 1, 2**63 - 2], 0.5),
     canary_seals=-7,
-    ratio_terms=[100, 200, -(2**63), 400, 500, 600],
+    ratio_terms=[100, 200, -(2**63), 400, 500, 555, 600],
     generators=bytes(range(48)),
 )
 

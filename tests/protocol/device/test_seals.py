@@ -24,13 +24,14 @@ def test_every_probe_and_the_first_canary_carry_a_seal_that_only_the_auditors_ke
     agents, seals = transcript.inputs.agent, transcript.seals.values
     bids = host.cluster.bids_of(0).responses(agents, np.array(announce.probes), host.fleet.limits)
     bare = np.hstack([bids, canaries(announce.pass_id, agents, TREE_CANARIES)])
+    bare = np.column_stack([bare, np.zeros_like(agents)])  # in the checksum's place
     assert len(agents) == host.fleet.agents
     assert np.array_equal(
-        transcript.inputs.values, bare[:, kept_columns(bare.shape[1])]
+        transcript.inputs.values[:, :-1], bare[:, kept_columns(bare.shape[1])[:-1]]
     )  # once they are taken off
-    assert not seals[:, -1].any()
-    assert len(np.unique(seals[:, :-1])) == seals[:, :-1].size
-    assert np.median(np.abs(seals[:, :-1]), axis=0).min() > MAX_AGENT_KW * UNITS_PER_KW
+    assert not seals[:, -2:].any()
+    assert len(np.unique(seals[:, :-2])) == seals[:, :-2].size
+    assert np.median(np.abs(seals[:, :-2]), axis=0).min() > MAX_AGENT_KW * UNITS_PER_KW
 
 
 def test_a_host_with_no_seal_key_sends_its_neighbours_nothing(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from hushgrid.consensus.certificate import Totals
+from hushgrid.consensus.checksum import checksums
 from hushgrid.fleet.names import Peer
 from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import UNITS_PER_KW, price_tolerance
@@ -175,6 +176,7 @@ def test_devices_act_on_forged_totals_and_all_raise_the_alarm(monkeypatch, conse
         totals = honest(*arguments)
         forged, probes = np.frombuffer(totals.total, np.int64).copy(), len(arguments[0].announce.probes)
         forged[:probes] += 5 * UNITS_PER_KW
+        forged[-2] = checksums(forged[:-2])
         gossiped = totals.gossiped and Totals(forged[:probes].tolist(), 0.0)
         return replace(totals, total=forged.tobytes(), gossiped=gossiped)
 

@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from hushgrid.consensus.certificate import GOSSIP_CANARIES
+from hushgrid.consensus.checksum import checksums
 from hushgrid.consensus.recovery import Fact
 from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
@@ -131,12 +132,15 @@ def test_gossip_turns_to_the_sum_only_when_in_doubt_and_needs_no_other_pass(mark
 
 @pytest.mark.parametrize("lie", [0, 1 << 30, -(1 << 30), 1 << 45, -(1 << 45)])
 def test_gossip_that_is_too_coarse_for_the_supply_turns_to_the_sum_even_if_the_two_disagree(monkeypatch, lie):
-    """A lie about the power in the mass that is handed in reaches only the sum. No canary shows it."""
+    """A lie about the power in the mass that is handed in reaches only the sum. Its checksum matches."""
 
     def send(world, peer, message):
         if isinstance(message, m.RecoveryReply) and message.rows[Fact.MASS]:
             rows = [m.view(each, np.int64).copy() for each in message.rows]
-            rows[Fact.MASS][: len(rows[Fact.MASS]) // agents - GOSSIP_CANARIES - 1] += lie
+            first = rows[Fact.MASS].reshape(agents, -1)[0]
+            before = checksums(first[:-2])
+            first[: -GOSSIP_CANARIES - 2] += lie
+            first[-2:-1] += checksums(first[None, :-2]) - before
             message = replace(message, rows=[*map(m.pack, rows)])
         world.send([peer], message)
 

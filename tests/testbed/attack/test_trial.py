@@ -70,7 +70,7 @@ def test_a_coalition_sees_only_its_own_edges() -> None:
 def test_thin_masks_are_averaged_away() -> None:
     def thin(masks: Masks, wiring: Wiring, round_number: int, columns: int) -> Ints:
         noise = masks.for_round(round_number, len(wiring.out), columns)
-        return (noise / np.abs(noise).max() * 0.5 * UNITS_PER_KW).astype(np.int64)
+        return (noise / np.abs(noise[:, :-1]).max() * 0.5 * UNITS_PER_KW).astype(np.int64)
 
     effort = Effort((ONE_NEIGHBOUR,), victims=300, unions=4, classes=(ORDINARY,))
     with weakened(thin):

@@ -9,6 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from hushgrid.consensus.certificate import Columns, Totals, certify, is_exact
+from hushgrid.consensus.checksum import checksums
 from hushgrid.consensus.cover import home_edges_needed
 from hushgrid.consensus.masks import SECRET_ROUNDS
 from hushgrid.consensus.open_rounds import gossip_rounds
@@ -151,6 +152,8 @@ class CellPass:
         self._reports.masked_inputs[into] = view(report.masked_inputs, np.bool_, len(into))
         if len(own := agents[self._fleet.generator[agents]]):
             rows = view(report.generators, np.int64, len(own), self._columns.probes)
+            if checksums(rows.sum(axis=0)) != report.generators_checksum:
+                raise Rejected("damaged_row")
             self._generator_rows[np.searchsorted(self._generators, own)] = rows
         self._reports.alive[agents] = view(report.alive, np.bool_, len(agents))
         self.crashed[agents] |= self._roll.present[agents] & ~self._reports.alive[agents]
@@ -251,7 +254,7 @@ class CellPass:
 
     def _enter_repair_reply(self, host: int, reply: m.RepairReply) -> None:
         assert self.repair
-        agents, canaries = self._fleet.agents_of(host), self._columns.canaries
+        agents, canaries = self._fleet.agents_of(host), self._columns.canaries + 1
         alive = view(reply.alive, np.bool_, len(agents))
         row = view(reply.masked_inputs, np.int64, self._columns.secret)
         sent = view(reply.sent, np.int64, len(self.graph.out_of_host.of(host)), canaries)
@@ -273,6 +276,7 @@ class CellPass:
         agents = self._fleet.agent_numbers[participants]
         seals = np.zeros(columns.open, np.int64)
         seals[columns.first_canary] = canary_seals[participants].sum()
+        seals[columns.checksum] = checksums(seals[: columns.checksum])
         total = (self.repair or self.recovery).total() - seals
         if not is_exact(columns, self.announce.pass_id, agents, total):
             return None

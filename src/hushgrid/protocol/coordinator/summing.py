@@ -12,6 +12,7 @@ from typing import Literal
 import numpy as np
 from msgspec.structs import replace
 
+from hushgrid.consensus.checksum import mismatches
 from hushgrid.consensus.open_rounds import USUAL_FANOUT
 from hushgrid.consensus.roll_call import MAY_SIT_OUT
 from hushgrid.market.search import Search
@@ -290,6 +291,8 @@ class Summing:
 
     def _failure_of_the_sum(self) -> Outcome | None:
         """Each cell has judged its own losses as if the others had had none."""
+        if any(mismatches(m.view(each.total, np.int64)[:-1]) for each in self._totals().values()):
+            return "failed_certificate"  # it was damaged after its cell had certified it
         if self._count("answered_homes") < self._fleet.fewest_homes or not self._summed:
             return "too_few_answered"
         return (

@@ -13,6 +13,7 @@ from typing import ClassVar
 import numpy as np
 
 from hushgrid.consensus.certificate import Columns
+from hushgrid.consensus.checksum import checksums
 from hushgrid.consensus.cover import home_edges_needed
 from hushgrid.consensus.inputs import inputs
 from hushgrid.consensus.masks import KEY_BYTES, SECRET_ROUNDS, Masks
@@ -69,9 +70,8 @@ class DevicePass:
         self._frozen = context.save(FreezeBids(announce.interval, wiring.agent_numbers, read_by))
         self._noted = context.save(NotePass(announce, wiring.agent_numbers))
         self._neighbours = Neighbours(context, wiring, announce, self.alive)
-        self._secret = SecretRounds(
-            wiring, columns.secret, Masks(context.entropy(KEY_BYTES)), columns.canaries
-        )
+        masks = Masks(context.entropy(KEY_BYTES), with_checksum=True)
+        self._secret = SecretRounds(wiring, columns.secret, masks, columns.canaries + 1)
         self._open_rounds = OpenRounds(wiring, columns.open)
         self._answer = _Answer(context, leader, m.copies(len(wiring.agents)), announce.silence_s)
         self._awaited = self._neighbours.last_rounds(secret_round_of(wiring.into))
@@ -115,7 +115,8 @@ class DevicePass:
         seals = Seals(in_cell(seal_key, announce.cell_version), announce.digest)
         limits, probes = self._setting.fleet.limits, announce.ladder
         sealed = inputs(frozen.sound, limits, agents, probes, self._setting.columns, announce.pass_id, seals)
-        self._generator_rows = sealed[self.wiring.generator, : len(probes)]
+        own_rows = sealed[self.wiring.generator, : len(probes)]
+        self._generator_rows = np.column_stack([own_rows, checksums(own_rows)])
         self._secret.start(sealed)
         return self._enter(DevicePhase.SENDING_SECRETS)
 

@@ -78,7 +78,9 @@ class OpenPhase:
         return view(self.roll.present, np.bool_) & is_covered
 
     def report(self, alive: Flags, generators: Ints) -> m.Report:
+        """Each row of `generators` ends with its checksum."""
         self.rounds.assert_mass_is_conserved()
+        generators = generators * alive[self._wiring.generator, None]
         senders_alive = alive[self._wiring.out.local_index]
         receivers_alive = alive[self._wiring.into.local_index]
         return m.Report(
@@ -88,7 +90,8 @@ class OpenPhase:
             sent=pack(np.where(senders_alive, self.rounds.changed, np.int16(-1))),
             heard=pack(np.where(receivers_alive, self.rounds.heard.round, np.int16(-1))),
             masked_inputs=pack(self.rounds.has_copy & receivers_alive),
-            generators=pack(generators * alive[self._wiring.generator, None]),
+            generators=pack(generators[:, :-1].copy()),
+            generators_checksum=int(generators[:, -1].sum()),
         )
 
     def recovery_reply(

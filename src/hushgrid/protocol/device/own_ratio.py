@@ -89,8 +89,7 @@ class OwnRatio:
     def hear(self, ratio: m.SignedRatio) -> None:
         """Only the first that the reader's host has signed."""
         if not self.has_come and self._setting.alive.any():
-            columns = self._setting.columns
-            self._verify(self._reader_host, ratio, 2 + columns.open - columns.first_canary)
+            self._verify(self._reader_host, ratio, 2 + self._setting.columns.canaries + 1)
             self._pass_on(ratio)
 
     def prices(self, record: Record) -> OwnPrices:

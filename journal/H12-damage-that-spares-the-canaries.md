@@ -1,0 +1,25 @@
+# H12: damage that spared the canaries passed the certificate
+
+Status: partly fixed
+
+**How it showed.** A relay with a true bid added 30 kW to the probes of what it passed on. The record was fresh at 71.2 for 65, with `bound_kw` 0. One flipped bit in a host's memory did the like.
+
+**Cause.** The canaries show only what befalls whole rows. Nothing tied the probes' columns to anything known.
+
+**Fix.** Each input ends with a checksum: its other columns times public odd weights, modulo 2⁶⁴. It is masked and summed like any column, and a cell certifies only a total that still carries its own checksum.
+The leader checks each cell's total again, and a generator's own row has a checksum too. In a repair, a row's mismatch with its checksum is treated as one more canary, which starts from zero. So the edge or host at fault comes off in the same pass,
+and no one host can stop the market with it.
+
+The checksum fills 64 bits, so its masks do too. Each edge's is then uniform by itself, so neither the column nor a mismatch says anything that the other columns do not.
+
+**Test.** `tests/findings/test_h12_damaged_columns.py`: four kinds of damage, in secret and open rounds, by tree and gossip, and in a host's memory, a reply, a generator's row and a cell's total.
+
+**Set aside.** A checksum for each message would miss a host's memory. Folding it into a canary would show a sum of each home's probes in every repair.
+
+**What is left.**
+- The auditor's sum of seals on a probe's column is checked by nothing. A test that is expected to fail shows that. A checksum can't cover it, since the other columns stay sealed.
+- Damage to a bid, or to its power at the probes, before the checksum is worked out, can't be told from another bid. That and a liar are [L1](L1-one-member-sets-the-price.md).
+- Damage to the leader's own copy after its last check raises only the devices' alarm.
+- An even number of flips of the top bit cancel.
+
+**Cost.** One more column in each row, so 8 bytes. The protocol's version rose. Records are as before.

@@ -1,0 +1,11 @@
+# L1: one member that alters its software can set the price
+
+Status: open
+
+**How it showed.** One altered home added 5 GW below a price of its choice, and took it off above. Every record was fresh at that price, and nothing warned.
+
+**Cause.** Only a home's own host holds its bid to its rating. Everyone else sees the input under masks and a seal. The liar's canaries are true, and it makes [a checksum](H12-damage-that-spares-the-canaries.md) to match.
+
+**Fix.** None has been built. It needs a proof, or an opening, that bounds each home's input. An opening tells the operator something of each home, so it needs a limit from the auditor, and must be attacked before it ships.
+
+**Test.** `test_an_altered_home_moves_the_price_no_further_than_its_rating_allows`, in `tests/findings/test_h12_damaged_columns.py`, is expected to fail.
