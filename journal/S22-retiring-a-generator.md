@@ -1,0 +1,14 @@
+# S22: retiring a generator in mid-clearing cost the interval
+
+Status: fixed
+
+**How it showed.** At 567e67d, on real processes, a directory that retired a generator came just after the gate, and the interval was stale.
+
+**Cause.** After the opening, the leader asked each generator for its setpoint, and a host no longer answered for one that had been retired.
+
+**Fix.** [One exact set](one-exact-set.md) had already cured it. A generator now hands in its sealed row during the pass, and nothing after the exact opening waits for a host.
+A directory that comes before then starts the interval again. The first case now passes on real processes.
+
+**Test.** `tests/findings/test_s22_retiring_a_generator.py` retires one at twelve moments of a clearing, among homes and on its own host, with and without the leader's death. It was written after the cure, so it was not seen to fail.
+
+**Cost.** None.

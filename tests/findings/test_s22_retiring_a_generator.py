@@ -1,0 +1,46 @@
+"""Retiring a generator in mid-clearing cost the interval (S22)."""
+
+import numpy as np
+import pytest
+
+from hushgrid.market.bids import Row
+from hushgrid.market.timetable import Timetable
+from hushgrid_testbed.scenario.markets import Market
+from hushgrid_testbed.simulator.machines import EPOCH
+from tests.findings.simulated import once_at, play_until
+from tests.protocol.simulated.support import cluster_for
+from tests.protocol.simulated.test_new_directories import leader_of, publishing
+
+AGENTS = np.arange(63)
+ROWS = [Row(agent, "unit", 0.0, -50.0, 40.0, 80.0) for agent in range(3)]
+ROWS += [Row(agent, "base", 1.0, 1.0, 0.0, 0.0) for agent in range(3, 63)]
+MARKET = Market(("generator",) * 3 + ("home",) * 60, [ROWS] * 2)
+MOMENTS = (
+    "AskStanding", "Announce", "AskCanarySeals", "Present", "RollCall", "Report", "RecoveryRequest",
+    "AskOpening", "Opening", "AskGeneratorSeals", "AskCountersignature", "Countersignature",
+)  # fmt: skip
+
+
+@pytest.mark.parametrize("leader_dies", [False, True])
+@pytest.mark.parametrize("alone", [False, True], ids=["among homes", "on its own host"])
+@pytest.mark.parametrize("moment", MOMENTS)
+def test_the_interval_is_fresh_and_balances(monkeypatch, moment, alone, leader_dies):
+    host = np.where(alone & (AGENTS == 1), 4, AGENTS % 4)
+    setup = {"host": host, "coordinators": 2, "timetable": Timetable(60.0, EPOCH + 12, 50.0, 2)}
+    cluster, publish = publishing(monkeypatch, lambda: cluster_for(MARKET, **setup))
+
+    def retire():
+        publish(active=AGENTS != 1)
+        if leader_dies:
+            cluster.kill(leader_of(cluster), down_s=200)
+
+    once_at(cluster, f"sending {moment}", 0, retire)
+    play_until(cluster, 130)
+    first, second = cluster.ledger.records
+    assert (first.status, first.homes, second.status, list(second.generators)) == (
+        "fresh",
+        60,
+        "fresh",
+        [0, 2],
+    )
+    assert sum(each.setpoint_kw.sum() for each in cluster.setpoints(0)) == pytest.approx(0, abs=1e-3)
