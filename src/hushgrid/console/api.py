@@ -33,6 +33,7 @@ class Archive:
     """Reads records for a request, without holding up the other requests."""
 
     def __init__(self, board: Board) -> None:
+        self._board = board
         self._records = board.records
         self._slots = Slots(8, "requests for old records")
 
@@ -40,6 +41,11 @@ class Archive:
     def head(self) -> Record | None:
         """As last read."""
         return self._records.recent.head
+
+    def doubts(self, record: Record) -> list[ProblemCode]:
+        """Reasons to doubt that the newest record is the one in force. An older one has none."""
+        problems = self._board.health.problems if self.head and record.hash == self.head.hash else []
+        return [problem.code for problem in problems if problem.code in _DOUBTS]
 
     def recent(self) -> Recent:
         recent = self._records.recent
@@ -73,7 +79,7 @@ def routes(board: Board, archive: Archive) -> APIRouter:
         recent, clearing_s = archive.recent(), board.clearing_s
         if (head := recent.head) is None:
             raise HTTPException(404, "No interval has been committed yet.")
-        doubts = [problem.code for problem in board.health.problems if problem.code in _DOUBTS]
+        doubts = archive.doubts(head)
         with_agents = agents and _is_operator(request)
         return of_records.get(
             (recent, clearing_s),

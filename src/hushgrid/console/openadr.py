@@ -7,7 +7,7 @@ stale interval's event repeats the held price, if there is one, and gives the re
 
 import base64
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from datetime import UTC, datetime
 from typing import Annotated, Any
 from urllib.parse import parse_qsl
@@ -26,6 +26,8 @@ PROGRAM_ID = "clearing-price"
 FORECAST_PROGRAM_ID = "price-forecast"
 _FORECAST_EVENT_ID = "forecast"
 STALE_PAYLOAD = "HUSHGRID_STALE"
+WARNING_PAYLOAD = "HUSHGRID_WARNING"
+_OBJECTIONS = ("record_refused", "price_disputed")
 _EVENT_ID = re.compile(r"interval-(0|[1-9][0-9]{0,11})")
 _KWH_PER_MWH = 1000
 
@@ -85,12 +87,14 @@ class Feed:
         }
         return [event]
 
-    def event(self, record: Record) -> Json:
+    def event(self, record: Record, doubts: Sequence[str]) -> Json:
         payloads: list[Json] = []
         if record.price is not None:
             payloads.append({"type": "PRICE", "values": [record.price / _KWH_PER_MWH]})
         if record.status == "stale":
             payloads.append({"type": STALE_PAYLOAD, "values": [record.reason]})
+        if objections := [code for code in doubts if code in _OBJECTIONS]:
+            payloads.append({"type": WARNING_PAYLOAD, "values": objections})
         period = _period(self._start(record), self._period_s)
         return _metadata(f"interval-{record.interval}", "EVENT", record.committed_at) | {
             "programID": PROGRAM_ID,
@@ -110,6 +114,9 @@ class Feed:
 
 def feed_routes(feed: Feed, archive: Archive) -> APIRouter:
     router = APIRouter(prefix="/openadr3", tags=["OpenADR 3"])
+
+    def event_of(record: Record) -> Json:
+        return feed.event(record, archive.doubts(record))
 
     @router.get("/programs")
     async def programs(targets: Targets = (), skip: Skip = 0, limit: Limit = 50) -> list[Json]:
@@ -138,11 +145,11 @@ def feed_routes(feed: Feed, archive: Archive) -> APIRouter:
         if program_id == FORECAST_PROGRAM_ID:
             return forecast[skip : skip + limit]
         if active:
-            in_force = [feed.event(record) for record in recent.records[-1:] if not feed.has_ended(record)]
+            in_force = [event_of(record) for record in recent.records[-1:] if not feed.has_ended(record)]
             return (in_force + forecast)[skip : skip + limit]
         end = max(0, recent.end - skip + (len(forecast) if skip > 1 else 0))
         records = await archive.span(recent, max(0, end - limit), end)
-        listed = [feed.event(record) for record in reversed(records)]
+        listed = [event_of(record) for record in reversed(records)]
         if skip <= 1:
             listed[1 - skip : 1 - skip] = forecast
         return listed[:limit]
@@ -153,7 +160,7 @@ def feed_routes(feed: Feed, archive: Archive) -> APIRouter:
             return forecast[0]
         if not (named := _EVENT_ID.fullmatch(event_id)):
             raise HTTPException(404, "Events are named interval-0, interval-1 and so on.")
-        return feed.event(await archive.one(int(named[1])))
+        return event_of(await archive.one(int(named[1])))
 
     return router
 

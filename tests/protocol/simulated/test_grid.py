@@ -11,7 +11,7 @@ from hushgrid.market.bids import Row
 from hushgrid.market.connection import Terms
 from hushgrid.market.controls import Order, Posted
 from hushgrid.market.price_grid import price_grid
-from hushgrid.protocol.device.record_check import contradiction
+from hushgrid.protocol.contradiction import contradiction
 from hushgrid.protocol.messages import Announce
 from hushgrid_testbed.check.central import Curves
 from hushgrid_testbed.scenario.grid import Grid

@@ -12,7 +12,7 @@ from hushgrid.market.units import UNITS_PER_KW, price_tolerance
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.auditor import rules
 from hushgrid.protocol.cell.cell_pass import CellPass
-from hushgrid.protocol.coordinator import leader
+from hushgrid.protocol.coordinator import clearing, leader
 from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid_testbed.faults.injection import Faults, Relay
 from hushgrid_testbed.scenario.markets import HARD_MARKETS
@@ -147,6 +147,7 @@ def test_devices_hold_on_a_record_that_contradicts_itself_and_follow_the_next(
 
     monkeypatch.setattr(leader, "record_of", record_of)
     monkeypatch.setattr(rules, "check_record", lambda *_: None)  # devices must not depend on the auditor
+    monkeypatch.setattr(clearing, "contradiction", lambda *_: None)  # nor on the leader
     cluster = cluster_of(consensus, intervals=3)
     play(cluster, 2)
     assert cluster.ledger.records[1].status == "fresh"
@@ -160,6 +161,7 @@ def test_devices_hold_on_a_record_that_contradicts_itself_and_follow_the_next(
 def test_a_host_that_restarts_does_not_take_up_a_record_that_it_refused(monkeypatch):
     honest = leader.record_of
     monkeypatch.setattr(leader, "record_of", lambda *a, **named: replace(honest(*a, **named), fill=2.0))
+    monkeypatch.setattr(clearing, "contradiction", lambda *_: None)
     cluster = cluster_of("tree")
     play_until(cluster, 5)
     cluster.kill(cluster.hosts[1], down_s=1)

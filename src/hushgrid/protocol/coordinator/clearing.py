@@ -17,6 +17,7 @@ from hushgrid.market.search import Search
 from hushgrid.market.units import Flags, balance_tolerance_kw
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
+from hushgrid.protocol.contradiction import contradiction
 from hushgrid.protocol.coordinator.auditor_link import Refused
 from hushgrid.protocol.coordinator.cells import Cells
 from hushgrid.protocol.coordinator.jobs import Post, ReadSealedTotals, Work, sleep, until
@@ -161,6 +162,9 @@ class Clearing:
         if 2 * unsealing.bound_kw > balance_tolerance_kw(record.supply_kw):
             unsealing.read_the_sum()  # gossip left no sign in doubt, so the two prices stay
             record = self._record_of(unsealing.verdict(seals.each))
+        if fault := contradiction(record, self._sealed.announce, self.gate.fleet.limits):
+            log.error("devices would refuse the record of interval %d (%s)", record.interval, fault)
+            return self._decide(Verdict("no_certificate"))
         if not unsealing.is_balanced_enough(record.supply_kw):
             return self._decide(Verdict("no_certificate"))
         request = m.AskCountersignature(self._context.nonce(), self.gate.interval, record.body)

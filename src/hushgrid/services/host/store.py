@@ -34,8 +34,8 @@ from hushgrid.market.own_prices import OwnPrices
 from hushgrid.market.rewriting import under_terms
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.units import Index, among
+from hushgrid.protocol.contradiction import contradiction
 from hushgrid.protocol.device.jobs import Account, FollowRecord, FrozenBids, Recovered
-from hushgrid.protocol.device.record_check import contradiction
 from hushgrid.protocol.messages import HELLO_RECORDS_BYTES, Announce, Contradiction, SignedRecord
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.signing import is_countersigned, open_record, outlook_for
