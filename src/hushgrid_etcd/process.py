@@ -11,6 +11,7 @@ from pathlib import Path
 
 from hushgrid.system.errors import BadInput
 from hushgrid_etcd import tether
+from hushgrid_etcd.clients import ClientFiles
 from hushgrid_etcd.config import MEMBER_NAME, MemberConfig
 
 PROGRAM_VARIABLE = "HUSHGRID_ETCD"
@@ -43,9 +44,14 @@ def member_name(number: int) -> str:
 
 
 def start_etcd(
-    config: MemberConfig, folder: Path, client_port: int, flags: Sequence[str], lock: int
+    config: MemberConfig,
+    folder: Path,
+    client_port: int,
+    flags: Sequence[str],
+    lock: int,
+    clients: ClientFiles | None,
 ) -> subprocess.Popen[bytes]:
-    command = [find_etcd(), f"--data-dir={folder}", *_flags(config, client_port), *flags]
+    command = [find_etcd(), f"--data-dir={folder}", *_flags(config, client_port, clients), *flags]
     return subprocess.Popen(
         [sys.executable, "-I", "-S", tether.__file__, str(os.getpid()), *command],
         stdin=subprocess.DEVNULL,
@@ -86,7 +92,7 @@ def _configures_etcd(variable: str) -> bool:
     return variable.startswith("ETCD_") or variable.upper() in ("HTTP_PROXY", "HTTPS_PROXY")
 
 
-def _flags(config: MemberConfig, client_port: int) -> list[str]:
+def _flags(config: MemberConfig, client_port: int, clients: ClientFiles | None) -> list[str]:
     settings = {
         "name": member_name(config.number),
         "listen-client-urls": config.url(config.bind, client_port),
@@ -117,4 +123,6 @@ def _flags(config: MemberConfig, client_port: int) -> list[str]:
             }
         # A peer is known by its certificate's name, not by the address that it dials from, which NAT changes.
         settings |= {"peer-cert-allowed-cn": MEMBER_NAME, "experimental-peer-skip-client-san-verification": 1}
+    if clients:
+        settings |= {"trusted-ca-file": clients.trusted, "client-crl-file": clients.revoked}
     return [f"--{key}={value}" for key, value in settings.items()]

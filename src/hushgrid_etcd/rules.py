@@ -54,6 +54,8 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     invites: str | None = None
     """A founder's: the wait that may join it."""
     client_url: str = ""
+    revoked: frozenset[str] = frozenset()
+    """The serial numbers of the clients that it knows to be revoked."""
 
 
 Others = Sequence[Status | None]

@@ -18,6 +18,7 @@ from hushgrid.ledger.scrub import Scrub
 from hushgrid.protocol.ledger import NeedsUpgrade, Unavailable
 from hushgrid.protocol.record import Record
 from hushgrid_etcd import rules
+from hushgrid_etcd.clients import Clients
 from hushgrid_etcd.config import MemberConfig
 from hushgrid_etcd.disk import Disk, Life, last_written_at
 from hushgrid_etcd.process import CRASHED, find_etcd, member_name, start_etcd, stop_etcd
@@ -45,6 +46,7 @@ class Supervisor:
         self._client = http_client(client_context(config.ca_file, config.cert_file, config.key_file))
         self._disk = Disk(config.data_dir)
         self._lock = self._disk.lock()
+        self._clients = Clients(config)
         self._status = Status(number=config.number, peer_urls=config.peer_urls, state="starting")
         self._etcd: subprocess.Popen[bytes] | None = None
         self._timeout_s = _PATIENCE_S
@@ -60,7 +62,8 @@ class Supervisor:
         self._reported: str | None = None
 
     def run(self) -> NoReturn:
-        StatusServer(self._config, lambda: self._status)
+        StatusServer(self._config, lambda: replace(self._status, revoked=self._clients.revoked))
+        self._clients.watch(self._client, lambda: self._status.client_url)
         while True:
             try:
                 self._watch(self._wait())
@@ -185,11 +188,17 @@ class Supervisor:
     def _watch(self, folder: Path) -> None:
         """Until etcd exits, or ought to."""
         hopeful_at = time.monotonic()
+        has_joined = False
         writes: list[int] = []
         scrub = Scrub(lambda: self._walk_own_replica(folder))
         while not self._exited():
             founder = self._status.invites is not None
+            if has_joined and self._clients.has_news:
+                self._say("restarting etcd, to shut out a revoked coordinator")
+                self._restart(folder)
+                hopeful_at = time.monotonic()
             if not founder and self._has_quorum():
+                has_joined = True
                 with suppress(Unavailable):  # the next look shows whether the quorum is lost
                     self._serve(folder, scrub)
                 hopeful_at = time.monotonic()
@@ -202,7 +211,7 @@ class Supervisor:
             others = self._others()
             writes_before, writes = writes, [one.copy_written_at for one in (me, *others) if one]
             if founder and all(other and other.state == "serving" for other in others):
-                self._open_to_clients(folder)
+                self._restart(folder)
             elif rules.deserted(me, others):
                 raise Unavailable("the other members have both restarted")
             elif not rules.adrift(me, others) or writes != writes_before:
@@ -253,9 +262,9 @@ class Supervisor:
                 Gateway(self._client, [url]).call("kv/put", request)
                 self._reported = report
 
-    def _open_to_clients(self, folder: Path) -> None:
-        """The one restart that is trusted: this process has held the disk throughout."""
-        self._status = replace(self._status, invites=None)
+    def _restart(self, folder: Path) -> None:
+        """On the clients' port. Only this restart is trusted: this process has held the disk throughout."""
+        self._status = replace(self._status, state="running", invites=None)
         self._stop()
         self._start(folder, ["--initial-cluster-state=existing"])
 
@@ -264,12 +273,14 @@ class Supervisor:
         self._founding = port == config.address.founding_port
         self._verified = False
         self._reported = None
-        self._etcd = start_etcd(config, folder, port, flags, self._lock)
+        self._etcd = start_etcd(config, folder, port, flags, self._lock, self._clients.write_files())
         self._status = replace(self._status, client_url=config.url(config.address.host, port))
 
     def _stop(self) -> None:
         if self._etcd is not None:
-            stop_etcd(self._etcd, hand_over=any(one and one.state == "serving" for one in self._others()))
+            hand_over = any(one and one.state == "serving" for one in self._others())
+            self._clients.interrupt_watch()
+            stop_etcd(self._etcd, hand_over=hand_over)
             if self._etcd.returncode == CRASHED and self._life is not None:
                 log.error("etcd crashed; this member's replica may be damaged")
                 self._has_crashed = True
@@ -303,6 +314,7 @@ class Supervisor:
                 except ConnectionError as error:
                     others.append(None)
                     self._unheard[number] = str(error)
+        self._clients.learn(serial for other in others if other for serial in other.revoked)
         return others
 
     def _say(self, news: str) -> None:

@@ -3,6 +3,7 @@
     DIR/authority/          the authority's private key, its register and the shared settings; never on a node
     DIR/directory.signed    the newest directory, whole
     DIR/chain-0.signed      once a new chain has begun: the last directory of the old one
+    DIR/coordinators.crt    for the members of the ledger's etcd, which then let coordinators in
     DIR/nodes/host-0/       all that one node needs, ready to be copied to it, with its cell's directory
     DIR/nodes/auditor-0/    likewise, with the auditor's key; never on a machine of the operator's
     DIR/nodes/broker-0/     all that one NATS server needs
@@ -23,13 +24,19 @@ import msgspec
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from hushgrid.fleet.authority import PublicKeys
+from hushgrid.fleet.authority import PublicKeys, certificate_pem
 from hushgrid.fleet.broker_access import BrokerAccess
 from hushgrid.fleet.broker_servers import Server, server_name, write_configs, write_servers
 from hushgrid.fleet.chain_listing import ChainListing, LedgerPlace
 from hushgrid.fleet.directory import FORMAT, NO_INTERVAL, Directory, sign_directory
-from hushgrid.fleet.identity import CERTIFICATE_FILE, KEY_FILE, read_issued, read_key
+from hushgrid.fleet.identity import CERTIFICATE_FILE, KEY_FILE, public_key, read_issued, read_key
 from hushgrid.fleet.key_files import write_auditor_key, write_keys
+from hushgrid.fleet.ledger_access import (
+    COORDINATORS_FILE,
+    LEDGER_KEY_FILE,
+    coordinators_certificate,
+    write_ledger_key,
+)
 from hushgrid.fleet.names import Peer, Role, parse_peer, peer_name
 from hushgrid.fleet.register import AUTHORITY_KEY_FILE, REGISTER_FILE, Register
 from hushgrid.ledger.location import LedgerConfig
@@ -57,7 +64,7 @@ _AGENTS_FILE = "agents.csv"
 _WHOLE_DIRECTORY_ROLES: tuple[Role, ...] = ("coordinator", "auditor", "concentrator")
 _MOST_SYNCED_ONE_BY_ONE = 100  # folders
 _SQLITE_LEDGER = LedgerConfig(path=Path("data", "ledger.db"))
-_ETCD_FILES = Path("ledger-authority.crt"), Path("ledger.crt"), Path("ledger.key")
+_ETCD_FILES = Path("ledger-authority.crt"), None, None
 _SQLITE_LOG = LedgerConfig(path=Path("data", "log.db"))
 
 
@@ -142,6 +149,12 @@ class Deployment:
     def has_brokers(self) -> bool:
         """With none, nodes use direct links."""
         return bool(self.register.directory.brokers)
+
+    @property
+    def issues_ledger_keys(self) -> bool:
+        """It does for an etcd with TLS, unless it was given a certificate for all coordinators to share."""
+        etcd = self.settings.etcd
+        return etcd is not None and etcd.ca_file is not None and etcd.cert_file is None
 
     @property
     def authority_folder(self) -> Path:
@@ -289,6 +302,9 @@ class Deployment:
         for peer in self._touched.intersection(self.nodes("auditor")):
             write_auditor_key(self.node_folder(peer), self.register.auditor_key)
         replace_file(self.folder / DIRECTORY_FILE, signed)
+        if self.issues_ledger_keys and not (self.folder / COORDINATORS_FILE).exists():
+            certificate = coordinators_certificate(self.register.authority)
+            replace_file(self.folder / COORDINATORS_FILE, certificate_pem(certificate))
         revoked = self.register.revoked_before_expiry(time.time())
         access = BrokerAccess(self.register.authority, revoked)
         peers = sorted(self._touched.union(*map(self.nodes, _WHOLE_DIRECTORY_ROLES)))
@@ -321,6 +337,10 @@ class Deployment:
             return
         certificate, key = self._new_keys[peer]
         write_keys(folder, self.register.authority, certificate, key, durable=durable)
+        if peer.role == "coordinator" and self.issues_ledger_keys:
+            write_ledger_key(
+                folder, self.register.authority, peer, public_key(certificate).public_bytes_raw()
+            )
         if not (folder / CONFIG_FILE).exists():
             write_config(folder / CONFIG_FILE, self._config(peer), durable=durable)
         if self.has_brokers and peer.role != "auditor":
@@ -357,6 +377,9 @@ class Deployment:
                 return HostConfig(number=peer.number, timetable=timetable, bids=Path("bids"))
             case "coordinator":
                 ledger = self.settings.etcd or _SQLITE_LEDGER
+                if self.issues_ledger_keys:
+                    own = Path(LEDGER_KEY_FILE)
+                    ledger = msgspec.structs.replace(ledger, cert_file=own, key_file=own)
                 return CoordinatorConfig(
                     number=peer.number, timetable=timetable, ledger=ledger, grid=self.settings.grid
                 )

@@ -25,6 +25,7 @@ from hushgrid.fleet.directory import BadDirectory, Directory, RecordKey, open_di
 from hushgrid.fleet.identity import AUDITOR_KEY_FILE, CERTIFICATE_FILE, KEY_FILE, read_issued
 from hushgrid.fleet.invitations import is_an_invitations
 from hushgrid.fleet.key_files import own_key
+from hushgrid.fleet.ledger_access import LEDGER_KEY_FILE
 from hushgrid.fleet.names import Peer, parse_peer, peer_name
 from hushgrid.fleet.register import Issued, Register, newest_whole
 from hushgrid.market.units import Index
@@ -312,6 +313,8 @@ def _renew(deployment: Deployment, arguments: argparse.Namespace) -> str:
     names = [KEY_FILE, CERTIFICATE_FILE] if arguments.new_key else [CERTIFICATE_FILE]
     if deployment.has_brokers and peer.role != "auditor":
         names.append(TOKEN_FILE)
+    if deployment.issues_ledger_keys and peer.role == "coordinator":
+        names.append(LEDGER_KEY_FILE)
     files = " and ".join(names)
     return (
         f"Renewed. Copy {files} from {deployment.node_folder(peer)} to the node; it needs no restart.\n"
@@ -341,6 +344,11 @@ def _revoke(deployment: Deployment, arguments: argparse.Namespace) -> str:
         lines.append(same_key)
     if peer.role == "coordinator":
         lines += _ended(register.directory.record_keys[peer.number])
+        if deployment.settings.etcd and not deployment.issues_ledger_keys:
+            lines.append(
+                "It can still write the ledger, since the coordinators share one key to etcd, or need none. "
+                "Give each its own: see docs/ledger.md, under 'Who may write'."
+            )
     if peer.role != "auditor" and deployment.has_brokers:
         lines.append(
             f"Its broker tokens work until you copy {deployment.broker_folder(0) / SERVER_CONFIG_FILE} "

@@ -13,6 +13,7 @@ from hushgrid.fleet.authority import CERTIFICATE_DAYS
 from hushgrid.fleet.broker_servers import SERVER_CONFIG_FILE
 from hushgrid.fleet.chain_listing import ChainListing
 from hushgrid.fleet.directory import CELL_HOSTS
+from hushgrid.fleet.ledger_access import COORDINATORS_FILE
 from hushgrid.fleet.register import Register
 from hushgrid.ledger.location import LedgerConfig
 from hushgrid.market.units import MAX_AGENT_KW
@@ -88,6 +89,10 @@ def main(arguments: argparse.Namespace) -> int:
     if settings.grid and not settings.grid.island:
         limit = f"It may import {settings.grid.limit_kw:,.0f} kW."
         print(f"{limit} Give it the meter's readings and the wholesale prices: see docs/grid.md.")
+    if deployment.issues_ledger_keys:
+        print(
+            f"Copy {arguments.folder / COORDINATORS_FILE} to each ledger member's folder, before it starts."
+        )
     address = "--address HOST:PORT " if arguments.direct else ""
     print(f"Add hosts:  hushgrid enroll {arguments.folder} host {address}--homes N")
     for number in () if arguments.direct else deployment.brokers_of(0):

@@ -82,7 +82,10 @@ def _init(arguments: argparse.Namespace) -> None:
         raise BadInput(str(error)) from error
     for member, file in zip(members, made.member_files, strict=True):
         print(f"Copy {file.parent} to {member.host}, and run there: hushgrid ledger member {file.name}")
-    print(f"Put the table in {made.client_file} in each coordinator's config, and its three files beside it.")
+    print(f"Coordinators need only {made.ledger.ca_file}. Give it to `hushgrid init` as --etcd-ca.")
+    print(
+        f"{made.client_file} and its key can't be revoked. It is for backups, or for an auditor's replicas."
+    )
 
 
 def _member(arguments: argparse.Namespace) -> None:

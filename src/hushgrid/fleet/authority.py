@@ -51,9 +51,9 @@ class Authority:
         return cls.of(Ed25519PrivateKey.generate())
 
     @classmethod
-    def of(cls, key: Ed25519PrivateKey) -> Self:
+    def of(cls, key: Ed25519PrivateKey, title: str = "authority") -> Self:
         """The name follows from the key, so any two certificates made for one key serve alike."""
-        name = f"hushgrid authority {key.public_key().public_bytes_raw()[:4].hex()}"
+        name = f"hushgrid {title} {key.public_key().public_bytes_raw()[:4].hex()}"
         builder = certificate_builder(name, _name(name), key.public_key(), _AUTHORITY_DAYS)
         builder = builder.add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
         builder = builder.add_extension(_key_usage(signs_certificates=True), critical=True)
@@ -70,9 +70,11 @@ class Authority:
         builder = builder.add_extension(both_ends, critical=False).add_extension(issuer, critical=False)
         return builder.sign(self.key, None)
 
-    def issue_to_service(self, name: str, key: Ed25519PublicKey, host: str | None) -> x509.Certificate:
+    def issue_to_service(
+        self, name: str, key: Ed25519PublicKey, host: str | None, serial: int | None = None
+    ) -> x509.Certificate:
         """For a program that knows its peers by address, as etcd and NATS do. A mere client has no `host`."""
-        builder = certificate_builder(name, self.certificate.subject, key, _SERVICE_DAYS)
+        builder = certificate_builder(name, self.certificate.subject, key, _SERVICE_DAYS, serial)
         issuer = x509.AuthorityKeyIdentifier.from_issuer_public_key(self.key.public_key())
         uses = [ExtendedKeyUsageOID.CLIENT_AUTH, *([ExtendedKeyUsageOID.SERVER_AUTH] if host else [])]
         builder = builder.add_extension(issuer, False).add_extension(x509.ExtendedKeyUsage(uses), False)

@@ -147,6 +147,13 @@ class Directory:
         brokers = tuple(address for pair in self.brokers for address in pair)
         return self.hosts + self.coordinators + self.auditor.replicas + self.concentrators + brokers
 
+    @property
+    def revoked_keys(self) -> frozenset[bytes]:
+        """Of coordinators."""
+        return frozenset(
+            key.public for own in self.record_keys for key in own if key.last_interval is not None
+        )
+
     def addresses(self, role: Role) -> tuple[str, ...]:
         operators = {"coordinator": self.coordinators, "concentrator": self.concentrators}
         return {"host": self.hosts, "auditor": self.auditor.replicas, **operators}[role]

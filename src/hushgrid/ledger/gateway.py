@@ -9,6 +9,7 @@ import base64
 import ssl
 import time
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -17,6 +18,7 @@ import msgspec
 
 from hushgrid.protocol.ledger import Unavailable
 from hushgrid.system.errors import BadInput
+from hushgrid.system.files import Watch
 
 _PAUSE_BETWEEN_LAPS_S = 0.05
 _FINAL_CODES = {3, 5, 7, 8, 9, 16}
@@ -32,7 +34,27 @@ def encoded(data: bytes | str) -> str:
 
 
 def client_context(ca_file: Path | None, cert_file: Path | None, key_file: Path | None) -> ssl.SSLContext:
-    """Trusts only the given authority."""
+    """Trusts only the given authority. New connections take up a certificate that has been replaced."""
+    context = _RenewedContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.files = ca_file, cert_file, key_file
+    context.watch = Watch(*filter(None, context.files))
+    context.current = _read_context(*context.files)
+    return context
+
+
+class _RenewedContext(ssl.SSLContext):
+    files: tuple[Path | None, Path | None, Path | None]
+    watch: Watch
+    current: ssl.SSLContext
+
+    def wrap_socket(self, *arguments: Any, **options: Any) -> ssl.SSLSocket:
+        if self.watch.changed():
+            with suppress(BadInput):  # if they are half copied, they will change again
+                self.current = _read_context(*self.files)
+        return self.current.wrap_socket(*arguments, **options)
+
+
+def _read_context(ca_file: Path | None, cert_file: Path | None, key_file: Path | None) -> ssl.SSLContext:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     try:
         if ca_file:

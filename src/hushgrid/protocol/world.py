@@ -61,6 +61,10 @@ class Membership(Protocol):
         """The numbers of those that are in service."""
 
     @property
+    def revoked_keys(self) -> frozenset[bytes]:
+        """Those with which coordinators once signed records."""
+
+    @property
     def signed(self) -> bytes:
         """The directory with the authority's signature, for passing on."""
 

@@ -107,6 +107,10 @@ class FileMembership:
     def concentrators(self) -> list[int]:
         return [number for number, address in enumerate(self.directory.concentrators) if address]
 
+    @property
+    def revoked_keys(self) -> frozenset[bytes]:
+        return self.directory.revoked_keys
+
     def signed_for(self, cell: int) -> bytes:
         return self.directory.signed_cells[cell] if self.directory.signed_cells else self.signed
 

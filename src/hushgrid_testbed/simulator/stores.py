@@ -158,6 +158,7 @@ class FixedMembership:
     certificate: bytes = b""
     auditors: int = 1
     concentrators: range = range(0)
+    revoked_keys: frozenset[bytes] = frozenset()
 
     @property
     def seal_key(self) -> bytes | None:

@@ -59,6 +59,9 @@ class CoordinatorMachine:
         self.leader: Leader | None = None
         self._problem: str | None = None
         """With the ledger, or with this coordinator's key."""
+        self._revoked_keys = membership.revoked_keys
+        self._untold: set[Peer] = set()
+        """Connected peers that may not know of those."""
         self._campaigning = self._campaign()
         self._stand_by()
 
@@ -115,7 +118,10 @@ class CoordinatorMachine:
         self._election.pinged_at.pop(event.peer, None)
         if isinstance(event, Connected):
             self._election.connected[role].add(number)
+            if self._revoked_keys and role != "host":  # hosts are many, and the next leader tells them
+                self._untold.add(event.peer)
         else:
+            self._untold.discard(event.peer)
             self._election.connected[role].discard(number)
         if role == "host":
             self.concentrator.step(event)
@@ -142,6 +148,7 @@ class CoordinatorMachine:
                 raise Rejected("unexpected_message")
 
     def _tick(self) -> float:
+        self._spread_revocations()
         if problem := self._membership.key_problem:
             self._leave_the_lead_to_others(problem)
             return timeouts.LEADER_TICK_S
@@ -152,6 +159,20 @@ class CoordinatorMachine:
             return self.leader.tick()
         self._stand_by()
         return timeouts.CAMPAIGN_EVERY_S / 2
+
+    def _spread_revocations(self) -> None:
+        """Other changes wait for the leader, but a leader that is revoked will tell nobody."""
+        membership = self._membership
+        if membership.revoked_keys != self._revoked_keys:
+            self._revoked_keys = membership.revoked_keys
+            self._untold = {Peer(role, n) for role, each in self._election.connected.items() for n in each}
+        for peer in () if self.leader else sorted(self._untold):
+            is_host = peer.role == "host"
+            signed = (
+                membership.signed_for(membership.fleet.cell_of(peer.number)) if is_host else membership.signed
+            )
+            self._context.send([peer], m.NewDirectory(signed))
+        self._untold.clear()
 
     def _stand_by(self) -> None:
         """A follower keeps links with the hosts that it would run."""

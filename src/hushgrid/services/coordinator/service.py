@@ -17,6 +17,7 @@ from hushgrid.services.console_process import console_beside
 from hushgrid.services.coordinator.config import HEALTH_FILE, CoordinatorConfig
 from hushgrid.services.coordinator.coordinator import Coordinator
 from hushgrid.services.coordinator.meter import MqttMeter
+from hushgrid.services.coordinator.revocations import posting_revocations
 from hushgrid.system.errors import BadInput
 from hushgrid.system.files import replace_file
 from hushgrid.transport.runtime import Runtime
@@ -39,6 +40,7 @@ def serve(
         runtime = stack.enter_context(Runtime(config))
         ledger = open_ledger(config.ledger, config.number)
         stack.callback(runtime.submit, ledger.close)  # on the thread that uses it, after its last call
+        stack.enter_context(posting_revocations(config.ledger, config.number, runtime.membership))
 
         meter = None
         if config.grid and config.grid.mqtt:

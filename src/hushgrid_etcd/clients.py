@@ -1,0 +1,136 @@
+"""Whom a member's etcd lets in: the ledger's own clients, and coordinators whose keys are not revoked.
+
+Members learn of a revocation from a directory that any coordinator posts, or from each other, and never
+forget it. etcd checks a certificate only as a connection is made, so it must then be restarted.
+"""
+
+import base64
+import logging
+import socket
+import threading
+import time
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import httpx
+import msgspec
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.serialization import Encoding
+
+from hushgrid.fleet.authority import certificate_pem
+from hushgrid.fleet.directory import BadDirectory, NewerDirectory, open_directory
+from hushgrid.fleet.identity import public_key, read_certificate
+from hushgrid.fleet.ledger_access import COORDINATORS_FILE, DIRECTORIES, serial_for
+from hushgrid.ledger.gateway import Gateway, encoded
+from hushgrid.protocol.ledger import Unavailable
+from hushgrid.system.files import replace_file
+from hushgrid_etcd.config import MemberConfig
+
+_TRUSTED_FILE = "trusted-clients.crt"
+_REVOKED_FILE = "revoked-clients.crl"
+_WATCH_AGAIN_S = 0.25
+_QUIET_WATCH_S = 30.0
+
+log = logging.getLogger("hushgrid.etcd")
+
+
+class ClientFiles(NamedTuple):
+    trusted: Path
+    revoked: Path
+
+
+class Clients:
+    def __init__(self, config: MemberConfig) -> None:
+        self._ca_file = config.ca_file
+        self._files = ClientFiles(config.data_dir / _TRUSTED_FILE, config.data_dir / _REVOKED_FILE)
+        self._lock = threading.Lock()
+        self._coordinators: x509.Certificate | None = None
+        self._watch: socket.socket | None = None
+        self.revoked: frozenset[str] = frozenset()
+        """Serial numbers, in hex."""
+        self._given: frozenset[str] = frozenset()
+        """To the etcd that was started last."""
+        if self._ca_file and (path := self._ca_file.with_name(COORDINATORS_FILE)).exists():
+            self._coordinators = read_certificate(path)
+            with suppress(OSError, ValueError):  # then the other members say
+                kept = x509.load_pem_x509_crl(self._files.revoked.read_bytes())
+                self.revoked = frozenset(f"{each.serial_number:x}" for each in kept)
+
+    @property
+    def has_news(self) -> bool:
+        """For the etcd that runs."""
+        return self._coordinators is not None and self.revoked != self._given
+
+    def learn(self, serials: Iterable[str]) -> None:
+        with self._lock:
+            self.revoked = self.revoked.union(serials)
+
+    def write_files(self) -> ClientFiles | None:
+        """For an etcd that is about to start. None if it has only the ledger's own clients."""
+        if self._ca_file is None or self._coordinators is None:
+            return None
+        self._given = self.revoked
+        replace_file(self._files.trusted, self._ca_file.read_bytes() + certificate_pem(self._coordinators))
+        replace_file(self._files.revoked, _revocation_list(self._coordinators, self._given))
+        return self._files
+
+    def watch(self, client: httpx.Client, own_url: Callable[[], str]) -> None:
+        """A watch sees every directory that is posted, even if a thief deletes it at once."""
+
+        def keep_watching() -> None:
+            while True:
+                with suppress(httpx.HTTPError, OSError, ValueError, msgspec.DecodeError, Unavailable):
+                    self._watch_once(client, own_url())
+                time.sleep(_WATCH_AGAIN_S)
+
+        if self._coordinators is not None:
+            threading.Thread(target=keep_watching, name="ledger-revocations", daemon=True).start()
+
+    def interrupt_watch(self) -> None:
+        """An etcd that is told to stop waits for its watches to end before it passes on the lead."""
+        if self._watch is not None:
+            with suppress(OSError):
+                socket.socket.shutdown(
+                    self._watch, socket.SHUT_RDWR
+                )  # beneath TLS, which the reader is using
+
+    def _watch_once(self, client: httpx.Client, url: str) -> None:
+        keys = {"key": encoded(DIRECTORIES), "range_end": encoded(f"{DIRECTORIES}~")}
+        request = {"create_request": keys}
+        with client.stream("POST", f"{url}/v3/watch", json=request, timeout=_QUIET_WATCH_S) as answers:
+            self._watch = answers.extensions["network_stream"].get_extra_info("socket")
+            for line in answers.iter_lines():
+                result = msgspec.json.decode(line).get("result", {})
+                if result.get("created"):
+                    self._read(Gateway(client, [url]).call("kv/range", keys).get("kvs", []))
+                if result.get("canceled"):
+                    return
+                self._read(event["kv"] for event in result.get("events", []))
+
+    def _read(self, posted: Iterable[Any]) -> None:
+        assert self._coordinators is not None
+        for found in posted:
+            try:
+                signed = base64.b64decode(found.get("value", ""))
+                directory = open_directory(signed, public_key(self._coordinators))
+            except NewerDirectory as error:
+                log.error("can't tell which coordinators are revoked, from a directory: %s", error)
+            except BadDirectory:
+                continue
+            else:
+                self.learn(f"{serial_for(key):x}" for key in directory.revoked_keys)
+
+
+def _revocation_list(issuer: x509.Certificate, serials: Iterable[str]) -> bytes:
+    """etcd reads only its serial numbers, so any key may sign it."""
+    now = datetime.now(UTC)
+    builder = x509.CertificateRevocationListBuilder().issuer_name(issuer.subject)
+    builder = builder.last_update(now).next_update(max(now, issuer.not_valid_after_utc))
+    for serial in sorted(serials):
+        entry = x509.RevokedCertificateBuilder().serial_number(int(serial, 16)).revocation_date(now)
+        builder = builder.add_revoked_certificate(entry.build())
+    return builder.sign(Ed25519PrivateKey.generate(), None).public_bytes(Encoding.PEM)

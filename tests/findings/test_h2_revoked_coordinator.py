@@ -1,0 +1,144 @@
+"""H2: a revoked leader led on unless it took the new directory itself, and could write the ledger."""
+
+import shutil
+from contextlib import closing
+
+import httpx
+import pytest
+from msgspec.structs import replace
+
+from hushgrid.ledger.etcd_store import connect
+from hushgrid.ledger.gateway import Gateway, encoded
+from hushgrid.transport.membership import KEPT_FILE
+from tests.findings.enrolled import AUDITOR, COORDINATOR, Enrolled
+from tests.ledger.support import ALL, Cluster, contents
+from tests.support import eventually, free_port
+
+STOLEN, HONEST = COORDINATOR, "coordinator-1"
+HOSTS = "host-0", "host-1"
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with closing(Cluster(tmp_path / "etcd")) as cluster:
+        yield cluster
+
+
+def deployment(tmp_path, cluster, *more, broker=False):
+    """As the walkthrough makes it."""
+    etcd = [f"--etcd={url}" for url in cluster.ledger.endpoints] + [f"--etcd-ca={cluster.ledger.ca_file}"]
+    options = "--period-s", 3, "--ledger=etcd", *etcd, f"--coordinator=127.0.0.1:{free_port()}", *more
+    enrolled = Enrolled(tmp_path, len(HOSTS), *options, broker=broker)
+    for name in (AUDITOR, STOLEN, HONEST, *HOSTS):
+        enrolled.copy("directory.signed", name)
+    for file in cluster.etcd.member_files:
+        for certificate in enrolled.grid.glob("coordinators.crt"):
+            shutil.copy(certificate, file.parent)
+    cluster.heal()
+    return enrolled
+
+
+def shared_key(cluster):
+    return f"--etcd-cert={cluster.ledger.cert_file}", f"--etcd-key={cluster.ledger.key_file}"
+
+
+def log(enrolled, name):
+    return (enrolled.machine(name) / "log").read_text()
+
+
+def can_write(client, url):
+    request = {"key": encoded("thief"), "value": encoded("was here")}
+    try:
+        return client.post(f"{url}/v3/kv/put", json=request, timeout=60).is_success
+    except (httpx.HTTPError, OSError):
+        return False
+
+
+def let_in_by(cluster, ledger):
+    with connect(ledger) as client:
+        return [number for number in ALL if can_write(client, cluster.ledger.endpoints[number])]
+
+
+@pytest.mark.parametrize("shares_a_key", [False, True], ids=["own keys", "shared key"])
+def test_devices_leave_a_revoked_leader_once_a_follower_has_the_directory(tmp_path, cluster, shares_a_key):
+    with deployment(tmp_path, cluster, *shared_key(cluster) * shares_a_key, broker=True) as enrolled:
+        enrolled.start("broker-0", AUDITOR, STOLEN, *HOSTS)
+        enrolled.await_fresh(20)
+        enrolled.start(HONEST)
+        eventually(lambda: '"connected"' in log(enrolled, HONEST))
+        printed = enrolled.enroll(f"revoke {STOLEN}")
+        enrolled.copy("directory.signed", HONEST)
+        signed = (enrolled.grid / "directory.signed").read_bytes()
+        for name in (AUDITOR, *HOSTS):
+            kept = enrolled.machine(name) / "data" / KEPT_FILE
+            eventually(lambda kept=kept: kept.read_bytes() == signed, 90)
+        enrolled.await_fresh(20)
+        assert '"leading"' in log(enrolled, HONEST) and ("share one key" in printed) == shares_a_key
+        assert enrolled.generator()["hash"] in [
+            record.hash for record in contents(enrolled.config(HONEST).ledger)
+        ]
+
+
+def test_no_member_lets_a_revoked_coordinator_write_by_an_old_connection_or_after_a_restart(
+    tmp_path, cluster
+):
+    with deployment(tmp_path, cluster) as enrolled:
+        stolen, honest = enrolled.config(STOLEN).ledger, enrolled.config(HONEST).ledger
+        with connect(stolen) as held_open:
+            eventually(lambda: all(can_write(held_open, url) for url in stolen.endpoints), 60)
+            cluster.kill(2)
+            enrolled.enroll(f"revoke {STOLEN}")
+            enrolled.copy("directory.signed", HONEST)
+            enrolled.start(HONEST)
+
+            def is_shut_out(url):
+                """The second write shows that the member was there to refuse the first."""
+                return not can_write(held_open, url) and can_write(welcome, url)
+
+            with connect(honest) as welcome:
+                for url in stolen.endpoints[:2]:
+                    eventually(lambda url=url: is_shut_out(url) and is_shut_out(url), 120)
+            assert not let_in_by(cluster, stolen)
+        enrolled.stop(HONEST)
+        with connect(honest) as client:  # so that members have only their own memory
+            request = {"key": encoded("hushgrid-directories/1")}
+            Gateway(client, honest.endpoints).call("kv/deleterange", request, within_s=90)
+        for down in ((), ALL):
+            cluster.kill(*down)
+            cluster.swap_disk(2, None)
+            cluster.heal()
+            eventually(lambda: let_in_by(cluster, honest) == [*ALL])
+            assert not let_in_by(cluster, stolen)
+
+
+@pytest.mark.xfail(strict=True, reason="H2: a key to etcd that all coordinators share can't be revoked")
+def test_a_revoked_coordinator_that_shares_its_key_to_etcd_cant_write(tmp_path, cluster):
+    with deployment(tmp_path, cluster, *shared_key(cluster)) as enrolled:
+        enrolled.enroll(f"revoke {STOLEN}")
+        enrolled.copy("directory.signed", HONEST)
+        enrolled.start(AUDITOR, HONEST, *HOSTS)
+        eventually(lambda: enrolled.generator().get("stale_for") == "0")
+        enrolled.await_fresh(20)
+        assert not let_in_by(cluster, enrolled.config(STOLEN).ledger)
+
+
+def test_a_nodes_usual_certificate_does_not_open_the_ledger(tmp_path, cluster):
+    enrolled = deployment(tmp_path, cluster)
+    eventually(lambda: let_in_by(cluster, enrolled.config(HONEST).ledger) == [*ALL], 60)
+    for machine in map(enrolled.machine, (HONEST, AUDITOR, "host-0")):
+        ledger = replace(cluster.ledger, cert_file=machine / "node.crt", key_file=machine / "node.key")
+        assert not let_in_by(cluster, ledger)
+
+
+def test_a_running_coordinator_changes_its_key_to_the_ledger_with_its_own(tmp_path, cluster):
+    with deployment(tmp_path, cluster) as enrolled:
+        enrolled.start(AUDITOR, HONEST, *HOSTS)
+        eventually(lambda: enrolled.generator().get("stale_for") == "0")
+        old = shutil.copy(enrolled.machine(HONEST) / "ledger-client.pem", tmp_path / "old.pem")
+        assert "ledger-client.pem" in enrolled.enroll(f"renew {HONEST} --new-key")
+        for file in ("directory.signed", "node.key", "node.crt", "ledger-client.pem"):
+            enrolled.copy(file, HONEST)
+        enrolled.enroll(f"revoke {HONEST} --superseded")
+        enrolled.copy("directory.signed", HONEST)
+        eventually(lambda: not let_in_by(cluster, replace(cluster.ledger, cert_file=old, key_file=old)))
+        enrolled.await_fresh(20)
