@@ -8,7 +8,7 @@ import numpy as np
 import pyarrow as pa
 
 from hushgrid.fleet.directory import MAX_AGENTS
-from hushgrid.market.bids import Bids
+from hushgrid.market.bids import MAX_ROWS, Bids
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import MAX_AGENT_KW, MAX_FLEET_KW, MAX_PRICE, Flags, Index
@@ -99,6 +99,8 @@ def _read(bids: Table) -> tuple[Index, Bids]:
     names: dict[str, int] = {}
     columns = bid_columns(chunk, names)
     rows = Bids(tuple(names), position.astype(np.int32), *columns)
+    if len(too_long := rows.agents_with_too_many_rows()):
+        raise BadInput(f"bids: agent {agents[too_long[0]]} has over {MAX_ROWS:,} rows; merge some")
     if len(too_large := rows.unsound_agents()):
         raise BadInput(f"bids: agent {agents[too_large[0]]}'s rows add up to over {MAX_AGENT_KW:g} kW")
     if len(agents) > MAX_AGENTS or np.maximum(rows.p_max_kw, -rows.p_min_kw).sum() > MAX_FLEET_KW:

@@ -32,9 +32,7 @@ def _assert_left_out(folder, left_out, said):
         (b"7,ev,1\xff,0,0,0,3", [7], "p_max_kw"),
         (b"7,ev,1,0,0,0,soon", [7], "interval"),
         (b"7," + b"e" * 200_000 + b",1,0,0,0,3", [7], "too long"),
-        (b"seven,ev,1,0,0,0,3", [], "agent is 'seven'"),
-        (b"-7,ev,1,0,0,0,3", [], "agent is '-7'"),
-        (b"\x00\xff", [], "the row is ignored"),
+        (b"-7,ev,1,0,0,0,3", [7], "agent is '-7'"),
     ],
     ids=lambda value: repr(value)[:24],
 )
@@ -45,19 +43,26 @@ def test_a_bad_row_costs_only_its_own_agent(tmp_path, row, left_out, said):
         row,
         b'8,"a, b",3,3,0,0,3',
         b"7,base,2,2,0,0,3",
+        b"",
     ]
     (tmp_path / "bids.csv").write_bytes(b"\r\n".join(lines))
     _assert_left_out(tmp_path, left_out, said)
 
 
-@pytest.mark.parametrize(
-    ("agent", "device", "left_out", "said"), [(None, b"ev", [], "ignored"), (7, b"caf\xe9", [7], "UTF-8")]
-)
-def test_so_does_a_bad_row_of_parquet(tmp_path, agent, device, left_out, said):
-    columns = {name: [1.0, 2.0, 3.0] for name in BID_HEADER.split(",")}
-    columns |= {"agent": [4, agent, 8], "device": pa.array([b"base", device, b"base"]).view(pa.string())}
+@pytest.mark.parametrize("row", [b"seven,ev,1,0,0,0,3", b"\x00\xff"])
+def test_so_does_a_row_with_no_agent_among_those_of_one(tmp_path, row):
+    rows = [b"7,base,2,2,0,0,3", row, b"7,pump,2,2,0,0,3", b"4,base,1,1,0,0,3", b"8,base,3,3,0,0,3", b""]
+    (tmp_path / "bids.csv").write_bytes(b"\r\n".join([f"{BID_HEADER},interval".encode(), *rows]))
+    _assert_left_out(tmp_path, [7], "not a whole number from 0 up, so agents [7] are left out")
+
+
+@pytest.mark.parametrize(("agent", "device", "said"), [(None, b"ev", "agent is"), (7, b"caf\xe9", "UTF-8")])
+def test_so_does_a_bad_row_of_parquet(tmp_path, agent, device, said):
+    columns = {name: [2.0, 2.0, 2.0, 1.0, 3.0] for name in BID_HEADER.split(",")}
+    devices = pa.array([b"base", device, b"pump", b"base", b"base"]).view(pa.string())
+    columns |= {"agent": [7, agent, 7, 4, 8], "device": devices}
     pq.write_table(pa.table(columns), tmp_path / "bids.parquet")
-    _assert_left_out(tmp_path, left_out, said)
+    _assert_left_out(tmp_path, [7], said)
 
 
 def test_homes_that_bid_beyond_their_rating_are_left_out_and_told(tmp_path):

@@ -39,9 +39,10 @@ def test_a_flipped_bit_in_the_saved_bids_gives_no_setpoint_rather_than_a_wrong_o
     once_at(cluster, "before appending", 0, lambda: damage(cluster, ("bids", 0), halve_or_double))
     cluster.run()
     assert audit(cluster) == []
-    assert {act.setpoints.interval for act in cluster.acts if act.host == 0 and len(act.setpoints.agent)} == {
-        1
-    }
+    first, second = (act.setpoints for act in cluster.acts if act.host == 0)
+    assert (first.interval, first.agent.tolist(), second.interval) == (0, [0], 1)
+    assert first.setpoint_kw[0] == pytest.approx(cluster.ledger.records[0].generators[0], abs=1e-6)
+    assert set(second.agent.tolist()) == set(cluster.setup.fleet.agents_of(0).tolist())
 
 
 @pytest.mark.parametrize("kind", ["passes", "record", "setpoints"])
@@ -76,7 +77,10 @@ def test_devices_whose_newest_setpoints_are_lost_do_not_go_back_to_older_ones():
     for kind in ("bids", "setpoints"):
         damage(cluster, (kind, 1), lambda entry: entry[:9])
     play_until(cluster, 60)
-    assert [act.setpoints for act in cluster.acts if act.host == 0][-1].expired.all()
+    held = [act.setpoints for act in cluster.acts if act.host == 0][-1]
+    assert held.expired[held.agent != 0].all()
+    assert held.stale_for[held.agent == 0].tolist() == [held.interval - 1]  # the generator's line in record 1
+    assert held.setpoint_kw[0] == pytest.approx(cluster.ledger.records[1].generators[0], abs=1e-6)
 
 
 def test_a_damaged_pass_is_reported_although_a_newer_one_comes_back_from_its_draft(tmp_path, caplog):

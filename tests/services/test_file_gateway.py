@@ -33,17 +33,17 @@ def test_the_intervals_rows_are_read(tmp_path, parquet):
         ("7,ev,1,0,9,3", [7], "row 1: agent 7 is left out: price_lo is above price_hi"),
         ("7,ev,1e30,0,0,0", [7], "row 1: agent 7 is left out: its rows add up"),
         ("9,ev,1,0,0,0", [], "row 1: agent 9 is ignored"),
-        ("7.5,ev,1,0,0,0", [], "row 1: agent is '7.5'"),
+        ("7.5,ev,1,0,0,0", [7], "row 1: agent is '7.5'"),
         ("7,ev,1,0", [7], "row 1: agent 7 is left out: it has 4 cells"),
     ],
 )
 def test_a_bad_row_is_named_until_it_is_fixed(tmp_path, row, left_out, said):
     folder, good = FileGateway(tmp_path), f"{HEADER}\n4,base,1,1,0,0\n"
-    (tmp_path / "bids.csv").write_text(f"{good}{row}\n")
+    (tmp_path / "bids.csv").write_text(f"{good}{row}\n7,base,1,1,0,0\n")
     assert folder.bids(0, AGENTS).unsound_agents().tolist() == left_out
     assert f"bids.csv {said}" in (tmp_path / "problems.txt").read_text()
-    (tmp_path / "bids.csv").write_text(good)
-    assert folder.bids(1, AGENTS).agent.tolist() == [4]
+    (tmp_path / "bids.csv").write_text(f"{good}7,base,1,1,0,0\n")
+    assert folder.bids(1, AGENTS).agent.tolist() == [4, 7]
     assert not (tmp_path / "problems.txt").exists()
 
 

@@ -6,6 +6,7 @@ from unittest import mock
 import numpy as np
 import pytest
 
+from hushgrid.market.bids import Bids, Row
 from hushgrid.market.timetable import Timetable
 from hushgrid.services.host import timed_equipment
 from hushgrid_testbed.simulator.machines import EPOCH
@@ -17,11 +18,12 @@ from tests.protocol.simulated.support import cluster_for
 def test_a_read_that_hangs_is_abandoned_and_the_next_starts_afresh(monkeypatch):
     monkeypatch.setattr(timed_equipment, "_LEAST_LIMIT_S", 0.0)
     released = threading.Event()
-    source = mock.Mock(bids=lambda interval, _: released.wait() if interval == 0 else "the bids")
+    bids = Bids.from_rows(Row(agent, "base", 2, 2, 0, 0) for agent in range(3))
+    source = mock.Mock(bids=lambda interval, _: released.wait() if interval == 0 else bids)
     equipment = timed_equipment.TimedEquipment(source, Timetable(3.0))
     with pytest.raises(TimeoutError, match="took over 1 s"):
         equipment.bids(0, np.arange(3))
-    assert equipment.bids(1, np.arange(3)) == "the bids"
+    assert equipment.bids(1, np.arange(3)).to_bytes() == bids.to_bytes()
     released.set()
 
 

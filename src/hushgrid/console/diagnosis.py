@@ -62,6 +62,7 @@ _CONTRADICTIONS = {
     "wrong_fill": "its fill is not the one that its totals give",
     "wrong_price": "its price is not the one that its totals give",
     "wrong_sums": "its schedule does not add up to its totals",
+    "wrong_generator": "its setpoint for one of their generators is not the one that its bid gives",
 }
 
 

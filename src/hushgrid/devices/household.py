@@ -92,11 +92,14 @@ class Household:
         main_fuse_kw: float = math.inf,
         limits: Limits = (-MAX_PRICE, MAX_PRICE),
         objection: Callable[[Bids], str | None] = lambda _: None,
+        since_gate_s: Callable[[int], float] = lambda _: 0.0,
     ) -> None:
         """`objection` says why the host will leave out those bids, if it will."""
         self._objection = objection
         self._devices = {name: _Device(port) for name, port in ports.items()}
         self._period_s, self._now, self._wall = period_s, now, wall
+        self._since_gate_s = since_gate_s
+        """Of that interval, or a later one that is under way. A bid lasts from then, even a late one."""
         self._outlook, self._terms = FIRST_OUTLOOK, NO_TERMS
         self._main_fuse_kw, self._limits = main_fuse_kw, limits
         self._agent: Index = np.full(1, -1, np.int32)
@@ -225,7 +228,7 @@ class Household:
 
     def _rebid(self) -> None:
         self._resuming_kw = None
-        self._bid_at = self._now()
+        self._bid_at = self._now() - self._since_gate_s(self._interval)
         self._bid_room_kw = self._room_kw()
         outlook = self._outlook_over(self._period_s)
         for name, device in self._devices.items():

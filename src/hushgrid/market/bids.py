@@ -15,10 +15,11 @@ import msgspec
 import numpy as np
 
 from hushgrid.market.device_names import shared_names
-from hushgrid.market.units import MAX_AGENT_KW, Flags, Floats, Index, Ints, Limits, to_units
+from hushgrid.market.units import MAX_AGENT_KW, Flags, Floats, Index, Ints, Limits, among, to_units
 
 _CELLS_AT_ONCE = 1 << 16  # keeps the rows-by-probes temporaries in cache
 _FEW_AGENTS = 8  # on a host with no more, one home could be told from the time that the host takes
+MAX_ROWS = 1024  # of one agent. Each is worked out at every probe, while its whole host waits
 ROUNDING_KW = 1e-6  # rows that add up to exactly a rating may come out a hair above it
 
 
@@ -77,10 +78,9 @@ class Bids:
         )
 
     @classmethod
-    def unlimited(cls, names: tuple[str, ...], agent: Index, device: Index) -> Self:
-        """Rows that would let each of these devices have any power."""
-        most_kw, price = np.full(len(agent), MAX_AGENT_KW), np.zeros(len(agent))
-        return cls(names, agent, device, most_kw, -most_kw, price, price)
+    def missing(cls, agents: Index) -> Self:
+        """An unsound row for each, where no rows at all would be a bid of zero."""
+        return cls(("unknown",), agents, np.zeros_like(agents), *np.full((4, len(agents)), np.nan))
 
     def joined(self, other: "Bids") -> "Bids":
         names, device = shared_names(self.names, other.names, other.device)
@@ -101,6 +101,12 @@ class Bids:
         if self.physical_kw is None:
             return np.column_stack([self.p_min_kw, self.p_max_kw])
         return self.physical_kw
+
+    def refusing(self, agents: Index) -> "Bids":
+        """These agents' bids are made unsound. Their power stays, since a hold keeps to it."""
+        if not len(agents):
+            return self
+        return replace(self, price_lo=np.where(among(self.agent, agents), np.nan, self.price_lo))
 
     def switched_off(self, agents: Index) -> "Bids":
         """These agents' devices can have no power but zero."""
@@ -124,6 +130,12 @@ class Bids:
             given_kw = -np.bincount(local_index, self.p_min_kw, len(agents))
             unsound |= np.maximum(drawn_kw, given_kw) > rating_of(agents) + ROUNDING_KW
         return agents[unsound]
+
+    def agents_with_too_many_rows(self) -> Index:
+        if len(self.agent) <= MAX_ROWS:
+            return self.agent[:0]
+        agents, rows = np.unique(self.agent, return_counts=True)
+        return agents[rows > MAX_ROWS]
 
     def power_kw(self, price: float, limits: Limits = NO_LIMITS) -> Floats:
         """Each row's power at one price."""

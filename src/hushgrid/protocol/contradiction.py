@@ -9,15 +9,15 @@ from hushgrid.protocol.messages import Announce, Contradiction
 from hushgrid.protocol.record import Record
 
 
-def contradiction(record: Record, announce: Announce, limits: Limits) -> Contradiction | None:
-    """`announce` is that of the record's pass."""
+def contradiction(record: Record, announce: Announce | None, limits: Limits) -> Contradiction | None:
+    """`announce` is that of the record's pass, unless a host has lost it."""
     claimed, bound_kw = record.bracket, record.bound_kw
     if claimed is None or bound_kw is None:
         return "no_bracket"
-    if not (claimed.price_lo in announce.probes and claimed.price_hi in announce.probes):
+    if announce and not (claimed.price_lo in announce.probes and claimed.price_hi in announce.probes):
         return "off_the_ladder"
     due = _bracket_due(with_grid(claimed, record.grid, limits), bound_kw, record.rounding_kw, limits)
-    if due is None or (bound_kw and announce.consensus == "tree"):
+    if due is None or (bound_kw and announce and announce.consensus == "tree"):
         return "no_bracket"
     if not math.isclose(claimed.fill, due.fill, abs_tol=1e-12):
         return "wrong_fill"

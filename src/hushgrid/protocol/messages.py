@@ -84,8 +84,9 @@ Consensus = Literal["tree", "gossip"]
 Source = Literal["tree", "gossip", "sum"]
 """What gave a total: one device's ratio, or the leader's sum of the devices' masked values."""
 Contradiction = Literal[
-    "not_countersigned", "off_the_ladder", "no_bracket", "wrong_fill", "wrong_price", "wrong_sums"
-]
+    "not_countersigned", "off_the_ladder", "no_bracket", "wrong_fill", "wrong_price", "wrong_sums",
+    "wrong_generator",
+]  # fmt: skip
 
 
 class PriceCheck(msgspec.Struct, frozen=True, array_like=True):

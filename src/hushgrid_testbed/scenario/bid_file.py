@@ -14,7 +14,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from hushgrid.market.bids import Bids
+from hushgrid.market.bids import MAX_ROWS, Bids
 from hushgrid.market.units import MAX_AGENT_KW, MAX_FLEET_KW, Index, Ints
 from hushgrid.system.errors import BadInput
 from hushgrid_testbed.scenario.columns import Chunk, ColumnFile, Kind, table_path
@@ -85,6 +85,9 @@ class BidFile:
         return [agent, *bid_columns(chunk, self._names)]
 
     def _check_range(self, interval: int, bids: Bids) -> None:
+        if len(too_long := bids.agents_with_too_many_rows()):
+            problem = f"agent {too_long[0]} has over {MAX_ROWS:,} rows in interval {interval}; merge some"
+            raise BadInput(f"{self._file.path}: {problem}")
         size_kw = np.maximum(bids.p_max_kw, -bids.p_min_kw)
         with np.errstate(over="ignore"):
             if size_kw.sum() <= MAX_AGENT_KW:

@@ -5,6 +5,7 @@ acts only on one that the leader says is the ledger's newest, and it judges the 
 """
 
 import logging
+import math
 
 from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import Index
@@ -32,7 +33,9 @@ class Chain:
         self.head: Record | None = None
         self._signed_head: SignedRecord | None = None
         self._held_through = -1
-        self._waiting_since = context.now()
+        self._told_through = -1
+        """The interval of the newest record that was given to the devices. One that is only saved is not."""
+        self._started_at = self._waiting_since = context.now()
 
     @property
     def next_interval(self) -> int:
@@ -41,6 +44,7 @@ class Chain:
     def start_from(self, signed: SignedRecord | None) -> None:
         self._signed_head = signed
         self.head = parse_record(signed.body) if signed else None
+        self._told_through = self.next_interval - 1
 
     def head_is_genuine(self) -> bool:
         """A new directory may have revoked the key that signed it."""
@@ -73,8 +77,11 @@ class Chain:
             )
             self.head = record
             self._signed_head = signed
-            self._held_through = -1
-            self._waiting_since = self._context.now()
+            if newest and not superseded:
+                self._told_through = record.interval
+            if newest or self._timetable.period_s is None:
+                self._held_through = -1
+                self._waiting_since = self._context.now()
             new.append(record)
         return new
 
@@ -86,10 +93,12 @@ class Chain:
         if self._context.now() - self._waiting_since <= timeouts.RECORD_SLACK_S:
             return  # just after a start, give the leader a moment to bring us up to date
         overdue = self._overdue()
-        if overdue >= self.next_interval and overdue != self._held_through:
+        if overdue > self._told_through and overdue != self._held_through:
             self._held_through = overdue
             log.warning("no record for interval %d: holding the last setpoints, marked stale", overdue)
-            self._context.do(Hold(overdue, agents))
+            running_s = self._context.now() - self._started_at
+            started_in = self._timetable.interval_at(self._clock.read() - running_s)
+            self._context.do(Hold(overdue, agents, math.inf if started_in is None else started_in))
 
     def _fresh_until(self, record: Record) -> float:
         gate_at = self._timetable.gate_at(record.interval)

@@ -20,7 +20,7 @@ from hushgrid.protocol.device.chain import Chain
 from hushgrid.protocol.device.device_pass import DevicePass
 from hushgrid.protocol.device.early_frames import EarlyFrames
 from hushgrid.protocol.device.gates import Gates
-from hushgrid.protocol.device.jobs import Account, GiveAccount, Recover, Recovered
+from hushgrid.protocol.device.jobs import Account, GiveAccount, Recover, Recovered, Retry
 from hushgrid.protocol.device.market_clock import MarketClock
 from hushgrid.protocol.device.price_checks import PriceChecks
 from hushgrid.protocol.step import Context, Disconnected, Done, Event, Received, Senses, Step, Tick
@@ -93,6 +93,8 @@ class Device:
                     self._give_account(job, result)
                 elif isinstance(job, Recover) and not error:
                     self._chain.start_from(result.head)
+                elif isinstance(job, Retry) and result and self._last_commit:
+                    self._acknowledge()
             case Disconnected(peer) if self.current and self.current.leader == peer:
                 self.current = None
         return self._context.end_step()

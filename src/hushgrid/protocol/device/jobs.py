@@ -118,6 +118,13 @@ class Hold(Job[None]):
 
     interval: int
     agents: Index
+    started_in: float
+    """The interval that was under way when the host started. Infinite with no period: it may be any."""
+
+
+@dataclass(eq=False)
+class Retry(Job[bool]):
+    """Offer again what the disk or the equipment refused. True if a record has now been acted on."""
 
 
 @dataclass(eq=False)

@@ -99,6 +99,7 @@ class _Home:
             main_fuse_kw=config.main_fuse_kw,
             limits=limits,
             objection=lambda bids: rating_problem(bids, membership.fleet.rating_of),
+            since_gate_s=self._since_gate_s,
         )
         only_generators = all(isinstance(port.model, Generator) for port in ports.values())
         self.take_outlook = None if only_generators else self._household.take_outlook
@@ -150,6 +151,12 @@ class _Home:
         if ends_at is None or self._timetable.interval_at(wall_s) != interval:
             return None
         return ends_at - wall_s
+
+    def _since_gate_s(self, interval: int) -> float:
+        """By the clock that closes the gates. Zero for one that the leader announced a moment early."""
+        own_s = self.host.device.clock.own()
+        gate_at = self._timetable.gate_at(max(interval, self._timetable.interval_at(own_s) or 0))
+        return 0.0 if gate_at is None else max(0.0, own_s - gate_at)
 
     def _tick(self) -> bytes:
         self._choices.tick(self.world.wall())

@@ -4,11 +4,15 @@ So a CSV row is one line, whatever its quotes say, and bytes that are not UTF-8 
 """
 
 import csv
+from collections import Counter
+from collections.abc import Sequence
+from itertools import takewhile
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
 
+from hushgrid.market.bids import MAX_ROWS
 from hushgrid.system.errors import BadInput
 
 NUMBERS = ("p_max_kw", "p_min_kw", "price_lo", "price_hi")
@@ -21,7 +25,9 @@ _MAX_FILE_BYTES = 1 << 29
 class BidTable(NamedTuple):
     columns: dict[str, np.ndarray]
     broken: dict[int, str]
-    """By row number, from 0: why its cells are only a guess."""
+    """By row, from 0: why its cells are only a guess."""
+    numbers: Sequence[int]
+    """Each row's number in the file."""
 
 
 def read_table(path: Path) -> BidTable:
@@ -39,10 +45,12 @@ def read_table(path: Path) -> BidTable:
 
 def _read_csv(path: Path) -> BidTable:
     with path.open(encoding="utf-8-sig", errors="replace") as file:
-        lines = [line for line in file.read().split("\n") if line.strip()]
+        every_line = file.read().split("\n")
+    lines = [line for line in every_line if line.strip()]
     header = _cells(lines.pop(0)) if lines else []
     rows, broken = [], {}
-    for number, line in enumerate(lines):
+    numbers = _worth_reading(header, lines)
+    for number, line in enumerate(map(lines.__getitem__, numbers)):
         try:
             cells = _cells(line)
         except csv.Error as error:
@@ -52,8 +60,25 @@ def _read_csv(path: Path) -> BidTable:
             broken.setdefault(number, f"it has {len(cells)} cells, and the header has {len(header)}")
             cells = (cells + [""] * len(header))[: len(header)]
         rows.append(cells)
+    if rows and every_line[-1].strip() and numbers[-1] == len(lines) - 1:
+        broken[len(rows) - 1] = "it does not end in a line break, so the file may have been cut short"
     columns = np.array(rows, object).reshape(len(rows), len(header)).T
-    return BidTable(dict(zip(header, columns, strict=True)), broken)
+    return BidTable(dict(zip(header, columns, strict=True)), broken, numbers)
+
+
+def _worth_reading(header: list[str], lines: list[str]) -> Sequence[int]:
+    """Of a bid with too many rows, only enough to show that. The rest would use up everyone's time."""
+    leading = list(takewhile(("interval", "agent").__contains__, header))
+    if "agent" not in leading or ("interval" in header) != ("interval" in leading):
+        return range(len(lines))
+    seen: Counter[tuple[str, ...]] = Counter()
+    numbers = []
+    for number, line in enumerate(lines):
+        bid = tuple(line.split(",", len(leading))[: len(leading)])
+        if seen[bid] <= MAX_ROWS:
+            seen[bid] += 1
+            numbers.append(number)
+    return numbers
 
 
 def _cells(line: str) -> list[str]:
@@ -76,6 +101,6 @@ def _read_parquet(path: Path) -> BidTable:
 
     try:
         table = pq.ParquetFile(path).read(["interval", *_REQUIRED], use_threads=False)
-        return BidTable({name: cells(table[name]) for name in table.column_names}, {})
+        return BidTable({name: cells(table[name]) for name in table.column_names}, {}, range(len(table)))
     except pa.ArrowException as error:
         raise ValueError(f"not a readable Parquet file: {error}") from error

@@ -21,4 +21,5 @@ class Equipment(Protocol):
     def bids(self, interval: int, agents: Index) -> Bids:
         """The agents' bids as they stand at this interval's gate closure."""
 
-    def act(self, setpoints: Setpoints) -> None: ...
+    def act(self, setpoints: Setpoints) -> None:
+        """They replace all earlier ones: a device with no row has none. If it raises, it is called again."""

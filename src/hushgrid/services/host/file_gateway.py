@@ -1,26 +1,30 @@
 """`Equipment` for an aggregator's gateway: it leaves its bids in a folder, and finds setpoints there.
 
 The gateway replaces `bids.csv` or `bids.parquet` whole, by renaming. The file is read at gate closure. A
-bad row is passed on as an unsound one, so that the host leaves out just that agent. A row whose agent can't
-be told is ignored. If the file can't be used at all, every agent gets an unsound row. In each case
-`problems.txt` says what to fix. It can quote the file, so what it says is kept out of the log.
+bad row is passed on as an unsound one, so that the host leaves out just that agent. So is a row that is
+missing. If the file can't be used at all, every agent gets an unsound row. In each case `problems.txt` says
+what to fix. It can quote the file, so what it says is kept out of the log.
+
+A refused row keeps its power wherever that can be read, since a held setpoint is cut to it.
 """
 
 import contextlib
 import csv
 import io
 import logging
+import os
+import re
 from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
 
-from hushgrid.market.bids import Bids
+from hushgrid.market.bids import MAX_ROWS, Bids
 from hushgrid.market.setpoints import Setpoints
-from hushgrid.market.units import MAX_AGENT_KW, Flags, Floats, Index, Ints
+from hushgrid.market.units import MAX_AGENT_KW, Flags, Floats, Index, Ints, among
 from hushgrid.services.host.bid_table import NUMBERS, UNREADABLE, BidTable, read_table
 from hushgrid.system.errors import BadInput
-from hushgrid.system.files import replace_file
+from hushgrid.system.files import replace_file, sync
 
 BID_FILES = ("bids.csv", "bids.parquet")
 SETPOINTS_FILE = "setpoints.csv"
@@ -28,6 +32,7 @@ PROBLEMS_FILE = "problems.txt"
 
 _MAX_PROBLEMS = 100
 _NO_NUMBER = -1
+_NO_ROWS = "it has no rows; to bid nothing, give it one of 0 kW"
 
 log = logging.getLogger(__name__)
 
@@ -46,18 +51,26 @@ class FileGateway:
         try:
             path = self._bid_file()
             table = read_table(path)
-            rows = _rows_of(path, table, interval)
         except BadInput as error:
             self._report(interval, [str(error)])
-            return Bids(("unknown",), agents, np.zeros_like(agents), *np.full((4, len(agents)), np.nan))
+            return Bids.missing(agents)
+        found = _nearest_interval(table, interval)
+        rows = _rows_of(table, found)
         bids = _bids_of(table, rows)
         faults = _row_faults(table, rows, bids)
-        bids.p_max_kw[np.any(list(faults.values()), axis=0)] = np.nan
-        ours = np.isin(bids.agent, agents)
-        problems = _left_out(bids, ours, faults, self._rating_of) + _ignored(table, rows, bids, ours)
-        first = sorted(problems)[:_MAX_PROBLEMS]
-        self._report(interval, [f"{path} row {rows[at]}: {what}" for at, what in first])
-        return bids.select(ours)
+        bids.price_lo[np.any(list(faults.values()), axis=0)] = np.nan
+        ours, missing = np.isin(bids.agent, agents), agents[~among(agents, bids.agent)]
+        if found != interval or not len(rows):
+            problems, refused = [f"{path}: it has no rows for interval {interval}"], agents
+        else:
+            stray, refused = _stray_rows(table, rows, bids, agents)
+            by_row = _left_out(bids, ours, faults, self._rating_of) + _ignored(bids, ours) + stray
+            problems = [f"{path} row {table.numbers[rows[at]]}: {what}" for at, what in sorted(by_row)]
+            problems += [
+                f"{path}: agent {agent} is left out: {_NO_ROWS}" for agent in missing[:_MAX_PROBLEMS]
+            ]
+        self._report(interval, problems[:_MAX_PROBLEMS])
+        return bids.select(ours).refusing(refused).joined(Bids.missing(missing))
 
     def act(self, setpoints: Setpoints) -> None:
         text = io.StringIO()
@@ -87,7 +100,12 @@ class FileGateway:
                 *(column.tolist() for column in columns), strict=True
             )
         )
-        replace_file(self._folder / SETPOINTS_FILE, text.getvalue().encode(), durable=False)
+        path, data = self._folder / SETPOINTS_FILE, text.getvalue().encode()
+        try:
+            replace_file(path, data)
+        except OSError:  # no rows are better than old ones that say fresh, and this may free the space
+            _withdraw(path)
+            replace_file(path, data)
 
     def _bid_file(self) -> Path:
         found = [self._folder / name for name in BID_FILES if (self._folder / name).exists()]
@@ -105,13 +123,28 @@ class FileGateway:
                 path.unlink(missing_ok=True)
 
 
-def _rows_of(path: Path, table: BidTable, interval: int) -> Ints:
+def _withdraw(path: Path) -> None:
+    try:
+        path.unlink(missing_ok=True)
+    except PermissionError:  # of the folder
+        os.truncate(path, 0)
+    sync(path.parent)
+
+
+def _nearest_interval(table: BidTable, interval: int) -> int:
+    """That has rows: this one, or else the next, or else the last. Another's only tell the limits."""
+    if "interval" not in table.columns:
+        return interval
+    intervals = np.delete(_whole_numbers(table.columns["interval"]), list(table.broken))
+    later = intervals[intervals >= interval]
+    return int(later.min() if len(later) else intervals.max(initial=_NO_NUMBER))
+
+
+def _rows_of(table: BidTable, interval: int) -> Ints:
     """The numbers of the rows that are the interval's, or may be."""
     if "interval" not in table.columns:
         return np.arange(len(table.columns["agent"]))
     intervals = _whole_numbers(table.columns["interval"])
-    if interval not in intervals:
-        raise BadInput(f"{path}: it has no rows for interval {interval}")
     intervals[list(table.broken)] = _NO_NUMBER
     return np.flatnonzero(np.isin(intervals, (interval, _NO_NUMBER)))
 
@@ -121,7 +154,9 @@ def _bids_of(table: BidTable, rows: Ints) -> Bids:
     names: dict[str, int] = {}
     device = np.array([names.setdefault(str(name), len(names)) for name in columns["device"][rows]], np.int32)
     agent = _whole_numbers(columns["agent"][rows])
-    return Bids(tuple(names), agent, device, *(_floats(columns[name][rows]) for name in NUMBERS))
+    numbers = np.array([_floats(columns[name][rows]) for name in NUMBERS])
+    numbers[:, np.isin(rows, list(table.broken))] = np.nan
+    return Bids(tuple(names), agent, device, *numbers)
 
 
 def _whole_numbers(cells: np.ndarray) -> Index:
@@ -170,18 +205,49 @@ def _left_out(
             found.append((at, f"its rows add up to over its rating of {rating_kw:g} kW"))
         else:
             found.append((at, f"its rows add up to over {MAX_AGENT_KW:g} kW"))
+    for agent in np.intersect1d(bids.agents_with_too_many_rows(), bids.agent[ours])[:_MAX_PROBLEMS]:
+        found.append((int(np.argmax(bids.agent == agent)), f"it has over {MAX_ROWS:,} rows; merge some"))
     return [(at, f"agent {bids.agent[at]} is left out: {what}") for at, what in found]
 
 
-def _ignored(table: BidTable, rows: Ints, bids: Bids, ours: Flags) -> list[tuple[int, str]]:
-    found = []
-    for at in _first(~ours):
-        if bids.agent[at] == _NO_NUMBER:
-            cell = str(table.columns["agent"][rows[at]])
-            found.append((at, f"agent is {cell[:40]!r}, not a whole number from 0 up, so the row is ignored"))
+def _ignored(bids: Bids, ours: Flags) -> list[tuple[int, str]]:
+    others = _first(~ours & (bids.agent != _NO_NUMBER))
+    return [(at, f"agent {bids.agent[at]} is ignored: it is not on this host") for at in others]
+
+
+def _stray_rows(
+    table: BidTable, rows: Ints, bids: Bids, agents: Index
+) -> tuple[list[tuple[int, str]], Index]:
+    """What to say of the rows whose agent can't be told, and the agents that they may belong to.
+
+    Those must not bid their other rows as if they were all. A row is taken for that of the agent whose number
+    is part of the cell. Failing that, where each agent's rows are together, it is that of a neighbour.
+    """
+    is_stray = bids.agent == _NO_NUMBER
+    if not is_stray.any():
+        return [], agents[:0]
+    told = np.flatnonzero(~is_stray)
+    owners, own = bids.agent[told], set(agents.tolist())
+    together = np.count_nonzero(np.diff(owners)) + 1 == len(np.unique(owners))
+    found: list[tuple[int, str]] = []
+    refused, everyone = set[int](), False
+    for at in np.flatnonzero(is_stray).tolist():
+        cell, place = str(table.columns["agent"][rows[at]])[:40], int(np.searchsorted(told, at))
+        neighbours = set(owners[max(0, place - 1) : place + 1].tolist())
+        named = (
+            own.intersection(map(int, re.findall("[0-9]+", cell)[:1]))
+            if rows[at] not in table.broken
+            else None
+        )
+        if named or together:
+            suspects = named or neighbours & own
+            refused |= suspects
+            outcome = f"agents {sorted(suspects)} are left out, as the row may be theirs"
         else:
-            found.append((at, f"agent {bids.agent[at]} is ignored: it is not on this host"))
-    return found
+            everyone, outcome = True, "all are left out; keep each agent's rows together, to narrow that down"
+        if len(found) < _MAX_PROBLEMS:
+            found.append((at, f"agent is {cell!r}, not a whole number from 0 up, so {outcome}"))
+    return found, agents if everyone else np.array(sorted(refused), np.int32)
 
 
 def _first(flags: Flags) -> list[int]:

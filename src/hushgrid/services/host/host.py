@@ -18,11 +18,7 @@ from hushgrid.services.host.store import Store
 
 log = logging.getLogger(__name__)
 
-_SAVE_AGAIN_S = 0.5
-
-
-class _SaveAgain(Job[None]):
-    """See `Store.retry`."""
+_RETRY_S = 0.5
 
 
 class Host(Driver):
@@ -42,7 +38,7 @@ class Host(Driver):
         self._store = Store(journal, equipment, world, membership, expire_after, take_outlook)
         self.device = Device(world, number, membership, timetable, self._store.recover())
         super().__init__(world, membership, self.device, self._run_and_log)
-        self._saved_again_at = world.now()
+        self._retried_at = world.now()
         self._wiring = self.device.wiring
         self._prepare_links()
 
@@ -66,10 +62,10 @@ class Host(Driver):
             self._prepare_links()
         if (retry_in_s := self._store.retry_in_s) > 0:
             return min(wake_in_s, retry_in_s)
-        if not self._jobs and self._world.now() - self._saved_again_at >= _SAVE_AGAIN_S:
-            self._saved_again_at = self._world.now()
-            self._start(_SaveAgain())
-        return min(wake_in_s, _SAVE_AGAIN_S)
+        if not self._jobs and self._world.now() - self._retried_at >= _RETRY_S:
+            self._retried_at = self._world.now()
+            self._start(jobs.Retry())
+        return min(wake_in_s, _RETRY_S)
 
     def _prepare_links(self) -> None:
         wiring = self._wiring
@@ -94,8 +90,8 @@ class Host(Driver):
                 return self._store.note(announce, agents)
             case jobs.FollowRecord():
                 return self._store.follow(job)
-            case jobs.Hold(interval, agents):
-                return self._store.hold(interval, agents)
+            case jobs.Hold():
+                return self._store.hold(job)
             case jobs.SaveOwnPrices(prices):
                 self.own_prices = prices
                 return self._store.save_prices(prices)
@@ -103,6 +99,6 @@ class Host(Driver):
                 return self._store.recover()
             case jobs.GiveAccount(summons=summons):
                 return self._store.account(summons.records_from if summons else None)
-            case _SaveAgain():
+            case jobs.Retry():
                 return self._store.retry()
         raise AssertionError(f"{job} is not a host's job")

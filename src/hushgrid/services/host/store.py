@@ -3,15 +3,20 @@
 After construction every method runs on the worker thread, in the order submitted. The rules:
 - Bids and the note of a pass are on disk before the host answers that pass's roll call. They go in one save.
 - If no pass soon follows a gate, the bids go on disk alone, but only if the market has confirmed their clock.
-- A device follows a record only if the journal shows that its saved bid went into the record's pass.
-  A participant that can't show it gets no setpoint: any would contradict the record.
+- A home follows a record only if the journal shows that its saved bid was sound, and went into the record's
+  pass. One that can't show it gets no setpoint: any would contradict the record. A generator takes its line.
 - An agent that was retired before that pass gets none either, although its bid may have been frozen.
 - One that is enrolled after the gate has its bid frozen with the first pass that it is in.
 - Unless the host is exempt, its bids come from the signed outlook, which is frozen with them.
 - Every home's bid is rewritten for the board's fee and its envelope, whose version is frozen with it.
 - The record is saved before the equipment moves, so a restart never falls back to an older setpoint.
 - A record's age is judged at the last moment. One that is too old is never fresh: its devices hold.
-- Devices also hold if the record is not countersigned, or contradicts itself or the ladder that they bid on.
+- Devices also hold if the record is not countersigned, or contradicts itself or what they bid.
+- Whatever is held is cut to the limits that the host knows: see `limits`.
+- Setpoints are offered to the equipment until it takes them or newer ones come, and saved only then. So after
+  a crash their record is sent again. Once their time is over they are offered as stale.
+- After a start, the journal may be an old copy. Unless it accounts for every gate before that start, devices
+  have nothing to hold until the leader has brought the host up to date.
 - A full disk keeps a host out of new passes, but not from acting on one it was part of.
 - An entry that is damaged is set aside, and the host carries on as if it had never been saved.
 """
@@ -35,7 +40,7 @@ from hushgrid.market.rewriting import under_terms
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.units import Index, among
 from hushgrid.protocol.contradiction import contradiction
-from hushgrid.protocol.device.jobs import Account, FollowRecord, FrozenBids, Recovered
+from hushgrid.protocol.device.jobs import Account, FollowRecord, FrozenBids, Hold, Recovered
 from hushgrid.protocol.messages import HELLO_RECORDS_BYTES, Announce, Contradiction, SignedRecord
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.signing import is_countersigned, open_record, outlook_for
@@ -43,8 +48,10 @@ from hushgrid.protocol.step import Senses
 from hushgrid.protocol.world import Membership
 from hushgrid.services.host.equipment import Equipment, TakeOutlook
 from hushgrid.services.host.frozen import Frozen
+from hushgrid.services.host.generator_lines import at_its_prices, nearest_to_its_line, on_their_lines
 from hushgrid.services.host.journal import Journal, Kind
 from hushgrid.services.host.journal_entry import Damaged
+from hushgrid.services.host.limits import known_limits
 from hushgrid.system.errors import Rejected
 
 log = logging.getLogger(__name__)
@@ -71,6 +78,11 @@ class NotedPass(NamedTuple):
     enrolled_below: int
     """Later ones were not yet in it."""
 
+    def without_outsiders(self, bids: Bids) -> Bids:
+        if not self.retired and _past(bids.agent) <= self.enrolled_below:
+            return bids
+        return bids.select(~np.isin(bids.agent, self.retired) & (bids.agent < self.enrolled_below))
+
 
 class Judged(NamedTuple):
     """A record, with what the journal and the auditor's signature say of it."""
@@ -82,6 +94,14 @@ class Judged(NamedTuple):
     fresh: bool
     """It says so, and is countersigned."""
     fault: Contradiction | None
+
+
+class Undelivered(NamedTuple):
+    """Setpoints that the equipment has yet to take."""
+
+    setpoints: Setpoints
+    source: tuple[FollowRecord, Judged] | None
+    """None for a hold."""
 
 
 def _past(agents: Index) -> int:
@@ -124,6 +144,15 @@ class Store:
         """What the devices hold."""
         self._unfinished: Setpoints | None = None
         """Of a record that was saved just before a crash. It may or may not have been acted on."""
+        self._held: Setpoints | None = None
+        """For want of the next record. They may have been cut to newer limits than its bids have."""
+        self._undelivered: Undelivered | None = None
+        self._known = Bids.from_rows([])
+        """The devices' limits, as of the newest read."""
+        self._lines: dict[int, Record] = {}
+        """By generator: the newest fresh record that has a line for it, if the journal lacks that pass."""
+        self._complete_through = -math.inf
+        """Up to this interval, no device can have had a setpoint that the journal lacks."""
         self._followed: Index = _NOBODY
         """The agents that moved to a fresh setpoint on the newest record."""
         self._contradiction: Contradiction | None = None
@@ -132,7 +161,7 @@ class Store:
     @property
     def retry_in_s(self) -> float:
         awaiting = self._awaiting_pass  # the worker may clear it meanwhile
-        if self._unsaved:
+        if self._unsaved or self._undelivered:
             return 0.0
         return awaiting[1] - self._senses.now() if awaiting else math.inf
 
@@ -147,7 +176,9 @@ class Store:
 
     def recover(self) -> Recovered:
         self._journal.prepare()
-        self._last = self._unfinished = None
+        self._stop_delivering()
+        self._last = self._unfinished = self._held = None
+        self._lines.clear()
         head = self._newest_record()
         self._head = head[0] if head else None
         saved = sorted({*self._journal.intervals("record"), *self._journal.intervals("setpoints")})
@@ -156,14 +187,17 @@ class Store:
             data = self._load("setpoints", interval)
             if record and self._is_fresh(record):
                 self._forget_participants(record)
+                if data is None:
+                    self._note_lines(self._judge(record))
             if data is not None:
                 self._last = Setpoints.from_bytes(data).remembering(self._last)
+        self._read_on_from(max(head[0].interval if head else -1, self._last.interval if self._last else -1))
         if head and (self._last is None or self._last.interval < head[0].interval):
             judged = self._judge(head[0])
             if judged.frozen:
                 self._unfinished = self._dispatch(judged.frozen.sound, judged, in_time=True)
                 self._remember(judged, self._unfinished)
-                head = self._newest_record(before=head[0].interval)  # so that it is sent again
+            head = self._newest_record(before=head[0].interval)  # so that it is sent again
         self._followed = _NOBODY
         self._contradiction = self._judge(head[0]).fault if head else None
         if head and self._last and self._last.hash == head[0].hash:
@@ -173,6 +207,17 @@ class Store:
         passes = [noted.announce for noted in recent[-1]] if recent else []
         self._journal.prepare()  # again, since setting an entry aside uses up its drafts
         return Recovered(head[1] if head else None, passes)
+
+    def _read_on_from(self, newest: int) -> None:
+        """What the journal has of the gates after its newest record. A pass may have led to a later one."""
+        complete_through = newest
+        later = [interval for interval in self._journal.intervals("bids") if interval > newest]
+        while complete_through + 1 in later and not self._passes(complete_through + 1):
+            complete_through += 1
+        self._complete_through = max(self._complete_through, complete_through)
+        for interval in later[: self._expire_after + 1]:
+            if frozen := self._saved_bids(interval):
+                self._known = self._limits_of(frozen)
 
     def close_gate(self, interval: int, agents: Index, read_by: float, confirmed: bool) -> None:
         self._stop_awaiting_pass()
@@ -201,9 +246,11 @@ class Store:
             if self._passes(interval):
                 raise OSError("the bids that went into an earlier pass are lost")
             frozen = self._read_bids(interval, agents, self._outlook_for(interval))
+            self._known = self._limits_of(frozen)
         elif len(newcomers := agents[agents >= frozen.enrolled_below]):
             bids = frozen.whole.joined(self._read_bids(interval, newcomers, frozen.outlook).whole)
             frozen = Frozen.of(interval, bids, _past(agents), frozen.outlook, frozen.terms)
+            self._known = self._limits_of(frozen)
         self._frozen = frozen
         enrolled = among(frozen.sound.agent, agents)
         sound = frozen.sound if enrolled.all() else frozen.sound.select(enrolled)
@@ -235,8 +282,11 @@ class Store:
 
     def follow(self, job: FollowRecord) -> None:
         record, entry = job.record, msgspec.msgpack.encode(job.signed)
+        self._stop_delivering()
         self._head = record
         self._followed = _NOBODY
+        if job.newest:
+            self._complete_through = math.inf
         judged = self._judge(record)
         self._contradiction = judged.fault
         if self._contradiction:
@@ -255,12 +305,22 @@ class Store:
                 self._save("record", record.interval, entry)
         self._journal.prepare()
 
-    def hold(self, interval: int, agents: Index) -> None:
-        bids = self._limits_of(self._bids_now(interval, agents))
+    def hold(self, job: Hold) -> None:
+        self._stop_delivering()
         price = self._last.price if self._last else None
-        schedule = Schedule(interval, None, price, switched_off=self._switched_off(self._head))
-        held = dispatch(bids, schedule, agents, self._last, self._limits, self._expire_after)
-        self._equipment.act(replace(held, acted_at=np.full(len(held.agent), self._senses.wall())))
+        schedule = Schedule(job.interval, None, price, switched_off=self._switched_off(self._head))
+        at_the_gate = self._saved_pass(job.interval, None)[0]
+        now = self._bids_now(job.interval, job.agents)
+        self._take_lines(now)
+        last = self._last
+        for bids in (self._limits_of(at_the_gate), now) if at_the_gate else (now,):
+            held = dispatch(bids, schedule, job.agents, last, self._limits, self._expire_after)
+            last = held.remembering(last)
+        if job.started_in > self._complete_through and self._last:
+            log.warning("the journal may be an old copy, so devices have no setpoint until a record comes")
+            held = held.select(held.expired | np.isin(held.agent, held.switched_off))
+        self._held = held
+        self._deliver(Undelivered(held, None))
 
     def save_prices(self, prices: OwnPrices) -> None:
         self._save("prices", prices.interval, prices.to_bytes())
@@ -278,8 +338,16 @@ class Store:
                 break
         return records
 
-    def retry(self) -> None:
-        """Save what a full disk refused, and bids that no pass has come for."""
+    def retry(self) -> bool:
+        """Offer again what the disk or the equipment refused. Returns whether a record has been acted on."""
+        self._save_what_is_due()
+        undelivered = self._undelivered
+        if undelivered:
+            self._deliver(undelivered)
+        return bool(undelivered and undelivered.source)
+
+    def _save_what_is_due(self) -> None:
+        """What a full disk refused, and bids that no pass has come for."""
         if self._awaiting_pass and self._senses.now() >= self._awaiting_pass[1]:
             self._stop_awaiting_pass()
         try:
@@ -292,6 +360,7 @@ class Store:
             return
         (frozen, _), self._awaiting_pass = self._awaiting_pass, None
         try:
+            self._flush()  # or the journal would seem complete up to this gate
             self._journal.save("bids", frozen.interval, frozen.to_bytes())
             self._on_disk = frozen
         except OSError as error:
@@ -306,64 +375,114 @@ class Store:
 
     def _apply(self, job: FollowRecord, judged: Judged) -> None:
         record = job.record
+        held, self._held = self._held, None
+        if held and held.interval == record.interval:
+            self._last = held.remembering(self._last)
+        if judged.fresh and not judged.joined:
+            self._forget_participants(record)
+            self._note_lines(judged)
         if judged.frozen is None and not job.newest:
-            return self._remember(judged, None)
-        bids = self._limits_of(judged.frozen or self._bids_now(record.interval, job.agents))
+            return
+        bids = (
+            self._limits_of(judged.frozen) if judged.frozen else self._bids_now(record.interval, job.agents)
+        )
         unfinished = self._unfinished is not None and self._unfinished.hash == record.hash
         setpoints = self._dispatch(bids, judged, in_time=True)
-        acted_at = self._senses.wall()
-        late = record.status == "fresh" and self._senses.now() > job.fresh_until
-        if late and not unfinished:
+        if record.status == "fresh" and self._senses.now() > job.fresh_until and not unfinished:
             log.warning("the record of interval %d came too late: holding, marked stale", record.interval)
             setpoints = self._dispatch(bids, judged, in_time=False)
-        try:
-            if job.newest and not job.superseded and not (late and unfinished):
-                acting = ~among(setpoints.agent, job.down)
-                moved = replace(setpoints, acted_at=np.where(acting, acted_at, np.nan))
-                self._equipment.act(moved.select(acting))
-                setpoints = moved
-                if not late and not judged.fault and judged.joined:
-                    self._followed = job.agents[~among(job.agents, job.down)]
-        finally:
-            self._remember(judged, setpoints)
-            if judged.fresh and judged.frozen:
-                followed = (setpoints.stale_for == 0) & ~np.isnan(setpoints.acted_at)
-                self._missed.append(not followed.any())
-                self.missed = sum(self._missed)
-            self._unfinished = None
-            self._save("setpoints", record.interval, setpoints.to_bytes())
+        self._remember(judged, setpoints)
+        self._unfinished = None
+        if job.newest and not job.superseded:
+            self._deliver(Undelivered(setpoints, (job, judged)))
+        else:
+            self._finish(judged, setpoints)
 
-    def _remember(self, judged: Judged, setpoints: Setpoints | None) -> None:
-        if judged.fresh:
+    def _deliver(self, undelivered: Undelivered) -> None:
+        """Whatever the equipment raises, they stay undelivered."""
+        self._undelivered = undelivered
+        setpoints, source = undelivered
+        acted_at = np.full(len(setpoints.agent), self._senses.wall())
+        if source is None:
+            self._equipment.act(replace(setpoints, acted_at=acted_at))
+            self._undelivered = None
+            return
+        job, judged = source
+        in_time, acting = self._senses.now() <= job.fresh_until, ~among(setpoints.agent, job.down)
+        stale_for = setpoints.stale_for if in_time else np.maximum(setpoints.stale_for, 1)
+        self._equipment.act(replace(setpoints, stale_for=stale_for, acted_at=acted_at).select(acting))
+        self._undelivered = None
+        if in_time and judged.joined and judged.frozen and not judged.fault:
+            self._followed = job.agents[~among(job.agents, np.concatenate([job.down, judged.frozen.unsound]))]
+        else:
+            self._followed = np.unique(setpoints.agent[acting & (stale_for == 0)])
+        acted_at = np.where(acting & (stale_for == setpoints.stale_for), acted_at, np.nan)
+        self._finish(judged, replace(setpoints, acted_at=acted_at))
+
+    def _stop_delivering(self) -> None:
+        undelivered, self._undelivered = self._undelivered, None
+        if undelivered and undelivered.source:
+            self._finish(undelivered.source[1], undelivered.setpoints)
+
+    def _finish(self, judged: Judged, setpoints: Setpoints) -> None:
+        if judged.fresh and judged.frozen:
+            followed = (setpoints.stale_for == 0) & ~np.isnan(setpoints.acted_at)
+            self._missed.append(not followed.any())
+            self.missed = sum(self._missed)
+        self._save("setpoints", setpoints.interval, setpoints.to_bytes())
+
+    def _remember(self, judged: Judged, setpoints: Setpoints) -> None:
+        if judged.fresh and judged.joined:
             self._forget_participants(judged.record)
-        if setpoints:
-            self._last = setpoints.remembering(self._last)
+        self._last = setpoints.remembering(self._last)
 
     def _forget_participants(self, record: Record) -> None:
         """A participant may have acted on a fresh record, so it must never go back to what it held before."""
         if self._last:
             self._last = self._last.select(among(self._last.agent, record.left_out))
+        self._lines = {agent: older for agent, older in self._lines.items() if agent not in record.generators}
+
+    def _note_lines(self, judged: Judged) -> None:
+        """Of a fresh record. They become setpoints once a read shows what devices each generator has."""
+        record = judged.record
+        if (
+            judged.joined
+            or judged.fault
+            or not record.generators
+            or contradiction(record, None, self._limits)
+        ):
+            return
+        named = np.array(list(record.generators), np.int32)
+        excluded = np.concatenate([record.left_out, judged.frozen.unsound if judged.frozen else _NOBODY])
+        self._lines |= dict.fromkeys(named[~among(named, excluded)].tolist(), record)
+
+    def _take_lines(self, bids: Bids) -> None:
+        named = np.array(list(self._lines), np.int32)
+        for generator in named[among(named, bids.agent)].tolist():
+            line = nearest_to_its_line(bids, self._lines[generator], generator, self._limits)
+            self._last = self._last.remembering(line) if self._last else line
 
     def _dispatch(self, bids: Bids, judged: Judged, in_time: bool) -> Setpoints:
-        record = judged.record
-        schedule = Schedule(record.interval, record.hash, record.price)
-        if judged.fault:
-            schedule = replace(schedule, price=self._last.price if self._last else None)
-        if judged.fresh:
-            joined = judged.joined
-            if joined is None:
-                bids = bids.select(among(bids.agent, record.left_out))
-            elif joined.retired or _past(bids.agent) > joined.enrolled_below:
-                bids = bids.select(
-                    ~np.isin(bids.agent, joined.retired) & (bids.agent < joined.enrolled_below)
-                )
-            if joined and in_time and not judged.fault:
+        record, frozen, joined = judged.record, judged.frozen, judged.joined
+        self._take_lines(bids)
+        price = (self._last.price if self._last else None) if judged.fault else record.price
+        schedule = Schedule(record.interval, record.hash, price, switched_off=self._switched_off(record))
+        by_line = np.array([agent for agent, named in self._lines.items() if named is record], np.int32)
+        holding = record.left_out
+        if judged.fresh and joined and frozen:
+            bids = joined.without_outsiders(bids)
+            holding = np.concatenate([holding, frozen.unsound])  # whatever the record says of them
+            if in_time and not judged.fault:
                 assert record.price_lo is not None and record.price_hi is not None
-                schedule = replace(
-                    schedule, prices=(record.price_lo, record.price_hi), fill=record.fill or 0.0
-                )
-        schedule = replace(schedule, switched_off=self._switched_off(record))
-        return dispatch(bids, schedule, record.left_out, self._last, self._limits, self._expire_after)
+                prices = record.price_lo, record.price_hi
+                schedule = replace(schedule, prices=prices, fill=record.fill or 0.0)
+        elif judged.fresh:
+            bids = bids.select(among(bids.agent, np.concatenate([holding, by_line])))
+        setpoints = dispatch(bids, schedule, holding, self._last, self._limits, self._expire_after)
+        if in_time and len(by_line):
+            fresh = among(setpoints.agent, on_their_lines(setpoints, record, by_line))
+            return replace(setpoints, stale_for=setpoints.stale_for * ~fresh)
+        return setpoints
 
     def _switched_off(self, record: Record | None) -> tuple[int, ...]:
         """The generators that are out, once a schedule lacks them. No record can do that to a home."""
@@ -378,47 +497,66 @@ class Store:
 
     def _judge(self, record: Record) -> Judged:
         """A record from before there was an auditor is at fault only if it claims a pass of this release."""
-        frozen = self._saved_bids(record.interval)
-        joined = self._noted(record.interval, record.pass_id) if frozen else None
+        frozen, joined = self._saved_pass(record.interval, record.pass_id)
         fresh = self._is_fresh(record)
         fault = None
         if record.status == "fresh" and joined:
             fault = contradiction(record, joined.announce, self._limits)
         if record.status == "fresh" and not fresh and (joined or record.takes_a_countersignature):
             fault = fault or "not_countersigned"
+        if fresh and frozen and not fault and not self._lines_are_true(record, frozen, joined):
+            fault = "wrong_generator"
         return Judged(record, frozen, joined, fresh, fault)
 
-    def _noted(self, interval: int, pass_id: int | None) -> NotedPass | None:
-        return next((noted for noted in self._passes(interval) if noted.announce.pass_id == pass_id), None)
+    def _lines_are_true(self, record: Record, frozen: Frozen, joined: NotedPass | None) -> bool:
+        """Whether each of this host's generators that took part has the line that its own bid gives."""
+        bids = joined.without_outsiders(frozen.sound) if joined else frozen.sound
+        generators = self._membership.fleet.generator_numbers
+        own = generators[among(generators, bids.agent) & ~among(generators, record.left_out)]
+        if not len(own):
+            return True
+        if record.bracket is None:
+            return False
+        return len(on_their_lines(at_its_prices(bids, record, own, self._limits), record, own)) == len(own)
 
-    def _limits_of(self, frozen: Frozen) -> Bids:
-        """The sound bids. A device with no sound bid has no known limits, but is still told what to hold."""
-        if self._last is None or not len(frozen.unsound):
-            return frozen.sound
-        held = self._last.select(among(self._last.agent, frozen.unsound))
-        return frozen.sound.joined(Bids.unlimited(held.names, held.agent, held.device))
+    def _saved_pass(self, interval: int, pass_id: int | None) -> tuple[Frozen | None, NotedPass | None]:
+        """An interval's bids and one of its passes. A disk that fails must not leave devices untold."""
+        try:
+            frozen = self._saved_bids(interval)
+            passes = self._passes(interval) if frozen else []
+        except OSError as error:
+            log.error("the journal can't be read: %s", error)
+            return None, None
+        return frozen, next((noted for noted in passes if noted.announce.pass_id == pass_id), None)
 
-    def _bids_now(self, interval: int, agents: Index) -> Frozen:
+    def _limits_of(self, read: Frozen) -> Bids:
+        generators = np.array(list(self._lines), np.int32)
+        fleet = self._membership.fleet
+        return known_limits(read, self._known, self._last, generators, fleet, self._expire_after)
+
+    def _bids_now(self, interval: int, agents: Index) -> Bids:
         """For holding, which must go on even if the equipment can't say what its limits are."""
         try:
-            return self._read_bids(interval, agents, self._outlook_for(interval))
-        except OSError as error:
-            log.error("the bids can't be read, so setpoints are held without limits: %s", error)
-            return Frozen(interval, Bids.from_rows([]), Bids.from_rows([]), agents, _past(agents))
+            read = self._read_bids(interval, agents, self._outlook_for(interval))
+        except Exception as error:  # equipment can be anyone's code
+            log.error("the bids can't be read, so setpoints are held within the last known limits: %r", error)
+            read = Frozen(interval, Bids.from_rows([]), Bids.from_rows([]), agents, _past(agents))
+        self._known = self._limits_of(read)
+        return self._known
 
     def _outlook_for(self, interval: int) -> SignedOutlook | None:
         return outlook_for(interval, self._head, self._membership) if self._take_outlook else None
 
     def _read_bids(self, interval: int, agents: Index, outlook: SignedOutlook | None) -> Frozen:
-        """A bid beyond its rating is made nonsense, so that it stays refused if the rating changes."""
+        """A bid that is too long or beyond its rating is made nonsense, so that it stays refused."""
         fleet = self._membership.fleet
         terms = fleet.terms_at(interval)
         if outlook and self._take_outlook:
             self._take_outlook(outlook, terms)
         bids = self._equipment.bids(interval, agents)
+        bids = bids.refusing(bids.agents_with_too_many_rows())
         if fleet.rating_kw is not None:
-            refused = among(bids.agent, bids.unsound_agents(fleet.rating_of))
-            bids = replace(bids, p_max_kw=np.where(refused, np.nan, bids.p_max_kw))
+            bids = bids.refusing(bids.unsound_agents(fleet.rating_of))
         bids = under_terms(bids, terms, fleet.generator_numbers, self._limits)
         return Frozen.of(interval, bids, _past(agents), outlook, terms.version)
 
@@ -480,7 +618,7 @@ class Store:
         if len(self._unsaved) >= _MAX_UNSAVED:
             del self._unsaved[_MAX_UNSAVED // 2]  # the oldest are of the last interval that it took part in
         self._unsaved.append((kind, interval, data))
-        self.retry()
+        self._save_what_is_due()
 
     def _flush(self) -> None:
         while self._unsaved:

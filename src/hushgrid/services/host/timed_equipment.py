@@ -1,4 +1,4 @@
-"""A limit on how long bids may take to read.
+"""Equipment that may be anyone's code: a limit on how long its bids may take to read, and a check of them.
 
 A host has one worker. If a read hung there, its devices would never be told that their setpoints are stale.
 """
@@ -10,7 +10,7 @@ from concurrent.futures import Future
 from hushgrid.market.bids import Bids
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.timetable import Timetable
-from hushgrid.market.units import Index
+from hushgrid.market.units import Index, among
 from hushgrid.services.host.equipment import Equipment
 
 _MOST_HUNG = 16
@@ -45,6 +45,15 @@ class TimedEquipment:
 
     def _read(self, read: Future[Bids], interval: int, agents: Index) -> None:
         try:
-            read.set_result(self._equipment.bids(interval, agents))
+            read.set_result(_for_each(agents, self._equipment.bids(interval, agents)))
         except Exception as error:
             read.set_exception(error)
+
+
+def _for_each(agents: Index, bids: Bids) -> Bids:
+    """An agent with no rows is left out. It would otherwise take part as if it drew nothing."""
+    bids = bids.select(among(bids.agent, agents))
+    if not ((bids.device >= 0) & (bids.device < len(bids.names))).all():
+        raise ValueError("a bid's `device` must index its `names`")
+    missing = agents[~among(agents, bids.agent)]
+    return bids.joined(Bids.missing(missing)) if len(missing) else bids

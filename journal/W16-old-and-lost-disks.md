@@ -1,0 +1,17 @@
+# W16: an old disk sent a generator back, and a lost one took its setpoint away
+
+Status: partly fixed
+
+**How it showed.** A host on an old disk, with no leader in reach, sent a generator from 39 kW back to 12. So did a kill on a full disk. A wiped host gave its generator no setpoint, though the record named one.
+
+**Cause.** A host that had just started took its journal's newest setpoints for the devices' newest. And it could work out a setpoint only from a saved bid.
+
+**Fix.** Until the leader has brought it up to date, a host holds its journal's setpoints only if that shows every gate up to its start, and no pass without a record. Otherwise devices have none.
+A generator whose pass the journal lacks takes its line in the newest fresh record, shared among its devices by their present bids. It is marked stale if its limits keep it from the line.
+
+**Test.** `tests/findings/test_w16_old_and_lost_disks.py`. Three older tests asserted that such a generator gets nothing, and now assert its line.
+
+**What remains.** A copy that is made after a gate and before its pass, and put back within that same interval, is byte for byte the disk of a host that restarted in an outage, which must hold.
+No rule can serve both. A test that is expected to fail shows it.
+
+**Cost.** Availability: with no leader in reach, a host that was down across a gate, or restarts after a pass that got no record, leaves its devices to their defaults instead of holding.

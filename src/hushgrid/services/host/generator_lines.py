@@ -1,0 +1,45 @@
+"""A record has a *line* for each generator that took part: its setpoint, for all its devices together."""
+
+from dataclasses import replace
+
+import numpy as np
+
+from hushgrid.market.bids import Bids
+from hushgrid.market.dispatch import Schedule, dispatch
+from hushgrid.market.setpoints import Setpoints
+from hushgrid.market.units import Index, Limits, among
+from hushgrid.protocol.record import Record
+
+_TOLERANCE_KW = 1e-3
+
+
+def on_their_lines(setpoints: Setpoints, record: Record, generators: Index) -> Index:
+    """Those of the generators whose setpoints add up to their line."""
+
+    def agrees(agent: int) -> bool:
+        own_kw = setpoints.setpoint_kw[setpoints.agent == agent].sum()
+        return bool(abs(own_kw - record.generators.get(agent, np.nan)) <= _TOLERANCE_KW)
+
+    return np.array([agent for agent in generators.tolist() if agrees(agent)], np.int32)
+
+
+def at_its_prices(bids: Bids, record: Record, generators: Index, limits: Limits) -> Setpoints:
+    """What a fresh record gives these generators, by their bids."""
+    assert record.price_lo is not None and record.price_hi is not None
+    prices = record.price_lo, record.price_hi
+    schedule = Schedule(record.interval, record.hash, record.price, prices, record.fill or 0.0)
+    return dispatch(bids.select(among(bids.agent, generators)), schedule, generators[:0], None, limits, 0)
+
+
+def nearest_to_its_line(bids: Bids, record: Record, generator: int, limits: Limits) -> Setpoints:
+    """For one whose bid is lost. If `bids` give another sum, each device moves by its share of the room."""
+    own = np.array([generator], np.int32)
+    setpoints = at_its_prices(bids, record, own, limits)
+    if len(on_their_lines(setpoints, record, own)):
+        return setpoints
+    rows = bids.select(bids.agent == generator)
+    short_kw = record.generators[generator] - setpoints.setpoint_kw.sum()
+    end_kw = np.bincount(rows.device, rows.p_max_kw if short_kw > 0 else rows.p_min_kw)[setpoints.device]
+    room_kw = end_kw - setpoints.setpoint_kw
+    share = min(1.0, short_kw / room_kw.sum()) if room_kw.sum() else 0.0
+    return replace(setpoints, setpoint_kw=setpoints.setpoint_kw + share * room_kw)

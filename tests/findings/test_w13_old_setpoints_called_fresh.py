@@ -1,0 +1,151 @@
+"""W13: an old setpoint stayed marked fresh after an error in the equipment, a full disk or a power cut."""
+
+import errno
+import os
+from pathlib import Path
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from hushgrid.market.setpoints import Setpoints
+from hushgrid.protocol import messages as m
+from hushgrid.services.host.file_gateway import FileGateway
+from hushgrid_testbed.simulator.stores import VirtualJournal
+from tests.findings.one_street import GENERATOR, HOME, PERIOD_S, Street, failing, gate_s
+from tests.findings.simulated import LEADER, once_at, sending_through
+from tests.services.test_power_loss import disk  # noqa: F401
+
+ERRORS = [OSError(errno.EIO, "no answer"), ValueError("502 Bad Gateway")]
+
+
+@pytest.fixture
+def street(monkeypatch) -> Street:
+    street = Street(monkeypatch)
+    street.play_through(0)
+    return street
+
+
+@pytest.mark.parametrize("records_come", [True, False])
+def test_devices_learn_that_they_are_stale_whatever_reading_the_bids_raises(street, records_come):
+    street.before_reading = failing(ValueError("502 Bad Gateway"))
+    if not records_come:
+        street.lose_the_ledger()
+    street.play_through(2)
+    assert [(each.interval, set(each.stale_for.tolist())) for each in street.acts] == [
+        (n, {n}) for n in range(3)
+    ]
+
+
+@pytest.mark.parametrize("restart", [False, True])
+@pytest.mark.parametrize("error", ERRORS, ids=repr)
+def test_setpoints_that_the_equipment_refused_are_offered_again_while_they_are_fresh(street, error, restart):
+    street.before_acting, street.load_kw = failing(error), 3.0
+    street.play_to(gate_s(1) + 5)
+    assert len(street.cluster.ledger.records) == 2 and len(street.acts) == 1
+    if restart:
+        street.cluster.kill(street.host, down_s=0.1)
+    street.before_acting = lambda: None
+    street.play_to(gate_s(1) + 8)
+    assert (street.acts[-1].interval, street.stale_for(GENERATOR)) == (1, {0})
+    assert street.told_kw(GENERATOR)["unit"] == pytest.approx(street.cluster.ledger.records[1].generators[0])
+    street.play_through(2)
+    assert not len(street.cluster.ledger.records[2].not_acted)
+    assert [each.interval for each in street.acts] == [0, 1, 2]
+
+
+def test_once_their_time_is_over_they_are_offered_as_stale(street):
+    street.before_acting = failing(ERRORS[0])
+    street.play_to(gate_s(1) + 5)
+    street.lose_the_ledger()
+    street.play_to(gate_s(2) + 1)
+    street.before_acting = lambda: None
+    street.play_to(gate_s(2) + 2)
+    assert (street.acts[-1].interval, street.stale_for(HOME)) == (1, {1})
+
+
+def test_a_stale_mark_that_the_equipment_refused_is_offered_again(street):
+    street.lose_the_ledger()
+    street.before_acting = failing(ERRORS[1])
+    street.play_through(1)
+    street.before_acting = lambda: None
+    street.play_to(gate_s(1) + 15)
+    assert (street.acts[-1].interval, street.stale_for(HOME)) == (1, {1})
+
+
+def test_a_host_that_dies_before_acting_and_is_back_too_late_marks_the_older_setpoint_stale(street):
+    def die(peer, moment):
+        if (peer, moment) == (street.host, "before acting"):
+            street.cluster.on_moment = lambda *_: None
+            street.cluster.kill(peer, down_s=PERIOD_S)
+
+    street.cluster.on_moment = die
+    street.play_to(gate_s(2) - 1)
+    for auditor in street.cluster.auditors:  # so that the next record is long in coming
+        street.cluster.kill(auditor, down_s=100)
+    street.play_to(gate_s(2) + 5)
+    assert len(street.cluster.ledger.records) == 2
+    assert (street.acts[-1].interval, street.stale_for(HOME)) == (1, {1})
+
+
+def test_records_that_are_never_called_the_newest_do_not_keep_an_old_setpoint_fresh(monkeypatch):
+    def send(world, peer, message):
+        keeps_back = isinstance(message, m.Commit) and street.cluster.interval > 1
+        world.send([peer], replace(message, newest=False) if keeps_back else message)
+
+    street = Street(monkeypatch, wrap=sending_through(LEADER, send))
+    for interval in range(3):
+        street.play_through(interval)
+        assert street.acts[-1].interval == interval
+        assert street.acts[-1].stale_for.all() == bool(interval)
+
+
+def test_a_journal_that_cannot_be_read_does_not_keep_an_old_setpoint_fresh(street, monkeypatch):
+    def unreadable(*_):
+        raise OSError(errno.EMFILE, "Too many open files")
+
+    once_at(
+        street.cluster, "after appending", 2, lambda: monkeypatch.setattr(VirtualJournal, "load", unreadable)
+    )
+    street.play_through(1)
+    assert street.acts[-1].interval == 1 and street.stale_for(HOME) == set()
+
+
+def setpoints_of(interval: int) -> Setpoints:
+    zero = np.zeros(1, np.int32)
+    return Setpoints(interval, "ab", 40.0, ("unit",), zero, zero, np.ones(1), zero, zero > 0, np.zeros(1))
+
+
+def intervals_in(folder: Path) -> list[str]:
+    path = folder / "setpoints.csv"
+    return [line.split(",")[0] for line in path.read_text().splitlines()[1:]] if path.exists() else []
+
+
+def test_a_power_cut_brings_back_neither_an_older_file_nor_an_empty_one(disk):  # noqa: F811
+    gateway, copies = FileGateway(disk.root), []
+    for interval in range(3):
+        gateway.act(setpoints_of(interval))
+        for names_first in (False, True):
+            assert intervals_in(disk.after_power_loss(names_got_there_first=names_first)) == [str(interval)]
+        disk.before_sync = lambda: copies.append(disk.after_power_loss(names_got_there_first=True))
+    assert all(map(intervals_in, copies))
+
+
+@pytest.mark.parametrize("frees_room", [True, False])
+def test_a_full_disk_leaves_no_old_rows(tmp_path, monkeypatch, frees_room):
+    gateway, fdopen = FileGateway(tmp_path), os.fdopen
+    gateway.act(setpoints_of(0))
+
+    def full(descriptor, mode):
+        if frees_room and not intervals_in(tmp_path):
+            return fdopen(descriptor, mode)
+        os.close(descriptor)
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    monkeypatch.setattr(os, "fdopen", full)
+    if frees_room:
+        gateway.act(setpoints_of(1))
+    else:
+        with pytest.raises(OSError, match="No space"):
+            gateway.act(setpoints_of(1))
+    assert intervals_in(tmp_path) == ["1"] * frees_room
