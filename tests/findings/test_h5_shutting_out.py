@@ -1,6 +1,6 @@
 """H5: a host of many homes could not shut one sender out, and a home that did lost its backup neighbours."""
 
-from contextlib import closing
+from contextlib import ExitStack, closing
 
 import numpy as np
 import pytest
@@ -8,11 +8,20 @@ import pytest
 from hushgrid.fleet.graph import draw_edges, possible_neighbours, to_bitmap
 from hushgrid.fleet.names import Peer
 from hushgrid.services.host.config import HostConfig
+from hushgrid.transport.session import RESET
 from hushgrid_testbed.cluster.provision import provision, write_nodes
 from hushgrid_testbed.simulator.cluster import make_fleet
 from tests.transport import support
-from tests.transport.support import HOST_0, HOST_1, HOST_2, BareAuditorConfig, BareCoordinatorConfig
+from tests.transport.support import (
+    COORDINATOR,
+    HOST_0,
+    HOST_1,
+    HOST_2,
+    BareAuditorConfig,
+    BareCoordinatorConfig,
+)
 from tests.transport.test_broker_links import Brokered, Client
+from tests.transport.test_byte_limit import Host, announce
 
 HOST = np.concatenate([np.arange(1, 3001), np.zeros(600, np.int64)])
 """Host 0 has 600 homes, which have joined 3,000 that are hosts of their own."""
@@ -97,3 +106,20 @@ def test_no_graph_gives_a_host_a_neighbour_that_it_did_not_allow_for(seed, impos
         absent = np.flatnonzero(draw.random(300) < share).tolist(), to_bitmap(draw.random(len(host)) < share)
         for number in range(10):
             assert neighbours(fleet, number, *absent) <= possible_neighbours(fleet, number)
+
+
+def test_a_home_cannot_fill_a_coordinators_line_but_may_answer_any_number_of_passes(tmp_path):
+    with closing(Brokered(tmp_path, agents=3)) as net, ExitStack() as stack:
+        leader = Host(net, stack, COORDINATOR)
+        (links,) = leader._links["host"]._links.values()
+
+        def hear(megabytes):
+            for _ in range(4 * megabytes):
+                links.broker_message(b"hushgrid.coordinator-0.host-1", RESET * 250_000)
+            return leader.cut_off()
+
+        leader.used = lambda *_: None  # it is slow enough to cost little CPU
+        for pass_id in range(10):
+            leader.send([HOST_1], announce(pass_id))
+            assert hear(10) == {}
+        assert hear(30) == {HOST_1.number: "sending too much"}

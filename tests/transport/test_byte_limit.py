@@ -55,8 +55,8 @@ def test_a_trickle_never_adds_up_and_a_repeated_announcement_forgives_nothing():
 
 
 class Host(NodeRuntime):
-    def __init__(self, net, stack, **changes):
-        super().__init__(config := config_of(net.made, HOST_0, **changes))
+    def __init__(self, net, stack, peer=HOST_0, **changes):
+        super().__init__(config := config_of(net.made, peer, **changes))
         self.heard = []
         self._attach(net.loop, FileMembership(config), None, stack)
         self._node = SimpleNamespace(

@@ -29,6 +29,7 @@ from hushgrid.fleet.broker_access import (
 from hushgrid.fleet.directory import Directory
 from hushgrid.fleet.graph import possible_neighbours
 from hushgrid.fleet.names import Peer, parse_peer, peer_name
+from hushgrid.protocol.messages import Announce
 from hushgrid.system.errors import BadInput, Rejected
 from hushgrid.transport.beacon import BEACON_EVERY_S, BEACONS, Beacon, BrokerTrial
 from hushgrid.transport.byte_limit import ByteLimit
@@ -122,7 +123,7 @@ class BrokerLinks:
         """By the monotonic clock."""
         self._may_become_neighbours: set[Peer] | None = None
         self._strangers = RateLimit()
-        self.byte_limit = ByteLimit()
+        self._byte_limit = ByteLimit(runs_cells=self.me.runs_cells)
         self._failures: dict[str, str] = {}
         self._group = QueueGroup(config.data_dir, is_host=self.me.role == "host")
         self._new_directory = Parts(MOST_DIRECTORY_BYTES) if self.me.role == "coordinator" else None
@@ -172,6 +173,9 @@ class BrokerLinks:
             self._follow_directory()
         if contact := self._contacts.get(peer) or self._contact(peer):
             contact.send(frame)
+
+    def announced(self, announce: Announce) -> None:
+        self._byte_limit.announced(announce)
 
     def prepare(self, peers: Iterable[Peer], callers: Iterable[Peer]) -> None:
         """Keep sessions with the hosts that this one sends to, and hears from. Replaces the last call's."""
@@ -306,9 +310,9 @@ class BrokerLinks:
         return None
 
     def _count(self, peer: Peer, packet: bytes, frame_limit_bytes: int, rows_bytes: float) -> None:
-        if peer.role != "host" or self.me.role != "host":
+        if peer.role != "host":
             return
-        if not self.byte_limit.allows(peer.number, len(packet), frame_limit_bytes, self.now(), rows_bytes):
+        if not self._byte_limit.allows(peer.number, len(packet), frame_limit_bytes, self.now(), rows_bytes):
             self.events.drop("too_many_bytes", peer)
 
     def _hear_reply_subject(self, subject: bytes | None) -> None:

@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterable
 from functools import partial
 
 from hushgrid.fleet.names import Peer
+from hushgrid.protocol.messages import Announce
 from hushgrid.transport.beacon import BrokerState, BrokerWatch
 from hushgrid.transport.broker_links import BrokerLinks, brokers_of, check_credentials, credentials
 from hushgrid.transport.budget import Offence
@@ -57,6 +58,10 @@ class Pairs:
     def send(self, peer: Peer, frame: bytes) -> None:
         if (pair := self._pair_of.get(peer)) is not None:
             self._links[pair].send(peer, frame)
+
+    def announced(self, announce: Announce) -> None:
+        for links in self._links.values():
+            links.announced(announce)
 
     def prepare(self, peers: Iterable[Peer], callers: Iterable[Peer]) -> None:
         """It has no neighbours."""

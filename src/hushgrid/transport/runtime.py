@@ -142,6 +142,8 @@ class NodeRuntime(abc.ABC):
         me = self._me
         began_s = time.thread_time() if me.role == "host" else 0.0
         frame = encode(message)
+        if me.runs_cells:
+            self._note_pass(message)
         for peer in peers:
             if peer != me:
                 self._send_frame(peer, frame)
@@ -232,8 +234,8 @@ class NodeRuntime(abc.ABC):
         )
 
     def _note_pass(self, message: Message) -> None:
-        if isinstance(message, Announce) and isinstance(links := self._links["host"], BrokerLinks):
-            links.byte_limit.announced(message)
+        if isinstance(message, Announce) and isinstance(links := self._links["host"], BrokerLinks | Pairs):
+            links.announced(message)
 
     def _charge(self, peer: Peer, cpu_s: float, offence: Offence) -> None:
         if peer.role != "host" or peer == self._me:  # a host can't do without its coordinators
