@@ -8,6 +8,7 @@ import shutil
 
 import pytest
 
+from hushgrid.fleet.directory import ConflictingDirectory
 from hushgrid.transport.membership import KEPT_FILE
 from tests.findings.enrolled import AUDITOR, COORDINATOR, Enrolled, hushgrid
 from tests.support import eventually, free_port
@@ -173,3 +174,42 @@ def test_what_a_restored_authority_certified_for_a_revoked_key_or_a_taken_name_i
     assert "host-3" not in enrolled.enroll("list")
     assert _newest(enrolled).revoked == before.revoked | mistaken
     assert _newest(enrolled).exchange_keys == before.exchange_keys
+
+
+def _auditors_key(enrolled):
+    return (enrolled.grid / "nodes" / AUDITOR / "auditor.key").read_bytes()
+
+
+def test_a_restored_authority_never_issues_an_earlier_key_of_the_auditors_again(tmp_path):
+    enrolled = Enrolled(tmp_path, 1)
+    restore = _back_up(enrolled)
+    enrolled.enroll("replace-auditor-key")
+    stolen, held = _auditors_key(enrolled), shutil.copy(enrolled.grid / "directory.signed", tmp_path)
+    restore()
+    enrolled.enroll("replace-auditor-key")
+    assert _auditors_key(enrolled) != stolen
+    restore()
+    enrolled.enroll(f"recover --directory {held}")
+    enrolled.enroll(f"renew {AUDITOR}")
+    assert _auditors_key(enrolled) == stolen  # one backup still restores the key that nodes know
+
+
+def test_a_restored_authority_cant_bring_back_a_revoked_key_of_the_auditors(tmp_path):
+    enrolled = Enrolled(tmp_path, 1)
+    restore, stolen = _back_up(enrolled), _auditors_key(enrolled)
+    enrolled.enroll("replace-auditor-key")
+    enrolled.enroll("revoke-auditor-keys")
+    held, node = shutil.copy(enrolled.grid / "directory.signed", tmp_path), enrolled.membership(COORDINATOR)
+    node.adopt(_signed(enrolled))
+    restore()
+    for rating_kw in (50, 60, 70):
+        enrolled.enroll(f"rate 0 --rating-kw {rating_kw}")
+    with pytest.raises(ConflictingDirectory):
+        node.adopt(_signed(enrolled))
+
+    forgetful = shutil.copy(enrolled.grid / "directory.signed", tmp_path / "forgetful")
+    assert "auditor.key" in enrolled.enroll(f"recover --directory {held} {forgetful}")
+    node.adopt(_signed(enrolled))
+    first, newest = node.directory.auditor.record_keys
+    assert first.last_interval is not None and newest.last_interval is None
+    assert _auditors_key(enrolled) != stolen

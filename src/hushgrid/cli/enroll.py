@@ -215,6 +215,12 @@ def _recover(deployment: Deployment, arguments: argparse.Namespace) -> str:
     ]
     if holders := sorted({parse_peer(issued.node) for issued in unlisted}):
         lines.append(f"Revoked the certificates for keys that the nodes do not list, of: {_names(holders)}.")
+    if register.directory.auditor_salt != newest_whole(held).auditor_salt:
+        for peer in deployment.nodes("auditor"):
+            deployment.touch(peer)
+        lines.append(
+            f"The auditor's key was revoked. Copy each replica the new {AUDITOR_KEY_FILE} in its folder."
+        )
     if cut_off := register.without_standing_certificate():
         lines.append(f"These have no certificate until you renew them with --new-key: {_names(cut_off)}.")
     return "\n".join(lines)

@@ -82,9 +82,9 @@ class Authority:
             builder = builder.add_extension(x509.SubjectAlternativeName([_known_as(host)]), False)
         return builder.sign(self.key, None)
 
-    def auditor_key(self, number: int) -> Ed25519PrivateKey:
+    def auditor_key(self, number: int, salt: bytes = b"") -> Ed25519PrivateKey:
         """The auditor's first key is number 0, and the one that replaces it number 1."""
-        return self.derived_key(b"auditor key 1 number %d" % number)
+        return self.derived_key(b"auditor key 1 number %d" % number + salt)
 
     def derived_key(self, purpose: bytes) -> Ed25519PrivateKey:
         seed = derive_key(self.key.private_bytes_raw(), b"hushgrid " + purpose)

@@ -122,6 +122,8 @@ class Directory:
     signed_cells: tuple[bytes, ...] = ()
     chain: ChainListing | None = None
     """None in a deployment from before format 6 until its authority lists it, and in the testbed's runs."""
+    auditor_salt: bytes = b""
+    """The auditor's newest key is derived with it. It is drawn by lot, so no key is ever issued twice."""
 
     def __post_init__(self) -> None:
         _check_fleet(self.fleet)
@@ -221,7 +223,25 @@ class Directory:
             return f"version {version} of the directory lacks a revocation of version {held.fleet.version}"
         if version > held.fleet.version and age_of(self.chain) < age_of(held.chain):
             return f"version {version} of the directory goes back to an earlier chain or ledger"
+        if version > held.fleet.version and self.with_key_ends_of(held) is not self:
+            return f"version {version} of the directory revives a key that version {held.fleet.version} ended"
         return None
+
+    def with_key_ends_of(self, other: "Directory") -> Self:
+        """No key signs later than it may there. Format 1 did not say, and another chain counts otherwise."""
+        if other.format == 1 or other.chain_number != self.chain_number:
+            return self
+        listed = *other.record_keys, other.auditor.record_keys
+        ends = {key.public: key.last_interval for own in listed for key in own}
+
+        def ended(key: RecordKey) -> RecordKey:
+            return key if (end := ends.get(key.public)) is None else key.ending_by(end)
+
+        record_keys = tuple(tuple(map(ended, own)) for own in self.record_keys)
+        auditor = self.auditor._replace(record_keys=tuple(map(ended, self.auditor.record_keys)))
+        if (record_keys, auditor) == (self.record_keys, self.auditor):
+            return self
+        return replace(self, record_keys=record_keys, auditor=auditor)
 
 
 class _PackedTerms(NamedTuple):
@@ -278,6 +298,7 @@ class _Body(msgspec.Struct, array_like=True):
     part: tuple[Count, bytes, bytes] | None = None
     terms: tuple[_PackedTerms, ...] = ()
     chain: ChainListing | None = None
+    auditor_salt: bytes = b""
 
 
 def sign_cells(directory: Directory, authority: Ed25519PrivateKey) -> Directory:
@@ -344,6 +365,7 @@ def encode_directory(directory: Directory) -> bytes:
         part=(fleet.part.cell, _pack(fleet.part.hosts), _pack(fleet.part.agents)) if fleet.part else None,
         terms=tuple(map(_PackedTerms.of, fleet.terms)),
         chain=directory.chain,
+        auditor_salt=directory.auditor_salt,
     )
     return msgspec.msgpack.encode(body)
 
@@ -390,6 +412,7 @@ def decode_directory(data: bytes) -> Directory:
             revoked_hosts=dict(body.revoked_hosts),
             signed_cells=body.signed_cells,
             chain=body.chain,
+            auditor_salt=body.auditor_salt,
         )
     except (msgspec.DecodeError, ValueError, RecursionError, zlib.error) as error:
         raise BadDirectory(str(error)) from error

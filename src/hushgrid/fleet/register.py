@@ -53,6 +53,7 @@ from hushgrid.system.forks import map_in_forks
 
 AUTHORITY_KEY_FILE = "authority.key"
 REGISTER_FILE = "register.json"
+_SALT_BYTES = 16
 
 
 class Issued(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -163,6 +164,10 @@ class Register:
         self.directory = dataclasses.replace(self.directory, revoked=frozenset(revoked), signed_cells=())
         self._learn(sorted(found, key=lambda certificate: certificate.not_valid_before_utc))
         self._end_revoked_keys(self.issued, last_interval)
+        for directory in every:
+            self.directory = self.directory.with_key_ends_of(directory)
+        if any(key.last_interval is not None for key in self.directory.auditor.record_keys[-1:]):
+            self._add_auditor_key()
         return unlisted
 
     def without_certificate(self) -> list[Peer]:
@@ -319,7 +324,9 @@ class Register:
     @property
     def auditor_key(self) -> Ed25519PrivateKey:
         """The newest."""
-        return self.authority.auditor_key(len(self.directory.auditor.record_keys) - 1)
+        return self.authority.auditor_key(
+            len(self.directory.auditor.record_keys) - 1, self.directory.auditor_salt
+        )
 
     def replace_auditor_key(self) -> None:
         """Seals change at once. The old key may still countersign, until it is revoked."""
@@ -355,8 +362,9 @@ class Register:
 
     def _add_auditor_key(self) -> None:
         auditor = self.directory.auditor
-        key = self.authority.auditor_key(len(auditor.record_keys))
-        self.directory = dataclasses.replace(self.directory, auditor=auditor.with_key(key))
+        salt = secrets.token_bytes(_SALT_BYTES)
+        key = self.authority.auditor_key(len(auditor.record_keys), salt)
+        self.directory = dataclasses.replace(self.directory, auditor=auditor.with_key(key), auditor_salt=salt)
 
     def add_agents(self, host: Peer, homes: int, generators: int) -> range:
         """One new cohort, with no ratings yet: the homes, then the generators. Returns their numbers."""
