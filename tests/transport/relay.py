@@ -6,6 +6,7 @@ As a context manager it runs on a thread of its own. Otherwise its owner calls `
 import math
 import selectors
 import socket
+import struct
 import threading
 import time
 
@@ -45,6 +46,17 @@ class Relay:
                 self._accept()
             elif key.fileobj in self._used_at:
                 self._carry(key.fileobj, key.data)
+
+    def has_something_to_carry(self) -> bool:
+        return bool(self._selector.select(0))
+
+    def reset(self) -> None:
+        """Ends every connection as a killed process does that has not read all that it was sent."""
+        for end in self._used_at:
+            self._selector.unregister(end)
+            end.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            end.close()
+        self._used_at.clear()
 
     def _run(self) -> None:
         while not self._stopped.wait(0.01 if self.silent else 0):

@@ -188,3 +188,16 @@ def test_a_host_of_many_homes_that_awaits_its_neighbours_soon_leaves_a_broker_th
             street.now += 0.25
             home.links.tick()
         assert home.dropped["no_broker"]
+
+
+def test_a_reset_that_comes_together_with_a_brokers_last_words_is_noticed(street):
+    """S24. The clock stands still, so no ping can show that the connection is dead."""
+    home = street.nodes[HOME]
+    home.dropped.clear()
+    street.router.silent = True
+    street.nodes[COORDINATORS[0]].links.send(HOME, b"last words")
+    street.until(street.router.has_something_to_carry)
+    street.router.silent = False
+    street.router.turn(0)
+    street.router.reset()
+    street.until(lambda: home.dropped["no_broker"])

@@ -74,12 +74,13 @@ def trusting(authorities_pem: str) -> ssl.SSLContext:
 class _Connection:
     """TLS runs on memory buffers, so that one system call carries many records."""
 
-    __slots__ = ("_sealed_in", "_sealed_out", "_tls", "received", "tcp", "unsent")
+    __slots__ = ("_sealed_in", "_sealed_out", "_tls", "received", "tcp", "turn_booked", "unsent")
 
     def __init__(self, tcp: socket.socket, context: ssl.SSLContext, name: str) -> None:
         self.tcp = tcp
         self.received = b""
         self.unsent = bytearray()
+        self.turn_booked = False
         self._sealed_in = ssl.MemoryBIO()
         self._sealed_out = ssl.MemoryBIO()
         self._tls = context.wrap_bio(self._sealed_in, self._sealed_out, server_hostname=name)
@@ -100,13 +101,12 @@ class _Connection:
             if b"-ERR" in self.received or len(self.received) > _LONGEST_LINE_BYTES:
                 raise _Refused(f"it said {self.received[-80:]!r}")
 
-    def read(self) -> bool:
-        """Into `received`. False if that was all."""
+    def read(self) -> None:
+        """Into `received`. Raises `BlockingIOError` if there is nothing."""
         size = self.tcp.recv_into(_SCRATCH)
         if not size:
             raise _Refused("it hung up")
         self._unseal(_SCRATCH[:size])
-        return size == _CHUNK_BYTES
 
     def seal(self, data: bytes) -> bytes:
         self._tls.write(data)
@@ -292,18 +292,24 @@ class NatsClient:
         return connection
 
     def _readable(self, connection: _Connection) -> None:
+        """Reads to the end, in turns. The selector reports a socket that has failed only once."""
         turn_ends_at = time.monotonic() + _TURN_S
         try:
-            while self._connection is connection:
-                more = connection.read()
+            while self._connection is connection and not connection.turn_booked:
+                connection.read()
                 self._heard()
                 self._deliver(connection)
-                if not more or time.monotonic() > turn_ends_at:
-                    break
+                if time.monotonic() > turn_ends_at:
+                    connection.turn_booked = True
+                    self._loop.call_soon(self._next_turn, connection)
         except BlockingIOError:
             pass
         except OSError as error:
             self._lose(connection, str(error))
+
+    def _next_turn(self, connection: _Connection) -> None:
+        connection.turn_booked = False
+        self._readable(connection)
 
     def _deliver(self, connection: _Connection) -> None:
         received, at = connection.received, 0
