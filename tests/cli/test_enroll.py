@@ -19,7 +19,7 @@ from hushgrid.cli.main import main
 from hushgrid.fleet.chain_listing import ChainListing, LedgerPlace
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.record import Record
-from hushgrid.protocol.signing import by_revoked_key, open_record, sign_record
+from hushgrid.protocol.signing import by_key_in_use, by_key_that_had_ended, open_record, sign_record
 from hushgrid.services.auditor.config import AuditorConfig
 from hushgrid.services.host.config import HostConfig
 from hushgrid.system.errors import Rejected
@@ -245,18 +245,22 @@ def test_a_revoked_key_signs_only_the_intervals_that_had_closed(hushgrid, node):
         for n in range(12)
     ]
     signed = [sign_record(record, 0, old) for record in records]
-    assert not any(by_revoked_key(each, node("coordinator-0")) for each in signed)
+    assert [open_record(each, node("coordinator-0")) for each in signed] == records
+    assert all(by_key_in_use(each, old) and not by_key_in_use(each, node("coordinator-0")) for each in signed)
     for flags, first_refused in (("", 10), ("--compromised-since 4", 4), ("--compromised-since 11", 4)):
         assert f"from interval {first_refused} on" in hushgrid(
             f"enroll grid revoke coordinator-0 --superseded {flags}"
         )
         new = node("coordinator-0")
         assert [open_record(each, new) for each in signed[:first_refused]] == records[:first_refused]
-        assert [by_revoked_key(each, new) for each in signed] == [n < first_refused for n in range(12)]
+        assert [by_key_that_had_ended(each, new) for each in signed] == [
+            n >= first_refused for n in range(12)
+        ]
+        assert not any(by_key_in_use(each, new) for each in signed)
         with pytest.raises(Rejected):
             open_record(signed[first_refused], new)
     assert open_record(sign_record(records[0], 0, new), new) == records[0]
-    assert not by_revoked_key(sign_record(records[0], 0, new), new)
+    assert by_key_in_use(sign_record(records[0], 0, new), new)
 
 
 def test_with_no_period_a_revoked_key_signs_nothing(hushgrid, tmp_path):

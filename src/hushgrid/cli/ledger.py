@@ -4,17 +4,21 @@ Exits 1 if a chain is broken or a ledger refuses or does not answer, and 2 on a 
 """
 
 import argparse
+import secrets
 import signal
 import sys
 from contextlib import closing
 from pathlib import Path
 
+import msgspec
+
 from hushgrid.ledger.backup import back_up, restore
 from hushgrid.ledger.chain import BrokenChain
 from hushgrid.ledger.export import csv_lines, jsonl_lines, write_parquet
-from hushgrid.ledger.location import open_ledger
+from hushgrid.ledger.location import LedgerFile, open_ledger, open_reader
+from hushgrid.ledger.notices import open_notices
 from hushgrid.ledger.source import locate, records_at
-from hushgrid.protocol.ledger import Conflict, Unavailable
+from hushgrid.protocol.ledger import Conflict, Override, Unavailable
 from hushgrid.protocol.record import Record
 from hushgrid.system.addresses import parse_address
 from hushgrid.system.config import load_table
@@ -52,6 +56,15 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     command = action("restore", _restore, "add the records that a ledger lacks; never overwrites any")
     command.add_argument("source", type=Path, help=_SOURCE)
     command.add_argument("--into", type=Path, required=True, help="a config (.toml), or a SQLite ledger")
+    command = action("override", _override, "make a leader that waits for witnesses go on without them")
+    command.add_argument("config", type=Path, help="a config with a [ledger] table (.toml)")
+    command.add_argument(
+        "--give-up-from",
+        type=int,
+        required=True,
+        metavar="INTERVAL",
+        help="the ledger's next interval. Any record that it or a later one has had is given up for good",
+    )
     command = action("verify", _verify, "walk the hash chain from the first record to the newest")
     command.add_argument("source", type=Path, help=_SOURCE)
     command.add_argument("--expect", metavar="HASH", help="fail unless a record has this hash")
@@ -121,6 +134,18 @@ def _restore(arguments: argparse.Namespace) -> None:
         except Unavailable as error:
             raise Unavailable(f"{error}. What was restored stays: run this again to carry on") from error
         print(f"Added {added} records. The ledger now holds {_summary(ledger.head())}")
+
+
+def _override(arguments: argparse.Namespace) -> None:
+    config, first = load_table(arguments.config, LedgerFile).ledger, arguments.give_up_from
+    with closing(open_reader(config)) as reader:
+        head = reader.head()
+    if first != (next_interval := head.interval + 1 if head else 0):
+        raise Conflict(f"the ledger's next interval is {next_interval}, not {first}; nothing was changed")
+    with closing(open_notices(config)) as notices:
+        order = msgspec.json.encode(Override(first, secrets.token_hex(8)))
+        notices.change("override", lambda _: order)
+    print(f"A leader that is waiting now will go on from interval {first}. One that starts later will not.")
 
 
 def _verify(arguments: argparse.Namespace) -> None:

@@ -40,7 +40,7 @@ Count = Annotated[int, msgspec.Meta(ge=0, lt=2**31)]
 _PublicKey = Annotated[bytes, msgspec.Meta(min_length=KEY_BYTES, max_length=KEY_BYTES)]
 
 END_OF_TIME = 1 << 63
-"""An interval that never comes. Only a key that has not been revoked may sign it."""
+"""An interval that never comes. Only a coordinator's newest key may sign it, and only until it is revoked."""
 MAX_AGENTS = 1 << 25
 _MAX_LINKS = 1 << 24
 CELL_HOSTS = 2500

@@ -613,10 +613,34 @@ class HostsHealth(msgspec.Struct, frozen=True, array_like=True):
     """int32: the agents that have said that they moved to a fresh setpoint on the record before that."""
 
 
+class Witnesses(msgspec.Struct, frozen=True, array_like=True):
+    """What a cell's hosts have said of the ledger's end. The first four count their agents."""
+
+    nothing_newer: Count = 0
+    empty: Count = 0
+    """They hold no record at all."""
+    ahead: Count = 0
+    forked: Count = 0
+    missing_hosts: Count = 0
+    """Those that are silent, ahead or forked."""
+    missing: Hosts = []
+    """The largest few of them."""
+
+
+class ShownRecord(msgspec.Struct, frozen=True, array_like=True):
+    interval: Count
+    signed: SignedRecord
+    hosts: Count
+    agents: Count
+    """Of the hosts that have shown it."""
+
+
 class CellState(msgspec.Struct, frozen=True, array_like=True):
     has_heard_enough: bool
     """For a new leader to begin."""
-    lost_records: Records
+    witnesses: Witnesses | None
+    """Until it has begun."""
+    lost_records: Annotated[list[ShownRecord], msgspec.Meta(max_length=256)]
     """That its hosts hold, and the ledger should."""
     clock_offset_s: float | None
     """Of the time that most of its agents' hosts have reached, from the concentrator's monotonic clock."""
@@ -660,6 +684,18 @@ class _AuditRequest(_Message, frozen=True):
     nonce: int
     """The reply quotes it."""
     interval: Count
+
+
+class AskLogEnd(_AuditRequest, frozen=True):
+    """From a new leader, whose ledger may have lost records. It begins nothing."""
+
+
+class LogEnd(_Message, frozen=True):
+    nonce: int
+    next_interval: Count
+    """The first that the auditor has not begun."""
+    participants: Count
+    """In the countersigned record of the one before that. 0 if there is none."""
 
 
 class AskStanding(_AuditRequest, frozen=True):
@@ -747,9 +783,10 @@ class AuditRefusal(_Message, frozen=True):
 
 
 AskAboutSeals = AskCanarySeals | AskOpening | AskGeneratorSeals
-AuditRequest = AskStanding | AskAboutSeals | AskCountersignature
-AuditReply = AuditStanding | CanarySeals | Opening | GeneratorSeals | Countersignature | AuditRefusal
+AuditRequest = AskLogEnd | AskStanding | AskAboutSeals | AskCountersignature
+AuditReply = LogEnd | AuditStanding | CanarySeals | Opening | GeneratorSeals | Countersignature | AuditRefusal
 AUDIT_REPLIES: dict[type[AuditRequest], type[AuditReply]] = {
+    AskLogEnd: LogEnd,
     AskStanding: AuditStanding,
     AskCanarySeals: CanarySeals,
     AskOpening: Opening,

@@ -45,10 +45,15 @@ def is_signed_outlook(outlook: SignedOutlook, membership: Membership) -> bool:
     return _is_auditors(outlook.signature, outlook.first_interval - HOUR, outlook.signed_part, membership)
 
 
-def by_revoked_key(signed: SignedRecord, membership: Membership) -> bool:
-    """Whether it opens, but only under a key that has since been revoked. A thief could have backdated it."""
-    interval = _parsed(signed, membership).interval
-    return not _is_signed(signed, END_OF_TIME, membership) and _is_signed(signed, interval, membership)
+def by_key_in_use(signed: SignedRecord, membership: Membership) -> bool:
+    """Whether it opens under its signer's newest key, and that stands. A thief could have kept any other."""
+    _parsed(signed, membership)
+    return _is_signed(signed, END_OF_TIME, membership)
+
+
+def by_key_that_had_ended(signed: SignedRecord, membership: Membership) -> bool:
+    """Whether a key that the directory lists signed it, but for an interval that it may not sign."""
+    return not _is_signed(signed, _parsed(signed, membership).interval, membership)
 
 
 def sign_ratio(pass_id: int, columns: list[int], membership: Membership) -> SignedRatio:

@@ -62,6 +62,11 @@ GOSSIP_SHARE = 0.25  # of the deadline; then gossip is hurried to its end, and l
 REDIAL_S = 10.0  # after a power loss, hosts take up to this long to notice that their link is dead
 PAUSE_S = 3.0  # away for longer than this, it may have missed hosts that dialled
 SUMMON_EVERY_S = 3.0
+LOOK_AGAIN_S = (
+    1.0  # while a new leader waits for witnesses: at the auditor's log, and for the operator's order
+)
+SAYS_WHOM_AFTER_S = 3.0  # it waits for
+SAYS_WHOM_EVERY_S = 30.0  # in its log
 PROMPT_HELLO_S = 8.0  # or its reading of the clock is too old to use
 HELLO_EVERY_S = 1.0  # no host dials more often than this ...
 HELLOS_AHEAD_S = 20.0  # ... so one that is so far ahead of that rate only claims to restart

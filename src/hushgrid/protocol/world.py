@@ -95,4 +95,7 @@ class Membership(Protocol):
     def sign(self, data: bytes) -> bytes: ...
 
     def verify(self, coordinator: int, interval: int, data: bytes, signature: bytes) -> bool:
-        """Whether a key of that coordinator signed it, and the directory lets that key sign that interval."""
+        """Whether a key of that coordinator signed it, and the directory lets that key sign that interval.
+
+        For `END_OF_TIME` that is only its newest key.
+        """

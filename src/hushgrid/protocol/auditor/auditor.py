@@ -139,6 +139,8 @@ class AuditorMachine:
     def _decide(self, newest: Newest) -> None:
         peer, request = self._waiting[0]
         self._note_directory()
+        if isinstance(request, m.AskLogEnd):
+            return self._finish(_log_end(request.nonce, newest.log))
         try:
             entries = self._entries_for(request, newest)
         except rules.Refused as refusal:
@@ -157,7 +159,9 @@ class AuditorMachine:
             return [] if restart in audit.entries else [restart]
         return []
 
-    def _entries_for(self, request: m.AuditRequest, newest: Newest) -> list[Entry]:
+    def _entries_for(
+        self, request: m.AskStanding | m.AskAboutSeals | m.AskCountersignature, newest: Newest
+    ) -> list[Entry]:
         now = self._context.wall()
         rules.check_time(request.interval, newest, self._timetable, now)
         match request:
@@ -297,6 +301,12 @@ def _parsed(request: m.AskCountersignature) -> Record:
 def _extended(audit: IntervalLog | None, entries: list[Entry]) -> IntervalLog:
     same_interval = audit is not None and audit.interval == entries[0].interval
     return IntervalLog((*(audit.entries if audit and same_interval else ()), *entries))
+
+
+def _log_end(nonce: int, audit: IntervalLog | None) -> m.LogEnd:
+    record = parse_record(audit.record) if audit and audit.record else None
+    participants = record.homes + len(record.generators) if record else 0
+    return m.LogEnd(nonce, audit.interval + 1 if audit else 0, participants)
 
 
 def _standing(nonce: int, audit: IntervalLog) -> m.AuditStanding:

@@ -4,6 +4,7 @@ Here hosts have their numbers in the whole fleet. The roster and the pass use th
 """
 
 import logging
+import math
 from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
@@ -16,7 +17,7 @@ from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.attendance import Attendance
 from hushgrid.protocol.cell.cell_summing import CellSumming, Graphs
-from hushgrid.protocol.cell.delivery import BATCH, Delivery, Standing
+from hushgrid.protocol.cell.delivery import Delivery, Standing
 from hushgrid.protocol.cell.exchange import FromHost
 from hushgrid.protocol.cell.inheritance import Inheritance, has_begun
 from hushgrid.protocol.cell.lost_records import LostRecords
@@ -60,6 +61,8 @@ class Cell:
         self._lost_records = LostRecords(membership)
         self._slow_hosts = SlowHosts()
         self._has_heard_enough = False
+        self._ahead_at = math.inf
+        """When a host that is ahead of the ledger first said that it has a newer directory."""
         self._tended_at = self._gate_at = self._look_again_at = self._health_at = context.now()
         self._settled_by = context.now() + orders.settings.rejoin_s * orders.is_serving
         self._turn = 0
@@ -106,11 +109,11 @@ class Cell:
         if with_health := with_health and now >= self._health_at:
             self._health_at = now + timeouts.HEALTH_EVERY_S
         self._has_heard_enough = self._heard_enough()
-        lost = self._lost_records.from_interval(orders.next_interval)
         refusals = self._summing.exchange.refusals.values() if self._summing else ()
         return m.CellState(
             has_heard_enough=self._has_heard_enough,
-            lost_records=[lost[interval] for interval in sorted(lost)[:BATCH]],
+            witnesses=None if orders.is_serving else self._lost_records.witnesses(self._fleets[-1]),
+            lost_records=self._lost_records.from_interval(orders.next_interval),
             clock_offset_s=self.delivery.clock_offset_s(),
             wants_records_from=self.delivery.wants_records_from() if orders.is_serving else None,
             has_other_directory=self._lacks_directory
@@ -174,14 +177,21 @@ class Cell:
     def _greet(self, host: int, hello: m.Hello) -> None:
         if not self._attendance.awaits(host, hello.nonce):
             return self._acted(host, hello.standing)  # a later copy may give a better reading of its clock
-        self._lost_records.offer(host, hello.records)
+        answer = self._lost_records.hear(host, hello, self.delivery.orders)
+        if answer == "ahead" and hello.standing.version > self._fleets[-1].version:
+            self._ask_for_its_directory(host)
         if not self._attendance.answered_promptly(host):
             return self.connected(host)
-        orders = self.delivery.orders
-        if hello.standing.next_interval == orders.next_interval and hello.head_hash != orders.head_hash:
+        if answer == "forked":
             self.delivery.forked.add(host)
             raise Rejected("other_chain")
         self.delivery.greet(host, hello, next(self._greetings))
+
+    def _ask_for_its_directory(self, host: int) -> None:
+        """It may list the key that signed the host's records. A host answers an older one with its own."""
+        if not self.delivery.orders.is_serving:
+            self._ahead_at = min(self._ahead_at, self._context.now())
+        self._context.send([Peer("host", host)], m.NewDirectory(self._membership.signed_for(self._number)))
 
     def _acted(self, host: int, acted: m.Acted) -> None:
         standing = self.delivery.hosts.get(host)
@@ -194,9 +204,9 @@ class Cell:
         """Keep hosts up to date, whatever else is going on."""
         self._attendance.summon_again()
         orders, period_s = self.delivery.orders, self._settings.period_s
+        self.delivery.spread_directory()  # at once, since it may end the records that a host holds
         if not orders.is_serving:
             return
-        self.delivery.spread_directory()
         self.delivery.tell_the_time()
         if self._work and isinstance(self._request, m.Deliver):
             self.delivery.catch_up(self._request)
@@ -208,9 +218,11 @@ class Cell:
                 self._attendance.summon_all(orders.next_interval)  # their clocks may have been set since
 
     def _heard_enough(self) -> bool:
-        return self._has_heard_enough or self._attendance.is_enough(
-            self.delivery.hosts.keys(), self._carrying
-        )
+        if self._has_heard_enough:
+            return True
+        if self._ahead_at <= self._context.now() < self._ahead_at + self._settings.takeover_s:
+            return False
+        return self._attendance.is_enough(self.delivery.hosts.keys(), self._carrying)
 
     def _is_settling(self) -> bool:
         """A cell that is begun after the leader has taken over gets a moment for its hosts to answer."""

@@ -1,54 +1,123 @@
-"""Records that hosts hold and the ledger does not: the evidence from which a ledger is healed.
+"""What a cell's hosts say of the ledger's end: who holds nothing newer, and which newer records others show.
 
-A key that has been revoked may have been stolen, and its thief may date a record as it likes. So a record
-that only such a key vouches for counts once two hosts have shown it.
-An excerpt shows that a record is lost, but can't replace it.
+A cell only gathers this. The leader adds up the cells and decides: see `coordinator.ledger_check`.
 """
 
+import heapq
 from collections import defaultdict
+from contextlib import suppress
+from dataclasses import dataclass, field
+from typing import Literal
 
-from hushgrid.protocol.messages import SignedRecord
-from hushgrid.protocol.signing import by_revoked_key, open_record
+from msgspec.structs import replace
+
+from hushgrid.fleet.fleet import Fleet
+from hushgrid.protocol import messages as m
+from hushgrid.protocol.cell.delivery import BATCH
+from hushgrid.protocol.record import Record
+from hushgrid.protocol.signing import by_key_in_use, by_key_that_had_ended, is_countersigned, open_record
 from hushgrid.protocol.world import Membership
 from hushgrid.system.errors import Rejected
 
-_MAX_KEPT = 1024
+Answer = Literal["nothing_newer", "empty", "ahead", "forked"]
+
+_MISSING_NAMED = 5
+
+
+@dataclass(eq=False)
+class _Shown:
+    """One record. Its copies may differ in who signed them, and in being excerpts."""
+
+    record: Record
+    signed: m.SignedRecord
+    by_key_in_use: bool = False
+    hosts: set[int] = field(default_factory=set)
 
 
 class LostRecords:
     def __init__(self, membership: Membership) -> None:
         self._membership = membership
+        self._answers: dict[int, Answer] = {}
+        """By host, also of those that have gone since."""
+        self._offers: dict[int, list[m.SignedRecord]] = {}
+        """Only each host's latest, so that none can fill the memory."""
+        self._shown: dict[str, _Shown] = {}
+        """By hash."""
         self._version = membership.fleet.version
-        self._shown_by: defaultdict[SignedRecord, set[int]] = defaultdict(set)
-        self._believed: dict[int, SignedRecord] = {}
+        self._witnesses: tuple[Fleet, m.Witnesses] | None = None
+        self._listed: tuple[int, list[m.ShownRecord]] | None = None
+        """Both are kept until something changes, since they are asked for many times a second."""
 
-    def offer(self, host: int, records: list[SignedRecord]) -> None:
-        for signed in records:
-            self._shown_by[signed].add(host)
-            self._weigh(signed)
+    def hear(self, host: int, hello: m.Hello, orders: m.Orders) -> Answer:
+        self._witnesses = self._listed = None
+        if self._offers.pop(host, None):
+            for shown in self._shown.values():
+                shown.hosts.discard(host)
+            self._shown = {name: shown for name, shown in self._shown.items() if shown.hosts}
+        answer = self._answers[host] = self._answer(hello, orders)
+        if hello.records and answer != "forked":
+            self._offers[host] = hello.records[:BATCH]
+            self._open(host)
+        return answer
 
-    def from_interval(self, first: int) -> dict[int, SignedRecord]:
-        """Those that are believed, by interval."""
+    def witnesses(self, cell: Fleet) -> m.Witnesses:
+        if self._witnesses is None or self._witnesses[0] is not cell:
+            agents: defaultdict[Answer | None, int] = defaultdict(int)
+            missing = {}
+            for host, size in zip(cell.host_numbers, cell.host_sizes.tolist(), strict=True):
+                agents[answer := self._answers.get(host)] += size
+                if size and answer not in ("nothing_newer", "empty"):
+                    missing[host] = size
+            named = heapq.nlargest(_MISSING_NAMED, missing, key=missing.__getitem__)
+            counts = agents["nothing_newer"], agents["empty"], agents["ahead"], agents["forked"]
+            self._witnesses = cell, m.Witnesses(*counts, len(missing), named)
+        return self._witnesses[1]
+
+    def from_interval(self, first: int) -> list[m.ShownRecord]:
+        """For each interval, the one that most agents' hosts show: of keys in use, and of other keys."""
         if self._version != self._membership.fleet.version:
-            self._version, self._believed = self._membership.fleet.version, {}
-            for signed in list(self._shown_by):
-                self._weigh(signed)
-        self._believed = {
-            interval: record for interval, record in self._believed.items() if interval >= first
-        }
-        if not self._believed and len(self._shown_by) > _MAX_KEPT:
-            self._shown_by.clear()
-        return self._believed
+            self._version, self._shown, self._listed = self._membership.fleet.version, {}, None
+            for host in self._offers:
+                self._open(host)
+        if self._listed is None or self._listed[0] != first:
+            sizes = self._membership.fleet.host_sizes
+            counted = [(int(sizes[list(each.hosts)].sum()), each) for each in self._shown.values()]
+            best = {
+                (each.record.interval, each.by_key_in_use): m.ShownRecord(
+                    each.record.interval, each.signed, len(each.hosts), agents
+                )
+                for agents, each in sorted(counted, key=lambda pair: pair[0])
+                if each.record.interval >= first
+            }
+            self._listed = first, [best[key] for key in sorted(best)[:BATCH]]
+        return self._listed[1]
 
-    def _weigh(self, signed: SignedRecord) -> None:
-        try:
-            record = open_record(signed, self._membership)
-        except Rejected:
-            del self._shown_by[signed]
-            return
-        witnesses_needed = min(2, len(self._membership.fleet.carrying))
-        is_believed = len(self._shown_by[signed]) >= witnesses_needed or not by_revoked_key(
-            signed, self._membership
-        )
-        if is_believed and (record.excerpt is None or record.interval not in self._believed):
-            self._believed[record.interval] = signed
+    def _answer(self, hello: m.Hello, orders: m.Orders) -> Answer:
+        if hello.standing.next_interval <= orders.next_interval:
+            if hello.standing.next_interval == orders.next_interval and hello.head_hash != orders.head_hash:
+                return "forked"
+            return "nothing_newer" if hello.head_hash else "empty"
+        with suppress(Rejected):
+            for signed in hello.records[:1]:
+                if by_key_that_had_ended(signed, self._membership):
+                    return "empty"  # as it will be, once it has this directory
+                first = open_record(signed, self._membership)
+                if first.interval == orders.next_interval and first.prev_hash != orders.head_hash:
+                    return "forked"
+        return "ahead"
+
+    def _open(self, host: int) -> None:
+        for signed in self._offers[host]:
+            try:
+                record = open_record(signed, self._membership)
+            except Rejected:
+                continue
+            if record.status == "fresh" and not is_countersigned(record, self._membership):
+                continue
+            shown = self._shown.setdefault(record.hash, _Shown(record, signed))
+            shown.hosts.add(host)
+            if shown.record.excerpt and not record.excerpt:
+                shown.record = record
+            if not shown.by_key_in_use:
+                shown.signed, shown.by_key_in_use = signed, by_key_in_use(signed, self._membership)
+            shown.signed = replace(shown.signed, body=shown.record.body)  # only the header is signed

@@ -25,7 +25,7 @@ from hushgrid.protocol.coordinator.health import CellHealth
 from hushgrid.protocol.coordinator.jobs import ReadPage, Work, until
 from hushgrid.protocol.coordinator.market_time import MarketTime
 from hushgrid.protocol.coordinator.resources import Resources
-from hushgrid.protocol.record import Record, parse_record
+from hushgrid.protocol.record import Record
 from hushgrid.protocol.signing import sign_record
 
 log = logging.getLogger(__name__)
@@ -128,14 +128,6 @@ class Cells:
         for cell, state in states.cells.items():
             if states.spell == self._spell and self.runners.get(cell) == number:
                 self._note(cell, state)
-
-    def lost_records(self) -> dict[int, Record]:
-        """That hosts hold, from the next interval on. An excerpt gives way to a whole one."""
-        records = (
-            parse_record(signed.body) for state in self.states.values() for signed in state.lost_records
-        )
-        by_wholeness = sorted(records, key=lambda record: record.excerpt is None)
-        return {record.interval: record for record in by_wholeness if record.interval >= self.next_interval}
 
     def hear_enough_hosts(self) -> Work[None]:
         """For a new leader to begin: from all cells, or from some, and no more have followed for a while."""

@@ -3,10 +3,10 @@
 `phases.LEADER_MOVES` is its outline. Each phase has one method, which returns the next phase.
 - A fresh record is countersigned by the auditor before anything else.
 - A record goes into the ledger first. Only then is it signed and sent.
-- Hosts hold signed records, so a ledger that has lost some is healed from them before anything is added.
-  If the gap is more than they can fill, the leader refuses to serve, and says so.
+- Nothing is added to the ledger until it is known to be whole: see `ledger_check`. Hosts hold signed
+  records, so one that has lost some is first healed from them.
 - Every interval gets a record. One whose deadline has passed, for whatever reason, gets a stale one.
-- Every wait has a limit that no one host can stretch.
+- No one host can stretch a wait.
 """
 
 import logging
@@ -31,6 +31,7 @@ from hushgrid.protocol.coordinator.jobs import (
     sleep,
     until,
 )
+from hushgrid.protocol.coordinator.ledger_check import LedgerCheck
 from hushgrid.protocol.coordinator.market_time import MarketTime
 from hushgrid.protocol.coordinator.resources import Resources, StartOver
 from hushgrid.protocol.coordinator.verdict import Gate, Verdict, record_of
@@ -46,6 +47,7 @@ _TIMES_KEPT = 288
 
 class Leader:
     _cells: Cells
+    _check: LedgerCheck
     _clearing: Clearing
     """Each is there from the phase that makes it."""
 
@@ -58,7 +60,6 @@ class Leader:
         self.cells: Cells | None = None
         self.clearing_s: dict[int, float] = {}
         self._ledger_problem: str | None = None
-        self._lost_problem: str | None = None
         self._has_cleared = False
         """Until it has, an earlier leader may have begun the next interval."""
         self._tended_at = self._committed_at = self._context.now()
@@ -66,7 +67,7 @@ class Leader:
 
     def problem(self) -> str | None:
         clock_problem = self.time.problem if self._timetable.period_s else None
-        return self._ledger_problem or self._lost_problem or clock_problem
+        return self._ledger_problem or (self._check.problem if self.cells else None) or clock_problem
 
     def idle_generators(self, healths: dict[int, m.HostsHealth]) -> list[int]:
         """Those in the newest schedule that have had time to say that they acted on it, and have not."""
@@ -100,7 +101,7 @@ class Leader:
         self.time.hosts_offset_s = self._cells.hosts_offset_s()
         self.time.tick()
         is_appending = self.phase.now in (LeaderPhase.RECOVERING, LeaderPhase.COMMITTING)
-        if not is_appending and self._cells.lost_records():
+        if not is_appending and self._check.finds_a_loss():
             raise StartOver("a host holds records that the ledger has lost")
 
     # The phases.
@@ -108,24 +109,16 @@ class Leader:
     def _recover(self) -> Work[LeaderPhase]:
         head = yield from self._use_ledger(lambda: self._context.do(ReadHead()))
         self.cells = self._cells = cells = Cells(self._resources, self.time, head)
-        yield from cells.hear_enough_hosts()
-        if self._timetable.period_s is not None:
-            yield from until(lambda: self.time.is_known)  # each `Commit` tells the time
-        self._lost_problem = None
-        if not (records := cells.lost_records()):
-            self._committed_at = self._context.now()
-            cells.is_serving = True
-            return LeaderPhase.WAITING
-        while (lost := records.get(cells.next_interval)) and not lost.excerpt and lost.follows(cells.head):
+        self._check = LedgerCheck(self._resources, cells, self.time)
+        yield from self._check.run()
+        while lost := self._check.next_lost():
             log.warning("the ledger had lost interval %d; restoring it from a host", lost.interval)
-            yield from self._append(lambda: records[cells.next_interval])
-        if cells.head is head:
-            self._lost_problem = (
-                f"hosts hold newer records than the ledger, but not {cells.next_interval}; restore a backup"
-            )
-            log.error(self._lost_problem)
-            yield from sleep(self._context, timeouts.SUMMON_EVERY_S)
-        return LeaderPhase.RECOVERING
+            yield from self._append(lambda: lost)
+        if cells.head is not head:
+            return LeaderPhase.RECOVERING  # the hosts may hold more
+        self._committed_at = self._context.now()
+        cells.is_serving = True
+        return LeaderPhase.WAITING
 
     def _wait(self) -> Work[LeaderPhase]:
         while not self._gate_is_due():

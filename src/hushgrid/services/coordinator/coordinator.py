@@ -57,6 +57,8 @@ class Coordinator(CellsDriver):
                 return self._ledger.post(data, topic)
             case jobs.ReadSealedTotals():
                 return self._ledger.notice("sealed_totals")
+            case jobs.ReadOverride():
+                return self._ledger.notice("override")
             case jobs.Resign():
                 return self._ledger.resign()
         raise AssertionError(f"{job} is not a coordinator's job")

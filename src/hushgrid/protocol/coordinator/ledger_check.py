@@ -1,0 +1,234 @@
+"""Whether the ledger is whole, and which records it gets back if it is not.
+
+A ledger that was put back to an old copy looks like any other, and a second record for an interval can't be
+undone. So silence proves nothing: a new leader writes no record until witnesses vouch for the ledger's end.
+
+1. No host shows a genuine record beyond it.
+2. The auditor's log is at no later interval. Only if every host has answered is the auditor not waited for.
+3. Hosts with most of the agents hold nothing newer. A host that says it does, and can't show it, counts as
+   silent. So does one on another chain.
+4. If the auditor has countersigned the next record, some of its participants are among those hosts.
+
+A key that has been replaced may have been stolen, and its thief may date a record as it likes. So one host's
+word for a record is enough only under a key that is in use. Under any other it takes several hosts, with half
+of the agents. A fresh one must also be countersigned, and a stale one must repeat the schedule before it.
+"""
+
+import logging
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import suppress
+
+from hushgrid.protocol import messages as m
+from hushgrid.protocol import timeouts
+from hushgrid.protocol.coordinator.auditor_link import Refused
+from hushgrid.protocol.coordinator.cells import Cells
+from hushgrid.protocol.coordinator.jobs import ReadHead, ReadOverride, Work, sleep, until
+from hushgrid.protocol.coordinator.market_time import MarketTime
+from hushgrid.protocol.coordinator.resources import Resources, StartOver
+from hushgrid.protocol.ledger import Override
+from hushgrid.protocol.record import Record, parse_record
+from hushgrid.protocol.signing import by_key_in_use, is_countersigned
+from hushgrid.system.errors import Rejected
+
+log = logging.getLogger(__name__)
+
+_HOSTS_NAMED = 5
+
+
+class LedgerCheck:
+    """Lasts as long as its `cells`."""
+
+    def __init__(self, resources: Resources, cells: Cells, time: MarketTime) -> None:
+        self._resources = resources
+        self._context = resources.context
+        self._membership = resources.membership
+        self._cells = cells
+        self._time = time
+        self.problem: str | None = None
+        """Whom it waits for, once that has taken longer than is usual."""
+        self._began_at = self._context.now()
+        self._logged_at = -math.inf
+        self._log_end: m.LogEnd | None = None
+        self._is_overridden = False
+
+    def run(self) -> Work[None]:
+        """Until the ledger is known to be whole, or there is a `next_lost` record. Raises `StartOver`."""
+        hearing, asking, watching = self._cells.hear_enough_hosts(), self._ask_the_auditor(), self._watch()
+        while True:
+            next(asking)
+            next(watching)
+            has_heard_enough = next(hearing, True) or self._is_overridden
+            knows_the_time = self._time.is_known or self._resources.timetable.period_s is None
+            objection = self._objection()
+            if has_heard_enough and knows_the_time and (objection is None or self.next_lost()):
+                self._resources.auditor.drop()
+                self.problem = None
+                return
+            self._report(objection)
+            yield from sleep(self._context, timeouts.LEADER_TICK_S if self._shown() else 0.0)
+            yield
+
+    def next_lost(self) -> Record | None:
+        """The genuine record that follows the ledger's head, if a host has it whole."""
+        head = self._cells.head
+        for record in self._genuine(self._shown().get(self._cells.next_interval, [])):
+            if not record.excerpt and record.follows(head) and _repeats_if_stale(record, head):
+                return record
+        return None
+
+    def finds_a_loss(self) -> bool:
+        """Also later, since a host may be late. The operator may give up only what can't be restored."""
+        if self.next_lost():
+            return True
+        return not self._is_overridden and any(
+            record.interval > self._cells.next_interval
+            or (record.follows(self._cells.head) and _repeats_if_stale(record, self._cells.head))
+            for shown in self._shown().values()
+            for record in self._genuine(shown)
+        )
+
+    # The records that hosts show.
+
+    def _shown(self) -> dict[int, list[m.ShownRecord]]:
+        by_interval = defaultdict(list)
+        for state in self._cells.states.values():
+            for shown in state.lost_records:
+                if shown.interval >= self._cells.next_interval:
+                    by_interval[shown.interval].append(shown)
+        return by_interval
+
+    def _genuine(self, of_one_interval: list[m.ShownRecord]) -> Iterator[Record]:
+        """The one that most agents' hosts show comes first."""
+        fleet, by_hash = self._membership.fleet, defaultdict(list)
+        for shown in of_one_interval:
+            by_hash[parse_record(shown.signed.body).hash].append(shown)
+        for copies in sorted(by_hash.values(), key=lambda copies: -sum(each.agents for each in copies)):
+            record = min((parse_record(each.signed.body) for each in copies), key=lambda it: bool(it.excerpt))
+            gate_at = self._resources.timetable.gate_at(record.interval) or 0.0
+            if gate_at > self._time.read() + timeouts.CLOCK_SLACK_S:
+                continue
+            if record.status == "fresh" and not is_countersigned(record, self._membership):
+                continue
+            several = sum(each.hosts for each in copies) >= min(2, len(fleet.carrying))
+            half = 2 * sum(each.agents for each in copies) >= fleet.agent_count
+            if (several and half) or any(self._by_key_in_use(each.signed) for each in copies):
+                yield record
+
+    def _by_key_in_use(self, signed: m.SignedRecord) -> bool:
+        """A concentrator may have gone by another directory."""
+        try:
+            return by_key_in_use(signed, self._membership)
+        except Rejected:
+            return False
+
+    # The witnesses.
+
+    def _objection(self) -> str | None:
+        first, log_end = self._cells.next_interval, self._log_end
+        if self.finds_a_loss():
+            return f"hosts hold newer records than the ledger, but not {first}; restore a backup"
+        if self._is_overridden:
+            return None
+        cells = [self._witnesses_in(cell) for cell in self._cells.numbers]
+        missing_hosts = sum(cell.missing_hosts for cell in cells)
+        if log_end and log_end.next_interval > first + 1:
+            return (
+                f"the auditor's log has reached interval {log_end.next_interval - 1}, so the ledger has lost "
+                f"record {first}; {self._awaited(cells) if missing_hosts else 'no host can give it back'}"
+            )
+        has_had_a_moment = self._context.now() > self._began_at + timeouts.AUDITOR_ANSWERS_WITHIN_S
+        if not missing_hosts and (log_end or has_had_a_moment):
+            return None
+        unknown = f"it can't tell whether interval {first} has a record already"
+        if log_end is None:
+            hosts = f", and {self._awaited(cells)}" if missing_hosts else ""
+            return f"{unknown}; it waits for the auditor{hosts}"
+        return None if self._are_enough(cells, log_end) else f"{unknown}; {self._awaited(cells)}"
+
+    def _are_enough(self, cells: list[m.Witnesses], log_end: m.LogEnd) -> bool:
+        """A host with an empty journal may have lost the records too, so it counts only beside the auditor.
+
+        One host is not waited for, however large, if the others could clear without it.
+        """
+        fleet, head, first = self._membership.fleet, self._cells.head, self._cells.next_interval
+        vouching, empty = sum(cell.nothing_newer for cell in cells), sum(cell.empty for cell in cells)
+        missing = fleet.agent_count - vouching - empty
+        if log_end.next_interval > first and 0 < log_end.participants <= missing:
+            return False
+        if log_end.next_interval >= first or head is None or head.price is None:  # or it has never cleared
+            vouching += empty
+        if vouching and sum(cell.missing_hosts for cell in cells) == 1:
+            (host,) = (host for cell in cells for host in cell.missing)
+            if fleet.home_count - fleet.host_homes[host] >= fleet.fewest_homes:
+                return True
+        return vouching > missing
+
+    def _witnesses_in(self, number: int) -> m.Witnesses:
+        state, cell = self._cells.states.get(number), self._membership.fleet.cell(number)
+        if state and state.witnesses:
+            return state.witnesses
+        named = [cell.host_numbers[host] for host, _ in zip(cell.carrying, range(_HOSTS_NAMED), strict=False)]
+        return m.Witnesses(missing_hosts=len(cell.carrying), missing=named)
+
+    def _awaited(self, cells: list[m.Witnesses]) -> str:
+        fleet = self._membership.fleet
+        named = sorted((host for cell in cells for host in cell.missing), key=lambda h: -fleet.size_of(h))
+        hosts = ", ".join(map(str, sorted(named[:_HOSTS_NAMED])))
+        more = sum(cell.missing_hosts for cell in cells) - len(named[:_HOSTS_NAMED])
+        agents = fleet.agent_count - sum(cell.nothing_newer + cell.empty for cell in cells)
+        said = f"it waits for host{'s' * (len(named) > 1)} {hosts}{f' and {more} more' * (more > 0)}"
+        said += f", with {agents} of the {fleet.agent_count} agents"
+        if ahead := sum(cell.ahead for cell in cells):
+            said += (
+                f". Hosts of {ahead} hold newer records that it can't verify: is its directory the newest?"
+            )
+        if forked := sum(cell.forked for cell in cells):
+            said += f". Hosts of {forked} are on another chain: is this the right ledger?"
+        return said
+
+    def _ask_the_auditor(self) -> Work[None]:
+        auditor = self._resources.auditor
+        while True:
+            auditor.ask(m.AskLogEnd(self._context.nonce(), self._cells.next_interval))
+            while auditor.waiting:
+                auditor.tick()
+                yield
+            with suppress(Refused):
+                self._log_end = auditor.take(m.LogEnd)
+            yield from sleep(self._context, timeouts.LOOK_AGAIN_S)
+
+    # The operator.
+
+    def _watch(self) -> Work[None]:
+        """An override counts only if it is given during this wait, since an old copy may hold an old one."""
+        before = None
+        while True:
+            yield from sleep(self._context, timeouts.LOOK_AGAIN_S)
+            head, posted = self._context.do(ReadHead()), self._context.do(ReadOverride())
+            yield from until(lambda: head.done and posted.done)  # noqa: B023
+            if head.error or posted.error:
+                continue
+            if head.result() != self._cells.head:
+                raise StartOver("the ledger has changed")
+            is_new, before = before not in (None, posted.result()), posted.result()
+            if is_new and Override.interval_in(before) == self._cells.next_interval:
+                log.warning("by the operator's order, going on from interval %d", self._cells.next_interval)
+                self._is_overridden = True
+
+    def _report(self, objection: str | None) -> None:
+        now = self._context.now()
+        if now < self._began_at + timeouts.SAYS_WHOM_AFTER_S:
+            return
+        if objection and (self.problem is None or now >= self._logged_at + timeouts.SAYS_WHOM_EVERY_S):
+            self._logged_at = now
+            log.error("writing no record: %s", objection)
+        self.problem = objection
+
+
+def _repeats_if_stale(record: Record, previous: Record | None) -> bool:
+    price, generators = (previous.price, previous.generators) if previous else (None, {})
+    return record.status == "fresh" or (
+        record.price == price and record.generators.items() <= generators.items()
+    )

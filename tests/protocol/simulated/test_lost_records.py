@@ -1,0 +1,374 @@
+"""A new leader writes no record until witnesses vouch for the ledger, and no one host can hold it up."""
+
+import dataclasses
+import math
+
+import msgspec
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from hushgrid.fleet.directory import END_OF_TIME
+from hushgrid.market.timetable import Timetable
+from hushgrid.protocol import messages as m
+from hushgrid.protocol.ledger import Override
+from hushgrid.protocol.record import Record
+from hushgrid.protocol.signing import sign_record
+from hushgrid_testbed.faults.injection import Relay
+from hushgrid_testbed.scenario.markets import HARD_MARKETS
+from hushgrid_testbed.simulator.machines import EPOCH
+from hushgrid_testbed.simulator.stores import FixedMembership
+from tests.findings.simulated import LEADER, health, once_at
+from tests.protocol.simulated.support import cluster_for
+
+PERIOD_S, INTERVALS, FOR_EVER_S = 30.0, 8, 1e6
+OLD_KEY = 7
+"""The signer whose key has been replaced, in the stories that have one."""
+
+in_any_layout = pytest.mark.parametrize("layout", ["one cell", "cells", "concentrators"])
+
+
+def gate_s(interval: float) -> float:
+    return 5 + interval * PERIOD_S
+
+
+class Story:
+    """Host 0 has the three generators, and 15 others have a home each."""
+
+    def __init__(self, layout: str = "one cell", host=None, min_share: float = 0.25, **setup) -> None:
+        host = np.arange(-2, 16).clip(0) if host is None else np.array(host)
+        fleet = {"min_share": min_share}
+        if layout != "one cell":
+            fleet |= {"host_cell": np.array([0, *[1] * 7, *[2] * 8], np.int32), "cell_versions": (1, 1, 1)}
+        self.alter = lambda peer, message: message
+
+        def altering(peer, world, build):
+            relay = Relay(world)
+            relay.send = lambda peers, message: world.send(peers, self.alter(peer, message))
+            return build(relay)
+
+        solar = HARD_MARKETS["zero_price"](len(host) - 3)  # it clears without any one host
+        self.cluster = cluster_for(
+            dataclasses.replace(solar, rows=solar.rows[:1] * INTERVALS),
+            host=host,
+            fleet=fleet,
+            timetable=Timetable(PERIOD_S, EPOCH + gate_s(0), PERIOD_S - 5, INTERVALS),
+            concentrators=2 * (layout == "concentrators"),
+            wrap=altering,
+            **setup,
+        )
+        self.hosts, self.ledger, self.auditors = (
+            self.cluster.hosts,
+            self.cluster.ledger,
+            self.cluster.auditors,
+        )
+
+    def play_to(self, interval: float) -> None:
+        network = self.cluster.network
+        network.after(gate_s(interval) - network.now, lambda: None)
+        network.run_until(lambda: False, gate_s(interval))
+
+    def stop(self, peers, until: float = FOR_EVER_S) -> None:
+        for peer in peers:
+            self.cluster.kill(peer, gate_s(until) - self.cluster.network.now)
+
+    def restart_the_leader(self) -> None:
+        self.cluster.kill(LEADER, 1.0)
+
+    def put_back(self, records: int, auditor_too: bool = False) -> None:
+        """The ledger, to when it had so many."""
+        self.restart_the_leader()
+        del self.ledger.records[records:]
+        if auditor_too:
+            log = self.cluster.audit_log
+            log.entries = [entry for entry in log.entries if entry.interval < records]
+
+    def wipe(self, hosts) -> None:
+        for host in hosts:
+            self.cluster.kill(host, 1.0)
+            self.cluster.disks[host].become({})
+
+    def override(self, interval: int, nonce: str) -> None:
+        self.ledger.notices["override"] = msgspec.json.encode(Override(interval, nonce))
+
+    def show(self, hosts, records: list[Record], signer: int) -> None:
+        """From now on these hosts say that they hold these records."""
+        signed = [sign_record(each, signer, FixedMembership(None, signer)) for each in records]
+
+        def alter(peer, message):
+            if peer not in hosts or not isinstance(message, m.Hello):
+                return message
+            standing = replace(message.standing, next_interval=INTERVALS + 100)
+            return replace(message, standing=standing, records=signed)
+
+        self.alter = alter
+
+    def forgery(self, **fields) -> Record:
+        """The next record, as a leader would write it if the interval ran out."""
+        head = self.ledger.records[-1]
+        stale = {"status": "stale", "reason": "forged", "countersignature": None}
+        return replace(head, interval=head.interval + 1, prev_hash=head.hash, **stale | fields)
+
+    @property
+    def problem(self) -> str | None:
+        return health(self.cluster).problem
+
+    def assert_one_chain_that_clears(self) -> None:
+        self.play_to(INTERVALS - 0.1)
+        assert {each.hash for each in self.ledger.confirmed} == {each.hash for each in self.ledger.records}
+        assert len(self.ledger.records) == INTERVALS
+        assert self.ledger.records[-1].status == "fresh"
+        assert "forged" not in [record.reason for record in self.ledger.records]
+
+
+@pytest.fixture
+def old_key(monkeypatch):
+    """Returns a function that sets the last interval which the key may sign."""
+    verify, last = FixedMembership.verify, [END_OF_TIME - 1]
+
+    def within_its_time(membership, signer, interval, *signed):
+        return (signer != OLD_KEY or interval <= last[0]) and verify(membership, signer, interval, *signed)
+
+    monkeypatch.setattr(FixedMembership, "verify", within_its_time)
+    return lambda interval: last.__setitem__(0, interval)
+
+
+# Silence proves nothing.
+
+
+@in_any_layout
+@pytest.mark.parametrize("auditor", ["up", "put back too", "late too"])
+@pytest.mark.parametrize("kept", [0, 2, 3])
+def test_a_restored_ledger_does_not_go_by_a_few_hosts_that_were_away(layout, auditor, kept, caplog):
+    story = Story(layout)
+    away = story.hosts[5:7] + story.hosts[-2:]
+    story.play_to(kept - 0.1)
+    story.stop(away, until=3.6)
+    story.play_to(3.5)
+    story.stop([host for host in story.hosts if host not in away], until=5.5)
+    story.stop(story.auditors if auditor == "late too" else [], until=5.5)
+    story.put_back(kept, auditor_too=auditor == "put back too")
+    story.play_to(5.4)
+    assert len(story.ledger.records) == kept
+    assert "hosts 0, 1, 2, 3, 4 and 7 more, with 14 of the 18 agents" in story.problem
+    assert f"writing no record: {story.problem}" in caplog.messages
+    story.assert_one_chain_that_clears()
+
+
+@in_any_layout
+@pytest.mark.parametrize("auditor_is_late", [False, True])
+def test_nor_by_most_hosts_if_the_auditor_knows_better(layout, auditor_is_late):
+    story = Story(layout)
+    story.play_to(1.5)
+    story.stop(story.hosts[3:], until=3.6)
+    story.play_to(3.55)
+    story.stop(story.hosts[:3], until=5.5)
+    story.stop(story.auditors if auditor_is_late else [], until=5)
+    assert len(story.ledger.records) >= 3
+    story.put_back(1)
+    story.play_to(5.4)
+    assert "the auditor's log has reached interval 3" in story.problem
+    assert "hosts 0, 1, 2" in story.problem
+    story.assert_one_chain_that_clears()
+
+
+def test_nor_by_most_hosts_if_none_of_them_took_part_in_the_one_record_that_is_lost():
+    story = Story(host=[0, 0, 0, *[0] * 5, *[1] * 5, *[2] * 5])
+    story.play_to(1.5)
+    story.stop(story.hosts[1:], until=2.6)
+    story.play_to(2.5)
+    assert story.ledger.records[2].status == "fresh"
+    story.stop(story.hosts[:1], until=4.5)
+    story.put_back(2)
+    story.assert_one_chain_that_clears()
+
+
+def test_nor_by_hosts_that_have_lost_their_disks_along_with_the_auditor():
+    story = Story()
+    story.play_to(3.5)
+    story.stop(story.hosts[:3], until=5.5)
+    story.wipe(story.hosts[3:])
+    story.put_back(2)
+    story.cluster.audit_log.entries = []
+    story.assert_one_chain_that_clears()
+
+
+@in_any_layout
+def test_hosts_whose_records_it_cannot_verify_do_not_vouch_for_the_ledger(layout, monkeypatch):
+    story = Story(layout)
+    story.play_to(3.5)
+    story.put_back(2, auditor_too=True)
+    with monkeypatch.context() as patch:  # only hosts have the directory that lists the key
+        patch.setattr(FixedMembership, "verify", lambda *_: False)
+        story.play_to(5.4)
+    assert len(story.ledger.records) == 2
+    assert "Hosts of 18 hold newer records that it can't verify" in story.problem
+    story.restart_the_leader()
+    story.assert_one_chain_that_clears()
+
+
+@pytest.mark.xfail(strict=True, reason="F2: it looks just like a failover with a few hosts gone for good")
+def test_one_stale_record_that_only_a_few_absent_hosts_hold_is_not_written_again():
+    story = Story()
+    story.play_to(1.5)
+    story.stop(story.hosts[2:], until=3)
+    story.play_to(2.95)
+    story.stop(story.hosts[:2], until=5.5)
+    story.put_back(2)
+    story.play_to(5.4)
+    assert {each.hash for each in story.ledger.confirmed if each.interval == 2} == {
+        each.hash for each in story.ledger.confirmed[2:3]
+    }
+
+
+# The operator.
+
+
+@in_any_layout
+def test_only_an_order_that_is_given_during_the_wait_and_names_the_interval_ends_it(layout):
+    story = Story(layout)
+    story.play_to(3.5)
+    story.wipe(story.hosts)
+    story.put_back(2)
+    story.override(2, "in the old copy")
+    story.play_to(4.2)
+    story.override(3, "for another interval")
+    story.play_to(4.5)
+    assert len(story.ledger.records) == 2
+    assert "has lost record 2; no host can give it back" in story.problem
+    story.override(2, "meant")
+    story.play_to(6.5)
+    assert [record.status for record in story.ledger.records[5:]] == ["fresh"] * 2
+    assert story.problem is None
+
+
+def test_an_order_also_gives_up_records_that_hosts_hold_beyond_a_gap():
+    story = Story()
+    story.play_to(3.5)
+    for disk in story.cluster.disks.values():
+        del disk.entries["record", 1]
+    story.put_back(1)
+    story.play_to(4.5)
+    assert story.problem == "hosts hold newer records than the ledger, but not 1; restore a backup"
+    story.override(1, "meant")
+    story.play_to(5.9)
+    assert len(story.ledger.records) == 6
+
+
+# What still clears unaided.
+
+
+@in_any_layout
+def test_a_first_start_and_a_restart_with_a_tenth_of_the_hosts_gone_for_good(layout):
+    story = Story(layout)
+    story.stop([story.hosts[3], story.hosts[12]])
+    story.play_to(2.5)
+    for node in story.cluster.nodes:
+        story.cluster.kill(node, 2.0, power_loss=True)
+    story.assert_one_chain_that_clears()
+    assert [record.status for record in story.ledger.records] == ["fresh"] * INTERVALS
+
+
+@in_any_layout
+@pytest.mark.parametrize("moment", ["before appending", "after appending"])
+@pytest.mark.parametrize("interval", [0, 2])
+def test_a_failover_in_mid_commit_with_those_hosts_gone(layout, moment, interval):
+    story = Story(layout, coordinators=2)
+    story.stop([story.hosts[3], story.hosts[12]])
+    story.play_to(interval - 0.05)
+    leader = story.ledger.lease[0].now.__self__.peer
+    once_at(story.cluster, moment, interval + (moment == "after appending"), lambda: story.stop([leader]))
+    story.assert_one_chain_that_clears()
+    assert [record.status for record in story.ledger.records[interval + 1 :]] == ["fresh"] * (7 - interval)
+
+
+@pytest.mark.parametrize("large", [False, True], ids=["one home", "most homes"])
+@pytest.mark.parametrize("trick", ["silence", "claim", "nonsense", "other chain", "future"])
+def test_no_one_host_holds_up_a_new_leader(trick, large):
+    story = Story(host=[0, 0, 0, *range(1, 8), *[8] * (12 if large else 1)])
+    story.play_to(2.5)
+    member, next_one = story.hosts[-1:], story.forgery()
+    if trick == "silence":
+        story.stop(member)
+    shown = {
+        "nonsense": [replace(next_one, status="fresh"), replace(next_one, status="fresh", interval=9)],
+        "other chain": [replace(next_one, prev_hash="0" * 64), replace(next_one, interval=4)],
+        "future": [replace(next_one, interval=500)],
+    }
+    story.show(member, shown.get(trick, []), signer=0)
+    story.restart_the_leader()
+    story.assert_one_chain_that_clears()
+    assert [record.status for record in story.ledger.records] == ["fresh"] * INTERVALS
+
+
+# Which records are believed.
+
+
+@in_any_layout
+def test_one_host_is_enough_under_a_key_that_is_in_use(layout):
+    story = Story(layout)
+    story.play_to(3.5)
+    story.wipe(story.hosts[1:])
+    story.put_back(1, auditor_too=True)
+    story.assert_one_chain_that_clears()
+
+
+@in_any_layout
+@pytest.mark.parametrize("status", ["fresh", "stale"])
+@pytest.mark.parametrize("hosts", [1, 2])
+def test_a_replaced_key_and_a_few_hosts_neither_reach_the_ledger_nor_stop_it(layout, status, hosts, old_key):
+    story = Story(layout)
+    story.play_to(2.9)
+    forged = story.forgery(status=status)
+    story.show(story.hosts[:hosts], [forged, replace(forged, interval=4, prev_hash=forged.hash)], OLD_KEY)
+    story.restart_the_leader()
+    story.assert_one_chain_that_clears()
+
+
+def test_nor_does_one_host_with_most_of_the_agents(old_key):
+    story = Story(host=[0, 0, 0, *range(1, 8), *[8] * 12])
+    story.play_to(2.9)
+    story.show(story.hosts[-1:], [story.forgery()], OLD_KEY)
+    story.restart_the_leader()
+    story.assert_one_chain_that_clears()
+
+
+@pytest.mark.parametrize(
+    "fields", [{"status": "fresh"}, {"price": 5000.0}, {"generators": {0: -1e6}}], ids=str
+)
+def test_no_key_vouches_for_a_schedule_that_the_auditor_has_not_countersigned(fields):
+    story = Story()
+    story.play_to(2.9)
+    story.show(story.hosts[:1], [story.forgery(**fields)], signer=0)
+    story.restart_the_leader()
+    story.assert_one_chain_that_clears()
+
+
+@in_any_layout
+@pytest.mark.parametrize(("last_interval", "healed"), [(math.inf, 4), (3, 4), (2, 3)])
+def test_half_of_the_agents_are_enough_under_an_old_key_within_its_time(
+    layout, last_interval, healed, old_key
+):
+    story = Story(layout)
+    story.play_to(3.5)
+    records = list(story.ledger.records)
+    old_key(min(last_interval, END_OF_TIME - 1))
+    story.wipe(story.hosts)
+    story.show(story.hosts[:7], records[2:], OLD_KEY)
+    story.put_back(2)
+    story.play_to(3.9)
+    assert story.ledger.records == records[:healed]
+
+
+def test_a_revocation_withdraws_what_was_believed(old_key):
+    story = Story()
+    story.play_to(2.9)
+    story.show(story.hosts[:12], [replace(story.forgery(), interval=4)], OLD_KEY)
+    story.stop([LEADER], until=4)
+    story.play_to(4.5)
+    assert "restore a backup" in story.problem
+    old_key(2)
+    membership = story.cluster.network.processes[LEADER].node.node._membership
+    membership.fleet = dataclasses.replace(membership.fleet, version=2)
+    story.play_to(4.7)
+    assert "restore a backup" not in (story.problem or "")
