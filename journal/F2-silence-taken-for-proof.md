@@ -1,0 +1,22 @@
+# F2: a restored ledger went by one host that had been away
+
+Status: partly fixed. What is left can't be told from an ordinary failover.
+
+**How it showed.** A ledger was restored, or empty. One host answered, and those that held the lost records were 25 s late. The leader wrote stale records over intervals that devices had acted on.
+
+**Cause.** A new leader began once any host had answered and no more had for 15 s.
+
+**Fix.** `protocol/coordinator/ledger_check.py`: no record is written until the auditor's log and hosts with most of the agents vouch for the ledger's end
+([the rules](../docs/protocol.md#is-the-ledger-whole)). Cells only count, and the leader adds them up. It says whom it waits for.
+`hushgrid ledger override` ends the wait. It counts only for the leader that is waiting then, so an order in an old copy of the store does nothing.
+
+**Tests.** `tests/protocol/simulated/test_lost_records.py`, with one cell, several, and concentrators.
+
+**What is left.** The witnesses can all be wrong. If the ledger loses exactly one stale record, which only a few absent hosts hold, the auditor and every host that answers say just what they would after
+a crash before that record was written, with those hosts gone for good. That must clear unaided, so no rule can do both. A test that is expected to fail shows it.
+Nor is there a witness to a record that reached no host, or to records that the auditor's log and most hosts have lost too.
+
+**Cost.**
+- Availability: after a start or a failover, no record is written while hosts with half of the agents are away, or the auditor and any host. Before, those intervals got stale records on time; now they get them afterwards.
+  A market whose `min_share` is under a half could have cleared some of them. So could one that has just been started with most of its hosts not yet installed.
+- Protocol: `AskLogEnd` and `LogEnd` are new, and a cell's state has other fields. All nodes but hosts must upgrade together.

@@ -1,0 +1,17 @@
+# F8: an expired key and one host put a forged record into the ledger
+
+Status: fixed
+
+**How it showed.** A coordinator's key had been replaced, and its certificate had run out. One host showed a fresh record at 5,000 under that key, with no countersignature. The leader appended it.
+
+**Cause.** Any key that had not been revoked was believed on one host's word, and nothing else in the record was checked.
+
+**Fix.** One host's word is enough only under a coordinator's newest key. Any other needs several hosts with half of the agents, where a revoked key used to need two hosts.
+Whatever the key, a fresh record must be countersigned, a stale one must repeat the price and schedule before it, and its gate must have closed. A record that fails these stops nothing.
+
+**Tests.** The last part of `tests/protocol/simulated/test_lost_records.py`.
+
+**Limit.** The directory does not say when a certificate ends, so a coordinator's newest key is trusted until it is replaced or revoked. Its thief and a host can make intervals stale. Revoke a coordinator that you take out of service.
+
+**Cost.** Records under a replaced key that only a few hosts hold are no longer restored. The leader then waits for a backup, if the auditor or most hosts know of them.
+Nor are fresh records from before there was an auditor.
