@@ -33,6 +33,7 @@ log = logging.getLogger(__name__)
 HostMessage = FromHost | m.Hello | m.Acted | m.Ratio
 
 _DIRECTORIES_KEPT = 4
+_ASKED_FOR_DIRECTORY = 8  # hosts at most, since each sends all of it
 _GIVEN_THE_RATIO = 8
 _TROUBLED_LISTED = 20
 
@@ -61,6 +62,7 @@ class Cell:
         self._lost_records = LostRecords(membership)
         self._slow_hosts = SlowHosts()
         self._has_heard_enough = False
+        self._asked_for_directory: set[int] = set()
         self._ahead_at = math.inf
         """When a host that is ahead of the ledger first said that it has a newer directory."""
         self._tended_at = self._gate_at = self._look_again_at = self._health_at = context.now()
@@ -147,6 +149,7 @@ class Cell:
             self._fleets.append(cell)
             self._carrying = self._numbers(cell, cell.carrying)
             self.delivery.cell = cell
+            self._asked_for_directory.clear()
 
     # The hosts' side.
 
@@ -178,8 +181,8 @@ class Cell:
         if not self._attendance.awaits(host, hello.nonce):
             return self._acted(host, hello.standing)  # a later copy may give a better reading of its clock
         answer = self._lost_records.hear(host, hello, self.delivery.orders)
-        if answer == "ahead" and hello.standing.version > self._fleets[-1].version:
-            self._ask_for_its_directory(host)
+        if hello.standing.version > self._fleets[-1].version:
+            self._ask_for_its_directory(host, is_ahead=answer == "ahead")
         if not self._attendance.answered_promptly(host):
             return self.connected(host)
         if answer == "forked":
@@ -187,11 +190,15 @@ class Cell:
             raise Rejected("other_chain")
         self.delivery.greet(host, hello, next(self._greetings))
 
-    def _ask_for_its_directory(self, host: int) -> None:
-        """It may list the key that signed the host's records. A host answers an older one with its own."""
-        if not self.delivery.orders.is_serving:
+    def _ask_for_its_directory(self, host: int, is_ahead: bool) -> None:
+        """It may list other witnesses, or the key of lost records. A host answers an older with its own."""
+        is_serving = self.delivery.orders.is_serving
+        if is_ahead and not is_serving:
             self._ahead_at = min(self._ahead_at, self._context.now())
-        self._context.send([Peer("host", host)], m.NewDirectory(self._membership.signed_for(self._number)))
+        if (is_ahead or not is_serving) and len(self._asked_for_directory) < _ASKED_FOR_DIRECTORY:
+            self._asked_for_directory.add(host)
+            signed = self._membership.signed_for(self._number)
+            self._context.send([Peer("host", host)], m.NewDirectory(signed))
 
     def _acted(self, host: int, acted: m.Acted) -> None:
         standing = self.delivery.hosts.get(host)
