@@ -385,6 +385,8 @@ class Commit(_Message, frozen=True):
     """The market's time when this was sent."""
     uptime_s: Seconds
     """The host's monotonic clock stood at least here by then. So the host can bound the time in transit."""
+    after_damage: bool = False
+    """The ledger has lost the records between the host's newest and these, so it is to pass over them."""
 
 
 class Ping(_Message, frozen=True):
@@ -507,6 +509,8 @@ class Deliver(_Message, frozen=True):
     wait_s: float = 0.0
     ratios: CellRatios | None = None
     """With a new record, to the cell that has the fleet's reader."""
+    damaged_from: Count | None = None
+    """From this interval up to these records, the ledger's can't be read."""
 
 
 class Delivered(_Message, frozen=True):

@@ -252,7 +252,11 @@ class Delivery:
     def catch_up(self, deliver: m.Deliver) -> None:
         records = _Records(deliver.records, self._membership.fleet, self.cell)
         for host, standing in self._due_for_records().items():
-            if standing.greeted <= deliver.greeted and records.first <= standing.acted <= records.last:
+            if standing.greeted > deliver.greeted:
+                continue
+            if deliver.damaged_from is not None and deliver.damaged_from <= standing.acted < records.first:
+                self._send_records(host, records, records.first, deliver.newest, after_damage=True)
+            elif records.first <= standing.acted <= records.last:
                 hello, previous = standing.hello, records.parsed[standing.acted - records.first].prev_hash
                 if standing.acted == hello.standing.next_interval and hello.head_hash != previous:
                     del self.hosts[host]
@@ -276,16 +280,25 @@ class Delivery:
         standing.offset_s, standing.gate_offset_s = said.clock - said_at, said.gate_clock - said_at
         self._clocks_counted = False
 
-    def _send_records(self, host: int, records: "_Records", first: int, newest: bool) -> None:
-        self._send_commit(host, records.for_host(host)[first - records.first :], newest)
+    def _send_records(
+        self, host: int, records: "_Records", first: int, newest: bool, after_damage: bool = False
+    ) -> None:
+        self._send_commit(host, records.for_host(host)[first - records.first :], newest, after_damage)
         standing = self.hosts[host]
         standing.told = max(standing.told, records.last + 1)
         standing.records_again.sent(self._context.now())
 
-    def _send_commit(self, host: int, signed: list[m.SignedRecord], newest: bool) -> None:
+    def _send_commit(
+        self, host: int, signed: list[m.SignedRecord], newest: bool, after_damage: bool = False
+    ) -> None:
         standing = self.hosts[host]
         commit = m.Commit(
-            signed, newest, standing.said.life, self.time(), standing.clock.at(self._context.now())
+            signed,
+            newest,
+            standing.said.life,
+            self.time(),
+            standing.clock.at(self._context.now()),
+            after_damage,
         )
         self._context.send(recipients(self._membership.fleet, [host]), commit)
 

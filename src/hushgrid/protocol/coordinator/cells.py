@@ -272,7 +272,7 @@ class Cells:
             yield from until(lambda: read.done)  # noqa: B023
             self._cannot_read = read.error is not None
             if not read.error:
-                self._send_batch(*read.result(), audience)
+                self._send_batch(read.first, *read.result(), audience)
             yield
 
     def _wanted(self) -> dict[int, int]:
@@ -281,17 +281,20 @@ class Cells:
             cell: first for cell, at in self.states.items() if (first := at.wants_records_from) is not None
         }
 
-    def _send_batch(self, head: Record | None, records: list[Record], audience: Audience) -> None:
+    def _send_batch(self, first: int, head: Record | None, records: list[Record], audience: Audience) -> None:
         if not (head and records):
             return
         signed = [sign_record(record, self._resources.number, self._membership) for record in records]
-        first, last = records[0].interval, records[-1].interval
+        last, damaged_from = records[-1].interval, first if records[0].interval > first else None
+        if damaged_from is not None:
+            log.warning(
+                "records %d to %d can't be read, so hosts pass over them", first, records[0].interval - 1
+            )
         served = [cell for cell, wanted in self._wanted().items() if first <= wanted <= last]
         self.states |= {cell: replace(self.states[cell], wants_records_from=None) for cell in served}
         for number in {self.runners[cell] for cell in served}:
-            self._order(
-                number, m.Deliver(signed, last >= head.interval, audience.get(self._links[number], 0))
-            )
+            greeted = audience.get(self._links[number], 0)
+            self._order(number, m.Deliver(signed, last >= head.interval, greeted, damaged_from=damaged_from))
 
     def _give_orders(self) -> None:
         for number in list(self._links):

@@ -66,7 +66,7 @@ class ReadHead(Job[Record | None]):
 
 @dataclass(eq=False)
 class ReadPage(Job[tuple[Record | None, list[Record]]]):
-    """Gives the head, which is read first, and the records."""
+    """Gives the head, which is read first, and the records. They begin later if the first are damaged."""
 
     first: int
     limit: int

@@ -68,7 +68,8 @@ class Chain:
             if not record.speaks_of(agents):
                 raise Rejected("another_homes_excerpt")
             # With no chain of its own yet, a host starts from any record that is signed.
-            if self.head and not record.follows(self.head):
+            passes_over = commit.after_damage and not new and record.interval > self.next_interval
+            if self.head and not (record.follows(self.head) or passes_over):
                 raise Rejected("record_off_the_chain")
             newest = commit.newest and signed is commit.records[-1]
             superseded = self._timetable.period_s is not None and self._overdue() > record.interval

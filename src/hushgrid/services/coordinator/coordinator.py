@@ -1,6 +1,7 @@
 """A coordinator: its state machine, wired to a ledger."""
 
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Any
 
 from hushgrid.market.controls import AtGate, Posted
@@ -8,7 +9,7 @@ from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.coordinator import jobs
 from hushgrid.protocol.coordinator.coordinator import CoordinatorMachine
 from hushgrid.protocol.coordinator.tuning import Tuning
-from hushgrid.protocol.ledger import Conflict, Ledger
+from hushgrid.protocol.ledger import Conflict, Damaged, Ledger
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.step import Job
 from hushgrid.protocol.world import Membership, World
@@ -49,7 +50,7 @@ class Coordinator(CellsDriver):
                     self._check_head(head)
                 return head
             case jobs.ReadPage(first, limit):
-                return self._ledger.head(), self._ledger.read(first, limit)
+                return self._read_page(first, limit)
             case jobs.Campaign(leading, free_if):
                 notice = self._ledger.notice()
                 return (leading or notice == free_if) and self._ledger.lead(), notice
@@ -62,6 +63,21 @@ class Coordinator(CellsDriver):
             case jobs.Resign():
                 return self._ledger.resign()
         raise AssertionError(f"{job} is not a coordinator's job")
+
+    def _read_page(self, first: int, limit: int) -> tuple[Record | None, list[Record]]:
+        head = self._ledger.head()
+        with suppress(Damaged):
+            return head, self._ledger.read(first, limit)
+        records: list[Record] = []
+        for interval in range(first, head.interval + 1 if head else 0):
+            try:
+                records += self._ledger.read(interval, 1)
+            except Damaged:
+                if records:
+                    break
+            if len(records) == limit:
+                break
+        return head, records
 
     def _read_controls(self, previous: Record | None) -> AtGate:
         posted = Posted.from_bytes(self._ledger.notice("grid"))
