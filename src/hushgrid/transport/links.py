@@ -6,9 +6,13 @@
 
 Nobody else is let in. There is at most one link each way for a peer: a new one replaces the old, which may
 be the remains of a machine that lost power.
+
+A host can dial only the coordinators that its directory lists. While none of them answers, it asks its
+neighbours in turn for a newer directory.
 """
 
 import asyncio
+import math
 import random
 import socket
 import time
@@ -16,6 +20,7 @@ from collections.abc import Iterable
 
 from hushgrid.fleet.identity import Credential
 from hushgrid.fleet.names import Peer, Role, peer_name
+from hushgrid.protocol.messages import NewDirectory, encode
 from hushgrid.system import tcp
 from hushgrid.system.errors import Rejected
 from hushgrid.transport.acceptor import Acceptor
@@ -35,6 +40,9 @@ _KEEPS_LINKS_TO: dict[Role, list[Role]] = {
     "host": ["coordinator"],
     "coordinator": ["auditor", "concentrator"],
 }
+
+_ASKS_FOR_DIRECTORY = b"any directory newer than "
+_ASK_EVERY_S = 3.0
 
 _FIRST_RETRY_S = 0.05
 _LONGEST_RETRY_S = {"auditor": 0.75, "concentrator": 0.75, "coordinator": 0.75, "host": 2.0}
@@ -61,6 +69,8 @@ class Links:
         self._retry_s: dict[Peer, float] = {}
         self._retries: dict[Peer, asyncio.TimerHandle] = {}
         self._connecting: dict[Link, asyncio.Task[None]] = {}
+        self._ask_at = time.monotonic() + _ASK_EVERY_S
+        self._directory_sent_at: dict[Peer, float] = {}
         self._closing = False
         self._reviewed = membership.directory
         self._acceptor = listener and Acceptor(
@@ -106,6 +116,9 @@ class Links:
                 link.close("slow_handshake")
         if self._reviewed is not self._membership.directory or now - self._reviewed_at > REVIEW_EVERY_S:
             self._review()
+        if now >= self._ask_at:
+            self._ask_at = now + _ASK_EVERY_S
+            self._ask_for_directory()
 
     def close(self) -> None:
         self._closing = True
@@ -152,6 +165,8 @@ class Links:
     def link_frame(self, link: Link, frame: memoryview) -> None:
         if link.dialled is not None and link.dialled.role == "host":
             link.close("wrong_way")
+        elif link.peer.role == self._config.role and frame[: len(_ASKS_FOR_DIRECTORY)] == _ASKS_FOR_DIRECTORY:
+            self._send_directory(link.peer, int.from_bytes(frame[-4:]))
         else:
             self._events.frame(link.peer, frame)
 
@@ -172,6 +187,17 @@ class Links:
             self._events.drop(reason, link.peer if link.up else link.dialled)
         if link.up and link.peer.role != self._config.role and not self._closing:
             self._events.disconnected(link.peer)
+
+    def _ask_for_directory(self) -> None:
+        up = [peer for peer, link in self._dialled.items() if link.up]
+        if up and all(peer.role == "host" for peer in up):
+            self.send(random.choice(up), _ASKS_FOR_DIRECTORY + self._membership.fleet.version.to_bytes(4))
+
+    def _send_directory(self, peer: Peer, newer_than: int) -> None:
+        is_due = time.monotonic() >= self._directory_sent_at.get(peer, -math.inf) + _ASK_EVERY_S
+        if is_due and self._membership.fleet.version > newer_than:
+            self._directory_sent_at[peer] = time.monotonic()
+            self.send(peer, encode(NewDirectory(self._membership.signed)))
 
     def _review(self) -> None:
         """Hold every link against the directory and the date."""

@@ -21,7 +21,7 @@ REVIEW_EVERY_S = 10.0
 REPORT_EVERY_CPU_S = 0.002  # most messages cost far less, and are not worth a report each
 QUEUE_BYTES = 64 << 20
 """Of frames that wait to be sent to one peer, beyond the largest that it may be sent."""
-_MOST_UNLISTED_CONCENTRATORS = 256  # or a broker could make up names until a host ran out of memory
+_MOST_UNLISTED = 256  # or a broker could make up names until a host ran out of memory
 
 
 class Events(Protocol):
@@ -56,7 +56,7 @@ def objection(directory: Directory, credential: Credential) -> str | None:
 
 
 def may_be_enrolled(directory: Directory, peer: Peer) -> bool:
-    """A concentrator goes by its certificate alone, since it brings its hosts the directory that lists it."""
-    if peer.role == "concentrator":
-        return peer.number < len(directory.concentrators) + _MOST_UNLISTED_CONCENTRATORS
+    """A coordinator or a concentrator goes by its certificate, as it brings the directory that lists it."""
+    if peer.runs_cells:
+        return peer.number < len(directory.addresses(peer.role)) + _MOST_UNLISTED
     return directory.address(peer) is not None

@@ -58,7 +58,7 @@ class Chain:
     def follow(self, commit: Commit, agents: Index, down: Index) -> list[Record]:
         """Returns those that are new."""
         self._clock.hear(commit)
-        new = []
+        new: list[Record] = []
         for signed in commit.records:
             record = open_record(signed, self._membership)
             if record.interval < self.next_interval:

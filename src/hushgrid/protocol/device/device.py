@@ -140,6 +140,8 @@ class Device:
             case "leader", m.NewDirectory():  # the membership has it already
                 self._follow_directory()
                 self._context.do(GiveAccount(peer, self.next_interval))
+            case "host", m.NewDirectory():
+                self._follow_directory()
             case _:
                 raise Rejected("unexpected_message")
 
