@@ -9,7 +9,7 @@ Status: fixed
 **Fix.** One host's word is enough only under a coordinator's newest key. Any other needs several hosts with half of the agents, where a revoked key used to need two hosts.
 Whatever the key, a fresh record must be countersigned, a stale one must repeat the price and schedule before it, and its gate must have closed. A record that fails these stops nothing.
 
-**Tests.** The last part of `tests/protocol/simulated/test_lost_records.py`.
+**Tests.** `tests/findings/test_f8_replaced_key.py`, and the last part of `tests/protocol/simulated/test_lost_records.py`.
 
 **Limit.** The directory does not say when a certificate ends, so a coordinator's newest key is trusted until it is replaced or revoked. Its thief and a host can make intervals stale. Revoke a coordinator that you take out of service.
 
