@@ -106,8 +106,11 @@ class Story:
     def forgery(self, **fields) -> Record:
         """The next record, as a leader would write it if the interval ran out."""
         head = self.ledger.records[-1]
-        stale = {"status": "stale", "reason": "forged", "countersignature": None}
-        return replace(head, interval=head.interval + 1, prev_hash=head.hash, **stale | fields)
+        stale = {"status": "stale", "reason": "forged", "countersignature": None, "prev_hash": head.hash}
+        interval = fields.get("interval", head.interval + 1)
+        return replace(
+            head, **stale | {"interval": interval, "gate_closed_at": EPOCH + gate_s(interval)} | fields
+        )
 
     @property
     def problem(self) -> str | None:
@@ -283,17 +286,20 @@ def test_a_failover_in_mid_commit_with_those_hosts_gone(layout, moment, interval
 
 
 @pytest.mark.parametrize("large", [False, True], ids=["one home", "most homes"])
-@pytest.mark.parametrize("trick", ["silence", "claim", "nonsense", "other chain", "future"])
+@pytest.mark.parametrize(
+    "trick", ["silence", "claim", "nonsense", "other chain", "future", "other timetable"]
+)
 def test_no_one_host_holds_up_a_new_leader(trick, large):
     story = Story(host=[0, 0, 0, *range(1, 8), *[8] * (12 if large else 1)])
     story.play_to(2.5)
-    member, next_one = story.hosts[-1:], story.forgery()
+    member, forgery = story.hosts[-1:], story.forgery
     if trick == "silence":
         story.stop(member)
     shown = {
-        "nonsense": [replace(next_one, status="fresh"), replace(next_one, status="fresh", interval=9)],
-        "other chain": [replace(next_one, prev_hash="0" * 64), replace(next_one, interval=4)],
-        "future": [replace(next_one, interval=500)],
+        "nonsense": [forgery(status="fresh"), forgery(status="fresh", interval=4)],
+        "other chain": [forgery(prev_hash="0" * 64), forgery(interval=4)],
+        "future": [forgery(interval=500)],
+        "other timetable": [forgery(gate_closed_at=EPOCH)],
     }
     story.show(member, shown.get(trick, []), signer=0)
     story.restart_the_leader()
@@ -320,7 +326,7 @@ def test_a_replaced_key_and_a_few_hosts_neither_reach_the_ledger_nor_stop_it(lay
     story = Story(layout)
     story.play_to(2.9)
     forged = story.forgery(status=status)
-    story.show(story.hosts[:hosts], [forged, replace(forged, interval=4, prev_hash=forged.hash)], OLD_KEY)
+    story.show(story.hosts[:hosts], [forged, story.forgery(interval=4, prev_hash=forged.hash)], OLD_KEY)
     story.restart_the_leader()
     story.assert_one_chain_that_clears()
 
@@ -363,7 +369,7 @@ def test_half_of_the_agents_are_enough_under_an_old_key_within_its_time(
 def test_a_revocation_withdraws_what_was_believed(old_key):
     story = Story()
     story.play_to(2.9)
-    story.show(story.hosts[:12], [replace(story.forgery(), interval=4)], OLD_KEY)
+    story.show(story.hosts[:12], [story.forgery(interval=4)], OLD_KEY)
     story.stop([LEADER], until=4)
     story.play_to(4.5)
     assert "restore a backup" in story.problem

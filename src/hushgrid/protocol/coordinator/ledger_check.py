@@ -101,13 +101,15 @@ class LedgerCheck:
 
     def _genuine(self, of_one_interval: list[m.ShownRecord]) -> Iterator[Record]:
         """The one that most agents' hosts show comes first."""
-        fleet, by_hash = self._membership.fleet, defaultdict(list)
+        fleet, timetable = self._membership.fleet, self._resources.timetable
+        by_hash = defaultdict(list)
         for shown in of_one_interval:
             by_hash[parse_record(shown.signed.body).hash].append(shown)
         for copies in sorted(by_hash.values(), key=lambda copies: -sum(each.agents for each in copies)):
             record = min((parse_record(each.signed.body) for each in copies), key=lambda it: bool(it.excerpt))
-            gate_at = self._resources.timetable.gate_at(record.interval) or 0.0
-            if gate_at > self._time.read() + timeouts.CLOCK_SLACK_S:
+            if (gate_at := timetable.gate_at(record.interval)) is not None and (
+                gate_at != record.gate_closed_at or gate_at > self._time.read() + timeouts.CLOCK_SLACK_S
+            ):
                 continue
             if record.status == "fresh" and not is_countersigned(record, self._membership):
                 continue
