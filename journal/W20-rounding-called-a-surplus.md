@@ -9,7 +9,8 @@ Status: fixed
 **Fix.** No imbalance is claimed that rounding could explain, whatever the fleet's size. Such a total might also be real, so the record is fresh only if it is within half of the balance margin of the supply that the
 record shows. Otherwise neither claim can be proved, and the record is stale for `no_certificate`. After gossip, a total that near zero is read from the exact sum.
 
-The second half had been cured already: an imbalance's size now always comes from the exact sum.
+The second half had been cured already: an imbalance's size now always comes from the exact sum. Without that, the test's 1 kW came out as 0.992 to 1.003.
+That market is flat, so it is gossiped over the whole grid: its five intervals took 265 s on real processes, on a busy machine.
 
 **Test.** `tests/findings/test_w20_rounding.py`.
 
