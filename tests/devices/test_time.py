@@ -182,3 +182,16 @@ def test_nor_a_fresh_setpoint_that_is_cut_at_the_next_gate(clock):
     clock.back_s = 3600
     household.bids(1, agent)
     assert not port.command.stale and 0 < port.command.valid_until - clock() <= 300 + GRACE_S
+
+
+def test_a_setpoint_whose_period_is_over_is_not_sent_again_as_fresh_for_the_clocks_sake(tmp_path, clock):
+    port, device, status = free_port(), battery(), [b"0"]
+    device.port.command = command(2.5, lasts_s=-1)
+    with mosquitto(tmp_path, port), MqttPeer(port, {POWER: 0}) as peer:
+        eventually(lambda: peer.last(POWER))
+        with running(device, port, lambda: status[0]):
+            eventually(lambda: peer.last(SETPOINT))
+            clock.back_s = 3600
+            for status[0] in (b"1", b"2"):
+                eventually(lambda: peer.last("hushgrid/home/status") == status[0])
+    assert len(peer.heard[SETPOINT]) == 1

@@ -190,15 +190,15 @@ class Bridge:
             await backlog.clear(client, f"{self._config.prefix}/{_UNUSED_TOPIC}")
             stopping = stop.is_set()
             if time.monotonic() >= repeat_at:
-                sent = {name: command for name, command in sent.items() if _is_running_out(command)}
+                sent = {name: sent[name] for name in sent if _is_running_out(self._ports[name].command)}
                 sent_status, repeat_at = b"", time.monotonic() + _REPEAT_S
                 switched.clear()
             await self._switch(client, switched)
             for name, port in self._ports.items():
                 command = port.command
-                if name not in sent or sent[name] != command:
+                if name not in sent or _is_news(command, sent[name]):
                     await client.publish(f"{self._config.prefix}/{name}/setpoint", _payload(command), qos=1)
-                    sent[name] = command
+                sent[name] = command
             if (status := self._status()) != sent_status:
                 await client.publish(f"{self._config.prefix}/status", status)
                 sent_status = status
@@ -225,6 +225,13 @@ def _own_sources(config: MqttConfig, device: Device) -> list[tuple[str, Source]]
 def _is_running_out(command: Command | None) -> bool:
     """Its period is over, so to repeat it would pass it off as fresh."""
     return command is not None and not command.stale and time.time() > command.ends_at
+
+
+def _is_news(command: Command | None, sent: Command | None) -> bool:
+    """The times of one that is running out change only with the clock, and it is about to be replaced."""
+    if command and sent and _is_running_out(command):
+        return (command.setpoint_kw, command.stale) != (sent.setpoint_kw, sent.stale)
+    return command != sent
 
 
 def _payload(command: Command | None) -> bytes:
