@@ -78,6 +78,14 @@ def test_nor_does_a_host_that_is_killed_while_its_disk_is_full(street):
     assert all(each.expired.all() for each in street.acts[before:])
 
 
+def test_a_disk_that_was_not_old_is_held_again_once_the_leader_says_so(street):
+    street.cluster.ledger.down_until = gate_s(1) + 14
+    street.rows = [*street.rows, Row(HOME, "boiler", 2, 0, 0, 9)]
+    street.cluster.kill(street.host, down_s=gate_s(1) + 1 - street.cluster.network.now)
+    street.play_to(gate_s(2) - 0.5)
+    assert [street.told_kw(HOME, each).get("car") for each in street.acts] == [7, None, 7]
+
+
 def test_a_host_whose_journal_shows_every_gate_holds_on_after_a_restart(street):
     street.cluster.kill(LEADER, down_s=1000)
     street.play_through(2)

@@ -319,7 +319,8 @@ class Store:
         if job.started_in > self._complete_through and self._last:
             log.warning("the journal may be an old copy, so devices have no setpoint until a record comes")
             held = held.select(held.expired | np.isin(held.agent, held.switched_off))
-        self._held = held
+        else:
+            self._held = held
         self._deliver(Undelivered(held, None))
 
     def save_prices(self, prices: OwnPrices) -> None:
