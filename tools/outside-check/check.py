@@ -761,8 +761,14 @@ class Judge:
             self.hold("D2", is_metered or is_held, "the residual follows the meter", t, f"interval {n}")
             self.counts["residuals from the meter"] += is_metered
         # A host that never acted counts as if it had. The next record must then name it.
+        # So do the homes of one that has lost their bids: only its generators are in the record.
         for i, rows in parts.items():
-            _, key, kw = self.acted[n].get(i) or (None, *per_device(rows, due(rows, r)))
+            at, key, kw = self.acted[n].get(i) or (None, *per_device(rows, due(rows, r)))
+            idle = rows[: 0 if at else None]
+            if at and self.lost_disk(i, at) and set((key // 8).tolist()) <= set(self.hosts[i]["gens"]):
+                idle = rows[~np.isin(rows[:, 0], self.hosts[i]["gens"])]
+                idle_key, idle_kw = per_device(idle, due(idle, r))
+                key, kw = np.concatenate([key, idle_key]), np.concatenate([kw, idle_kw])
             net, demand = net + kw.sum(), demand + kw[kw > 0].sum()
             for g in set(self.hosts[i]["gens"]) - set(gone.tolist()):
                 self.hold(
@@ -775,13 +781,8 @@ class Judge:
             overtaken = any(k > n and at < self.gate(n + 1) for at, k in self.heard[i]) or self.hit(
                 i, t, self.gate(n + 1), "nodes_lost_power"
             )
-            if (
-                i not in self.acted[n]
-                and self.hosts[i]["feed"] != "mqtt"
-                and n + 1 < len(self.ledger)
-                and not overtaken
-            ):
-                named = set(rows[:, 0].astype(int).tolist()) <= set(self.ledger[n + 1]["not_acted"])
+            if len(idle) and self.hosts[i]["feed"] != "mqtt" and n + 1 < len(self.ledger) and not overtaken:
+                named = set(idle[:, 0].astype(int).tolist()) <= set(self.ledger[n + 1]["not_acted"])
                 self.hold("D20", named, "not_acted names those that did not act", t, f"h{i} interval {n}")
         self.hold(
             "B1", abs(net) <= 0.001 * demand, "balance", t, f"interval {n}: {net:.1f} kW of {demand:.0f}"
