@@ -11,7 +11,7 @@ A move to a new etcd cluster did the same, since `enroll coordinator` went on wr
 `hushgrid enroll DIR chain` moves the ledger. A coordinator's signature names the place that it was made for, and one for an earlier place counts only up to the last gate before the move.
 So a coordinator that was forgotten, with the old directory and the old cluster, moves no device whose host has the new directory. Journals from before the move stay good.
 
-**Test.** `tests/findings/test_f3_f4_f5_the_chain.py`: `another_ledger`, `mistyped_coordinator`, `after_a_move` and `ledger_moves`.
+**Test.** `tests/findings/test_f3_f4_f5_the_chain.py`: `another_ledger`, `mistyped_coordinator`, `after_a_move`, `ledger_moves` and `newest_records_behind`.
 
 **Not done, and why.** A name kept in the store can't do this. A lost ledger must be healed unaided, so an empty store has to be given the name, and a mistyped one is empty too.
 

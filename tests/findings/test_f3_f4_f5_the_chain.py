@@ -225,6 +225,36 @@ def test_the_ledger_moves_as_its_page_says(tmp_path, cluster):
         assert not any("aside" in log_of(enrolled, host) for host in HOSTS)
 
 
+def test_a_move_that_leaves_the_newest_records_behind_does_not_replace_them(tmp_path, cluster):
+    """The coordinator runs on after the backup and the command, so its last signatures cease to count."""
+    with deployed(tmp_path) as enrolled:
+        config, backup = enrolled.machine(COORDINATOR) / "node.toml", tmp_path / "backup.db"
+        enrolled.start(*NODES)
+        enrolled.await_fresh(DEMAND_KW)
+        assert hushgrid("ledger", "backup", config, "--out", backup)[0] == 0
+        printed = enrolled.enroll(" ".join(["chain", *etcd_options(cluster.ledger)]))
+        enrolled.await_fresh(DEMAND_KW)
+        enrolled.await_fresh(DEMAND_KW)
+        enrolled.stop(COORDINATOR)
+        confirmed = ledger_of(enrolled)
+
+        enrolled.copy("directory.signed")
+        files = {key: str(getattr(cluster.ledger, key)) for key in ("ca_file", "cert_file", "key_file")}
+        edit(enrolled, COORDINATOR, "ledger", **said_for("ledger", printed), **files)
+        assert hushgrid("ledger", "restore", backup, "--into", config)[0] == 0
+        enrolled.start(COORDINATOR)
+        eventually(lambda: "the ledger has lost" in log_of(enrolled, COORDINATOR))
+        enrolled.stop(COORDINATOR)
+        moved = contents(cluster.ledger)
+        assert moved == confirmed[: len(moved)]
+
+        old = enrolled.machine(COORDINATOR) / "data/ledger.db"
+        eventually(lambda: hushgrid("ledger", "restore", old, "--into", config)[0] == 0)
+        enrolled.start(COORDINATOR)
+        enrolled.await_fresh(DEMAND_KW)
+        assert contents(cluster.ledger)[: len(confirmed)] == confirmed
+
+
 # A new chain.
 
 
