@@ -190,11 +190,11 @@ def hold_full_disk(rig):
     with case(rig, "a host's disk is full", [host], "full"):
         mend = strike(rig, "full", [host])
         time.sleep(4 * rig.period)
-        row = (host.dir / "bids/setpoints.csv").read_text().splitlines()[1].split(",")
+        path = host.dir / "bids/setpoints.csv"
+        rows = [line.split(",") for line in path.read_text().splitlines()[1:]] if path.exists() else []
+        fresh = [row[:6] for row in rows if row[4] == "0"]
         rig.expect(
-            "D5",
-            row[4] != "0",
-            f"a full disk does not keep old rows fresh: in interval {rig.interval()}, {row[:6]}",
+            "D5", not fresh, f"a full disk does not keep old rows fresh: in {rig.interval()}, {fresh[:1]}"
         )
         mend()
 
@@ -330,7 +330,7 @@ def old_snapshot(rig):
         sh("cp", "-a", leader.dir, old)
         leader.wake()
         with case(rig, "change the coordinator's key", free="D24"):
-            new_key(rig, leader, "broker.jwt", revokes=revokes)
+            new_key(rig, leader, revokes=revokes)
         time.sleep(2 * rig.period)
         acted_on = newest_record(rig)
         name = f"a snapshot whose key is {'revoked' if revokes else 'old'}"
@@ -340,7 +340,7 @@ def old_snapshot(rig):
             old.rename(leader.dir)
             leader.start()
             time.sleep(2.5 * rig.period)
-            leader.copy("node.key", "node.crt", "broker.jwt")  # the operator then brings it up to date
+            leader.copy_keys()  # the operator then brings it up to date
             rig.push()
         still_in_the_ledger(rig, acted_on, name)
 
@@ -666,11 +666,11 @@ def clocks(rig):
 # Operations.
 
 
-def new_key(rig, node, *files, revokes=True):
+def new_key(rig, node, revokes=True):
     rig.authority("renew", node.source.name, "--new-key")
     rig.push()
     time.sleep(2)
-    node.copy("node.key", "node.crt", *files)
+    node.copy_keys()
     time.sleep(2)
     if revokes:
         rig.authority("revoke", node.source.name, "--superseded")
@@ -695,7 +695,7 @@ def operations(rig):
         rig.history["retired"][rig.H[5].homes[-1]] = now()
     with case(rig, "change every coordinator's key", free="D24"):
         for node in rig.C:
-            new_key(rig, node, "broker.jwt")
+            new_key(rig, node)
     with case(rig, "replace the auditor's key", free="D24"):
         rig.authority("replace-auditor-key")
         rig.A[0].copy("auditor.key")
@@ -715,7 +715,7 @@ def operations(rig):
             "a revoked host is left out",
         )
         restart_brokers()
-        new_key(rig, host, "broker.jwt")
+        new_key(rig, host)
 
 
 @lane("D21", **SMALL)

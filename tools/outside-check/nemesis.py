@@ -129,7 +129,7 @@ def change(rig, kind, draw):
     push(rig.C if node else [draw.choice(rig.C)])
     if node:
         time.sleep(1.5)
-        node.copy("node.key", "node.crt", "broker.jwt")
+        node.copy_keys()
         time.sleep(1.5)
         rig.authority("revoke", node.source.name, "--superseded")
         push(rig.C)

@@ -143,6 +143,10 @@ class Node:
         if self.disk:
             self.disk.sync()
 
+    def copy_keys(self):
+        names = ("node.key", "node.crt", "broker.jwt", "ledger-client.pem")
+        self.copy(*(name for name in names if (self.source / name).exists()))
+
     def start(self):
         self.wanted = True
         if self.process and self.process.poll() is None:
@@ -340,6 +344,8 @@ class Rig:
 
         self.M, ledger_flags = self._etcd("m", ips(20, 3), "--etcd") if etcd else ([], [])
         self.E, log_flags = self._etcd("e", ips(50, 3), "--auditor-etcd") if auditors > 1 else ([], [])
+        if not old:  # Each coordinator gets its own key to the ledger.
+            ledger_flags = ledger_flags[: ledger_flags.index("--etcd-cert")] if etcd else []
         c, a, b = ips(10, 3 if etcd else 1), ips(30, auditors), ips(40, brokers)
         self.hushgrid(
             "init",
@@ -385,6 +391,8 @@ class Rig:
             text = node.config.read_text().replace("[tuning]", f'[tuning]\nconsensus = "{consensus}"')
             node.config.write_text(f'{text}\n[http]\nlisten = "0.0.0.0:{HTTP}"\n')
             node.token = self.token(node, "me", *["--role", "operator"] * (node.role == "c"))
+        for member in [] if old else self.M:
+            member.copy("coordinators.crt", source=self.grid)
         self.push()
         self.leader = self.C[0]
         self.clients = Clients(self)
