@@ -146,3 +146,23 @@ def test_a_coordinator_with_no_listed_key_does_not_lead_and_says_what_to_copy(tm
         assert "copy the newest directory.signed" in enrolled.health()["problem"]
         enrolled.copy("directory.signed")
         eventually(lambda: enrolled.health()["leading"])
+
+
+@pytest.mark.parametrize("change", ["revoke host-0 --superseded", "replace-auditor-key"])
+def test_a_host_knows_from_which_directory_on_its_seal_key_counts(tmp_path, change):
+    enrolled = Enrolled(tmp_path, 1)
+    host = enrolled.membership("host-0")
+
+    def publish(line):
+        enrolled.enroll(line)
+        host.adopt((enrolled.grid / "directory.signed").read_bytes())
+
+    first = host.fleet.version
+    enrolled.enroll("renew host-0 --new-key")
+    for file in ("node.key", "node.crt"):
+        enrolled.copy(file, "host-0")
+    host.refresh()
+    publish("rate 0 --rating-kw 50")
+    assert host.seal_key_since <= first
+    publish(change)
+    assert host.seal_key and host.seal_key_since == host.fleet.version

@@ -89,6 +89,10 @@ class Membership(Protocol):
     def seal_key(self) -> bytes | None:
         """What this host shares with the auditor. None if the directory lists no key that the host holds."""
 
+    @property
+    def seal_key_since(self) -> int:
+        """The first version of the directory under which the seal key is what it is now."""
+
     def verify_auditor(self, interval: int, data: bytes, signature: bytes) -> bool:
         """Whether a key of the auditor signed it, and the directory lets that key sign that interval."""
 

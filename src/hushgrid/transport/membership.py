@@ -77,6 +77,7 @@ class FileMembership:
             raise BadInput(f"{config.directory}: can't use it as the directory: {error}") from error
         self._agreed: tuple[ExchangeKey, bytes, bytes | None] | None = None
         """The two keys that last gave a seal key, and that key."""
+        self.seal_key_since = 0
         self.conflict: str | None = None
         """Why a directory of the authority's was refused, until a newer one is adopted."""
         self.must_stop: str | None = None
@@ -132,10 +133,13 @@ class FileMembership:
             if self.must_stop:
                 self._kept_directory.save(signed)
                 raise Rejected("other_chain")
+            seal_key = self.seal_key if self._config.role == "host" else None
             (self.signed, self.directory), self.conflict = newer, None
             log.info("adopted a directory", extra={"fields": {"version": self.fleet.version}})
             self._kept_directory.save(signed)
             self._keep_listed_key()
+            if seal_key is None or seal_key != self.seal_key:
+                self.seal_key_since = self.fleet.version
             with contextlib.suppress(OSError):
                 if self._offered_at < math.inf and self._offer_path.read_bytes() == signed:
                     self._forget_offer()

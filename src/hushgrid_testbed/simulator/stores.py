@@ -164,6 +164,10 @@ class FixedMembership:
     def seal_key(self) -> bytes | None:
         return FixedAuditorKeys().seal_key(self.number)
 
+    @property
+    def seal_key_since(self) -> int:
+        return 0
+
     def verify_auditor(self, interval: int, data: bytes, signature: bytes) -> bool:
         return signature == FixedAuditorKeys().countersign(data)
 

@@ -93,3 +93,14 @@ def test_an_edge_counts_only_if_both_ends_were_shown_the_same_ladder(shown_anoth
         heard[graph.into_host.of(node.number)] = m.view(present.heard, np.bool_)
     crossing = (host.fleet.host[graph.src] == HOST.number) != (host.fleet.host[graph.dst] == HOST.number)
     assert np.array_equal(~heard, crossing & shown_another_ladder)
+
+
+def test_a_host_sits_out_a_pass_whose_directory_lists_another_key_than_it_now_seals_with(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """N-outside-2: its seals would not come off, and it would be accused of spoiling the total."""
+    since = property(lambda of: of.fleet.version + (of.number == HOST.number))
+    monkeypatch.setattr(FixedMembership, "seal_key_since", since, raising=False)
+    host = Stopped(m.Commit)
+    assert {refusal.reason for refusal in host.all(m.Refusal)} == {"no_seal_key"}
+    assert not any(e.node == HOST and e.sent and isinstance(e.message, m.Shares) for e in host.entries)

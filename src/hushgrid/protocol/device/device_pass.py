@@ -105,8 +105,13 @@ class DevicePass:
             return self._refuse("missed_the_gate")
         if not frozen.came_from(self.announce, self._setting.fleet):
             return self._refuse("other_outlook")
-        if (seal_key := self._setting.membership.seal_key) is None:
-            return self._refuse("no_seal_key")
+        membership = self._setting.membership
+        if (
+            seal_key := membership.seal_key
+        ) is None or self._setting.fleet.version < membership.seal_key_since:
+            return self._refuse(
+                "no_seal_key"
+            )  # the pass's directory may list an old key, which may be stolen
         announce, agents = self.announce, self.wiring.agent_numbers
         sound = ~among(agents, frozen.unsound)
         if not sound.any():
