@@ -33,13 +33,21 @@ class Logged(Brokered):
 
     def raw(self, number, peer, *subjects):
         client = Client(self, self.keys(peer), *subjects, server=self.servers[number])
-        self.until(lambda: client.nats.up)
+        try:
+            self.until(lambda: client.nats.up)
+        except AssertionError as failure:
+            exits = [broker.poll() for broker in self.brokers]
+            failure.add_note(f"broker {number}: {client.errors[-3:]}; exit codes {exits}; {self.log()[-20:]}")
+            raise
         return client
 
-    def route_errors(self):
+    def log(self):
         logs = (self.made.folder / f"broker-{number}/log" for number in range(2))
         texts = (log.read_text(errors="replace") for log in logs if log.exists())
-        lines = (line for text in texts for line in text.splitlines())
+        return [line for text in texts for line in text.splitlines()]
+
+    def route_errors(self):
+        lines = self.log()
         return [line[:200] for line in lines if re.search("rid:.*(Violation|Control Line|Indicator)", line)]
 
     def flush(self, home, witness):
