@@ -10,8 +10,8 @@ from tests.transport.support import HOST_1
 from tests.transport.test_broker_links import Brokered
 from tests.transport.test_byte_limit import Host
 
-RECORDS = [m.SignedRecord(b"", 0, b"")] * 256
-STATE = m.CellState(False, RECORDS, None, None, False, None, 0, None, None)
+RECORDS = [m.ShownRecord(0, m.SignedRecord(b"", 0, b""), 0, 0)] * 256
+STATE = m.CellState(False, None, RECORDS, None, None, False, None, 0, None, None)
 
 
 @pytest.mark.parametrize(
