@@ -23,6 +23,13 @@ def test_a_cut_from_the_auditor_costs_no_interval(moment, way):
     assert len(story.leaders) == 2
 
 
+def test_a_leader_that_was_cut_off_before_the_gate_gives_way_in_time_for_a_short_deadline():
+    story = Story()
+    story.when("before the gate", partial(story.cut, story.leaders[0], [AUDITOR]))
+    first, *_ = story.finish()
+    assert first.status == "fresh" and first.committed_at - first.gate_closed_at < 6
+
+
 @pytest.mark.parametrize("good", [0, 1])
 def test_the_lead_goes_to_the_follower_that_reaches_it(good):
     story = Story()

@@ -49,7 +49,7 @@ SAME_COMMIT_S = 0.1  # copies that come within this have been in a queue, and ge
 RESEND_GROWTH = 1.3
 LONGEST_RESEND_S = 5.0
 LEDGER_RETRY_S = 0.2
-AUDITOR_ANSWERS_WITHIN_S = 1.0  # or health says that it does not
+AUDITOR_ANSWERS_WITHIN_S = 1.0  # or health says that it does not, and it is pinged
 SEALS_S_A_HOST = 5e-5  # and so much more
 SEALED_TOTALS_SAVED_WITHIN_S = 1.0  # or they are opened all the same
 
@@ -99,7 +99,7 @@ PING_ANSWER_S = 1.0
 OFFER_STANDS_S = 3.0
 LONGEST_HOLD_S = 5.0  # of a pass that lacks much of the fleet
 SHARE_FOR_OPENING = 0.15  # of the deadline: the repeat of such a pass must leave so much
-AUDITOR_OVERDUE_S = 4.0  # then it is pinged; any sooner, and it may only be busy with a large opening
+AUDITOR_OVERDUE_S = 4.0  # about seals; then it is pinged. Any sooner, and it may only be busy adding them up
 HANDED_OVER_FOR_S = 300.0  # for so long, a coordinator must reach far more to get the lead back
 
 

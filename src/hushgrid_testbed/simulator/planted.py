@@ -4,8 +4,8 @@ Each patches the product, and only while in use. A bug in the simulator's own di
 nothing about the code that is shipped.
 """
 
-from collections.abc import Callable
-from contextlib import AbstractContextManager
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager
 from typing import Any
 from unittest.mock import patch
 from weakref import WeakKeyDictionary
@@ -76,8 +76,14 @@ def without_facts(*dropped: Fact) -> AbstractContextManager[object]:
     )
 
 
-def without_certificate() -> AbstractContextManager[object]:
-    return patch("hushgrid.protocol.cell.cell_pass.is_exact", lambda *_: True)
+@contextmanager
+def without_certificate() -> Iterator[None]:
+    """A cell checks it, and the leader checks the checksum again."""
+    with (
+        patch("hushgrid.protocol.cell.cell_pass.is_exact", lambda *_: True),
+        patch("hushgrid.protocol.coordinator.summing.mismatches", lambda _: 0),
+    ):
+        yield
 
 
 BUGS: dict[str, Callable[[], AbstractContextManager[object]]] = {

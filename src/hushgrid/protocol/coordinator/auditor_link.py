@@ -61,7 +61,9 @@ class AuditorLink:
 
     @property
     def is_overdue(self) -> bool:
-        return self.waiting and self._waited_s() > timeouts.AUDITOR_OVERDUE_S
+        is_much_work = isinstance(self._request, m.AskAboutSeals)
+        allowed_s = timeouts.AUDITOR_OVERDUE_S if is_much_work else timeouts.AUDITOR_ANSWERS_WITHIN_S
+        return self.waiting and self._waited_s() > allowed_s
 
     @property
     def stale_reason(self) -> str | None:
