@@ -1,0 +1,66 @@
+"""S26: when every link lost 5% of its packets, healthy hosts were given up on. Times are virtual."""
+
+import random
+from collections import defaultdict
+
+import pytest
+
+from hushgrid.fleet.names import Peer
+from hushgrid.market.timetable import Timetable
+from hushgrid.protocol.messages import Present
+from hushgrid_testbed.faults.injection import Relay
+from hushgrid_testbed.simulator.machines import EPOCH
+from tests.findings.simulated import outcomes, steady
+from tests.protocol.simulated.support import cluster_for
+
+LOSS, FIRST_RESEND_S, HOSTS, INTERVALS = 0.05, 0.2, 8, 20
+LEGS = 2  # to the broker, and from it
+
+
+def over_tcp(stall_s, intervals):
+    """`stall_s(node, message)` is how long TCP takes to make good that message's losses."""
+    free_at = defaultdict(float)
+
+    class OverTcp(Relay):
+        def send(self, peers, message):
+            """A node has one connection, so a stall holds up all that it sends afterwards."""
+            for peer in peers:
+                now = cluster.network.now
+                free_at[self] = max(free_at[self] + 1e-6, now + stall_s(self.world.peer, message))
+                cluster.network.after(free_at[self] - now, lambda peer=peer: self.world.send([peer], message))
+
+    cluster = cluster_for(
+        steady(200, intervals),
+        hosts=HOSTS,
+        timetable=Timetable(60.0, EPOCH + 11, 59.0, intervals),
+        wrap=lambda _, world, build: build(OverTcp(world)),
+    )
+    cluster.run()
+    return outcomes(cluster)
+
+
+def resending_s(losses: int) -> float:
+    """TCP waits twice as long after each loss of the same packet."""
+    return FIRST_RESEND_S * (2**losses - 1)
+
+
+def test_every_interval_is_fresh_and_hosts_are_seldom_left_out():
+    draw = random.Random(0)
+
+    def losses() -> int:
+        return 1 + losses() if draw.random() < LOSS else 0
+
+    found = over_tcp(lambda *_: sum(resending_s(losses()) for _ in range(LEGS)), INTERVALS)
+    assert {status for status, _ in found} == {"fresh"}
+    assert sum(len(hosts) for _, hosts in found) <= 0.05 * HOSTS * INTERVALS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="S26: a host gets little over a second")
+def test_a_host_whose_packet_is_lost_three_times_running_is_not_left_out():
+    stalls_s = [resending_s(3)]
+
+    def stall_s(node, message) -> float:
+        is_struck = stalls_s and node == Peer("host", HOSTS - 1) and isinstance(message, Present)
+        return stalls_s.pop() if is_struck else 0.0
+
+    assert over_tcp(stall_s, 1) == [("fresh", set())]
