@@ -33,6 +33,12 @@ def test_rounding_is_no_imbalance(load_kw, consensus):
     assert (cluster.ledger.records[0].status, audit(cluster)) == ("fresh", [])
 
 
+@pytest.mark.parametrize("load_kw", [-1 / 3, -2 / 3], ids=["rounded up", "rounded down"])
+def test_nor_is_it_where_homes_supply_and_a_generator_draws(load_kw):
+    cluster = played(HOMES, load_kw, must_run(HOMES * load_kw))
+    assert (cluster.ledger.records[0].status, audit(cluster)) == ("fresh", [])
+
+
 @pytest.mark.parametrize(("missing_kw", "reason"), [(0.003, "shortage"), (-0.003, "surplus")])
 def test_a_little_more_than_rounding_is_one(missing_kw, reason):
     cluster = played(HOMES, 1 / 3, must_run(10_000 - missing_kw))

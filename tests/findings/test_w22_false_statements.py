@@ -47,6 +47,33 @@ def test_a_leader_names_even_the_newest_homes_in_a_fleet_that_has_retired_some(m
     assert cluster.ledger.records[1].not_acted.tolist() == cluster.setup.fleet.agents_of(3).tolist()
 
 
+@pytest.mark.parametrize(
+    ("moment", "interval"),
+    [
+        ("sending Countersignature", 0),
+        ("after appending", 1),
+        ("sending Announce", 1),
+        ("sending Opening", 1),
+    ],
+)
+def test_so_does_its_successor_and_it_names_none_that_came_since(monkeypatch, moment, interval):
+    """Nothing in the record or the directory says whether the retired had gone before that record."""
+    founders = FOUNDERS & ~np.isin(AGENTS, range(40, 60))
+    setup = {"timetable": TIMETABLE, "coordinators": 2, "fleet": {"active": founders}}
+    cluster, publish = publishing(monkeypatch, lambda: cluster_for(steady(HOMES, 2), **setup))
+    blows = {
+        ("before appending", 0): lambda: cluster.kill(cluster.hosts[3], down_s=100),
+        (moment, interval): lambda: cluster.kill(leader_of(cluster), down_s=100),
+    }
+    cluster.on_moment = lambda _, name: blows.pop((name, cluster.interval), lambda: None)()
+    play_until(cluster, 25)
+    publish(active=founders | ~FOUNDERS)
+    play_until(cluster, 58)
+    first, second = cluster.ledger.records
+    assert (first.status, first.homes, blows) == ("fresh", 80, {})
+    assert second.not_acted.tolist() == [agent for agent in range(3, 103, 4) if founders[agent]]
+
+
 @pytest.mark.parametrize("after", [np.ones_like(FOUNDERS), AGENTS < 90], ids=["enrolled", "retired"])
 def test_a_successor_counts_homes_by_the_directory_of_the_pass_that_it_finishes(monkeypatch, after):
     setup = {"coordinators": 2, "fleet": {"active": FOUNDERS}}

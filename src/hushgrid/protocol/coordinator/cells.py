@@ -16,7 +16,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from hushgrid.fleet.names import Peer
-from hushgrid.market.units import Flags
+from hushgrid.market.units import Flags, among
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.delivery import BATCH
@@ -25,7 +25,7 @@ from hushgrid.protocol.coordinator.health import CellHealth
 from hushgrid.protocol.coordinator.jobs import ReadPage, Work, until
 from hushgrid.protocol.coordinator.market_time import MarketTime
 from hushgrid.protocol.coordinator.resources import Resources
-from hushgrid.protocol.record import Record
+from hushgrid.protocol.record import Record, unpack_agents
 from hushgrid.protocol.signing import sign_record
 
 log = logging.getLogger(__name__)
@@ -183,12 +183,12 @@ class Cells:
     def _were_enrolled(self, record: Record) -> Flags:
         """When it was cleared. It is right for the agents that are enrolled now, and were not left out.
 
-        Of another leader's record, it is the least that its lists and its count of homes prove: numbers rise,
-        and are never reused.
+        If the ledger's store has lost another leader's sealed totals, it is the least that the record's lists
+        and its count of homes prove: numbers rise, and are never reused.
         """
-        fleet = self._membership.fleet
-        if (participants := self._resources.took_part.get(record.hash)) is not None:
-            return np.pad(participants, (0, fleet.agents - len(participants)))
+        fleet, took_part = self._membership.fleet, self._resources.took_part
+        if record.pass_id in took_part:
+            return among(np.arange(fleet.agents, dtype=np.int32), unpack_agents(took_part[record.pass_id]))
         homes = np.setdiff1d(np.flatnonzero(~fleet.generator), record.left_out)
         named = [*homes[: record.homes][-1:], *record.left_out[-1:], *record.generators]
         return np.arange(fleet.agents) <= int(max(named, default=-1))

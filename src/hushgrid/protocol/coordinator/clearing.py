@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from hushgrid.market.bracket import Bracket
 from hushgrid.market.crossing import Imbalance
 from hushgrid.market.search import Search
-from hushgrid.market.units import Flags, balance_tolerance_kw
+from hushgrid.market.units import balance_tolerance_kw
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.contradiction import contradiction
@@ -127,7 +127,10 @@ class Clearing:
         """A deposed leader can't commit, but its opening would bind its successor."""
         if (sealed := (yield from self.summing.run(self._standing))) is None:
             return self._decide(Verdict(self.summing.reason))
-        self._sealed = replace(sealed, operator=self.gate.operator)
+        took_part, previous = self._resources.took_part, self.gate.previous
+        for pass_id in [each for each in took_part if not previous or each != previous.pass_id]:
+            del took_part[pass_id]
+        self._sealed = replace(sealed, operator=self.gate.operator, took_part_before=dict(took_part))
         election = self._resources.election
         yield from until(lambda: self._context.now() - election.read_at <= timeouts.SURELY_LEADS_S)
         return ClearingPhase.SAVING
@@ -138,6 +141,7 @@ class Clearing:
         return ClearingPhase.OPENING
 
     def _open(self) -> Work[ClearingPhase]:
+        self._resources.took_part.update(self._sealed.took_part)
         self._unsealing = unsealing = Unsealing(
             self.gate.fleet, self._sealed, self._search, self._standing, self.summing.may_gossip
         )
@@ -165,11 +169,11 @@ class Clearing:
         if fault := contradiction(record, self._sealed.announce, self.gate.fleet.limits):
             log.error("devices would refuse the record of interval %d (%s)", record.interval, fault)
             return self._decide(Verdict("no_certificate"))
-        if not unsealing.is_balanced_enough(record.supply_kw):
+        if not unsealing.is_balanced_enough(record):
             return self._decide(Verdict("no_certificate"))
         request = m.AskCountersignature(self._context.nonce(), self.gate.interval, record.body)
         countersigned = yield from self._auditor.answer(request, m.Countersignature)
-        return self._conclude(countersigned.record, unsealing.participants)
+        return self._conclude(countersigned.record)
 
     _WORK: ClassVar[dict[ClearingPhase, Callable[["Clearing"], Work[ClearingPhase]]]] = {
         ClearingPhase.CONSULTING: _consult,
@@ -208,12 +212,11 @@ class Clearing:
             return self._decide(Verdict("auditor_refused", outlooks=self._standing.outlooks))
         return self._decide(Verdict("auditor_refused"))
 
-    def _conclude(self, countersigned: bytes, participants: Flags | None = None) -> ClearingPhase:
+    def _conclude(self, countersigned: bytes) -> ClearingPhase:
         """It follows another record than the ledger's only if the ledger has lost that one for good."""
         record = parse_record(countersigned)
-        if not record.follows(self.gate.previous):
-            return self._decide(Verdict("auditor_refused"))
-        return self._decide(Verdict(countersigned=record, participants=participants))
+        follows = record.follows(self.gate.previous)
+        return self._decide(Verdict(countersigned=record) if follows else Verdict("auditor_refused"))
 
     def _decide(self, verdict: Verdict) -> ClearingPhase:
         self.verdict = verdict

@@ -25,6 +25,7 @@ from hushgrid.protocol.coordinator.jobs import (
     Append,
     ReadControls,
     ReadHead,
+    ReadSealedTotals,
     T,
     Work,
     result_of,
@@ -34,6 +35,7 @@ from hushgrid.protocol.coordinator.jobs import (
 from hushgrid.protocol.coordinator.ledger_check import LedgerCheck
 from hushgrid.protocol.coordinator.market_time import MarketTime
 from hushgrid.protocol.coordinator.resources import Resources, StartOver
+from hushgrid.protocol.coordinator.sealed_totals import SealedTotals
 from hushgrid.protocol.coordinator.verdict import Gate, Verdict, record_of
 from hushgrid.protocol.ledger import Unavailable
 from hushgrid.protocol.phases import LEADER_MOVES, LeaderPhase, Phases
@@ -108,6 +110,10 @@ class Leader:
 
     def _recover(self) -> Work[LeaderPhase]:
         head = yield from self._use_ledger(lambda: self._context.do(ReadHead()))
+        reading = self._context.do(ReadSealedTotals())
+        yield from until(lambda: reading.done)
+        if sealed := None if reading.error else SealedTotals.from_bytes(reading.result()):
+            self._resources.took_part.update(sealed.took_part)
         self.cells = self._cells = cells = Cells(self._resources, self.time, head)
         self._check = LedgerCheck(self._resources, cells, self.time)
         yield from self._check.run()
@@ -142,9 +148,6 @@ class Leader:
         audience = self._cells.audience()
         record = yield from self._append(self._record_to_try)
         self._committed_at = self._context.now()
-        if (participants := self._clearing.verdict.participants) is not None:
-            self._resources.took_part.clear()
-            self._resources.took_part[record.hash] = participants
         until_gate_s = self._until_gate_s()
         self._cells.deliver(
             record,

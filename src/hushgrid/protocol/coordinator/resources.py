@@ -5,7 +5,6 @@ from dataclasses import dataclass, field
 
 from hushgrid.market.search import Search
 from hushgrid.market.timetable import Timetable
-from hushgrid.market.units import Flags
 from hushgrid.protocol.cell.concentrator import Concentrator
 from hushgrid.protocol.coordinator.auditor_link import AuditorLink
 from hushgrid.protocol.coordinator.election import Election
@@ -34,5 +33,5 @@ class Resources:
     """Of an interval. With no period, whoever runs the market may hold a gate open."""
     searches: dict[int, Search] = field(default_factory=dict)
     """By interval, of the newest alone. A term that starts it again need not look for the price again."""
-    took_part: dict[str, Flags] = field(default_factory=dict)
-    """By the hash of the newest record that it cleared: its participants. A record names only the absent."""
+    took_part: dict[int, bytes] = field(default_factory=dict)
+    """By pass id, of the newest passes: their participants, packed. A record names only the absent."""

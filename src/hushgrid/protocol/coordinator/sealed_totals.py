@@ -43,6 +43,8 @@ class SealedTotals(msgspec.Struct, frozen=True):
     """int64, a row for each generator among the participants: its own power at each probe, sealed."""
     operator: AtGate = AtGate()
     """The window has the price only with this grid connection's bid."""
+    took_part_before: dict[int, bytes] = {}
+    """By its pass id, the participants of the previous record, if the leader knew them."""
 
     @classmethod
     def of(
@@ -72,6 +74,10 @@ class SealedTotals(msgspec.Struct, frozen=True):
             ratio_terms=public_terms(columns, announce.pass_id, agents, correction) if has_ratio else [],
             generators=b"".join(each.generators for each in totals),  # they are all in cell 0
         )
+
+    @property
+    def took_part(self) -> dict[int, bytes]:
+        return self.took_part_before | {self.announce.pass_id: self.participants}
 
     def to_bytes(self) -> bytes:
         body = msgspec.msgpack.encode(self)

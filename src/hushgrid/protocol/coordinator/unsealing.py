@@ -18,7 +18,7 @@ from hushgrid.protocol import messages as m
 from hushgrid.protocol.auditor import rules
 from hushgrid.protocol.coordinator.sealed_totals import SealedTotals
 from hushgrid.protocol.coordinator.verdict import Verdict
-from hushgrid.protocol.record import unpack_flags
+from hushgrid.protocol.record import Record, unpack_flags
 
 
 class Unsealing:
@@ -34,11 +34,11 @@ class Unsealing:
         self.sealed = sealed
         self._only_blurred = may_gossip and not sealed.announce.fanout
         self._fleet = fleet
-        self.participants = unpack_flags(sealed.participants, fleet.agents)
+        self._participants = unpack_flags(sealed.participants, fleet.agents)
         self._gossiped = sealed.gossiped
         self._search = search
         search.begin(sealed.window, sealed.announce.ladder, self.bound_kw, sealed.operator.bid)
-        agents = int(self.participants.sum())
+        agents = int(self._participants.sum())
         self._crossing = search.crossing(agents)
         self._rounding_kw = most_rounding_kw(agents)
         self._seals: dict[int, int] = {}
@@ -89,14 +89,15 @@ class Unsealing:
     def finding(self) -> Bracket | Imbalance | None:
         return self._crossing.finding()
 
-    def is_balanced_enough(self, supply_kw: float) -> bool:
+    def is_balanced_enough(self, record: Record) -> bool:
         """Whether a total that was put down to rounding is within the margin, even if it is all real."""
         bracket = self.finding()
         assert isinstance(bracket, Bracket)
         if bracket.price_lo != bracket.price_hi:
             return True
         net_kw = self._crossing.with_grid_kw(bracket.price_lo, bracket.total_lo_kw)
-        return abs(net_kw) <= balance_tolerance_kw(supply_kw) / 2
+        drawn_kw = sum(max(0.0, kw) for kw in (record.homes_kw, *record.generators.values()))
+        return abs(net_kw) <= balance_tolerance_kw(max(record.supply_kw, drawn_kw)) / 2
 
     def ask_for_generators(self, nonce: int) -> m.AskGeneratorSeals:
         announce, bracket = self.sealed.announce, self.finding()
@@ -109,7 +110,7 @@ class Unsealing:
         """Of a pass that has a finding. A bracket needs the generators' seals at its two prices."""
         sealed, finding = self.sealed, self.finding()
         verdict = Verdict(
-            participants=self.participants,
+            participants=self._participants,
             packed_left_out=sealed.left_out,
             operator=sealed.operator,
             consensus="gossip" if self._gossiped else sealed.consensus,
@@ -117,7 +118,7 @@ class Unsealing:
         if isinstance(finding, Imbalance):
             return verdict._replace(reason=finding.reason, imbalance_kw=finding.imbalance_kw)
         assert finding
-        generators = np.flatnonzero(self.participants & self._fleet.generator).tolist()
+        generators = np.flatnonzero(self._participants & self._fleet.generator).tolist()
         rows = m.view(sealed.generators, np.int64, len(generators), len(sealed.at_probes))
         seals = m.view(generator_seals, np.int64, len(generators), 2)
         low_kw, high_kw = (rows[:, self._columns(finding)] - seals).T / UNITS_PER_KW
