@@ -63,7 +63,7 @@ class Fuzzed(Enrolled):
         if words[0] != "broker":
             back_to_back = msgspec.structs.replace(self.config(name), timetable=_BACK_TO_BACK)
             write_config(self.machine(name) / "node.toml", back_to_back)
-        self.launch(name, "fuzzer", "lenient", words[0], self.machine(name) / words[1])
+        self.launch(name, "fuzzer", "lenient", HOSTS - 1, words[0], self.machine(name) / words[1])
 
     def records(self) -> list[Record]:
         return list(records_at(self.machine(COORDINATOR) / "node.toml"))

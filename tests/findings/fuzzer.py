@@ -4,8 +4,9 @@ They come from the `Message` union, so a new message is covered by itself. A fie
 the one that it last had in the real traffic, which is how a message gets past the checks of its occasion.
 Frames stay within their limit, until a file named `oversize` appears beside the config.
 
-`python -m tests.findings.fuzzer lenient WORDS...` runs that command with no budgets, of time or of bytes. A
-victim would otherwise cut the fuzzer off at its ninth bad message, or in a long pass, and hear no more.
+`python -m tests.findings.fuzzer lenient HOST WORDS...` runs that command with no budgets, and with no limit
+on the bytes of the host of that number. A victim would otherwise cut the fuzzer off at its ninth bad message,
+or in a long pass, and hear no more. Others keep their limit, so the fuzzer must not goad them past it.
 """
 
 import json
@@ -149,10 +150,15 @@ def main(path: str, seed: str) -> None:
 
 if __name__ == "__main__":
     if sys.argv[1] == "lenient":
-        del sys.argv[1]
+        unlimited, allows = int(sys.argv[2]), ByteLimit.allows
+        del sys.argv[1:3]
         with (
             mock.patch.object(Budgets, "charge", lambda *_: None),
-            mock.patch.object(ByteLimit, "allows", lambda *_: True),
+            mock.patch.object(
+                ByteLimit,
+                "allows",
+                lambda limit, host, *rest: allows(limit, host, *rest) or host == unlimited,
+            ),
         ):
             sys.exit(hushgrid())
     main(*sys.argv[1:])
