@@ -23,3 +23,5 @@ The checksum fills 64 bits, so its masks do too. Each edge's is then uniform by 
 - An even number of flips of the top bit cancel.
 
 **Cost.** One more column in each row, so 8 bytes. The protocol's version rose. Records are as before.
+
+**Afterwards.** An independent attack, which knew all seals and two possible bids of each of 4,000 homes, read every edge's checksum and mismatch. It did no better than chance, and won with smaller masks. It is now a test.

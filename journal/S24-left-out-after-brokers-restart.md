@@ -16,3 +16,5 @@ so a broker that then really died in silence held it for 11 s, and not 4.
 in `tests/transport/test_idle_traffic.py`. The test that showed it is unchanged.
 
 **Cost.** One more system call for each read, and about ten pings an interval from a host of several homes.
+
+**Afterwards.** An independent check saw both tests fail without the fixes.

@@ -14,3 +14,5 @@ On restart the draft comes back as `passes/5`, and `Store.recover` read only the
 **Test.** `test_a_damaged_pass_is_reported_although_a_newer_one_comes_back_from_its_draft`, in `tests/findings/test_w3_damaged_journal.py`.
 
 **Cost.** A host reads up to twelve more files when it starts.
+
+**Afterwards.** An independent check saw the test fail without the fix.

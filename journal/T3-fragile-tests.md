@@ -12,3 +12,5 @@ Status: fixed, but for the last row.
 | the demo in `.ci/run` | two runs on one machine both wanted port 8471 | the port follows from the process's id |
 | `test_allowance.py` | false for 1 of its 120 inputs | it went with the code that it tested |
 | `test_aimed.py`, `[quorum]` | at 567e67d, on overloaded cores, no pass met its 4 s deadline | none: its deadline is not to be eased |
+
+**Afterwards.** An independent check gave Clarabel 6,000 unseeded draws at the new gap, and all agreed.

@@ -8,7 +8,7 @@ was not `homes` plus those left out. The members' log showed "countersigned at" 
 **Cause.** Both fields were worked out from the newest directory, and not from the one that they speak of. The auditor never learns whether a record was committed.
 
 **Fix.**
-- `not_acted` is drawn only from the agents that were enrolled when the record before it was cleared. A coordinator remembers those of its own last record. Of another's, it takes the least that the record's count and lists prove.
+- `not_acted` is drawn only from the agents that were enrolled when the record before it was cleared. A coordinator remembers those of its own last record, and a successor reads them from the sealed totals in the ledger's store.
 - With a set, `homes_enrolled` is counted from that set and its `left_out`.
 - The members' log says that a record was countersigned, and gives no clearing price.
 - The judge now fails a wrong `homes`, `homes_enrolled`, `lists_root` or `fill`, a `not_acted` that names a bystander or omits a participant that held, a schedule that omits a generator,
@@ -16,5 +16,7 @@ was not `homes` plus those left out. The members' log showed "countersigned at" 
 
 **Test.** `tests/findings/test_w22_false_statements.py`.
 
-**Cost.** The JSON lines of the auditor's log have lost `price`. In the one record after a change of leader, `not_acted` may omit the newest homes, at most as many as have ever been retired:
-a record does not name its directory, and naming too few is the safe side. `docs/ledger.md` says so.
+**Cost.** The JSON lines of the auditor's log have lost `price`. The sealed totals have one more field, and a new leader reads them once as it takes over.
+If the store has lost them too, its first `not_acted` may omit the newest homes, at most as many as have ever been retired: a record does not name its directory, and naming too few is the safe side. `docs/ledger.md` says so.
+
+**Afterwards.** An independent attack killed the leader at four moments, in a fleet that had retired 20 homes. At first a successor went by the record's counts alone, and omitted 5 of the 20 homes that had not acted. That is mended, and tested.

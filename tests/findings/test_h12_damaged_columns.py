@@ -8,8 +8,10 @@ import pytest
 from msgspec.structs import replace
 
 from hushgrid.consensus import running_sums
-from hushgrid.consensus.masks import SECRET_ROUNDS
+from hushgrid.consensus.checksum import checksums, mismatches
+from hushgrid.consensus.masks import SECRET_ROUNDS, Masks
 from hushgrid.consensus.recovery import Fact
+from hushgrid.consensus.secret_rounds import SecretRounds, secret_round_of
 from hushgrid.fleet.names import Peer
 from hushgrid.market.bids import Bids, Row
 from hushgrid.market.price_grid import price_grid
@@ -21,6 +23,7 @@ from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid.protocol.device import device_pass
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.cluster import Cluster, Setup, make_fleet
+from tests.consensus.support import Pass
 from tests.findings.simulated import sending_through
 
 HOMES, HOSTS, LIMITS = 120, 10, (30.0, 300.0)
@@ -168,6 +171,31 @@ def test_the_checksums_masks_fill_all_64_bits(monkeypatch):
     for number in range(SECRET_ROUNDS):
         for noise in drawn[0].for_round(number, 4000, 5), drawn[0].again(number, np.arange(4000), 5):
             assert np.bincount((noise[:, -1] >> 60) + 8, minlength=16).min() > 150
+
+
+@pytest.mark.parametrize(
+    "full_masks", [True, False], ids=["as shipped", "control: masks as small as the rest"]
+)
+def test_no_checksum_or_mismatch_tells_which_of_two_bids_a_home_made(full_masks):
+    """The attacker knows both bids and all seals, and sees every edge of the home, and a repair."""
+    run, draw = Pass(seed=1, agents=4000), np.random.default_rng(1)
+    run.secret = SecretRounds(run.wiring, run.columns.secret, Masks(bytes(16), with_checksum=full_masks))
+    if_not, if_so = run.inputs.copy(), run.inputs.copy()
+    if_so[:, 0] += 7 * UNITS_PER_KW
+    if_so[:, -1] = checksums(if_so[:, :-1])
+    is_so = draw.random(len(if_so)) < 0.5
+    run.inputs = np.where(is_so[:, None], if_so, if_not)
+    run.secret_rounds()
+    sender, first = run.graph.src, secret_round_of(run.wiring.out) == 0
+    checksum, mismatch = run.secret_messages[:, -1], mismatches(run.secret_messages)
+
+    far_if_not, far_if_so = (np.abs(checksum - each[sender, -1] // 3) for each in (if_not, if_so))
+    hits = ((far_if_so < far_if_not) == is_so[sender])[first].mean()
+    assert abs(hits - 0.5) < 0.02 if full_masks else hits > 0.9
+    if full_masks:
+        for seen in checksum - if_not[sender, -1] // 3, mismatch:
+            bits = seen[:, None] >> np.arange(64) & 1
+            assert np.abs((bits == is_so[sender, None]).mean(axis=0) - 0.5).max() < 0.015
 
 
 @pytest.mark.xfail(strict=True, reason="H12: nothing checks the auditor's sum of seals on a probe's column")

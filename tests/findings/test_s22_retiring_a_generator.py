@@ -30,7 +30,6 @@ def test_the_interval_is_fresh_and_balances(monkeypatch, moment, alone, then):
     host = np.where(alone & (AGENTS == 1), 4, AGENTS % 4)
     setup = {"host": host, "coordinators": 2, "timetable": Timetable(60.0, EPOCH + 12, 50.0, 2)}
     cluster, publish = publishing(monkeypatch, lambda: cluster_for(MARKET, **setup))
-
     retired = []
 
     def retire():
