@@ -35,9 +35,10 @@ def test_the_search_finds_a_small_peaker_within_the_auditors_rules(homes, limits
     assert [each.finding.price for each in cleared] == pytest.approx([60, 250, 250], rel=0.005)
 
 
-def test_a_market_in_yen_that_needs_every_home_clears():
+@pytest.mark.parametrize("min_share", [0.75, 1.0])
+def test_a_market_in_yen_clears(min_share):
     market = jump_to_a_small_peaker(12_000, 18_000.0, 10_100.0, -1e5, 2e6)
-    cluster = cluster_for(replace(market, rows=market.rows[1:2]), hosts=3, fleet={"min_share": 1.0})
+    cluster = cluster_for(replace(market, rows=market.rows[1:2]), hosts=3, fleet={"min_share": min_share})
     cluster.run()
     assert [record.status for record in cluster.ledger.records] == ["fresh"]
     assert audit(cluster) == []
