@@ -10,7 +10,7 @@ Status: fixed
 Both first cases now pass on real processes.
 
 **Test.** `tests/findings/test_s18_s14_s17_the_search_ends.py` plays the real search and the auditor's rules on plain sums, for 12,000 to 400,000 homes, three pairs of limits and both shares.
-It plays the market in yen in the simulator. It was written after the cure. Run at 567e67d, its cases of 150,000 homes with `min_share` 0.75 fail. Those of 12,000 homes or of `min_share` 1, and the market in yen, pass there too, and 400,000 was not tried.
+It plays the market in yen in the simulator. It was written after the cure. Run at 567e67d, its cases of 150,000 homes and the market in yen fail, with `min_share` 0.75. The plain sums of 12,000 homes, and all with `min_share` 1, pass there too, and 400,000 was not tried.
 
 **Cost.** Where the whole curve is within a few blurs of zero, as in these markets, the second pass has the whole grid. At 150,000 homes on three hosts of a busy machine, that interval took 58 s, and the one before it 4.5.
 [Performance](../docs/performance.md) gives the memory.
