@@ -1,6 +1,6 @@
 # W13: an old setpoint stayed marked fresh
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** For ever, if equipment raised anything but `OSError`; for a period after one failed write; while the disk was full; and after a power cut.
 Writing the tests showed three more: records that the leader never called the newest, a journal that could not be read, and a host that died before acting and came back too late.
@@ -11,10 +11,16 @@ Writing the tests showed three more: records that the leader never called the ne
 record is sent again. No error in reading the bids or the journal keeps them from being offered. A hold is due by the newest record that was given to the devices.
 The file gateway syncs its file, and removes the old one if it can't write the new.
 
-MQTT, OCPP and SunSpec needed no change: a household turns a command stale by its own timer, every command lapses, and each adapter sends it again after a lost link.
+A household turns a command stale by its own timer, every command lapses, and each adapter sends it again after a lost link.
 
 **Test.** `tests/findings/test_w13_old_setpoints_called_fresh.py`, and the outside check's lanes `hold_full_disk` and `hold_power_cut`.
 
-**What remains.** A host that is down, a read-only disk or an `act` that never returns can't replace a row, so a gateway must check `interval`.
+**What remains.** A host that is down, a read-only disk or an `act` that never returns can't replace a row, so a gateway must check `interval`. A test that is expected to fail shows the last.
+Giving up on such a call would let it land after a newer one, and so send devices back.
 
 **Cost.** Two more fsyncs an interval at a file gateway, one of them before the rows appear. After a failed write there may be no file for a moment.
+
+**An independent attack** on the adapters found three more, now mended (`test_w13_real_devices.py`, and `no_ordinary_exception`):
+- A SunSpec device that refused a write, or a read, was dialled again every 2 s, and each trial of its timeout renewed the old setpoint, without end. It is now handed back before the trial, which costs a moment on its default at each new connection.
+- A home that booted with its clock still in the saved setpoint's interval took that up as fresh. It is now fresh only by a note from the same boot, `fresh-until.json`. After a boot it is stale for the rest of the interval, even if the clock is right.
+- A read of the bids that ended in `CancelledError` or `SystemExit` counted as hanging, and after 16 the host read no more.

@@ -1,16 +1,22 @@
 """W13: an old setpoint stayed marked fresh after an error in the equipment, a full disk or a power cut."""
 
+import asyncio
 import errno
 import os
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from hushgrid.market.setpoints import Setpoints
+from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
 from hushgrid.services.host.file_gateway import FileGateway
+from hushgrid.services.host.timed_equipment import TimedEquipment
 from hushgrid_testbed.simulator.stores import VirtualJournal
 from tests.findings.one_street import GENERATOR, HOME, PERIOD_S, Street, failing, gate_s
 from tests.findings.simulated import LEADER, once_at, sending_through
@@ -114,6 +120,27 @@ def test_a_journal_that_cannot_be_read_does_not_keep_an_old_setpoint_fresh(stree
 def setpoints_of(interval: int) -> Setpoints:
     zero = np.zeros(1, np.int32)
     return Setpoints(interval, "ab", 40.0, ("unit",), zero, zero, np.ones(1), zero, zero > 0, np.zeros(1))
+
+
+@pytest.mark.parametrize("error", [asyncio.CancelledError(), SystemExit(1)], ids=repr)
+def test_a_read_that_ends_in_no_ordinary_exception_is_not_taken_to_hang_for_ever(error):
+    equipment = TimedEquipment(mock.Mock(**{"bids.side_effect": error}), Timetable(60.0))
+    for interval in range(20):
+        with pytest.raises(RuntimeError, match=type(error).__name__):
+            equipment.bids(interval, np.arange(3))
+
+
+@pytest.mark.xfail(strict=True, reason="W13: a later call could be overtaken by the one that hangs")
+def test_one_call_of_act_that_hangs_does_not_keep_later_setpoints_from_the_equipment():
+    released, told = threading.Event(), threading.Event()
+    source = mock.Mock(act=lambda setpoints: told.set() if setpoints.interval else released.wait())
+    equipment = TimedEquipment(source, Timetable(1.0))
+    with ThreadPoolExecutor(1) as worker:
+        for interval in range(2):
+            worker.submit(equipment.act, setpoints_of(interval))
+        in_time = told.wait(4)
+        released.set()
+    assert in_time
 
 
 def intervals_in(folder: Path) -> list[str]:

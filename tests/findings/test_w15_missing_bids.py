@@ -35,11 +35,16 @@ def test_an_agent_with_no_rows_is_left_out_alone(tmp_path):
     assert left_out == [4] and "agent 4 is left out: it has no rows" in said
 
 
-def test_a_file_that_is_cut_short_within_a_row_gives_nobody_another_bid(tmp_path):
-    whole = file_of(ROWS)
+@pytest.mark.parametrize("rows", [ROWS, [*ROWS[:2], *ROWS[3:], ROWS[2]]], ids=["by agent", "by device"])
+@pytest.mark.parametrize(
+    "at_a_rows_end",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="W15: it is a sound file"))],
+)
+def test_a_file_that_is_cut_short_gives_nobody_another_bid(tmp_path, rows, at_a_rows_end):
+    whole = file_of(rows)
     read(tmp_path, whole)
     true = FileGateway(tmp_path).bids(3, AGENTS)
-    for end in (end for end in range(len(whole)) if not whole[:end].endswith("\n")):
+    for end in (end for end in range(len(whole)) if whole[:end].endswith("\n") == at_a_rows_end):
         left_out, said = read(tmp_path, whole[:end])
         bids = FileGateway(tmp_path).bids(3, AGENTS)
         assert said
@@ -64,7 +69,12 @@ def test_no_agent_bids_on_without_a_row_that_may_be_its_own(tmp_path, rows, expe
     assert left_out == expected and "not a whole number" in said
 
 
-def test_nor_is_a_bid_that_other_equipment_omits_taken_as_zero():
+@pytest.mark.xfail(strict=True, reason="W15: nothing says which of its two neighbours the row belongs to")
+def test_a_row_with_no_agent_costs_no_other_home_its_place(tmp_path):
+    assert read(tmp_path, file_of([*ROWS[:2], ",battery,5,0,20,400", *ROWS[3:]]))[0] == [7]
+
+
+def test_a_bid_that_other_equipment_omits_is_not_taken_as_zero():
     class Equipment:
         def bids(self, _interval, _agents):
             return Bids.from_rows(Row(agent, "base", 1, 1, 0, 0) for agent in (4, 8, 100))

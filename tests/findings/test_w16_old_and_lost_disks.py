@@ -143,3 +143,28 @@ def test_a_record_with_another_line_than_the_generators_bid_gives_is_refused(mon
     street.play_through(1)
     assert (output_kw(street), street.stale_for(GENERATOR)) == (pytest.approx(14), {1})
     assert health(street.cluster).price_checks.holding == {0: "wrong_generator"}
+
+
+@pytest.mark.xfail(strict=True, reason="W16: by its disk and its clock, no gate has been missed")
+def test_an_old_disk_with_a_clock_as_old_gives_no_older_setpoint(street):
+    copy = dict(street.disk.entries)
+    street.play_through(2)
+    street.cluster.kill(LEADER, down_s=1000)
+    before = restart_with(street, copy)
+    street.cluster.clock_offsets_s[street.host] = gate_s(0) - gate_s(2)
+    street.play_through(4)
+    assert all(each.expired.all() for each in street.acts[before:])
+
+
+@pytest.mark.xfail(strict=True, reason="N-break-host-1: only a record tells a host that its disk is not old")
+@pytest.mark.parametrize("case", ["across a gate", "across a gate, with the leader in reach", "twice"])
+def test_a_host_that_restarts_in_an_outage_holds_on(street, case):
+    if "leader" in case:
+        street.lose_the_ledger()
+    else:
+        street.cluster.kill(LEADER, down_s=1000)
+    for down_at_s in (gate_s(1) + 5, gate_s(2) + 5) if case == "twice" else (gate_s(1) - 1,):
+        street.play_to(down_at_s)
+        street.cluster.kill(street.host, down_s=2)
+    street.play_through(3)
+    assert (output_kw(street), street.stale_for(GENERATOR)) == (pytest.approx(14), {3})

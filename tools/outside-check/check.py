@@ -760,15 +760,18 @@ class Judge:
             is_metered, is_held = (abs(r["residual_kw"] - kw) <= 0.001 for kw in residuals)
             self.hold("D2", is_metered or is_held, "the residual follows the meter", t, f"interval {n}")
             self.counts["residuals from the meter"] += is_metered
+        wholly_told = True
         # A host that never acted counts as if it had. The next record must then name it.
         # So do the homes of one that has lost their bids: only its generators are in the record.
         for i, rows in parts.items():
             at, key, kw = self.acted[n].get(i) or (None, *per_device(rows, due(rows, r)))
             idle = rows[: 0 if at else None]
-            if at and self.lost_disk(i, at) and set((key // 8).tolist()) <= set(self.hosts[i]["gens"]):
+            lost_these_bids = at and self.hit(i, self.gate(n), at, "tainted", linger=0)
+            if lost_these_bids and set((key // 8).tolist()) <= set(self.hosts[i]["gens"]):
                 idle = rows[~np.isin(rows[:, 0], self.hosts[i]["gens"])]
                 idle_key, idle_kw = per_device(idle, due(idle, r))
                 key, kw = np.concatenate([key, idle_key]), np.concatenate([kw, idle_kw])
+            wholly_told &= not len(idle)
             net, demand = net + kw.sum(), demand + kw[kw > 0].sum()
             for g in set(self.hosts[i]["gens"]) - set(gone.tolist()):
                 self.hold(
@@ -787,9 +790,7 @@ class Judge:
         self.hold(
             "B1", abs(net) <= 0.001 * demand, "balance", t, f"interval {n}: {net:.1f} kW of {demand:.0f}"
         )
-        self.counts["intervals balanced wholly from what devices were told"] += (
-            parts.keys() <= self.acted[n].keys()
-        )
+        self.counts["intervals balanced wholly from what devices were told"] += wholly_told
         self.worst["price error %"] = max(self.worst["price error %"], round(100 * float(error), 3))
         self.worst["imbalance %"] = max(self.worst["imbalance %"], round(100 * float(abs(net) / demand), 4))
 

@@ -90,7 +90,11 @@ class Registers:
         self._write(control, {control.switch: _CHARGE_AND_DISCHARGE if control == _SET_RATES else 1})
 
     def try_timeout(self, battery: bool) -> None:
-        """So that a device which we would not steer is not bid as if we would."""
+        """So that a device which we would not steer is not bid as if we would.
+
+        It is handed back first, since writing the timeout would renew whatever setpoint it still has.
+        """
+        self.release(battery)
         self._write_with_timeout(self._control(battery), {}, _TRIAL_S)
 
     def release(self, battery: bool) -> None:

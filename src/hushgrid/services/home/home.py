@@ -2,6 +2,7 @@
 
 import contextlib
 from collections.abc import Callable
+from dataclasses import replace
 
 import msgspec
 
@@ -18,6 +19,7 @@ from hushgrid.protocol.world import Membership, Node, World
 from hushgrid.services.home import reasons
 from hushgrid.services.home.config import HomeConfig
 from hushgrid.services.home.costs import Costs
+from hushgrid.services.home.fresh_until import FreshUntil
 from hushgrid.services.home.page.site import Site
 from hushgrid.services.home.status import (
     STATUS_FILE,
@@ -62,7 +64,7 @@ def run_home(config: HomeConfig, show: Callable[[str], None]) -> bool:
             home.take_outlook,
         )
         if setpoints := _newest_setpoints(journal):
-            home.resume(setpoints)
+            home.resume_saved(setpoints)
         home.start()
         homes.append(home)
         return home.host
@@ -90,6 +92,7 @@ class _Home:
         self._reach = runtime.reach
         self._choices = Choices(config.devices, config.host.data_dir / "choices.json")
         self._costs = Costs(config.host.data_dir / "costs.json")
+        self._fresh_until = FreshUntil(config.host.data_dir / "fresh-until.json")
         self.adapters = Adapters(config.mqtt, config.ocpp, config.devices, self._tick, self._choices)
         self._page = Site(config.page, self._choices, ports, lambda: self._status) if config.page else None
         period_s, limits = config.host.timetable.period_s or _USUAL_PERIOD_S, membership.fleet.limits
@@ -130,12 +133,18 @@ class _Home:
     def act(self, setpoints: Setpoints) -> None:
         self.world.close_interval()
         self.adapters.catch_up()
-        self._household.act(setpoints, self._left_s(setpoints.interval))
+        left_s = self._left_s(setpoints.interval)
+        self._household.act(setpoints, left_s)
+        if left_s is None:
+            return
         if not self._has_bid:  # it bid in an earlier life, and its devices may not have reported yet
-            self.resume(setpoints)
+            self._household.resume(setpoints, left_s)
+        self._fresh_until.note(setpoints.interval, left_s)
 
-    def resume(self, setpoints: Setpoints) -> None:
-        """After a restart, if their interval is not over."""
+    def resume_saved(self, setpoints: Setpoints) -> None:
+        """After a restart, if their interval is not over. As stale, if only the wall clock says so."""
+        if not self._fresh_until.vouches_for(setpoints.interval):
+            setpoints = replace(setpoints, stale_for=setpoints.stale_for.clip(1))
         if (left_s := self._left_s(setpoints.interval)) is not None:
             self._household.resume(setpoints, left_s)
 

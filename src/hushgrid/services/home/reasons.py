@@ -76,4 +76,4 @@ def with_a_record(record: Record, fault: Contradiction | None, agents: Index, is
         )
     if is_over:
         return "The price of this interval has not come yet."
-    return "The record came too late to act on, or this home has lost the bid that went into it."
+    return "The record came too late to act on, or this home has since rebooted or lost its bid."

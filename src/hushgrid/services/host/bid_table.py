@@ -28,6 +28,8 @@ class BidTable(NamedTuple):
     """By row, from 0: why its cells are only a guess."""
     numbers: Sequence[int]
     """Each row's number in the file."""
+    is_cut_short: bool = False
+    """Or may be: its last line does not end. Then any agent may have lost rows."""
 
 
 def read_table(path: Path) -> BidTable:
@@ -60,10 +62,11 @@ def _read_csv(path: Path) -> BidTable:
             broken.setdefault(number, f"it has {len(cells)} cells, and the header has {len(header)}")
             cells = (cells + [""] * len(header))[: len(header)]
         rows.append(cells)
-    if rows and every_line[-1].strip() and numbers[-1] == len(lines) - 1:
-        broken[len(rows) - 1] = "it does not end in a line break, so the file may have been cut short"
+    is_cut_short = bool(every_line[-1].strip())
+    if is_cut_short and rows and numbers[-1] == len(lines) - 1:
+        broken[len(rows) - 1] = "it does not end in a line break"
     columns = np.array(rows, object).reshape(len(rows), len(header)).T
-    return BidTable(dict(zip(header, columns, strict=True)), broken, numbers)
+    return BidTable(dict(zip(header, columns, strict=True)), broken, numbers, is_cut_short)
 
 
 def _worth_reading(header: list[str], lines: list[str]) -> Sequence[int]:

@@ -33,6 +33,7 @@ PROBLEMS_FILE = "problems.txt"
 _MAX_PROBLEMS = 100
 _NO_NUMBER = -1
 _NO_ROWS = "it has no rows; to bid nothing, give it one of 0 kW"
+_CUT_SHORT = "it does not end in a line break, so it may have been cut short, and all agents are left out"
 
 log = logging.getLogger(__name__)
 
@@ -60,7 +61,9 @@ class FileGateway:
         faults = _row_faults(table, rows, bids)
         bids.price_lo[np.any(list(faults.values()), axis=0)] = np.nan
         ours, missing = np.isin(bids.agent, agents), agents[~among(agents, bids.agent)]
-        if found != interval or not len(rows):
+        if table.is_cut_short:
+            problems, refused = [f"{path}: {_CUT_SHORT}"], agents
+        elif found != interval or not len(rows):
             problems, refused = [f"{path}: it has no rows for interval {interval}"], agents
         else:
             stray, refused = _stray_rows(table, rows, bids, agents)

@@ -48,6 +48,8 @@ class TimedEquipment:
             read.set_result(_for_each(agents, self._equipment.bids(interval, agents)))
         except Exception as error:
             read.set_exception(error)
+        except BaseException as error:  # such as asyncio's CancelledError, or else the read would never end
+            read.set_exception(RuntimeError(f"reading the bids ended in {error!r}"))
 
 
 def _for_each(agents: Index, bids: Bids) -> Bids:
