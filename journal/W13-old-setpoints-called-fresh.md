@@ -20,7 +20,10 @@ Giving up on such a call would let it land after a newer one, and so send device
 
 **Cost.** Two more fsyncs an interval at a file gateway, one of them before the rows appear. After a failed write there may be no file for a moment.
 
-**An independent attack** on the adapters found three more, now mended (`test_w13_real_devices.py`, and `no_ordinary_exception`):
+**An independent attack** on the adapters found four more, now mended (`test_w13_real_devices.py`, and `no_ordinary_exception`):
 - A SunSpec device that refused a write, or a read, was dialled again every 2 s, and each trial of its timeout renewed the old setpoint, without end. It is now handed back before the trial, which costs a moment on its default at each new connection.
 - A home that booted with its clock still in the saved setpoint's interval took that up as fresh. It is now fresh only by a note from the same boot, `fresh-until.json`. After a boot it is stale for the rest of the interval, even if the clock is right.
+- A home that woke from a pause and dialled its MQTT broker afresh sent its last command as fresh, 9 s after that interval had ended. A new connection now gets it as stale.
 - A read of the bids that ended in `CancelledError` or `SystemExit` counted as hanging, and after 16 the host read no more.
+
+A charger built on `ocpp-rpc` that answered a profile with an error, with silence or by hanging up had it again after 21 to 32 s.

@@ -12,9 +12,11 @@ from hushgrid.market.terms import NO_TERMS
 from hushgrid.services.home import home as homes
 from hushgrid.services.home.config import load_home
 from hushgrid_testbed.sunspec import SimulatedBattery
-from tests.devices.test_adapters import command
+from tests.devices import test_time
+from tests.devices.support import MqttPeer, mosquitto
+from tests.devices.test_adapters import POWER, SETPOINT, command, running
 from tests.devices.test_sunspec import connected, each_series, hurry  # noqa: F401
-from tests.support import eventually
+from tests.support import eventually, free_port
 
 AGENT = np.zeros(1, np.int32)
 FRESH = Setpoints(
@@ -70,3 +72,13 @@ def test_redialling_a_sunspec_device_does_not_renew_its_old_setpoint(monkeypatch
         device.port.command = command(-1.0)
         eventually(lambda: battery.timeout_s == 10)  # the trial of its timeout, on a new connection
         assert battery.setpoint_kw is None
+
+
+def test_a_new_connection_to_the_broker_is_not_told_that_a_setpoint_past_its_period_is_fresh(tmp_path):
+    """As when the home wakes from a pause, and dials before it has marked its commands stale."""
+    port, device = free_port(), test_time.battery()
+    device.port.command = command(2.5, lasts_s=-1)
+    with mosquitto(tmp_path, port), MqttPeer(port, {POWER: 0}) as peer:
+        eventually(lambda: peer.last(POWER))
+        with running(device, port):
+            assert eventually(lambda: peer.last_json(SETPOINT))["stale"]

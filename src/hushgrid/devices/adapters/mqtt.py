@@ -197,7 +197,8 @@ class Bridge:
             for name, port in self._ports.items():
                 command = port.command
                 if name not in sent or _is_news(command, sent[name]):
-                    await client.publish(f"{self._config.prefix}/{name}/setpoint", _payload(command), qos=1)
+                    payload = _payload(command, is_over=name not in sent and _is_running_out(command))
+                    await client.publish(f"{self._config.prefix}/{name}/setpoint", payload, qos=1)
                 sent[name] = command
             if (status := self._status()) != sent_status:
                 await client.publish(f"{self._config.prefix}/status", status)
@@ -234,13 +235,14 @@ def _is_news(command: Command | None, sent: Command | None) -> bool:
     return command != sent
 
 
-def _payload(command: Command | None) -> bytes:
+def _payload(command: Command | None, is_over: bool = False) -> bytes:
+    """`is_over` is for a new connection, which after a pause can come before the command is marked stale."""
     if command is None:
         return msgspec.json.encode({"setpoint_kw": None})
     return msgspec.json.encode(
         {
             "setpoint_kw": command.setpoint_kw,
-            "stale": command.stale,
+            "stale": command.stale or is_over,
             "valid_until": command.valid_until,
             "valid_for_s": round(max(0.0, command.valid_until - time.time()), 1),
         }
