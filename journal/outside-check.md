@@ -1,0 +1,61 @@
+# Runs of the outside check
+
+[The outside check](../tools/outside-check/README.md) holds a real deployment against [the promises](../docs/promise-list.md).
+
+## 2027-01-05, seed 29
+
+Commit: "Give up the lead sooner when the auditor is silent, and plant the missing certificate in both its places".
+
+**This was not a clean run.** The hypervisor took 45 to 65% of the machine's 32 cores throughout. A first try, with 21 lanes at once, was stopped after five minutes:
+all eight lanes that had ended were `ERROR`, for full cores, and `boot_clock` had also lost a calm interval. The second ran 10 to 15 at once, **with storms of 240 s and not 540**.
+Three of its storms were stopped while they were starting, and begun again. Other work shared the machine for the lanes that ended last.
+
+Kept (21): `storm`, `storm_sqlite`, `storm_commit`, `storm_changes`, `failover`, `power_cut`, `power_cut_sqlite`, `lossy`, `clocks`, `lost_members`, `outage`, `boot_clock`, `auditor`, `late_holders`, `bad_files`, `thin`, `lost_ledger`, `old_snapshot`, `hold_limits`, `hold_full_disk`, `hold_power_cut`.
+
+| lane | verdict | cause |
+|---|---|---|
+| `storm_gossip` | ERROR | The cores were full |
+| `storm_clocks` | BROKEN D10 D6 | D6 is N-outside-5. D10 is probably load: one stale interval, where those around it took 5 to 7 s of their 8 |
+| `storm_big` | ERROR | The cores were full |
+| `storm_brief` | ERROR, and BROKEN D9 | The cores were full. Probably load: restarting everything took over a minute |
+| `storm_brief_sqlite` | BROKEN D9 | N-outside-3 |
+| `storm_cells` | BROKEN D10 | Probably load: a whole restart on full cores, with seconds for each append. It had not recovered after 60 s |
+| `storm_grid` | BROKEN D10 | Probably load: one calm interval was stale, and it had not recovered 60 s after its last storm, on full cores |
+| `operations` | BROKEN D24 | One interval is N-outside-4. Two more were lost while the cores were full |
+| `vote` | ERROR | The cores were full |
+| `two_brokers` | ERROR | The cores were full |
+| `wrong_prefix` | BROKEN D11 | Probably load: one stale interval, and no recovery within 45 s, on full cores. It was kept with seed 1 |
+| `wrong_timetable` | ERROR, and BROKEN D11 | The cores were full. Probably load: it was kept with seed 1 |
+| `weak` | ERROR, and BROKEN B13 | The cores were full. Probably load: it took 8.6 s, against 1.8 s with seed 1 |
+| `shortage` | BROKEN D2 | The lane was wrong: with this seed one interval was 3.8 kW in surplus at the cap, and rightly fresh. It is mended, and was not run again |
+| `slow_consumer` | ERROR | The cores were full |
+| `control` | ERROR | The cores were full. Its planted breach was caught |
+| `control_outside` | ERROR | The cores were full. So its breaches of D7 and D10 were excused, and the other six caught |
+| `access` | ERROR | The cores were full |
+
+No lane lost or forked a record, or showed a wrong price or setpoint. "Probably load" is not a pass: run those lanes again on an idle machine.
+The lane `shortage` apart, nothing was changed after this run. To repeat it with whole storms, which should take about 15 minutes on 32 idle cores:
+
+    SEED=29 tools/outside-check/run.py . OUT
+
+### What it found
+
+| | promise | what happened | cause |
+|---|---|---|---|
+| N-outside-5 | D6 | The clocks of the auditor and of one standby were set 45 s ahead. The standby took the lead, and during interval 11 committed stale records for 12 to 15. Every host's clock was right | What is left of [S10](S10-wrong-clocks-use-up-the-future.md): two machines outvote all the hosts |
+| N-outside-3 | D9 | On SQLite, the coordinator lost power just after the first exact opening. It was back with over 15 s to spare, and the interval was `auditor_refused` | The sealed totals are written without a sync (`ledger/sqlite.py`), and no other pass may be opened |
+| N-outside-4 | D24 | A coordinator's old key was revoked 0.3 s into a clearing. The leader was back 5.5 s later, and missed the deadline of 8 s | [H2](H2-revoked-leader.md)'s fix restarts all three members' etcd at once, even for a routine change of key |
+
+## Earlier that day, seed 1
+
+Single lanes, on a busy machine, while the check was being adapted.
+
+| lane | before the fix | since |
+|---|---|---|
+| `old_snapshot`, `late_holders`, `wrong_prefix`, `wrong_timetable` | BROKEN: F1, F2, F3 and F4 | kept: the first two with seed 29, the others with seed 1 |
+| `hold_limits`, `hold_full_disk` | BROKEN D5: W12, W13 | kept |
+| `operations` | BROKEN D24: restarting the brokers in turn cost an interval (N-outside-1, which is [S24](S24-left-out-after-brokers-restart.md)) | kept with seed 1 |
+| `storm_changes` | BROKEN D20: [N-outside-2](N-outside-2-new-key-in-an-old-pass.md) | kept with seed 29 |
+| `auditor` | BROKEN D11: the lead moved 7 s after the gate ([S12](S12-leader-without-auditor.md)) | kept with seed 29 |
+
+`control` and `control_outside` were caught. `weak`, `slow_consumer`, `vote`, `two_brokers` and `shortage` were kept, as were `storm_cells`, `storm_grid`, `storm_gossip` and `storm_big` with storms of 60 to 100 s.
