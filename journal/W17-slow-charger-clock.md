@@ -1,6 +1,6 @@
 # W17: a charger whose clock was wrong ran flat out
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** At a setpoint of 0 kW, a charger whose clock was 2 s slow drew 32 A for 45% of each 4 s interval. One that is fast did so at the interval's end.
 
@@ -13,5 +13,11 @@ because its `meter` command moved it into the future, which now earns a new prof
 
 **Not chosen.** Bringing the end forward for a clock that seems slow. An old timestamp may only have waited in the charger's queue, and the profile would then be over before it came.
 
-**Cost.** Profiles last a day longer on paper. As before, a slow charger ends its last profile late by its slowness. A car that charges for part of an interval, at the least current, goes on longer by as much.
-A clock that is over 20 s fast is noticed only at its first timestamp.
+**Cost.** Profiles last a day longer on paper. As before, a slow charger ends its last profile late by its slowness. A fast clock that has been put right is believed a minute late.
+
+**Open.** A clock that is over 20 s fast, and does not take our time, is noticed only at its first timestamp with a time zone (`before_its_first_timestamp`, expected to fail).
+Until then, only a profile with no end would hold it, and that would keep a car at 0 A for ever if the agent died.
+
+An independent attack, with `ocpp-rpc` against real processes, found that slow clocks held, but a charger an hour fast ran flat out again after each reconnection and each message from its queue.
+Its clock is now remembered (`fast_clock_is_not_forgotten`). A charge for part of an interval also ran on with a slow clock, and began again whenever its profile was sent again.
+It now counts from the command, and a new profile ends it (`part_of_an_interval`).

@@ -16,3 +16,5 @@ Both plain cases had been cured already (`tests/devices/test_other_charger.py`).
 **Test.** `tests/devices/test_charger_quirks.py`: `stops_giving_its_power`, `speaks_before_it_boots`, `never_answers`.
 
 **Cost.** Such a charger gets its first profile 10 s late.
+
+An independent attack tried, with `ocpp-rpc` against real processes, a charger that speaks before it boots, never answers `TriggerMessage` and meters only energy. It was steered.

@@ -4,6 +4,7 @@ import contextlib
 import datetime
 import itertools
 import json
+import subprocess
 import threading
 import time
 
@@ -12,9 +13,10 @@ from websockets import WebSocketException
 from websockets.headers import build_authorization_basic
 from websockets.sync.client import connect
 
+from hushgrid.devices.adapters import charging_session
 from hushgrid.devices.adapters.charging_session import ChargingSession
 from tests.devices.test_adapters import PASSWORD, command, reading, running
-from tests.devices.test_other_charger import car
+from tests.devices.test_other_charger import PEER, car, needs_peer
 from tests.support import eventually, free_port
 
 FLAT_OUT = 32
@@ -26,23 +28,51 @@ def dial(port, **options):
     return connect(url, subprotocols=["ocpp1.6"], additional_headers=headers, proxy=None, **options)
 
 
+class Relay:
+    """The same connection through npm's `ocpp-rpc`: see ocpp_peer/relay.js."""
+
+    def __init__(self, port):
+        program = ["node", PEER / "relay.js", f"ws://127.0.0.1:{port}", "garage", PASSWORD]
+        self._process = subprocess.Popen(program, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        assert b"connected" in self._process.stdout.readline()
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.close()
+        self._process.stdin.close()
+
+    def __iter__(self):
+        with self._process.stdout as lines:
+            yield from lines
+
+    def send(self, frame):
+        with contextlib.suppress(ValueError):  # closed
+            self._process.stdin.raw.write(f"{frame}\n".encode())
+
+    def close(self):
+        self._process.kill()
+        self._process.wait()
+
+
 class Box:
     """It accepts every call but the `ignored`. It shares no OCPP library with us."""
 
-    def __init__(self, port, stack, ahead_s=0):
+    def __init__(self, port, stack, ahead_s=0, dial=dial):
         self.ahead_s = ahead_s
         self.ignored = ()
         self.heard = []
         self.profiles = []
         self.transaction = 1
-        self._port = port
+        self._dial = lambda: dial(port)
         self._stack = stack
         self._answers = {}
         self._keys = itertools.count()
         self.reconnect()
 
     def reconnect(self):
-        self.link = self._stack.enter_context(dial(self._port))
+        self.link = self._stack.enter_context(self._dial())
         threading.Thread(target=self._listen, args=[self.link], daemon=True).start()
 
     def call(self, action, **payload):
@@ -104,11 +134,11 @@ def device():
     return car()
 
 
-@pytest.fixture
-def box(device):
+@pytest.fixture(params=[dial, pytest.param(Relay, marks=needs_peer)], ids=["plain", "ocpp-rpc"])
+def box(device, request):
     port = free_port()
     with running(device, port), contextlib.ExitStack() as stack:
-        yield Box(port, stack)
+        yield Box(port, stack, dial=request.param)
 
 
 def needs(device, needed_kwh):
@@ -192,6 +222,18 @@ def test_a_charger_that_was_away_at_the_departure_may_have_another_car(
     assert reading(device) == {"power_kw": 0, "needed_kwh": needed_kwh, "leaves_in_h": leaves_in_h}
 
 
+def test_so_may_one_that_went_away_after_the_departure(device):
+    session = ChargingSession(device.wiring.ocpp, device.port)
+    evening = datetime.datetime(2027, 1, 4, 22).timestamp()
+    session.set_status("SuspendedEVSE", evening)
+    for register_kwh in (50, 70):
+        session.read_register(register_kwh)
+    session.report(evening + 3600 * 10)
+    session.connect(evening + 3600 * 72)
+    session.report(evening + 3600 * 72)
+    assert reading(device) == {"power_kw": 0, "needed_kwh": 20, "leaves_in_h": 9}
+
+
 @pytest.mark.parametrize("ahead_s", [-2, -600, -12 * 3600, 60, 3600])
 def test_a_charger_whose_clock_is_wrong_is_limited_for_the_whole_interval(box, device, ahead_s):
     box.ahead_s = ahead_s
@@ -214,6 +256,57 @@ def test_a_message_that_waited_in_the_chargers_queue_does_not_end_its_profile_ea
     device.port.command = sent = command(0.0)
     eventually(lambda: box.profiles)
     assert box.amps(sent.valid_until - 1) == 0 and box.amps(sent.valid_until + 1) == FLAT_OUT
+
+
+@pytest.mark.parametrize("event", ["queued_message", "reconnection"])
+def test_a_fast_clock_is_not_forgotten(box, device, event):
+    box.ahead_s = 3600
+    box.meter(50_000)
+    if event == "reconnection":
+        box.link.close()
+        box.reconnect()
+        box.say("SuspendedEVSE")
+    else:
+        box.meter(50_000, ago_s=7200)
+    device.port.command = sent = command(0.0)
+    eventually(lambda: box.profiles)
+    assert box.amps(sent.ends_at) == 0
+
+
+def test_until_it_has_been_right_for_a_while(box, device, monkeypatch):
+    monkeypatch.setattr(charging_session, "_QUEUE_EMPTIED_S", 0.2, raising=False)
+    device.port.command = sent = command(0.0)
+    box.meter(50_000, ago_s=-3600)
+    eventually(lambda: box.amps(sent.valid_until + 5) == 0)
+
+    def ends_on_time():
+        box.meter(50_000)
+        return box.amps(sent.valid_until + 5) == FLAT_OUT
+
+    eventually(ends_on_time)
+
+
+@pytest.mark.xfail(strict=True, reason="W17: a fast clock is not known until it has given a timestamp")
+def test_a_charger_whose_clock_is_fast_is_limited_before_its_first_timestamp(box, device):
+    box.ahead_s = 3600
+    device.port.command = sent = command(0.0)
+    box.boot()
+    eventually(lambda: box.profiles)
+    assert box.amps(sent.ends_at) == 0
+
+
+@pytest.mark.parametrize("ahead_s", [-600, 0])
+def test_a_charge_for_part_of_an_interval_ends_on_time_and_is_not_begun_again(box, device, ahead_s):
+    box.ahead_s = ahead_s
+    box.say("Charging")
+    device.port.command = command(1.38 / 300)  # the least current, for a second
+    eventually(lambda: box.amps(time.time()) == 0)
+    box.link.close()
+    box.reconnect()
+    box.profiles.clear()
+    box.say("SuspendedEVSE")
+    eventually(lambda: box.profiles)
+    assert box.profiles[-1]["chargingSchedule"]["chargingSchedulePeriod"] == [{"startPeriod": 0, "limit": 0}]
 
 
 def test_a_charger_that_speaks_before_it_boots_and_ignores_calls_until_then_is_steered(box, device):

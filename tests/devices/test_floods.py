@@ -185,6 +185,20 @@ def test_a_bad_mqtt_packet_costs_a_connection_and_no_more(caplog, monkeypatch, t
     assert len(warnings(caplog)) < 10
 
 
+def test_a_huge_mqtt_packet_is_not_read_whole(peak_mb):
+    port = free_port()
+    with socket.create_server(("127.0.0.1", port)) as broker, running(parse_device("base", {}, "test"), port):
+        broker.settimeout(PATIENCE_S)
+        with broker.accept()[0] as link:
+            link.settimeout(PATIENCE_S)
+            link.recv(4096)
+            link.sendall(b"\x20\x02\x00\x00" + b"\x30\xff\xff\xff\x7f")  # CONNACK, PUBLISH of 256 MB
+            with contextlib.suppress(ConnectionError):
+                for _ in range(100):
+                    link.sendall(bytes(MB))
+    assert peak_mb() < 20
+
+
 def test_a_huge_mqtt_payload_is_nonsense_and_is_not_queued_whole(tmp_path, monkeypatch):
     port = free_port()
     device = parse_device("battery", {"capacity_kwh": 10, "max_kw": 5}, "test")

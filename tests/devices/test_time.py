@@ -195,3 +195,16 @@ def test_a_setpoint_whose_period_is_over_is_not_sent_again_as_fresh_for_the_cloc
             for status[0] in (b"1", b"2"):
                 eventually(lambda: peer.last("hushgrid/home/status") == status[0])
     assert len(peer.heard[SETPOINT]) == 1
+
+
+@pytest.mark.parametrize("slow_s", [3600, 3 * 86_400])
+def test_a_clock_that_is_put_right_at_last_does_not_free_a_charger_with_a_right_one(clock, slow_s):
+    port, device = free_port(), car()
+    clock.back_s = slow_s
+    with running(device, port), contextlib.ExitStack() as stack:
+        box = Box(port, stack)
+        box.boot()
+        clock.back_s = 0
+        device.port.command = sent = command(0.0)
+        eventually(lambda: box.profiles)
+        assert box.amps(sent.ends_at) == 0 and box.amps(sent.valid_until + 2) == FLAT_OUT

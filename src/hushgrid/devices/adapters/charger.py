@@ -7,6 +7,7 @@ police it: every tag is accepted.
 A profile's times are by the charger's clock, and outside them it runs flat out. So a profile starts long ago,
 for a clock that is slow, and is put off by as much as the charger's own timestamps show its clock to be fast.
 A timestamp never shows a clock to be slow, since its message may have waited in the charger's queue.
+So a charge for part of an interval, which such a charger would end late, is also ended by a new profile.
 
 The charger speaks first, since one that is booting may take no call until we have accepted it. One that has
 only reconnected need say nothing, so we don't wait for ever.
@@ -55,15 +56,14 @@ _frames_log = logging.getLogger(f"{__name__}.frames")
 _frames_log.setLevel(logging.CRITICAL)
 
 
-def profile(car: Car, command: Command, wall_s: float, ahead_s: float, stack_level: int) -> dict[str, Any]:
-    """For a charger whose clock is `ahead_s` ahead of ours."""
-    now_s = math.floor(wall_s)
-    start_s = now_s - _MOST_CLOCK_ERROR_S
-    amps, share = car.current(command.setpoint_kw)
-    periods = [{"start_period": 0, "limit": round(float(amps), 1) if share > 0 else 0.0}]
-    if 0 < share < 1:
-        on_s = max(1, math.ceil(share * (command.ends_at - now_s)))
-        periods.append({"start_period": _MOST_CLOCK_ERROR_S + on_s, "limit": 0.0})
+def profile(
+    amps: float, on_s: float, command: Command, wall_s: float, ahead_s: float, stack_level: int
+) -> dict[str, Any]:
+    """That current for `on_s` and then none, for a charger whose clock is `ahead_s` ahead of ours."""
+    start_s = math.floor(wall_s) - _MOST_CLOCK_ERROR_S
+    periods = [{"start_period": 0, "limit": round(amps, 1) if on_s > 0 else 0.0}]
+    if 0 < on_s < math.inf:
+        periods.append({"start_period": math.ceil(wall_s + on_s) - start_s, "limit": 0.0})
     return {
         "charging_profile_id": PROFILE_ID,
         "stack_level": stack_level,
@@ -98,10 +98,9 @@ class Charger(ChargePoint):
         self._needs_setting_up = True
         self._told_offset_s = _clock_offset_s()
         """Of the time that it last had from us. It does not learn at once that our clock has been set."""
-        self._fast_by_s = 0.0
-        """Than that time."""
         self._sent: Command | None = None
         self._sent_ahead_s = 0
+        self._turn_off_at = math.inf
         session.connect(time.time())
 
     async def route_message(self, raw_msg: str) -> None:
@@ -144,7 +143,8 @@ class Charger(ChargePoint):
         self._session.report(time.time())
         self._port.fault = self._fault()
         command = self._port.command
-        if command != self._sent or (command and abs(self._ahead_s() - self._sent_ahead_s) > _CLOCK_SLACK_S):
+        clock_has_moved = abs(self._ahead_s() - self._sent_ahead_s) > _CLOCK_SLACK_S
+        if command != self._sent or (command and (clock_has_moved or uptime() > self._turn_off_at)):
             self._sent = command
             await self._follow(command)
         elif self._refused_at is not None and time.monotonic() - self._refused_at > _RETRY_S:
@@ -152,8 +152,16 @@ class Charger(ChargePoint):
         await self._start_a_waiting_car()
 
     def _ahead_s(self) -> int:
-        """Its clock, of ours."""
-        return round(self._told_offset_s - _clock_offset_s() + self._fast_by_s)
+        """Its clock, of ours. Never below zero, since it may keep its own time and not the one we told."""
+        return max(0, round(self._told_offset_s - _clock_offset_s() + self._session.fast_by_s))
+
+    def _current(self, command: Command) -> tuple[float, float]:
+        """Amps, and for how much longer. That counts from the command, so sending it again adds nothing."""
+        amps, share = map(float, self._car.current(command.setpoint_kw))
+        if not 0 < share < 1:
+            return amps, math.inf if share > 0 else 0.0
+        age_s = self._port.command_age_s
+        return amps, max(1.0, share * (command.ends_at - time.time() + age_s)) - age_s
 
     def _tell_time(self) -> str:
         self._told_offset_s = _clock_offset_s()
@@ -164,7 +172,7 @@ class Charger(ChargePoint):
         with suppress(ValueError, OverflowError):
             if (stamped := datetime.datetime.fromisoformat(stamp)).tzinfo is not None:
                 fast_by_s = stamped.timestamp() - (uptime() + self._told_offset_s)
-                self._fast_by_s = min(max(0.0, fast_by_s), _MOST_CLOCK_ERROR_S)
+                self._session.read_clock(min(max(0.0, fast_by_s), _MOST_CLOCK_ERROR_S), uptime())
 
     async def _start_a_waiting_car(self) -> None:
         if self._start_tag and self._session.status == "Preparing" and time.monotonic() >= self._may_start_at:
@@ -191,9 +199,11 @@ class Charger(ChargePoint):
             await self._ask(call.ClearChargingProfile(id=PROFILE_ID))
             return
         self._sent_ahead_s = self._ahead_s()
+        amps, on_s = self._current(command)
+        self._turn_off_at = uptime() + on_s if on_s > 0 else math.inf
         for level in self._stack_levels:
             request = call.SetChargingProfile(
-                self._connector, profile(self._car, command, time.time(), self._sent_ahead_s, level)
+                self._connector, profile(amps, on_s, command, time.time(), self._sent_ahead_s, level)
             )
             if await self._ask(request):
                 self._stack_levels = [level]

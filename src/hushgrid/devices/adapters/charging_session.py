@@ -18,6 +18,7 @@ _BETWEEN_TRANSACTIONS = {"Available", "Reserved", "Preparing", "Finishing"}
 _ENERGY, _POWER = "Energy.Active.Import.Register", "Power.Active.Import"
 _LEAST_SPAN_S = 20.0
 _POWER_KEPT_S = 60.0
+_QUEUE_EMPTIED_S = 60.0
 
 
 class ChargingSession:
@@ -25,7 +26,9 @@ class ChargingSession:
         self.status: str | None = None
         self._config, self._port = config, port
         self._has_car = False
-        self._reported_at = 0.0
+        self.fast_by_s = 0.0
+        """The charger's clock, than the time that it last had from us."""
+        self._less_fast_since = math.inf
         self._metered: tuple[float, float] | None = None
         """The charger's time, and the power that it gave then."""
         self._full_kw = port.ranges["power_kw"][1] / METER_SLACK
@@ -43,8 +46,15 @@ class ChargingSession:
 
     def connect(self, wall_s: float) -> None:
         """A charger does not repeat the statuses that we missed, and may have lost its other messages."""
-        if self._reported_at < self._leaves_at <= wall_s:
+        if 0 < self._leaves_at <= wall_s:
             self._start_afresh()
+
+    def read_clock(self, fast_by_s: float, now_s: float) -> None:
+        """A timestamp from the charger's queue shows too little, so less is not believed at once."""
+        if fast_by_s >= self.fast_by_s or now_s - self._less_fast_since > _QUEUE_EMPTIED_S:
+            self.fast_by_s, self._less_fast_since = fast_by_s, math.inf
+        else:
+            self._less_fast_since = min(self._less_fast_since, now_s)
 
     def set_status(self, status: str, wall_s: float) -> None:
         if status != self.status:
@@ -115,7 +125,6 @@ class ChargingSession:
         """Call often while connected. A charger speaks only of changes, so its silence means none."""
         if self.status is None:
             return
-        self._reported_at = wall_s
         self._set_departure(wall_s)
         needed_kwh = self._config.energy_kwh - self._delivered_kwh if self._has_car else 0.0
         self._port.report("needed_kwh", 0.0 if needed_kwh < 0 else needed_kwh)

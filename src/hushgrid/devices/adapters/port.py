@@ -76,7 +76,7 @@ class Port:
     ) -> None:
         self.model = model
         self.ranges = {name: (float(low), float(high)) for name, (low, high) in model.readings().items()}
-        self._given_command: tuple[Command, SetBack] | None = None
+        self._given_command: tuple[Command, SetBack, float] | None = None
         self.fault: str | None = None
         """Set by an adapter while the device won't do as it is told."""
         self.paused = False
@@ -96,7 +96,12 @@ class Port:
 
     @command.setter
     def command(self, command: Command | None) -> None:
-        self._given_command = None if command is None else (command, SetBack())
+        self._given_command = None if command is None else (command, SetBack(), self._now())
+
+    @property
+    def command_age_s(self) -> float:
+        given = self._given_command
+        return 0.0 if given is None else self._now() - given[2]
 
     @property
     def has_reported_power(self) -> bool:
