@@ -19,4 +19,7 @@ An MQTT connection that has failed is closed at once, and a payload is cut short
 
 **Failed attempt.** Counting alone left 229 MB of growth under 6,000 callers, on the page too: asyncio's 256 kB TLS buffers wait for the garbage collector. With 16 kB buffers it is 58 MB.
 
-**Cost.** We use private parts of `aiomqtt`, and one setting of asyncio's; the tests show if they change. One MQTT packet is still read whole, so limit its size in the broker. TLS handshakes have no limit on CPU.
+**Cost.** We use private parts of `aiomqtt`, and one setting of asyncio's; the tests show if they change. TLS handshakes have no limit on CPU.
+
+An independent attack sent 3,000 callers with 56 kB of headers each, from 200 addresses, at a real agent. It grew by 69 MB, and a charger on `ocpp-rpc` stayed steered and could reconnect.
+One MQTT packet of up to 256 MB was still kept whole. All but its start is now dropped as it is read (`not_read_whole`).

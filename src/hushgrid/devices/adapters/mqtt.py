@@ -48,6 +48,13 @@ class _Client(aiomqtt.Client):
     def __init__(self, *args: Any, **options: Any) -> None:
         super().__init__(*args, logger=_packets_log, **options)
         self._disconnected.add_done_callback(lambda _: self.hang_up())
+        self._receive = self._client._sock_recv
+        self._client._sock_recv = self._receive_cut_short  # type: ignore[method-assign]
+
+    def _receive_cut_short(self, bufsize: int) -> bytes:
+        """A packet may have 256 MB. What is kept has room for its topic and a payload that is too long."""
+        del self._client._in_packet["packet"][3 * MAX_PAYLOAD_BYTES :]
+        return self._receive(min(bufsize, MAX_PAYLOAD_BYTES))
 
     def hang_up(self) -> None:
         """Or else it would fail on the same bad packet for ever, as fast as it can."""
