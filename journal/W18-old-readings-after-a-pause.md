@@ -12,3 +12,5 @@ A SunSpec reading is dated when it was asked for. Ages are now by `CLOCK_BOOTTIM
 **Test.** `tests/devices/test_time.py`: `early_in_a_pause`, `paused_broker`, `sunspec_battery_gave`.
 
 **Cost.** After a pause longer than `silent_after_s`, a device is silent until it next reports. The broker gets one `UNSUBSCRIBE` after each pause. A reading younger than `silent_after_s` is still used, as it is without a pause.
+
+An independent attack stopped a real agent and its broker together for 10 s, and silenced the sensor meanwhile. The battery was let go, and rejoined with its next reading.

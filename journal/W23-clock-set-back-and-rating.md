@@ -18,3 +18,4 @@ only ends a command early, as before. A charger's profile stays on the time that
 
 An independent attack set the clock forward instead, as when a computer first gets the time. The fix then brought a profile's end forward too, which freed a charger that keeps its own right time.
 An end is now only ever put off (`put_right_at_last`).
+A real home that was killed and restarted while over its rating stayed on its defaults.

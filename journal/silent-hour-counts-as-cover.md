@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `tests/devices/test_household.py`: `silent_for_an_hour`.
 
 **Cost.** A home whose meter has been dead for an hour runs on its defaults, even if its other devices work, and the operator sees that it is absent.
+
+An independent attack silenced a real home's meter, and made it send `nan`, with the hour cut to 6 s. The home sat out and rejoined each time.
