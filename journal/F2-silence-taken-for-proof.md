@@ -12,9 +12,15 @@ Status: partly fixed. What is left can't be told from an ordinary failover.
 
 **Tests.** `tests/protocol/simulated/test_lost_records.py`, with one cell, several, and concentrators.
 
+**Afterwards.** An independent attack tried other snapshots and orders of restart, and one large host that says nothing. It found four faults, each now mended and tested in the same file:
+- After an override, a second restore took the given-up records from one host that still held them, over those that the fleet had acted on since. Now most hosts must answer before any is restored.
+- Hosts that had all lost their disks vouched for the ledger while the auditor, which knew better, was late.
+- With `min_share` under a half, a silent host with most of the agents stopped a new leader for good if any other host was gone too.
+- So it did alone, if the old leader died between the countersignature and the append. `LogEnd` now says who was left out.
+
 **What is left.** The witnesses can all be wrong. If the ledger loses exactly one stale record, which only a few absent hosts hold, the auditor and every host that answers say just what they would after
 a crash before that record was written, with those hosts gone for good. That must clear unaided, so no rule can do both. A test that is expected to fail shows it.
-Nor is there a witness to a record that reached no host, or to records that the auditor's log and most hosts have lost too.
+Nor is there a witness to a record that reached no host, or to records that the auditor's log and most hosts have lost too, or that every host has lost while the auditor is away.
 
 **Cost.**
 - Availability: after a start or a failover, no record is written while hosts with half of the agents are away, or the auditor and any host. Before, those intervals got stale records on time; now they get them afterwards.

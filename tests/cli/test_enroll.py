@@ -223,7 +223,11 @@ def test_renewal_keeps_the_key_and_revocation_takes_every_certificate(grid, hush
     second = node("coordinator-0")
     assert second.identity.key.private_bytes_raw() == first.identity.key.private_bytes_raw()
     assert second.identity.credential.expires_at > first.identity.credential.expires_at
-    assert second.fleet.version == first.fleet.version
+    assert second.fleet.version == first.fleet.version + 1
+    assert second.directory.record_keys == first.directory.record_keys
+    assert second.directory.keys_expire_at == (second.identity.credential.expires_at,)
+    hushgrid("enroll grid renew auditor-0 --days 700")
+    assert node("coordinator-0").fleet.version == second.fleet.version
     hushgrid("enroll grid revoke coordinator-0 --superseded")
     assert node("coordinator-0").directory.revoked == {first.identity.credential.serial}
     hushgrid("enroll grid revoke coordinator-0")

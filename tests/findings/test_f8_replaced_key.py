@@ -1,17 +1,51 @@
-"""F8: a key that had been replaced, but not revoked, and one host put a forged record into the ledger."""
+"""F8: a key that had been replaced or had expired, but was not revoked, and one host forged a record."""
 
+import time
 from unittest import mock
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
+from hushgrid.cli.deployment import opened
+from hushgrid.fleet.register import Register
 from hushgrid.ledger.source import records_at
+from hushgrid.market.controls import Change, Controls
 from hushgrid.protocol.record import Record
-from hushgrid.protocol.signing import by_key_in_use, sign_record
+from hushgrid.protocol.signing import by_key_in_use, open_record, sign_record
 from hushgrid.services.host.journal import FileJournal
-from tests.findings.enrolled import COORDINATOR, Enrolled
-from tests.support import eventually
+from tests.findings.enrolled import AUDITOR, COORDINATOR, Enrolled
+from tests.support import eventually, free_port
+
+
+def plant(enrolled: Enrolled, thief, signer: int, **fields) -> Record:
+    """Host 2 shows a restarted coordinator a forgery of the next record."""
+    for name in (COORDINATOR, "host-2"):
+        enrolled.stop(name)
+    *_, head = records_at(enrolled.machine(COORDINATOR) / "node.toml")
+    forged = replace(
+        head,
+        interval=head.interval + 1,
+        reason="forged",
+        gate_closed_at=head.gate_closed_at + 2,
+        prev_hash=head.hash,
+        countersignature=None,
+        **fields,
+    )
+    journal = FileJournal(enrolled.machine("host-2") / "data/journal", None)
+    journal.save("record", forged.interval, msgspec.msgpack.encode(sign_record(forged, signer, thief)))
+    enrolled.start("host-2", COORDINATOR)
+    return forged
+
+
+def await_fresh_after(config, forged: Record) -> None:
+    """Or until the ledger has the forgery."""
+
+    def is_over() -> bool:
+        later = list(records_at(config))[forged.interval :]
+        return forged in later or any(each.status == "fresh" for each in later[1:])
+
+    eventually(is_over)
 
 
 @pytest.mark.parametrize("status", ["fresh", "stale"])
@@ -23,28 +57,33 @@ def test_one_host_with_a_replaced_key_adds_no_record_and_stops_none(tmp_path, st
             enrolled.copy(file)
         enrolled.start()
         enrolled.await_fresh(30)
-        for name in (COORDINATOR, "host-2"):
-            enrolled.stop(name)
-        *_, head = records_at(config)
-        forged = replace(
-            head,
-            interval=head.interval + 1,
-            status=status,
-            reason="forged",
-            gate_closed_at=head.gate_closed_at + 2,
-            prev_hash=head.hash,
-            countersignature=None,
-        )
-        journal = FileJournal(enrolled.machine("host-2") / "data/journal", None)
-        journal.save("record", forged.interval, msgspec.msgpack.encode(sign_record(forged, 0, thief)))
-        enrolled.start("host-2", COORDINATOR)
-        eventually(
-            lambda: any(each.status == "fresh" for each in list(records_at(config))[forged.interval + 1 :])
-        )
+        await_fresh_after(config, plant(enrolled, thief, 0, status=status))
         assert "forged" not in [record.reason for record in records_at(config)]
 
 
-@pytest.mark.xfail(strict=True, reason="F8: the directory does not say when a certificate ends")
+def test_one_host_with_an_expired_key_switches_off_no_generator(tmp_path):
+    """A stale record needs no countersignature, and every later record would repeat its controls."""
+    with Enrolled(tmp_path, 3, "--period-s", 2, "--min-share", 0.5) as enrolled:
+        with opened(enrolled.grid) as deployment:  # it never runs, so it needs no shared ledger
+            second = deployment.register.add_node("coordinator", f"127.0.0.1:{free_port()}")
+            deployment.certify({second: None}, 365)
+            deployment.save()
+        enrolled.hand_out()
+        thief, config = enrolled.membership("coordinator-1"), enrolled.machine(COORDINATOR) / "node.toml"
+        enrolled.enroll("renew coordinator-1 --days 0.00002")
+        enrolled.enroll("revoke coordinator-1 --superseded")
+        enrolled.copy("directory.signed")
+        expires_at = Register.load(enrolled.grid / "authority").issued[-1].expires_at
+        enrolled.start(AUDITOR, COORDINATOR, "host-0", "host-1", "host-2")
+        enrolled.await_fresh(30)
+        eventually(lambda: time.time() > expires_at)
+        controls = Controls((Change(1, "thief", 0.0, "generator 5 out"),), generators_out=(5,))
+        forged = plant(enrolled, thief, 1, status="stale", controls=controls)
+        await_fresh_after(config, forged)
+        assert not any(record.controls for record in records_at(config))
+        enrolled.await_fresh(30)
+
+
 def test_a_key_that_has_expired_and_was_never_replaced_is_not_in_use(tmp_path):
     enrolled = Enrolled(tmp_path, 1)
     enrolled.enroll(f"renew {COORDINATOR} --new-key --days 1")
@@ -53,5 +92,18 @@ def test_a_key_that_has_expired_and_was_never_replaced_is_not_in_use(tmp_path):
     membership = enrolled.membership(COORDINATOR)
     record = Record(interval=0, status="stale", gate_closed_at=0.0, committed_at=0.0, prev_hash=None)
     signed = sign_record(record, 0, membership)
-    with mock.patch("time.time", return_value=membership.identity.credential.expires_at + 86_400):
+    assert by_key_in_use(signed, membership)
+    later = mock.patch("time.time", return_value=membership.identity.credential.expires_at + 43_200)
+    with later:
         assert not by_key_in_use(signed, membership)
+        assert open_record(signed, membership) == record
+
+    for line, is_in_use in [
+        (f"renew {COORDINATOR} --days 3", True),
+        (f"renew {COORDINATOR} --days 1", True),
+        (f"revoke {COORDINATOR} --superseded", False),
+    ]:
+        enrolled.enroll(line)
+        membership.adopt((enrolled.grid / "directory.signed").read_bytes())
+        with later:
+            assert by_key_in_use(signed, membership) == is_in_use

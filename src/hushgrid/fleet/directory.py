@@ -30,9 +30,9 @@ from hushgrid.system.addresses import parse_address
 from hushgrid.system.errors import Rejected
 
 FORMAT = 6
-"""Format 5 listed no chain. Format 4 also had no fee or envelopes. Format 3 also had no cells, concentrators
-or brokers. Format 2 also had no auditor and no exchange keys. Format 1 also had no ratings, no least share of
-homes, and no last interval for a key.
+"""Format 5 listed no chain, and no date for a key. Format 4 also had no fee or envelopes. Format 3 also had
+no cells, concentrators or brokers. Format 2 also had no auditor and no exchange keys. Format 1 also had no
+ratings, no least share of homes, and no last interval for a key.
 """
 NO_INTERVAL = -1
 """The last interval of a key that may sign none."""
@@ -40,7 +40,7 @@ Count = Annotated[int, msgspec.Meta(ge=0, lt=2**31)]
 _PublicKey = Annotated[bytes, msgspec.Meta(min_length=KEY_BYTES, max_length=KEY_BYTES)]
 
 END_OF_TIME = 1 << 63
-"""An interval that never comes. Only a coordinator's newest key may sign it, and only until it is revoked."""
+"""It never comes. Only a coordinator's newest key may sign it, until it is revoked or expires."""
 MAX_AGENTS = 1 << 25
 _MAX_LINKS = 1 << 24
 CELL_HOSTS = 2500
@@ -124,6 +124,8 @@ class Directory:
     """None in a deployment from before format 6 until its authority lists it, and in the testbed's runs."""
     auditor_salt: bytes = b""
     """The auditor's newest key is derived with it. It is drawn by lot, so no key is ever issued twice."""
+    keys_expire_at: tuple[float, ...] = ()
+    """By coordinator: when its newest key's last certificate ends, in Unix seconds. A cell's has none."""
 
     def __post_init__(self) -> None:
         _check_fleet(self.fleet)
@@ -155,6 +157,11 @@ class Directory:
         return frozenset(
             key.public for own in self.record_keys for key in own if key.last_interval is not None
         )
+
+    def keys_in_use(self, coordinator: int, now: float) -> tuple[RecordKey, ...]:
+        """Its newest, unless that has expired."""
+        has_expired = coordinator < len(self.keys_expire_at) and now > self.keys_expire_at[coordinator]
+        return () if has_expired else self.record_keys[coordinator][-1:]
 
     def addresses(self, role: Role) -> tuple[str, ...]:
         operators = {"coordinator": self.coordinators, "concentrator": self.concentrators}
@@ -212,6 +219,7 @@ class Directory:
             cell_pairs=(),
             revoked_hosts={},
             signed_cells=(),
+            keys_expire_at=(),
         )
 
     def conflict_with(self, held: "Directory") -> str | None:
@@ -299,6 +307,7 @@ class _Body(msgspec.Struct, array_like=True):
     terms: tuple[_PackedTerms, ...] = ()
     chain: ChainListing | None = None
     auditor_salt: bytes = b""
+    keys_expire_at: tuple[float, ...] = ()
 
 
 def sign_cells(directory: Directory, authority: Ed25519PrivateKey) -> Directory:
@@ -366,6 +375,7 @@ def encode_directory(directory: Directory) -> bytes:
         terms=tuple(map(_PackedTerms.of, fleet.terms)),
         chain=directory.chain,
         auditor_salt=directory.auditor_salt,
+        keys_expire_at=directory.keys_expire_at,
     )
     return msgspec.msgpack.encode(body)
 
@@ -413,6 +423,7 @@ def decode_directory(data: bytes) -> Directory:
             signed_cells=body.signed_cells,
             chain=body.chain,
             auditor_salt=body.auditor_salt,
+            keys_expire_at=body.keys_expire_at,
         )
     except (msgspec.DecodeError, ValueError, RecursionError, zlib.error) as error:
         raise BadDirectory(str(error)) from error

@@ -249,6 +249,7 @@ class Register:
             write_key(folder / AUTHORITY_KEY_FILE, key_pem(self.authority.key))
             replace_file(folder / AUTHORITY_FILE, certificate_pem(self.authority.certificate))
         if self.changed:
+            self._list_expiry()
             self.change_fleet(version=self.directory.fleet.version + 1)
             directory = dataclasses.replace(self.directory, revoked_hosts=self._revoked_hosts())
             directory = divide(directory, np.random.default_rng(secrets.randbits(256)))
@@ -433,6 +434,8 @@ class Register:
                 self.directory = dataclasses.replace(self.directory, record_keys=tuple(record_keys))
             self.issued.append(issued)
         self._list_exchange_keys()
+        if any(peer.role == "coordinator" for peer in requests):
+            self._list_expiry()
         return [x509.load_pem_x509_certificate(pem) for pem, _ in certified]
 
     def _check_requests(self, requests: Mapping[Peer, PublicKeys]) -> None:
@@ -474,6 +477,16 @@ class Register:
         listed = b"".join(standing.get(host) or self.directory.exchange_key(host) for host in hosts)
         if listed != self.directory.exchange_keys:
             self.directory = dataclasses.replace(self.directory, exchange_keys=listed)
+
+    def _list_expiry(self) -> None:
+        """Of each coordinator's newest key. One that has no standing certificate here counts as expired."""
+        newest = [own[-1].public if own else None for own in self.directory.record_keys]
+        ends = dict.fromkeys(newest, 0.0)
+        for issued in self.issued:
+            if issued.key in ends and issued.serial not in self.directory.revoked:
+                ends[issued.key] = max(ends[issued.key], issued.expires_at)
+        if (listed := tuple(ends[key] for key in newest)) != self.directory.keys_expire_at:
+            self.directory = dataclasses.replace(self.directory, keys_expire_at=listed)
 
     def _end_revoked_keys(self, certificates: list[Issued], last_interval: int) -> None:
         concerned = {issued.key for issued in certificates}

@@ -700,6 +700,8 @@ class LogEnd(_Message, frozen=True):
     """The first that the auditor has not begun."""
     participants: Count
     """In the countersigned record of the one before that. 0 if there is none."""
+    packed_left_out: bytes = b""
+    """Of that record."""
 
 
 class AskStanding(_AuditRequest, frozen=True):

@@ -162,7 +162,8 @@ class FileMembership:
         keys = self.directory.record_keys
         if not 0 <= coordinator < len(keys):
             return False
-        own = keys[coordinator][-1:] if interval == END_OF_TIME else keys[coordinator]
+        in_use = self.directory.keys_in_use(coordinator, time.time())
+        own = in_use if interval == END_OF_TIME else keys[coordinator]
         return any(
             _signed_by_any(own, interval, SIGNATURE_CONTEXT + label + data, signature)
             for label in self.directory.labels(interval)

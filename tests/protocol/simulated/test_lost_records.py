@@ -196,6 +196,39 @@ def test_nor_by_hosts_that_have_lost_their_disks_along_with_the_auditor():
     story.assert_one_chain_that_clears()
 
 
+def test_nor_by_hosts_that_have_all_lost_their_disks_while_the_auditor_is_late():
+    story = Story()
+    story.play_to(3.5)
+    story.wipe(story.hosts)
+    story.stop(story.auditors, until=5)
+    story.put_back(2)
+    story.play_to(4.9)
+    assert len(story.ledger.records) == 2
+    assert story.problem.endswith("it waits for the auditor")
+    story.play_to(5.9)
+    assert "has lost record 2" in story.problem
+
+
+def test_nor_by_one_host_that_still_holds_records_which_were_given_up():
+    story = Story()
+    story.play_to(2.5)
+    story.stop(story.hosts[-1:], until=4.6)
+    story.wipe(story.hosts[:-1])
+    story.put_back(1)
+    story.play_to(3.2)
+    story.override(1, "meant")
+    story.play_to(4.5)
+    acted_on = list(story.ledger.records)
+    assert len(acted_on) >= 4
+    story.stop(story.hosts[:-1], until=6)
+    story.put_back(1)
+    story.play_to(5.9)
+    assert len(story.ledger.records) == 1
+    assert "it waits for hosts" in story.problem
+    story.play_to(7.5)
+    assert story.ledger.records[: len(acted_on)] == acted_on
+
+
 @in_any_layout
 def test_hosts_whose_records_it_cannot_verify_do_not_vouch_for_the_ledger(layout, monkeypatch):
     story = Story(layout)
@@ -307,6 +340,21 @@ def test_no_one_host_holds_up_a_new_leader(trick, large):
     assert [record.status for record in story.ledger.records] == ["fresh"] * INTERVALS
 
 
+@pytest.mark.parametrize("others_gone", [0, 1])
+@pytest.mark.parametrize("moment", ["between intervals", "before appending"])
+def test_nor_does_a_large_one_that_has_long_been_silent(moment, others_gone):
+    story = Story(host=[0, 0, 0, *range(1, 8), *[8] * 12], coordinators=2)
+    story.stop(story.hosts[-1 - others_gone :])
+    story.play_to(1.9)
+    leader = story.ledger.lease[0].now.__self__.peer
+    if moment == "between intervals":
+        story.stop([leader])
+    else:
+        once_at(story.cluster, moment, 2, lambda: story.stop([leader]))
+    story.assert_one_chain_that_clears()
+    assert [record.status for record in story.ledger.records[3:]] == ["fresh"] * 5
+
+
 # Which records are believed.
 
 
@@ -340,7 +388,7 @@ def test_nor_does_one_host_with_most_of_the_agents(old_key):
 
 
 @pytest.mark.parametrize(
-    "fields", [{"status": "fresh"}, {"price": 5000.0}, {"generators": {0: -1e6}}], ids=str
+    "fields", [{"status": "fresh"}, {"price": 5000.0}, {"generators": {0: -1e6}}, {"generators": {}}], ids=str
 )
 def test_no_key_vouches_for_a_schedule_that_the_auditor_has_not_countersigned(fields):
     story = Story()

@@ -306,7 +306,8 @@ def _extended(audit: IntervalLog | None, entries: list[Entry]) -> IntervalLog:
 def _log_end(nonce: int, audit: IntervalLog | None) -> m.LogEnd:
     record = parse_record(audit.record) if audit and audit.record else None
     participants = record.homes + len(record.generators) if record else 0
-    return m.LogEnd(nonce, audit.interval + 1 if audit else 0, participants)
+    left_out = record.packed_left_out if record else b""
+    return m.LogEnd(nonce, audit.interval + 1 if audit else 0, participants, left_out)
 
 
 def _standing(nonce: int, audit: IntervalLog) -> m.AuditStanding:

@@ -4,14 +4,16 @@ A ledger that was put back to an old copy looks like any other, and a second rec
 undone. So silence proves nothing: a new leader writes no record until witnesses vouch for the ledger's end.
 
 1. No host shows a genuine record beyond it.
-2. The auditor's log is at no later interval. Only if every host has answered is the auditor not waited for.
+2. The auditor's log is at no later interval. It is waited for, unless every host has answered, and most
+   of them have a journal.
 3. Hosts with most of the agents hold nothing newer. A host that says it does, and can't show it, counts as
    silent. So does one on another chain.
 4. If the auditor has countersigned the next record, some of its participants are among those hosts.
 
-A key that has been replaced may have been stolen, and its thief may date a record as it likes. So one host's
-word for a record is enough only under a key that is in use. Under any other it takes several hosts, with half
-of the agents. A fresh one must also be countersigned, and a stale one must repeat the schedule before it.
+A key that has been replaced or has expired may have been stolen, and its thief may date a record as it likes.
+So one host's word for a record is enough only under a key that is in use. Under any other it takes several
+hosts, with half of the agents. A fresh one must also be countersigned, and a stale one must repeat the
+schedule before it. None is restored until most hosts have answered, since it may be one that was given up.
 """
 
 import logging
@@ -20,6 +22,9 @@ from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
 
+import numpy as np
+
+from hushgrid.market.units import Index
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.coordinator.auditor_link import Refused
@@ -28,7 +33,7 @@ from hushgrid.protocol.coordinator.jobs import ReadHead, ReadOverride, Work, sle
 from hushgrid.protocol.coordinator.market_time import MarketTime
 from hushgrid.protocol.coordinator.resources import Resources, StartOver
 from hushgrid.protocol.ledger import Override
-from hushgrid.protocol.record import Record, parse_record
+from hushgrid.protocol.record import Record, parse_record, unpack_agents
 from hushgrid.protocol.signing import by_key_in_use, is_countersigned
 from hushgrid.system.errors import Rejected
 
@@ -62,7 +67,7 @@ class LedgerCheck:
             has_heard_enough = next(hearing, True) or self._is_overridden
             knows_the_time = self._time.is_known or self._resources.timetable.period_s is None
             objection = self._objection()
-            if has_heard_enough and knows_the_time and (objection is None or self.next_lost()):
+            if has_heard_enough and knows_the_time and objection is None:
                 self._resources.auditor.drop()
                 self.problem = None
                 return
@@ -128,12 +133,18 @@ class LedgerCheck:
     # The witnesses.
 
     def _objection(self) -> str | None:
+        """To going on: with the `next_lost` record if there is one, and otherwise with a new one."""
         first, log_end = self._cells.next_interval, self._log_end
+        cells = [self._witnesses_in(cell) for cell in self._cells.numbers]
+        if self.next_lost():
+            answered = sum(cell.nothing_newer + cell.empty + cell.ahead for cell in cells)
+            if self._is_overridden or self._are_most(answered, self._agents() - answered, cells):
+                return None
+            return f"a host holds a record {first}, but others may hold another; {self._awaited(cells)}"
         if self.finds_a_loss():
             return f"hosts hold newer records than the ledger, but not {first}; restore a backup"
         if self._is_overridden:
             return None
-        cells = [self._witnesses_in(cell) for cell in self._cells.numbers]
         missing_hosts = sum(cell.missing_hosts for cell in cells)
         if log_end and log_end.next_interval > first + 1:
             return (
@@ -141,7 +152,8 @@ class LedgerCheck:
                 f"record {first}; {self._awaited(cells) if missing_hosts else 'no host can give it back'}"
             )
         has_had_a_moment = self._context.now() > self._began_at + timeouts.AUDITOR_ANSWERS_WITHIN_S
-        if not missing_hosts and (log_end or has_had_a_moment):
+        have_chains = self._has_never_cleared() or 2 * sum(cell.empty for cell in cells) < self._agents()
+        if not missing_hosts and (log_end or (has_had_a_moment and have_chains)):
             return None
         unknown = f"it can't tell whether interval {first} has a record already"
         if log_end is None:
@@ -150,22 +162,38 @@ class LedgerCheck:
         return None if self._are_enough(cells, log_end) else f"{unknown}; {self._awaited(cells)}"
 
     def _are_enough(self, cells: list[m.Witnesses], log_end: m.LogEnd) -> bool:
-        """A host with an empty journal may have lost the records too, so it counts only beside the auditor.
-
-        One host is not waited for, however large, if the others could clear without it.
-        """
-        fleet, head, first = self._membership.fleet, self._cells.head, self._cells.next_interval
+        """A host with an empty journal may have lost records too, so it counts only beside the auditor."""
+        first = self._cells.next_interval
         vouching, empty = sum(cell.nothing_newer for cell in cells), sum(cell.empty for cell in cells)
-        missing = fleet.agent_count - vouching - empty
+        missing = self._agents() - vouching - empty
         if log_end.next_interval > first and 0 < log_end.participants <= missing:
-            return False
-        if log_end.next_interval >= first or head is None or head.price is None:  # or it has never cleared
+            sat_out = np.isin(self._largest_missing(cells), unpack_agents(log_end.packed_left_out)).sum()
+            if log_end.participants <= missing - sat_out:
+                return False
+        if log_end.next_interval >= first or self._has_never_cleared():
             vouching += empty
-        if vouching and sum(cell.missing_hosts for cell in cells) == 1:
-            (host,) = (host for cell in cells for host in cell.missing)
-            if fleet.home_count - fleet.host_homes[host] >= fleet.fewest_homes:
-                return True
-        return vouching > missing
+        return self._are_most(vouching, missing, cells)
+
+    def _are_most(self, agents: int, missing: int, cells: list[m.Witnesses]) -> bool:
+        """Or over two thirds of all but the largest missing host's, if that is enough to clear."""
+        if agents > missing:
+            return True
+        fleet, largest = self._membership.fleet, self._largest_missing(cells)
+        others = max(0, missing - len(largest))
+        homes = fleet.home_count - int(fleet.homes[largest].sum()) - others
+        return agents > 2 * others and homes >= fleet.fewest_homes
+
+    def _largest_missing(self, cells: list[m.Witnesses]) -> Index:
+        """That host's agents."""
+        fleet = self._membership.fleet
+        each = (fleet.agents_of(host) for cell in cells for host in cell.missing if host < fleet.hosts)
+        return max(each, key=len, default=np.empty(0, np.int32))
+
+    def _agents(self) -> int:
+        return self._membership.fleet.agent_count
+
+    def _has_never_cleared(self) -> bool:
+        return self._cells.head is None or self._cells.head.price is None
 
     def _witnesses_in(self, number: int) -> m.Witnesses:
         state, cell = self._cells.states.get(number), self._membership.fleet.cell(number)
@@ -182,7 +210,7 @@ class LedgerCheck:
         agents = fleet.agent_count - sum(cell.nothing_newer + cell.empty for cell in cells)
         said = f"it waits for host{'s' * (len(named) > 1)} {hosts}{f' and {more} more' * (more > 0)}"
         said += f", with {agents} of the {fleet.agent_count} agents"
-        if ahead := sum(cell.ahead for cell in cells):
+        if (ahead := sum(cell.ahead for cell in cells)) and not self.next_lost():
             said += (
                 f". Hosts of {ahead} hold newer records that it can't verify: is its directory the newest?"
             )
@@ -231,6 +259,4 @@ class LedgerCheck:
 
 def _repeats_if_stale(record: Record, previous: Record | None) -> bool:
     price, generators = (previous.price, previous.generators) if previous else (None, {})
-    return record.status == "fresh" or (
-        record.price == price and record.generators.items() <= generators.items()
-    )
+    return record.status == "fresh" or (record.price, record.generators) == (price, generators)
