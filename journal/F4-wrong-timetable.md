@@ -17,3 +17,5 @@ A coordinator also refuses a ledger whose newest record is not on its timetable.
 
 **Cost.** Directory format 6. A node with a wrong `[timetable]` no longer runs at all. A change of deadline now takes a command, and stops each node until its config follows.
 An older deployment must run `hushgrid enroll DIR chain` once. Until then a wrong timetable on an empty ledger is not noticed.
+
+An independent attack changed the deadline as the runbook says, and upgraded a live market from 567e67d and listed its chain (the outside check's lane `upgrade`). The ledger went on, and verified.

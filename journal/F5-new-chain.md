@@ -20,4 +20,7 @@ The old procedure is now refused by every node, as [a wrong timetable](F4-wrong-
 **Test.** `tests/findings/test_f3_f4_f5_the_chain.py`, from `test_a_new_chain_with_another_period_clears_and_owes_nothing_to_the_old` on.
 
 **Cost.** A new chain needs the authority, and a new `auditor.key` on each replica. As before, every host's config must be edited.
-A deployment's first chain signs the same bytes as before, so an upgrade sets no journal aside.
+A deployment's first chain signs the same bytes as before, so listing it sets no journal aside.
+
+An independent attack followed the runbook on etcd with a broker: a new chain with another period, a missed standby started first, and then a move whose restore was forgotten.
+The standby wrote nothing and stopped, and the moved ledger was healed.

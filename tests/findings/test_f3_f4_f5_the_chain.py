@@ -15,8 +15,10 @@ from hushgrid.protocol.record import Record
 from hushgrid.protocol.signing import open_record, sign_record
 from hushgrid.system.errors import BadInput, Rejected
 from hushgrid.transport.auditor_keys import FileAuditorKeys
+from hushgrid_testbed.simulator.stores import SharedLedger
 from tests.findings.enrolled import AUDITOR, COORDINATOR, Enrolled, hushgrid
 from tests.ledger.support import contents
+from tests.protocol.simulated.test_lost_records import Story
 from tests.support import eventually, free_port
 
 PERIOD_S = 3
@@ -225,34 +227,40 @@ def test_the_ledger_moves_as_its_page_says(tmp_path, cluster):
         assert not any("aside" in log_of(enrolled, host) for host in HOSTS)
 
 
-def test_a_move_that_leaves_the_newest_records_behind_does_not_replace_them(tmp_path, cluster):
-    """The coordinator runs on after the backup and the command, so its last signatures cease to count."""
+@pytest.mark.parametrize("left_behind", [1, 4])
+def test_a_move_that_leaves_the_newest_records_behind_gets_them_back(tmp_path, cluster, left_behind):
+    """The coordinator runs on after the backup and the command, and devices act on what it writes."""
     with deployed(tmp_path) as enrolled:
         config, backup = enrolled.machine(COORDINATOR) / "node.toml", tmp_path / "backup.db"
         enrolled.start(*NODES)
         enrolled.await_fresh(DEMAND_KW)
         assert hushgrid("ledger", "backup", config, "--out", backup)[0] == 0
         printed = enrolled.enroll(" ".join(["chain", *etcd_options(cluster.ledger)]))
-        enrolled.await_fresh(DEMAND_KW)
-        enrolled.await_fresh(DEMAND_KW)
+        last = enrolled.config(COORDINATOR).timetable.interval_at(time.time()) + left_behind
+        eventually(lambda: (row := enrolled.generator()).get("hash") and int(row["interval"]) >= last)
         enrolled.stop(COORDINATOR)
-        confirmed = ledger_of(enrolled)
+        followed = ledger_of(enrolled)[: last + 1]
 
         enrolled.copy("directory.signed")
         files = {key: str(getattr(cluster.ledger, key)) for key in ("ca_file", "cert_file", "key_file")}
         edit(enrolled, COORDINATOR, "ledger", **said_for("ledger", printed), **files)
         assert hushgrid("ledger", "restore", backup, "--into", config)[0] == 0
         enrolled.start(COORDINATOR)
-        eventually(lambda: "the ledger has lost" in log_of(enrolled, COORDINATOR))
-        enrolled.stop(COORDINATOR)
-        moved = contents(cluster.ledger)
-        assert moved == confirmed[: len(moved)]
-
-        old = enrolled.machine(COORDINATOR) / "data/ledger.db"
-        eventually(lambda: hushgrid("ledger", "restore", old, "--into", config)[0] == 0)
-        enrolled.start(COORDINATOR)
         enrolled.await_fresh(DEMAND_KW)
-        assert contents(cluster.ledger)[: len(confirmed)] == confirmed
+        assert contents(cluster.ledger)[: last + 1] == followed
+        assert not any("aside" in log_of(enrolled, host) for host in HOSTS)
+
+
+@pytest.mark.xfail(strict=True, reason="F3: nothing tells apart two stores that configs spell alike")
+def test_a_standby_whose_endpoints_lead_to_another_store_writes_no_second_record():
+    story, other = Story(coordinators=2), SharedLedger()
+    story.play_to(1.5)
+    leader = story.ledger.lease[0].now.__self__.peer
+    (standby,) = set(story.cluster.coordinators) - {leader}
+    story.cluster.kill(standby, 1.0)
+    story.cluster.ledger = other
+    story.play_to(5.9)
+    assert {each.hash for each in other.confirmed} <= {each.hash for each in story.ledger.confirmed}
 
 
 # A new chain.

@@ -292,7 +292,8 @@ class Judge:
     def audit(self):
         pages = collections.defaultdict(list)
         for _, page in self.h["audit"]:
-            pages[page["interval"], page["begun_at"]].append(page)
+            if all("blurred" in s for s in page["sets"]):  # or it was served before an upgrade
+                pages[page["interval"], page["begun_at"]].append(page)
         for (n, _), versions in pages.items():
             page, t = versions[-1], self.gate(n) + 1
             sets, r = page["sets"], self.ledger[n] if n < len(self.ledger) else None
@@ -425,7 +426,9 @@ class Judge:
                 t,
                 f"{who}: agent {key[off.argmax()] // 8} is {off.max():.4g} kW off",
             )
-            self.acted[n][i] = self.acted[n].get(i, [t])[0], key, kw
+            first_at, told, told_kw = self.acted[n].get(i, (t, key, kw))
+            kept = ~np.isin(told, key) & self.lost_disk(i, t)  # it now knows only its generators' lines
+            self.acted[n][i] = first_at, np.append(key, told[kept]), np.append(kw, told_kw[kept])
 
     def held_rows(self, t, i, n, who, key, kw, age, expired):
         """Present limits are those of its interval's bid, or of the file that the gateway has put

@@ -15,7 +15,7 @@ import faults
 import internals
 import nemesis
 from faults import blow, case, kill, start, strike
-from rig import now, sh
+from rig import NATS, now, sh
 
 LANES = {}
 ALWAYS = "B1 B2 B3 B4 B5 B7 D1 D2 D3 D4 D6 D7 D12 D17 D19 D20"
@@ -757,8 +757,8 @@ def access(rig):
 
 @lane("D10 D25", old=True, auditors=1)
 def upgrade(rig):
-    """From the release in $OLD, an installed clone: members one by one, and all other nodes between
-    two gates.
+    """From the release in $OLD, an installed clone of 567e67d: members one by one, and all other nodes
+    between two gates.
     """
     rig.bin = str(rig.repo / ".venv/bin/hushgrid")
     for member in rig.M:
@@ -767,7 +767,19 @@ def upgrade(rig):
     rig.at_gate(1.5)
     with case(rig, "upgrade the rest", rig.A + rig.C + rig.H + rig.B, "damage", limit_s=60):
         mend = strike(rig, "kill", rig.A + rig.C + rig.H + rig.B)
-        rig.authority("list")
+        settings = rig.grid / "authority/settings.toml"
+        settings.write_text(re.sub(r"brokers = \[[^]]*\]", "", settings.read_text()))
+        rig.authority("brokers", *(f"{broker.ip}:{NATS}" for broker in rig.B))
         rig.push()
+        for node in rig.A:
+            node.copy("directory.signed", source=rig.grid)
+        for node in rig.B:
+            node.copy("nats.conf", "broker-authority.crt", "broker.crt", "broker.key", "guard.key")
+        for node in rig.C + rig.H:
+            node.copy("broker.jwt", "broker-authority.crt")
         mend()
+    time.sleep(2 * rig.period)
+    with case(rig, "list the chain", [], free="D25"):
+        rig.authority("chain", "--period-s", rig.period, "--first-gate-at", rig.t0)
+        rig.push()
     time.sleep(2 * rig.period)

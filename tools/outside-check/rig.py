@@ -365,7 +365,7 @@ class Rig:
             *(
                 [f"--{k.replace('_', '-')}={v}" for k, v in connection.items()]
                 if connection
-                else ["--island"]
+                else ["--island"] * (not old)
             ),
             *["--cell-hosts", cell_hosts] * bool(cell_hosts),
             *["--ledger", "etcd"] * etcd,

@@ -30,7 +30,10 @@ class ChainListing(NamedTuple):
     """For each place that the ledger has left, the last interval that may be signed for there."""
 
     def labels(self, interval: int) -> Iterator[bytes]:
-        """What a signature of that interval's record may start with. New signatures take the first."""
+        """What a signature of that interval's record may start with. New signatures take the first.
+
+        Interval -1 gives those of every place that the ledger has had.
+        """
         yield self._label(len(self.moved_after))
         yield from (self._label(place) for place, last in enumerate(self.moved_after) if interval <= last)
 

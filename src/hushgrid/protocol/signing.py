@@ -21,11 +21,13 @@ def sign_record(record: Record, coordinator: int, membership: Membership) -> Sig
 
 
 def open_record(signed: SignedRecord, membership: Membership) -> Record:
-    """Raises `Rejected` unless a key signed it that the directory lets sign its interval."""
-    record = _parsed(signed, membership)
-    if not _is_signed(signed, record.interval, membership):
-        raise Rejected("unsigned_record")
-    return record
+    """Raises `Rejected` unless a key signed it that the directory lets sign its interval, for this ledger."""
+    return _opened(signed, membership, any_place=False)
+
+
+def open_held_record(signed: SignedRecord, membership: Membership) -> Record:
+    """One that a host has followed. Devices have acted on it, so no move of the ledger can take it back."""
+    return _opened(signed, membership, any_place=True)
 
 
 def is_countersigned(record: Record, membership: Membership) -> bool:
@@ -76,6 +78,13 @@ def _is_auditors(signature: str, interval: int, data: bytes, membership: Members
         return False
 
 
+def _opened(signed: SignedRecord, membership: Membership, any_place: bool) -> Record:
+    record = _parsed(signed, membership)
+    if not _is_signed(signed, record.interval, membership, any_place):
+        raise Rejected("unsigned_record")
+    return record
+
+
 def _parsed(signed: SignedRecord, membership: Membership) -> Record:
     """The signature is checked before anything is unpacked. A key that may sign any interval may sign 0."""
     if not _is_signed(signed, 0, membership):
@@ -87,8 +96,8 @@ def _parsed(signed: SignedRecord, membership: Membership) -> Record:
         raise Rejected("malformed_record") from error
 
 
-def _is_signed(signed: SignedRecord, interval: int, membership: Membership) -> bool:
-    return membership.verify(signed.signer, interval, _statement(signed.body), signed.signature)
+def _is_signed(signed: SignedRecord, interval: int, membership: Membership, any_place: bool = True) -> bool:
+    return membership.verify(signed.signer, interval, _statement(signed.body), signed.signature, any_place)
 
 
 def _statement(body: bytes) -> bytes:

@@ -98,8 +98,11 @@ class Membership(Protocol):
 
     def sign(self, data: bytes) -> bytes: ...
 
-    def verify(self, coordinator: int, interval: int, data: bytes, signature: bytes) -> bool:
+    def verify(
+        self, coordinator: int, interval: int, data: bytes, signature: bytes, any_place: bool = False
+    ) -> bool:
         """Whether a key of that coordinator signed it, and the directory lets that key sign that interval.
 
-        For `END_OF_TIME` that is only its newest key.
+        For `END_OF_TIME` that is only its newest key. With `any_place`, it may have been signed for a place
+        that the ledger had left by then.
         """

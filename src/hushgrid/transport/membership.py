@@ -28,6 +28,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from hushgrid.fleet.directory import (
     END_OF_TIME,
+    NO_INTERVAL,
     BadDirectory,
     ConflictingDirectory,
     Directory,
@@ -158,7 +159,9 @@ class FileMembership:
         label = self.directory.labels(END_OF_TIME)[0]
         return (self._listed or self.identity).key.sign(SIGNATURE_CONTEXT + label + data)
 
-    def verify(self, coordinator: int, interval: int, data: bytes, signature: bytes) -> bool:
+    def verify(
+        self, coordinator: int, interval: int, data: bytes, signature: bytes, any_place: bool = False
+    ) -> bool:
         keys = self.directory.record_keys
         if not 0 <= coordinator < len(keys):
             return False
@@ -166,7 +169,7 @@ class FileMembership:
         own = in_use if interval == END_OF_TIME else keys[coordinator]
         return any(
             _signed_by_any(own, interval, SIGNATURE_CONTEXT + label + data, signature)
-            for label in self.directory.labels(interval)
+            for label in self.directory.labels(NO_INTERVAL if any_place else interval)
         )
 
     def verify_auditor(self, interval: int, data: bytes, signature: bytes) -> bool:

@@ -180,7 +180,9 @@ class FixedMembership:
     def sign(self, data: bytes) -> bytes:
         return _stamp(self.number, data)
 
-    def verify(self, coordinator: int, interval: int, data: bytes, signature: bytes) -> bool:
+    def verify(
+        self, coordinator: int, interval: int, data: bytes, signature: bytes, any_place: bool = False
+    ) -> bool:
         return signature == _stamp(coordinator, data)
 
     def verify_host(self, host: int, certificate: bytes, data: bytes, signature: bytes) -> bool:

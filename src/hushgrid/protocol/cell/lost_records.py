@@ -15,7 +15,7 @@ from hushgrid.fleet.fleet import Fleet
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.cell.delivery import BATCH
 from hushgrid.protocol.record import Record
-from hushgrid.protocol.signing import by_key_in_use, by_key_that_had_ended, is_countersigned, open_record
+from hushgrid.protocol.signing import by_key_in_use, by_key_that_had_ended, is_countersigned, open_held_record
 from hushgrid.protocol.world import Membership
 from hushgrid.system.errors import Rejected
 
@@ -101,7 +101,7 @@ class LostRecords:
             for signed in hello.records[:1]:
                 if by_key_that_had_ended(signed, self._membership):
                     return "empty"  # as it will be, once it has this directory
-                first = open_record(signed, self._membership)
+                first = open_held_record(signed, self._membership)
                 if first.interval == orders.next_interval and first.prev_hash != orders.head_hash:
                     return "forked"
         return "ahead"
@@ -109,7 +109,7 @@ class LostRecords:
     def _open(self, host: int) -> None:
         for signed in self._offers[host]:
             try:
-                record = open_record(signed, self._membership)
+                record = open_held_record(signed, self._membership)
             except Rejected:
                 continue
             if record.status == "fresh" and not is_countersigned(record, self._membership):

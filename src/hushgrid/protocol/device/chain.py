@@ -14,7 +14,7 @@ from hushgrid.protocol.device.jobs import FollowRecord, Hold
 from hushgrid.protocol.device.market_clock import MarketClock
 from hushgrid.protocol.messages import Commit, SignedRecord
 from hushgrid.protocol.record import Record, parse_record
-from hushgrid.protocol.signing import open_record
+from hushgrid.protocol.signing import open_held_record, open_record
 from hushgrid.protocol.step import Context
 from hushgrid.protocol.world import Membership
 from hushgrid.system.errors import Rejected
@@ -50,7 +50,7 @@ class Chain:
         """A new directory may have revoked the key that signed it."""
         try:
             if self._signed_head:
-                open_record(self._signed_head, self._membership)
+                open_held_record(self._signed_head, self._membership)
         except Rejected:
             return False
         return True

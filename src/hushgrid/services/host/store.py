@@ -43,7 +43,7 @@ from hushgrid.protocol.contradiction import contradiction
 from hushgrid.protocol.device.jobs import Account, FollowRecord, FrozenBids, Hold, Recovered
 from hushgrid.protocol.messages import HELLO_RECORDS_BYTES, Announce, Contradiction, SignedRecord
 from hushgrid.protocol.record import Record
-from hushgrid.protocol.signing import is_countersigned, open_record, outlook_for
+from hushgrid.protocol.signing import is_countersigned, open_held_record, outlook_for
 from hushgrid.protocol.step import Senses
 from hushgrid.protocol.world import Membership
 from hushgrid.services.host.equipment import Equipment, TakeOutlook
@@ -595,7 +595,7 @@ class Store:
             return None
         try:
             signed = msgspec.msgpack.decode(entry, type=SignedRecord)
-            return open_record(signed, self._membership), signed
+            return open_held_record(signed, self._membership), signed
         except (Rejected, msgspec.DecodeError) as error:
             self._set_aside("record", interval, f"record/{interval} is not genuine ({error})")
             return None
