@@ -1,6 +1,6 @@
 # H4: one home closes the route between two brokers
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** A home put a carriage return in a reply subject. nats-server 2.15.1 passes that on unchecked, the second server
 splits the line there, and closes the route for a protocol violation. Half the fleet was out of reach, and no log named the home.
@@ -31,5 +31,14 @@ Reading the server's parser gave three more, and each reproduced on real servers
 
 **What is left.** It rests on how this server parses a route's lines, so run those tests before changing its version. A coordinator's or a concentrator's token can still
 close the route, through a beacon. A home that hides behind a replaced subject, and is no possible neighbour of its victim, is shut out but not named.
+So can a host's token from an earlier release, until it is [replaced](../docs/deployment.md#a-deployment-from-before-beacons-were-numbered). Each of the three has a test that is expected to fail.
+A beacon can't be read in queue groups, since every host would need its own, and NATS can't deny a token the use of reply subjects.
 
 **Cost.** A beacon has some 25 bytes of payload. Tokens must be renewed to lose the choice of groups. After a flicker, one server carries all the hosts of its pair.
+
+**Afterwards.** An independent attack tried a runner's token, an earlier release's tokens, a forger of another cell, and many small forgeries. The last found [N-break-members-1](N-break-members-1-subscriptions.md).
+A deployment made by the earlier release kept its tokens and its servers' configs, and `renew` and `revoke --superseded` replaced a token as described.
+
+**One failure is unexplained.** Once, on a very busy machine, a test's first connection to a new server was not made in 60 s. Some 2,000 further starts, some on two cores, and some with
+every timeout of a dial firing at random, did not repeat it. The test now prints the servers' logs and exit codes, and the state of the dial. Two other ways for these tests to fail on a slow machine were closed:
+a first dial that timed out left the host at the wrong server, and a guard could cut the flooder off before the route was up.

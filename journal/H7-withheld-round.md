@@ -11,3 +11,5 @@ and a late host is told to reply with what it has, a whole patience before it is
 Seed 701583 is clean too, though the seed no longer draws the same run. These tests passed at once: the code that failed is gone.
 
 **Cost.** None. The home is not named, since only its neighbours see it, and it cost at most 1.1 s of virtual time.
+
+An independent attack tried withholding every open round in a small tree. The home is not named: see [S16](S16-dawdling-home.md).

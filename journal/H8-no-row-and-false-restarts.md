@@ -29,3 +29,5 @@ By standing 63 records behind its victim, it could also have had each batch brin
 `tests/findings/test_h7_h8_one_member.py`. Both cases of one more generator, and both of false restarts, failed before.
 
 An honest host that loses generators in three passes of one interval loses the rest for that interval. `HostHealth` has two new complaints, so upgrade coordinators and concentrators together.
+
+An independent attack tried false rows with a true checksum, of one unit up to 2^63. Every record was fresh at the right price. That the row is believed belongs to [L1](L1-one-member-sets-the-price.md).

@@ -9,3 +9,6 @@ Status: open
 **Fix.** None has been built. It needs a proof, or an opening, that bounds each home's input. An opening tells the operator something of each home, so it needs a limit from the auditor, and must be attacked before it ships.
 
 **Test.** `test_an_altered_home_moves_the_price_no_further_than_its_rating_allows`, in `tests/findings/test_h12_damaged_columns.py`, is expected to fail.
+
+**A generator's row.** A generator's host can also hand in a false row, with a checksum to match. The price stays right, but the record misstates that generator and `homes_kw` by any amount.
+`test_a_false_row_for_a_generator_does_not_change_the_homes_total`, in `tests/findings/test_h7_h8_one_member.py`, is expected to fail.

@@ -8,7 +8,9 @@ from contextlib import ExitStack, closing
 import pytest
 
 from hushgrid.cli.joining.service import _Server as EnrolmentService
-from hushgrid.fleet.broker_access import BrokerAccess, beacon_subject, request_subject
+from hushgrid.fleet import broker_access
+from hushgrid.fleet.broker_access import TOKEN_FILE, BrokerAccess, beacon_subject, request_subject
+from hushgrid.fleet.names import Peer, peer_name
 from hushgrid.transport import broker_links
 from hushgrid.transport.broker_links import credentials
 from tests.support import free_port
@@ -38,6 +40,7 @@ class Logged(Brokered):
         except AssertionError as failure:
             exits = [broker.poll() for broker in self.brokers]
             failure.add_note(f"broker {number}: {client.errors[-3:]}; exit codes {exits}; {self.log()[-20:]}")
+            failure.add_note(repr(client.nats._dialling))
             raise
         return client
 
@@ -114,9 +117,107 @@ def test_a_size_with_leading_zeros_costs_its_reader_nothing(net):
 def test_whoever_tries_is_cut_off_and_named_and_nobody_else(net, reply):
     with ExitStack() as stack:
         victim, home = Host(net, stack, broker=(net.servers[0].address,)), net.raw(1, HOST_2)
+        # Not sooner, or the guard could cut the home off while its flood still reaches nobody.
+        net.flush(home, net.raw(0, HOST_1, b"hushgrid.host-1.* 0"))
+        net.until(lambda: victim._links["host"]._client.up)
         message = b"hushgrid.host-0.host-2 " + reply, b"R" * 200_000
         net.until(lambda: (home.nats.has_room and home.nats.publish(*message)) or victim.cut_off())
         assert victim.cut_off() == {HOST_2.number: "sending rubbish"}
+
+
+@pytest.mark.parametrize("reply", [b"a", FORGING + b"hushgrid.host-0.host-1"], ids=["plain", "as another"])
+def test_a_few_small_messages_do_not_make_a_host_subscribe_to_each_neighbour(net, reply):
+    """One such message to each of a pair's homes would cost its servers over a million subscriptions."""
+    with ExitStack() as stack:
+        victim, home = Host(net, stack, broker=(net.servers[0].address,)), net.raw(1, HOST_2)
+        message = b"hushgrid.host-0.host-2 " + reply, b"K"
+        net.flush(home, net.raw(0, HOST_1, b"hushgrid.host-1.* 0"))
+        net.until(lambda: victim._links["host"]._client.up)
+        net.until(lambda: victim.dropped["reply_subject"] or home.nats.publish(*message))
+        assert len(victim._links["host"]._client._subscriptions) == 2
+
+
+@pytest.mark.xfail(strict=True, reason="N-break-members-1: a wildcard can't leave one sender out")
+def test_nor_does_one_frame_that_is_too_large(net):
+    with ExitStack() as stack:
+        victim = Host(net, stack)
+        victim.drop("oversized", HOST_2)
+        assert len(victim._links["host"]._client._subscriptions) == 2
+
+
+@pytest.mark.xfail(strict=True, reason="H4: a home that hides its name is named only by possible neighbours")
+def test_a_home_of_another_cell_that_passes_for_a_neighbour_is_named(net):
+    stranger = Peer("host", 99)
+    (net.keys(HOST_2) / TOKEN_FILE).write_text(
+        BrokerAccess(net.made.authority).token(stranger, 1, 2.0**32, 1)
+    )
+    with ExitStack() as stack:
+        victim, home = Host(net, stack, broker=(net.servers[0].address,)), net.raw(1, HOST_2)
+        witness = net.raw(0, HOST_1, b"hushgrid.host-1.* 0")
+
+        def flush():
+            witness.got.clear()
+            net.until(lambda: home.nats.publish(b"hushgrid.host-1.host-99", b"") or witness.got)
+
+        def forge():
+            if home.nats.has_room:
+                forged = b"hushgrid.host-0.host-99 " + FORGING + b"hushgrid.host-0.host-1"
+                home.nats.publish(forged, b"R" * 200_000)
+
+        flush()
+        net.until(lambda: victim._links["host"]._client.up)
+        net.until(lambda: forge() or victim._links["host"]._names_senders)
+        for _ in range(20):
+            forge()
+            flush()
+        assert stranger.number in victim.cut_off()
+
+
+@pytest.mark.xfail(strict=True, reason="H4: a beacon can't be read in a queue group")
+@pytest.mark.parametrize("role", ["coordinator", "concentrator"])
+def test_nor_can_whoever_runs_a_cell_close_the_route(net, role):
+    runner = Peer(role, 0)
+    (net.keys(HOST_2) / TOKEN_FILE).write_text(BrokerAccess(net.made.authority).token(runner, 1, 2.0**32, 1))
+    beacon = beacon_subject(0, peer_name(runner)).encode()
+    thief, home = net.raw(0, HOST_2), net.raw(1, HOST_1, beacon)
+    net.until(lambda: thief.nats.publish(beacon, b"") or home.got)
+    for _ in range(20):  # one such message does not always do it
+        for size in range(100):
+            thief.nats.publish(beacon + b" a\rb", bytes(size))
+        home.got.clear()
+        net.until(lambda: thief.nats.publish(beacon, b"after") or (beacon, b"after") in home.got)
+        assert net.route_errors() == []
+
+
+def rights_of_an_earlier_release(role, me, agents):
+    inbox = f"hushgrid.{me}.*"
+    groups = [*(f"{inbox} {group}" for group in range(8)), f"enrolment.answer.{me} 0"]
+    also = f"enrolment.request.{me}" if role == "host" else f"hushgrid.all.*.{me}"
+    return broker_access._BEARER | {
+        "pub": {"allow": [f"hushgrid.*.{me}", also], "deny": [f"hushgrid.{me}.{me}"]},
+        "sub": {"allow": [*(groups if role == "host" else [inbox]), "hushgrid.all.*.*"]},
+        "subs": 2048 if role == "host" else -1,
+    }
+
+
+def test_tokens_of_an_earlier_release_still_serve_across_the_route(tmp_path, monkeypatch):
+    monkeypatch.setattr(broker_access, "_rights", rights_of_an_earlier_release)
+    with closing(Logged(tmp_path)) as net:
+        leader, host, neighbour = net.at(0, COORDINATOR), net.at(1, HOST_0), net.at(0, HOST_1)
+        leader.links.leads = lambda: True
+        net.until(lambda: host.links.reach().hears_the_market)
+        for victim in (leader, host):
+            victim.cut_off.add(HOST_2)
+            victim.links.hang_up(HOST_2)
+        for sender, receiver in ((host, leader), (leader, host), (neighbour, host)):
+            net.reaches(sender, receiver)
+
+
+@pytest.mark.xfail(strict=True, reason="H4: a token keeps its rights until it expires or is revoked")
+def test_nor_can_a_home_close_the_route_with_such_a_token(tmp_path, monkeypatch):
+    monkeypatch.setattr(broker_access, "_rights", rights_of_an_earlier_release)
+    with closing(Logged(tmp_path)) as net:
+        test_a_home_cannot_make_the_line_for_a_beacon_too_long_for_the_route(net)
 
 
 class Flickering(Logged):
@@ -155,8 +256,13 @@ def test_a_host_that_misses_a_beacon_for_a_moment_moves_to_the_leaders_broker(tm
             net.raw(number, HOST_2)
         leader, host = net.at(0, COORDINATOR), net.start(HOST_1)
         leader.links.leads = lambda: True
-        net.until(lambda: host.links.reach().hears_the_market)
-        assert host.links._client._server == net.servers[1].address
+        client, far = host.links._client, net.servers[1].address
+
+        def hears_over_the_route():
+            client.move_to(far, "a slow first dial took it to the other")
+            return client.up and client.server == far and host.links.trial._last.number
+
+        net.until(hears_over_the_route)
         net.break_the_route()
-        net.until(lambda: host.links._client._server == net.servers[0].address)
+        net.until(lambda: client.server == net.servers[0].address)
         net.reaches(leader, host)

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from hushgrid.consensus.checksum import checksums
 from hushgrid.fleet.names import Peer
 from hushgrid.market.bids import Bids, Row
 from hushgrid.market.timetable import Timetable
@@ -65,6 +66,17 @@ def test_a_home_that_withholds_its_last_rounds_costs_nobody_a_place(homes, hosts
     assert withheld and (outcomes(cluster), named(cluster)) == ([("fresh", set())] * 2, {})
 
 
+@pytest.mark.xfail(strict=True, reason="S16: the leader does not see what passes between neighbours")
+def test_a_home_that_holds_up_only_its_neighbours_is_named():
+    def send(world, peer, message):
+        if not (isinstance(message, m.Shares) and message.phase == "open"):
+            world.send([peer], message)
+
+    cluster = cluster_with(send, 120, 20)
+    cluster.run()
+    assert [*named(cluster)] == [BAD.number]
+
+
 def test_nor_does_a_wait_that_no_liar_caused():
     assert campaign.play(701583)[2] == []
 
@@ -89,6 +101,31 @@ def test_a_host_that_gives_no_row_for_a_generator_is_named_and_the_market_clears
     cluster.run()
     assert (outcomes(cluster), [*named(cluster)]) == ([("fresh", {BAD.number})] * 2, [BAD.number])
     assert max(record.passes for record in cluster.ledger.records) <= 4
+
+
+def with_a_false_row(units):
+    def send(world, peer, message):
+        if isinstance(message, m.Report):
+            rows = m.view(message.generators, np.int64, 1, -1) + units
+            checksum = int(checksums(rows.sum(axis=0)))
+            message = replace(message, generators=m.pack(rows), generators_checksum=checksum)
+        world.send([peer], message)
+
+    cluster = cluster_with(send, 120, 4, generators=1)
+    cluster.run()
+    return cluster
+
+
+@pytest.mark.parametrize("units", [1, 1 << 40, -(1 << 40), 1 << 62, -(1 << 63)])
+def test_a_false_row_for_a_generator_neither_stops_the_market_nor_moves_the_price(units):
+    honest, records = (with_a_false_row(each).ledger.records for each in (0, units))
+    assert [(record.status, record.price) for record in records] == [("fresh", each.price) for each in honest]
+
+
+@pytest.mark.xfail(strict=True, reason="L1: nothing holds a generator's row against what it put into the sum")
+def test_a_false_row_for_a_generator_does_not_change_the_homes_total():
+    records = with_a_false_row(1 << 60).ledger.records
+    assert [record.homes_kw for record in records] == pytest.approx([120, 120], abs=1)
 
 
 @pytest.mark.parametrize("claim", ["one behind", "just behind the new host"])

@@ -54,6 +54,7 @@ _STRANGERS = 50  # hosts that are not neighbours are heeded, together, like so m
 _SPARE_SUBSCRIPTIONS = 64  # new ones start before old ones end
 _FEW_HOSTS = 100  # about as many as one home may have for neighbours
 _NAMES_SENDERS_FOR_S = 3600.0  # after a message whose sender it could not tell
+_WITH_REPLY_SUBJECTS = -1  # in place of a host's number: such messages share one limit on bytes
 _READING_S = 2e-6  # what a message has cost before its sender is known
 _READING_S_A_BYTE = 2e-9
 
@@ -315,12 +316,19 @@ class BrokerLinks:
         if not self._byte_limit.allows(peer.number, len(packet), frame_limit_bytes, self.now(), rows_bytes):
             self.events.drop("too_many_bytes", peer)
 
-    def _hear_reply_subject(self, subject: bytes | None) -> None:
-        """No node sends one. If it hides its sender, a subscription for each sender shows the next one's."""
+    def _hear_reply_subject(self, subject: bytes | None, size: int) -> None:
+        """No node sends one. If it hides its sender, a subscription for each sender shows the next one's.
+
+        A host lets a few go by, or one small message to each home would swamp the brokers with subscriptions.
+        """
+        is_few = self._byte_limit.allows(_WITH_REPLY_SUBJECTS, size, SMALL_FIELDS_BYTES, self.now(), 0)
+        if is_few and self.me.role == "host":
+            return self.events.drop("reply_subject", None)
         self.events.drop("reply_subject", _sender_in(subject) if subject else None)
         if subject is None and time.monotonic() >= self._names_senders_until:
             self._names_senders_until = time.monotonic() + _NAMES_SENDERS_FOR_S
             self._review()
+        return None
 
     def _hear_beacon(self, subject: bytes, payload: bytes) -> None:
         self._heard_beacon_at = time.monotonic()

@@ -153,8 +153,8 @@ class NatsClient:
     ) -> None:
         self.redial_within_s = 0.0
         """Clients that lose their server together must not all dial the next at once."""
-        self.on_reply_subject: Callable[[bytes | None], None] = lambda subject: None
-        """Told of each message that has one. The message's own subject is None if it can't be known."""
+        self.on_reply_subject: Callable[[bytes | None, int], None] = lambda subject, size: None
+        """Told of each message that has one, and its size. Its own subject is None if it can't be known."""
         self._loop = loop
         self._servers = servers
         self._server = servers[first % len(servers)]
@@ -320,7 +320,7 @@ class NatsClient:
                 if end + 2 > len(received):
                     break
                 at = end + 2
-                if subject := line[1] if line[3] is None else self._true_subject(*line.group(1, 2, 3)):
+                if subject := line[1] if line[3] is None else self._true_subject(*line.groups()):
                     self._owner.broker_message(subject, received[start:end])
             elif (end := received.find(b"\r\n", at)) >= 0:
                 self._obey(received[at:end])
@@ -331,12 +331,12 @@ class NatsClient:
         if len(connection.received) > _LARGEST_MESSAGE_BYTES + _LONGEST_LINE_BYTES:
             raise _Refused("it sent a line with no end")
 
-    def _true_subject(self, subject: bytes, subscription: bytes, reply: bytes) -> bytes | None:
+    def _true_subject(self, subject: bytes, subscription: bytes, reply: bytes, size: bytes) -> bytes | None:
         known: bytes | None = subject
         if reply.startswith(_REPLACES_THE_SUBJECT):
             wanted = self._subject_of.get(int(subscription), b"*").partition(b" ")[0]
             known = None if b"*" in wanted else wanted
-        self.on_reply_subject(known)
+        self.on_reply_subject(known, int(size))
         return known
 
     def _obey(self, line: bytes) -> None:
