@@ -21,6 +21,11 @@ def free_port(port: int = 0) -> int:
     return _PORTS.reserve(port)
 
 
+def free_broker() -> str:
+    """A server also takes the port after its own."""
+    return f"127.0.0.1:{_PORTS.reserve_in_a_row(2)}"
+
+
 def eventually(
     found: Callable[[], T],
     within_s: float = PATIENCE_S,

@@ -106,7 +106,7 @@ def command(*words: object) -> int:
 def create(grid: Path, arguments: argparse.Namespace, ports: Ports) -> None:
     roles = ("--coordinator", "--auditor")
     options = [word for role in roles for word in (role, f"127.0.0.1:{ports.reserve()}")]
-    options += [word for _ in range(2) for word in ("--broker", f"127.0.0.1:{_broker_port(ports)}")]
+    options += [word for _ in range(2) for word in ("--broker", f"127.0.0.1:{ports.reserve_in_a_row(2)}")]
     first_gate_at = math.ceil(time.time() + arguments.start_s)
     options += ["--period-s", arguments.period_s, "--first-gate-at", first_gate_at]
     with contextlib.redirect_stdout(io.StringIO()), contextlib.redirect_stderr(io.StringIO()):
@@ -115,13 +115,6 @@ def create(grid: Path, arguments: argparse.Namespace, ports: Ports) -> None:
             homes = int(number < arguments.homes)
             assert command("enroll", grid, "host", "--homes", homes, "--generators", 1 - homes) == 0
     write_bids(grid, arguments)
-
-
-def _broker_port(ports: Ports) -> int:
-    """A server also takes the port after its own."""
-    while True:
-        with contextlib.suppress(OSError):
-            return ports.reserve(ports.reserve() + 1) - 1
 
 
 def write_bids(grid: Path, arguments: argparse.Namespace) -> None:

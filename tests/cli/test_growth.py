@@ -1,22 +1,14 @@
 """A running deployment grows from one cell into several, by the commands alone and with no config edited."""
 
-import contextlib
 import json
 import re
 
 from hushgrid.transport.membership import KEPT_FILE
 from tests.findings.enrolled import COORDINATOR, Enrolled, hushgrid
-from tests.support import eventually, free_port
+from tests.support import eventually, free_broker, free_port
 
 HOST_KW = 10
 AWAY_FROM_THE_START, AWAY_ONCE_IN_A_CELL = "host-5", "host-8"
-
-
-def free_broker() -> str:
-    """A server also takes the port after its own."""
-    while True:
-        with contextlib.suppress(OSError):
-            return f"127.0.0.1:{free_port(free_port() + 1) - 1}"
 
 
 def test_a_running_market_gains_cells_concentrators_and_brokers_and_loses_some(tmp_path):

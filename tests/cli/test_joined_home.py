@@ -16,10 +16,9 @@ from hushgrid.services.host.frozen import Frozen
 from hushgrid.services.host.journal import FileJournal
 from hushgrid_testbed.sunspec import SimulatedBattery
 from tests.cli.joining import HOSTS, PERIOD_S, running
-from tests.cli.test_growth import free_broker
 from tests.findings.enrolled import COORDINATOR, hushgrid
 from tests.services.test_walkthrough import committed_kw
-from tests.support import PATIENCE_S, eventually, free_port
+from tests.support import PATIENCE_S, eventually, free_broker, free_port
 
 HOMES_COMMAND = os.environ.get("HUSHGRID_AT_HOME") or Path(sys.executable).with_name("hushgrid")
 AGENT = 5 * HOSTS + 1

@@ -19,7 +19,7 @@ from hushgrid.services.coordinator.config import CoordinatorConfig
 from hushgrid.services.host.config import HostConfig
 from hushgrid.transport.config import load_config
 from hushgrid.transport.membership import FileMembership
-from tests.support import eventually, free_port
+from tests.support import eventually, free_broker, free_port
 
 AUDITOR = "auditor-0"
 COORDINATOR = "coordinator-0"
@@ -54,7 +54,7 @@ class Enrolled(contextlib.AbstractContextManager):
         self._machines = folder / "machines"
         self._running: dict[str, subprocess.Popen] = {}
         servers = "--coordinator", f"127.0.0.1:{free_port()}", "--auditor", f"127.0.0.1:{free_port()}"
-        links = ["--broker", f"127.0.0.1:{free_port()}"] if broker else ["--direct"]
+        links = ["--broker", free_broker()] if broker else ["--direct"]
         hushgrid("init", self.grid, *["--island"] * island, *servers, *links, "--min-homes", 5, *options)
         for number in range(hosts):
             self.enroll(f"host --address 127.0.0.1:{free_port()} --homes 5 --generators {int(number == 0)}")

@@ -6,7 +6,6 @@ import os
 import random
 import re
 import signal
-import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -16,17 +15,18 @@ import pytest
 from hushgrid.market.bids import Bids
 from hushgrid.services.host.frozen import Frozen
 from hushgrid.services.host.journal import FileJournal
+from tests.support import free_port
 
 ROOT = Path(__file__).parents[2]
 HOME_AGENT = 201
 
 
 def free_hundred() -> int:
-    """A hundred ports in a row, below those that the kernel hands out."""
-    for hundred in random.sample(range(110, 320), 50):
+    """A hundred ports in a row, below those that the kernel hands out and the demo's in CI."""
+    for hundred in random.sample(range(110, 200), 50):
         with contextlib.suppress(OSError):
             for port in range(100 * hundred, 100 * hundred + 100):
-                socket.create_server(("127.0.0.1", port)).close()
+                free_port(port)
             return hundred
     raise AssertionError("no free ports")
 

@@ -11,7 +11,6 @@ etcd member serves again, so that no storm can take the second copy of a record.
 
 import dataclasses
 import os
-import random
 import time
 from collections.abc import Callable, Iterable, Sequence
 from functools import partial
@@ -23,7 +22,6 @@ import numpy as np
 
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.record import Record
-from hushgrid.system.errors import BadInput
 from hushgrid_testbed.chaos.clients import Clients
 from hushgrid_testbed.chaos.excuses import excuses
 from hushgrid_testbed.chaos.history import HISTORY_FILE, Calm, History, Struck
@@ -36,7 +34,7 @@ from hushgrid_testbed.chaos.witness import acts_folder, read_acts, true_time
 from hushgrid_testbed.check.files import check_run
 from hushgrid_testbed.cluster.feed import Feed
 from hushgrid_testbed.cluster.launcher import Launcher, RunFailed
-from hushgrid_testbed.cluster.ports import check_free
+from hushgrid_testbed.cluster.ports import Ports
 from hushgrid_testbed.cluster.prepare import Options
 from hushgrid_testbed.cluster.stage import read_lines
 from hushgrid_testbed.scenario.scenario import Scenario
@@ -45,15 +43,19 @@ _TICK_S = 0.02
 _LAST_CALM_INTERVALS = 6
 _LONGEST_CALM_S = 300.0
 """Beyond a period and a deadline."""
-_CONSOLE_PORTS = range(16_000, 32_000)  # below those that the kernel hands out
 
 
 class Campaign:
     def __init__(
         self, scenario: Scenario, out: Path, options: Options, say: Callable[[str], None] = lambda _: None
     ) -> None:
-        http = options.http or _free_consoles(options.coordinators)
-        self.launcher = launcher = Launcher(scenario, out, dataclasses.replace(options, http=http))
+        self._consoles = Ports()
+        try:
+            http = options.http or f"127.0.0.1:{self._consoles.reserve_in_a_row(options.coordinators)}"
+            self.launcher = launcher = Launcher(scenario, out, dataclasses.replace(options, http=http))
+        except BaseException:
+            self._consoles.close()
+            raise
         self.names, self.intervals = launcher.nodes.names, scenario.settings.intervals
         self.clients = Clients()
         self.injector = Injector(launcher, lambda: self.clients.newest + 1)
@@ -68,6 +70,7 @@ class Campaign:
 
     def __exit__(self, *_: object) -> None:
         self.launcher.close()
+        self._consoles.close()
         self.clients.stop()
 
     @property
@@ -199,13 +202,3 @@ class Campaign:
         if self._calm_since is not None:
             self._calms.append(Calm(self._calm_since, true_time()))
         self._calm_since = None
-
-
-def _free_consoles(count: int) -> str:
-    for port in random.SystemRandom().sample(_CONSOLE_PORTS, 100):
-        try:
-            check_free(listen := f"127.0.0.1:{port}", count)
-        except BadInput:
-            continue
-        return listen
-    raise BadInput("there are no free ports for the consoles: name some with --http")

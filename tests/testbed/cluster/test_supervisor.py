@@ -63,3 +63,20 @@ def test_a_reserved_port_admits_its_node_and_no_stranger() -> None:
         socket.create_server(address).close()
         with socket.socket() as stranger, pytest.raises(OSError, match="in use"):
             stranger.bind(address)
+
+
+def test_a_caller_from_another_address_cant_take_a_reserved_port() -> None:
+    """It would keep a node from listening on that address, or on every address."""
+    with closing(Ports()) as ports:
+        address = "127.0.0.2", ports.reserve()
+        with socket.socket() as caller, pytest.raises(OSError, match="in use"):
+            caller.bind(address)
+        socket.create_server(address).close()
+
+
+def test_ports_in_a_row_are_all_reserved() -> None:
+    with closing(Ports()) as ports:
+        first = ports.reserve_in_a_row(3)
+        for port in range(first, first + 3):
+            with closing(Ports()) as others, pytest.raises(OSError, match="in use"):
+                others.reserve(port)
