@@ -21,3 +21,5 @@ only where there is no trace of a deployment.
 
 **Cost.** Old keys stay on disk until someone deletes them. An `init` that was cut short can't be repeated in the same
 folder, and `envelopes --out` needs a new name each time.
+
+An independent attack tried `init`, `ledger init`, `ledger export` and `request --new-key` on the folders of the authority, a node, a broker and a ledger. No key was lost.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `tests/findings/test_h10_no_code_from_the_current_folder.py`, which failed for both nodes before.
 
 **Cost.** None.
+
+An independent review of every place that starts Python found no other that imports from the current folder.

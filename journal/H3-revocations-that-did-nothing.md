@@ -22,3 +22,5 @@ Status: fixed
 restored authority's `list`.
 
 **Cost.** To certify the same key again, leave out `--csr`.
+
+An independent attack tried to have a revoked key certified again: for its own node, for another, and for a new one. Each was refused.

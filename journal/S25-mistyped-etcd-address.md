@@ -13,3 +13,5 @@ exits 2, and names the address.
 **Test.** `tests/findings/test_s25_mistyped_etcd_address.py`. All eight addresses failed before.
 
 **Cost.** An endpoint can't have a user's name and password in it.
+
+An independent attack found that `10.0.0.256`, `10.0.0.05` and `[::1::2]` still ended in a traceback. They are refused now, and are in the test.

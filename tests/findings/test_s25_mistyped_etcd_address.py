@@ -4,10 +4,11 @@ import pytest
 
 from tests.findings.enrolled import hushgrid
 
+MISSHAPEN = ["127.0.0.1:2379x", "127.0.0.1:99999", ":2379", "[::1:2379", "a b:1", "a..b:1", "a:1,b:1", ""]
+NO_SUCH_NUMBER = ["127.0.0.256:2379", "127.0.0.01:2379", "[::1::2]:2379"]
 
-@pytest.mark.parametrize(
-    "address", ["127.0.0.1:2379x", "127.0.0.1:99999", ":2379", "[::1:2379", "a b:1", "a..b:1", "a:1,b:1", ""]
-)
+
+@pytest.mark.parametrize("address", MISSHAPEN + NO_SUCH_NUMBER)
 def test_a_mistyped_etcd_address_is_bad_input(tmp_path, address):
     config = tmp_path / "node.toml"
     config.write_text(f'number = 0\n[ledger]\nkind = "etcd"\nendpoints = ["http://{address}"]\n')

@@ -5,6 +5,7 @@ A store's module is imported only when it is used.
 """
 
 import contextlib
+import ipaddress
 from pathlib import Path
 from typing import Literal
 
@@ -55,7 +56,9 @@ def _is_address(address: str) -> bool:
     """Its port may be left out."""
     for whole in (address, f"{address}:443"):
         with contextlib.suppress(ValueError):
-            return bool(parse_address(whole)[0].encode("idna"))
+            host, _ = parse_address(whole)
+            is_number = ":" in host or host.replace(".", "").isdigit()
+            return bool(ipaddress.ip_address(host) if is_number else host.encode("idna"))
     return False
 
 
