@@ -26,3 +26,8 @@ fail, and [the ledger's page](../docs/ledger.md#who-may-write) says how to move 
 **Cost.** Each revocation of a coordinator's key, a routine one too, restarts all three etcd, and a follower may pass the directory on in mid-clearing. Members need
 `coordinators.crt`, and a change of key has one more file to copy. The enrolment authority can now make keys to the ledger.
 A member that is verifying a new copy acts on a revocation only when it has finished.
+
+An independent attack had the thief post 325 MB of rubbish beside the directories before it was revoked. On a busy machine it was not shut out within a minute.
+A member that could not list the directories in time gave up its watch each time, and so never saw a revocation. It now keeps watching
+(`posted_more_than_it_can_list`, in which the listing is made to time out, and which failed before).
+Until it is shut out, a thief has all of etcd's powers, and could also remove members or fill the quota. The ledger must then be moved to a new cluster.

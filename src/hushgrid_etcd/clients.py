@@ -106,7 +106,8 @@ class Clients:
             for line in answers.iter_lines():
                 result = msgspec.json.decode(line).get("result", {})
                 if result.get("created"):
-                    self._read(Gateway(client, [url]).call("kv/range", keys).get("kvs", []))
+                    with suppress(Unavailable):  # a thief can post more than etcd lists in time
+                        self._read(Gateway(client, [url]).call("kv/range", keys).get("kvs", []))
                 if result.get("canceled"):
                     return
                 self._read(event["kv"] for event in result.get("events", []))

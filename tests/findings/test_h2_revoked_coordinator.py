@@ -1,15 +1,21 @@
 """H2: a revoked leader led on unless it took the new directory itself, and could write the ledger."""
 
 import shutil
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import httpx
 import pytest
 from msgspec.structs import replace
 
+from hushgrid.fleet.ledger_access import DIRECTORIES
 from hushgrid.ledger.etcd_store import connect
 from hushgrid.ledger.gateway import Gateway, encoded
+from hushgrid.system.config import load_table
 from hushgrid.transport.membership import KEPT_FILE
+from hushgrid_etcd.clients import Clients
+from hushgrid_etcd.config import MemberConfig
 from tests.findings.enrolled import AUDITOR, COORDINATOR, Enrolled
 from tests.ledger.support import ALL, Cluster, contents
 from tests.support import eventually, free_port
@@ -109,6 +115,34 @@ def test_no_member_lets_a_revoked_coordinator_write_by_an_old_connection_or_afte
             cluster.heal()
             eventually(lambda: let_in_by(cluster, honest) == [*ALL])
             assert not let_in_by(cluster, stolen)
+
+
+def test_a_member_sees_a_revocation_although_a_thief_has_posted_more_than_it_can_list(tmp_path, cluster):
+    cluster.heal()
+    etcd = f"--etcd={cluster.ledger.endpoints[0]}", f"--etcd-ca={cluster.ledger.ca_file}"
+    enrolled = Enrolled(tmp_path, 1, "--ledger=etcd", *etcd)
+    enrolled.enroll(f"revoke {STOLEN}")
+    post = {
+        "key": encoded(f"{DIRECTORIES}1"),
+        "value": encoded((enrolled.grid / "directory.signed").read_bytes()),
+    }
+    config = load_table(cluster.etcd.member_files[0], MemberConfig)
+    shutil.copy(enrolled.grid / "coordinators.crt", config.ca_file.parent)  # too late for the real member
+    member, is_watching = Clients(replace(config, data_dir=tmp_path)), threading.Event()
+
+    def list_too_slowly(request):
+        if request.url.path.endswith("/kv/range"):
+            is_watching.set()
+            raise httpx.ReadTimeout("hundreds of megabytes")
+
+    with connect(cluster.ledger) as slow, connect(cluster.ledger) as client, ThreadPoolExecutor() as pool:
+        slow.event_hooks["request"].append(list_too_slowly)
+        watching = pool.submit(member._watch_once, slow, cluster.ledger.endpoints[0])
+        eventually(is_watching.is_set)
+        Gateway(client, cluster.ledger.endpoints).call("kv/put", post, within_s=90)
+        eventually(lambda: member.revoked or watching.done())
+        member.interrupt_watch()
+    assert member.revoked
 
 
 @pytest.mark.xfail(strict=True, reason="H2: a key to etcd that all coordinators share can't be revoked")
