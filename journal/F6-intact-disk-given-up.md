@@ -20,3 +20,8 @@ ledger waits until the operator moves that disk aside. The same holds if its sup
 
 **Not changed.** A disk that is shown to be damaged is still passed over if the other two are intact. If one of those was
 also rolled back, the newest records are then only in the replica that was set aside, and in the hosts' journals.
+
+An independent attack cut the end off the database of the member with the longest log, as a leader's is if the power fails while it writes. The ledger then waited for
+ever, although both other disks held every record. It could have hung `test_a_truncated_database_is_set_aside` too, on a rare run. A database says how long it should be, so a
+member now reads that from the disk (`although_its_log_is_the_longest` in `test_w4_damaged_replica.py`, which failed before). Other damage on which etcd only crashes
+is still waited for, so `hushgrid chaos` with `damage` can meet it. No campaign in the tests damages a member's disk.

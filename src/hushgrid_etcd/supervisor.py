@@ -20,6 +20,7 @@ from hushgrid.protocol.record import Record
 from hushgrid_etcd import rules
 from hushgrid_etcd.clients import Clients
 from hushgrid_etcd.config import MemberConfig
+from hushgrid_etcd.database import is_cut_short
 from hushgrid_etcd.disk import Disk, Life, last_written_at
 from hushgrid_etcd.process import CRASHED, find_etcd, member_name, start_etcd, stop_etcd
 from hushgrid_etcd.raft_log import RaftLog, commit_all
@@ -107,6 +108,8 @@ class Supervisor:
             self._life = life.folder if life else None
             if raft_log.damaged:
                 self._found_damage("etcd's log is altered, or can't be read")
+            elif life and is_cut_short(life.folder):
+                self._found_damage("etcd's database is cut short, or can't be read")
         # A failed founding has lengthened the log and added no record, so the rank from before it stands.
         if not self._founding:
             self._status = replace(self._status, last=raft_log.last)

@@ -110,6 +110,22 @@ def test_a_truncated_database_is_set_aside(cluster):
     assert any(cluster.disks[founder].glob("damaged-*"))
 
 
+def test_a_truncated_database_is_set_aside_although_its_log_is_the_longest(cluster):
+    """As a leader's is, if the power fails while it writes."""
+    fill(cluster.ledger, RECORDS[:50])
+    cluster.kill(*ALL)
+    shorter = {number: cluster.copy_disk(number) for number in (1, 2)}
+    cluster.heal()
+    cluster.kill(*ALL)
+    for number, copy in shorter.items():
+        cluster.swap_disk(number, copy)
+    assert first_in_rank(cluster) == 0
+    os.truncate(database(cluster.disks[0]), 3 * 4096)
+    cluster.heal()
+    assert contents(cluster.ledger) == RECORDS[:50]
+    assert any(cluster.disks[0].glob("damaged-*"))
+
+
 def test_a_damaged_disk_that_holds_the_only_copy_is_kept_and_no_new_ledger_begins(cluster, capfd):
     fill(cluster.ledger, RECORDS[:20])
     cluster.kill(*ALL)
