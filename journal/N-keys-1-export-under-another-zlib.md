@@ -14,3 +14,5 @@ checks that they unpack to the lists.
 
 **Cost.** Two more fields in a `.jsonl` export. An export of an earlier release does not have the bytes, so it verifies where it
 did before, and nowhere else.
+
+An independent review read the change and its test, and found no way round it. It ran no attack of its own.

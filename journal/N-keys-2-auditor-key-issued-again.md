@@ -14,3 +14,5 @@ directory that lets any key sign more than their own does. `recover` keeps every
 **Test.** The two tests named `of_the_auditors` in `tests/findings/test_w10_restored_authority.py`. Both failed before.
 
 **Cost.** One more field in the directory.
+
+An independent review read the change and its test, and found no way round it. It ran no attack of its own.

@@ -14,3 +14,5 @@ key: that may be stolen, and an altered operator could keep announcing the old d
 `from_which_directory_on_its_seal_key_counts` in `tests/findings/test_s1_key_rotation.py`. Both failed before.
 
 **Cost.** None: its homes miss that interval, as they did.
+
+An independent review read the change and its test, and found no way round it. It ran no attack of its own.

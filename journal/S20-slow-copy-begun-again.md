@@ -14,3 +14,5 @@ one. They doubled that each time, but each member for itself.
 takes 50 s with its set-up now.
 
 **Cost.** One more field in the members' status. Members of an earlier release ignore it.
+
+An independent review read the change and its test, and found no way round it. It ran no attack of its own.

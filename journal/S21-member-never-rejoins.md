@@ -17,3 +17,5 @@ copy, once they have committed its admission and so hold all that it did.
 
 **Cost.** None. A member that joins a lone founder still keeps both of its copies, as its newest records may be on only one
 other disk. If it has no room for a third, the founder invites the other member.
+
+An independent review read the change and its test, and found no way round it. It ran no attack of its own.
