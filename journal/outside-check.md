@@ -15,7 +15,7 @@ Kept (21): `storm`, `storm_sqlite`, `storm_commit`, `storm_changes`, `failover`,
 | lane | verdict | cause |
 |---|---|---|
 | `storm_gossip` | ERROR | The cores were full |
-| `storm_clocks` | BROKEN D10 D6 | D6 is N-outside-5. D10 is probably load: one stale interval, where those around it took 5 to 7 s of their 8 |
+| `storm_clocks` | BROKEN D10 D6 | D6 is S10. D10 is probably load: one stale interval, where those around it took 5 to 7 s of their 8 |
 | `storm_big` | ERROR | The cores were full |
 | `storm_brief` | ERROR, and BROKEN D9 | The cores were full. Probably load: restarting everything took over a minute |
 | `storm_brief_sqlite` | BROKEN D9 | N-outside-3 |
@@ -42,7 +42,7 @@ The lane `shortage` apart, nothing was changed after this run. To repeat it with
 
 | | promise | what happened | cause |
 |---|---|---|---|
-| N-outside-5 | D6 | The clocks of the auditor and of one standby were set 45 s ahead. The standby took the lead, and during interval 11 committed stale records for 12 to 15. Every host's clock was right | What is left of [S10](S10-wrong-clocks-use-up-the-future.md): two machines outvote all the hosts |
+| S10 | D6 | The clocks of the auditor and of one standby were set 45 s ahead. The standby took the lead, and during interval 11 committed stale records for 12 to 15. Every host's clock was right | What is left of [S10](S10-wrong-clocks-use-up-the-future.md): two machines outvote all the hosts |
 | N-outside-3 | D9 | On SQLite, the coordinator lost power just after the first exact opening. It was back with over 15 s to spare, and the interval was `auditor_refused` | The sealed totals are written without a sync (`ledger/sqlite.py`), and no other pass may be opened |
 | N-outside-4 | D24 | A coordinator's old key was revoked 0.3 s into a clearing. The leader was back 5.5 s later, and missed the deadline of 8 s | [H2](H2-revoked-leader.md)'s fix restarts all three members' etcd at once, even for a routine change of key |
 

@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import httpx
+import psutil
 import pytest
 from msgspec.structs import replace
 
@@ -176,3 +177,22 @@ def test_a_running_coordinator_changes_its_key_to_the_ledger_with_its_own(tmp_pa
         enrolled.copy("directory.signed", HONEST)
         eventually(lambda: not let_in_by(cluster, replace(cluster.ledger, cert_file=old, key_file=old)))
         enrolled.await_fresh(20)
+
+
+@pytest.mark.xfail(strict=False, reason="N-outside-4: the members restart etcd, as a rule all at once")
+def test_a_routine_change_of_a_coordinators_key_leaves_a_quorum_running(tmp_path, cluster):
+    def etcds():
+        return {child for each in cluster.processes.values() for child in psutil.Process(each.pid).children()}
+
+    with deployment(tmp_path, cluster) as enrolled:
+        enrolled.start(HONEST)
+        eventually(lambda: let_in_by(cluster, enrolled.config(HONEST).ledger) == [*ALL], 60)
+        enrolled.enroll(f"renew {HONEST} --new-key")
+        for file in ("directory.signed", "node.key", "node.crt", "ledger-client.pem"):
+            enrolled.copy(file, HONEST)
+        before, welcome, outages = etcds(), enrolled.config(HONEST).ledger, []
+        eventually(lambda: let_in_by(cluster, welcome) == [*ALL], 60)
+        enrolled.enroll(f"revoke {HONEST} --superseded")
+        enrolled.copy("directory.signed", HONEST)
+        eventually(lambda: not before & etcds(), 120, lambda: outages.append(not let_in_by(cluster, welcome)))
+        assert let_in_by(cluster, welcome) and not any(outages)

@@ -111,3 +111,12 @@ def test_the_time_costs_hosts_no_summons_and_a_slow_one_few_records(monkeypatch,
         sum(entry.sent and entry.node == host and isinstance(entry.message, m.Acted) for entry in entries)
         <= 16
     )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="S10: leader and auditor outvote all the hosts")
+def test_a_leader_and_an_auditor_that_are_both_ahead_write_no_record_early(monkeypatch):
+    clocks = Clocks(monkeypatch, 5)
+    clocks.play_to(gate_s(0.2))
+    clocks.step(clocks.cluster.coordinators + clocks.cluster.auditors, 3.5 * PERIOD_S)
+    clocks.play_to(gate_s(0.9))
+    assert clocks.cluster.interval == 1

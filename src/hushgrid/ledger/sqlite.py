@@ -91,7 +91,7 @@ class SqliteLedger(SqliteReader):
 
     def post(self, notice: bytes, topic: Topic = "notice") -> None:
         with suppress(OSError):
-            replace_file(Path(f"{self._notices_beside}.{topic}"), notice, durable=False)
+            replace_file(Path(f"{self._notices_beside}.{topic}"), notice, durable=topic == "sealed_totals")
 
     def notice(self, topic: Topic = "notice") -> bytes:
         try:
