@@ -29,5 +29,5 @@ A member that is verifying a new copy acts on a revocation only when it has fini
 
 An independent attack had the thief post 325 MB of rubbish beside the directories before it was revoked. On a busy machine it was not shut out within a minute.
 A member that could not list the directories in time gave up its watch each time, and so never saw a revocation. It now keeps watching
-(`posted_more_than_it_can_list`, in which the listing is made to time out, and which failed before).
+(`posted_more_than_it_can_list`, in which the listing is made to time out, and which failed before). The same attack then failed, though on a quieter machine.
 Until it is shut out, a thief has all of etcd's powers, and could also remove members or fill the quota. The ledger must then be moved to a new cluster.
