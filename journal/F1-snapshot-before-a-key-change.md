@@ -14,3 +14,5 @@ passes on the whole one, or else the leader waits and says to copy it.
 **Tests.** `tests/findings/test_f1_snapshot_from_before_a_key_change.py`, and `test_hosts_whose_records_it_cannot_verify_do_not_vouch_for_the_ledger`.
 
 **Cost.** A host that falsely claims to be ahead with a newer directory delays a new leader by `takeover_s` (2 s), once.
+
+An independent attack tried other snapshots and orders of restart. What it found is under [F2](F2-silence-taken-for-proof.md).

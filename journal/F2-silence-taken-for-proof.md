@@ -25,4 +25,5 @@ Nor is there a witness to a record that reached no host, or to records that the 
 **Cost.**
 - Availability: after a start or a failover, no record is written while hosts with half of the agents are away, or the auditor and any host. Before, those intervals got stale records on time; now they get them afterwards.
   A market whose `min_share` is under a half could have cleared some of them. So could one that has just been started with most of its hosts not yet installed.
+- A lost record is restored only once most hosts have answered. A large host is still waited for if a third of the other agents are away too.
 - Protocol: `AskLogEnd` and `LogEnd` are new, and a cell's state has other fields. All nodes but hosts must upgrade together.

@@ -15,3 +15,5 @@ A host with direct links that reaches no coordinator asks a neighbour for a newe
 **Limit.** The directory must fit a frame between the two hosts, which is 95 kB for each agent of the smaller. In a fleet of over a thousand one-home hosts with direct links, copy it by hand.
 
 **Cost.** One more small frame between hosts, only while no coordinator is reached.
+
+An independent review read the change and found nothing more. It ran no attack on it.

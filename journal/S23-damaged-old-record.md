@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `tests/findings/test_s23_damaged_old_record.py`.
 
 **Cost.** `Commit` and `Deliver` have one more field each. A host that passes over a gap has only the leader's signature to show that it is still on the same chain, as a new host has.
+
+An independent review read the change and found nothing more. It ran no attack on it.
