@@ -9,7 +9,7 @@ A move to a new etcd cluster did the same, since `enroll coordinator` went on wr
 
 **Fix.** The directory lists the ledger's kind, endpoints and prefix, and a coordinator whose config differs ends with exit code 2 before it opens any store. New configs are written from the directory.
 `hushgrid enroll DIR chain` moves the ledger. A coordinator's signature names the place that it was made for, and one for an earlier place counts only up to the last gate before the move.
-So a coordinator that was forgotten, with the old directory and the old cluster, moves no device whose host has the new directory. What a host has followed before that stays good: see [N-break-chain-1](N-break-chain-1-move-takes-back-a-record.md).
+So a coordinator that was forgotten, with the old directory and the old cluster, moves no device whose host has the new directory. What a host has followed before that stays good: see [N1](N1-move-takes-back-a-record.md).
 
 **Test.** `tests/findings/test_f3_f4_f5_the_chain.py`: `another_ledger`, `mistyped_coordinator`, `after_a_move`, `ledger_moves` and `newest_records_behind`.
 

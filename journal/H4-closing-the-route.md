@@ -36,7 +36,7 @@ A beacon can't be read in queue groups, since every host would need its own, and
 
 **Cost.** A beacon has some 25 bytes of payload. Tokens must be renewed to lose the choice of groups. After a flicker, one server carries all the hosts of its pair.
 
-**Afterwards.** An independent attack tried a runner's token, an earlier release's tokens, a forger of another cell, and many small forgeries. The last found [N-break-members-1](N-break-members-1-subscriptions.md).
+**Afterwards.** An independent attack tried a runner's token, an earlier release's tokens, a forger of another cell, and many small forgeries. The last found [N11](N11-subscriptions.md).
 A deployment made by the earlier release kept its tokens and its servers' configs, and `renew` and `revoke --superseded` replaced a token as described.
 
 **One failure is unexplained.** Once, on a very busy machine, a test's first connection to a new server was not made in 60 s. Some 2,000 further starts, some on two cores, and some with

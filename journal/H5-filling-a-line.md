@@ -20,4 +20,4 @@ The limit for gossip goes by the fanout and the sender's agents, which is 11 MB 
 
 **Cost.** An aggregator's connection may hold 8,192 subscriptions at a broker, once its token is renewed.
 
-**Afterwards.** An independent attack tried an earlier release's tokens, which still serve, and the price of many subscriptions: see [N-break-members-1](N-break-members-1-subscriptions.md).
+**Afterwards.** An independent attack tried an earlier release's tokens, which still serve, and the price of many subscriptions: see [N11](N11-subscriptions.md).

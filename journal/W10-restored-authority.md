@@ -9,7 +9,7 @@ which nodes ignored. The version after that lacked an earlier revocation, and no
 
 **Fix.** The authority asks the nodes before it signs, and nodes refuse a directory that undoes a revocation. `enroll DIR recover` catches up.
 See [identity.md](identity.md). The first script was run again on real processes: both commands after the restore were refused, and the revoked
-host stayed out. The same cause had left [a hole in the auditor's keys](N-keys-2-auditor-key-issued-again.md).
+host stayed out. The same cause had left [a hole in the auditor's keys](N4-auditor-key-issued-again.md).
 
 **Test.** `tests/findings/test_w10_restored_authority.py`.
 

@@ -17,4 +17,4 @@ No rule can serve both. A test that is expected to fail shows it.
 **Cost.** Availability: with no leader in reach, a host that was down across a gate, or restarts after a pass that got no record, leaves its devices to their defaults instead of holding.
 
 An independent attack gave the host a clock as old as its disk, and the generator went from 36 kW back to 14. Nothing on such a host shows that a gate was missed. A test that is expected to fail shows it.
-The cost above is wider than stated: see [N-break-host-1](N-break-host-1-no-hold-after-a-restart.md).
+The cost above is wider than stated: see [N9](N9-no-hold-after-a-restart.md).

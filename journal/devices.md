@@ -55,7 +55,7 @@ reading would leave the bid at `fallback_kw`. Every kind of device must have tha
 The host keeps the setpoints of an agent that is left out, where it used to forget those of silent devices. So the household ignores
 them until the next fresh one. A second restart in between forgets that, and the devices then hold their last real setpoint, marked stale.
 
-A home that has been silent for an hour [now sits out too](silent-hour-counts-as-cover.md). One with [only an idle charger](N-home-1-idle-charger-counts-as-cover.md) does not.
+A home that has been silent for an hour [now sits out too](N13-silent-hour-counts-as-cover.md). One with [only an idle charger](N12-idle-charger-counts-as-cover.md) does not.
 
 ## After a pause
 

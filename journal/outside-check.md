@@ -18,10 +18,10 @@ Kept (21): `storm`, `storm_sqlite`, `storm_commit`, `storm_changes`, `failover`,
 | `storm_clocks` | BROKEN D10 D6 | D6 is S10. D10 is probably load: one stale interval, where those around it took 5 to 7 s of their 8 |
 | `storm_big` | ERROR | The cores were full |
 | `storm_brief` | ERROR, and BROKEN D9 | The cores were full. Probably load: restarting everything took over a minute |
-| `storm_brief_sqlite` | BROKEN D9 | N-outside-3 |
+| `storm_brief_sqlite` | BROKEN D9 | N7 |
 | `storm_cells` | BROKEN D10 | Probably load: a whole restart on full cores, with seconds for each append. It had not recovered after 60 s |
 | `storm_grid` | BROKEN D10 | Probably load: one calm interval was stale, and it had not recovered 60 s after its last storm, on full cores |
-| `operations` | BROKEN D24 | One interval is N-outside-4. Two more were lost while the cores were full |
+| `operations` | BROKEN D24 | One interval is N8. Two more were lost while the cores were full |
 | `vote` | ERROR | The cores were full |
 | `two_brokers` | ERROR | The cores were full |
 | `wrong_prefix` | BROKEN D11 | Probably load: one stale interval, and no recovery within 45 s, on full cores. It was kept with seed 1 |
@@ -34,7 +34,7 @@ Kept (21): `storm`, `storm_sqlite`, `storm_commit`, `storm_changes`, `failover`,
 | `access` | ERROR | The cores were full |
 
 No lane lost or forked a record, or showed a wrong price or setpoint. "Probably load" is not a pass: run those lanes again on an idle machine.
-The lane `shortage` apart, nothing was changed after this run. To repeat it with whole storms, which should take about 15 minutes on 32 idle cores:
+N7 has since been fixed, and the product has changed in other ways too. To repeat it with whole storms, which should take about 15 minutes on 32 idle cores:
 
     SEED=29 tools/outside-check/run.py . OUT
 
@@ -43,8 +43,8 @@ The lane `shortage` apart, nothing was changed after this run. To repeat it with
 | | promise | what happened | cause |
 |---|---|---|---|
 | S10 | D6 | The clocks of the auditor and of one standby were set 45 s ahead. The standby took the lead, and during interval 11 committed stale records for 12 to 15. Every host's clock was right | What is left of [S10](S10-wrong-clocks-use-up-the-future.md): two machines outvote all the hosts |
-| N-outside-3 | D9 | On SQLite, the coordinator lost power just after the first exact opening. It was back with over 15 s to spare, and the interval was `auditor_refused` | The sealed totals are written without a sync (`ledger/sqlite.py`), and no other pass may be opened |
-| N-outside-4 | D24 | A coordinator's old key was revoked 0.3 s into a clearing. The leader was back 5.5 s later, and missed the deadline of 8 s | [H2](H2-revoked-leader.md)'s fix restarts all three members' etcd at once, even for a routine change of key |
+| N7 | D9 | On SQLite, the coordinator lost power just after the first exact opening. It was back with over 15 s to spare, and the interval was `auditor_refused` | The sealed totals are written without a sync (`ledger/sqlite.py`), and no other pass may be opened |
+| N8 | D24 | A coordinator's old key was revoked 0.3 s into a clearing. The leader was back 5.5 s later, and missed the deadline of 8 s | [H2](H2-revoked-leader.md)'s fix restarts all three members' etcd at once, even for a routine change of key |
 
 ## Earlier that day, seed 1
 
@@ -54,8 +54,8 @@ Single lanes, on a busy machine, while the check was being adapted.
 |---|---|---|
 | `old_snapshot`, `late_holders`, `wrong_prefix`, `wrong_timetable` | BROKEN: F1, F2, F3 and F4 | kept: the first two with seed 29, the others with seed 1 |
 | `hold_limits`, `hold_full_disk` | BROKEN D5: W12, W13 | kept |
-| `operations` | BROKEN D24: restarting the brokers in turn cost an interval (N-outside-1, which is [S24](S24-left-out-after-brokers-restart.md)) | kept with seed 1 |
-| `storm_changes` | BROKEN D20: [N-outside-2](N-outside-2-new-key-in-an-old-pass.md) | kept with seed 29 |
+| `operations` | BROKEN D24: restarting the brokers in turn cost an interval ([S24](S24-left-out-after-brokers-restart.md)) | kept with seed 1 |
+| `storm_changes` | BROKEN D20: [N6](N6-new-key-in-an-old-pass.md) | kept with seed 29 |
 | `auditor` | BROKEN D11: the lead moved 7 s after the gate ([S12](S12-leader-without-auditor.md)) | kept with seed 29 |
 
 `control` and `control_outside` were caught. `weak`, `slow_consumer`, `vote`, `two_brokers` and `shortage` were kept, as were `storm_cells`, `storm_grid`, `storm_gossip` and `storm_big` with storms of 60 to 100 s.

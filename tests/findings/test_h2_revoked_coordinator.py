@@ -179,7 +179,7 @@ def test_a_running_coordinator_changes_its_key_to_the_ledger_with_its_own(tmp_pa
         enrolled.await_fresh(20)
 
 
-@pytest.mark.xfail(strict=False, reason="N-outside-4: the members restart etcd, as a rule all at once")
+@pytest.mark.xfail(strict=False, reason="N8: the members restart etcd, as a rule all at once")
 def test_a_routine_change_of_a_coordinators_key_leaves_a_quorum_running(tmp_path, cluster):
     def etcds():
         return {child for each in cluster.processes.values() for child in psutil.Process(each.pid).children()}

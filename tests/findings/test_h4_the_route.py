@@ -137,7 +137,7 @@ def test_a_few_small_messages_do_not_make_a_host_subscribe_to_each_neighbour(net
         assert len(victim._links["host"]._client._subscriptions) == 2
 
 
-@pytest.mark.xfail(strict=True, reason="N-break-members-1: a wildcard can't leave one sender out")
+@pytest.mark.xfail(strict=True, reason="N11: a wildcard can't leave one sender out")
 def test_nor_does_one_frame_that_is_too_large(net):
     with ExitStack() as stack:
         victim = Host(net, stack)

@@ -1,4 +1,4 @@
-"""A record that devices refuse was committed as fresh, and OpenADR served it unmarked (N-numerics-2)."""
+"""A record that devices refuse was committed as fresh, and OpenADR served it unmarked (N3)."""
 
 import pytest
 from msgspec.structs import replace

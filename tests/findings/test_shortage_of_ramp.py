@@ -1,4 +1,4 @@
-"""A shortage that comes of a generator's ramp limit never ends (N-numerics-1)."""
+"""A shortage that comes of a generator's ramp limit never ends (N10)."""
 
 import numpy as np
 import pytest
@@ -13,9 +13,7 @@ UNIT = Generator(max_kw=500.0, ramp_kw_per_min=4.0, cost=CostCurve(100.0, 40.0))
 AGENTS = np.arange(11)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="N-numerics-1: a generator holds through a shortage, so never ramps up"
-)
+@pytest.mark.xfail(strict=True, reason="N10: a generator holds through a shortage, so never ramps up")
 def test_a_generator_ramps_up_to_a_step_in_demand():
     """It gives 100 kW, and can add 20 an interval. Demand then steps to 150 kW."""
 

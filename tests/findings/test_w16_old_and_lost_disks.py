@@ -156,7 +156,7 @@ def test_an_old_disk_with_a_clock_as_old_gives_no_older_setpoint(street):
     assert all(each.expired.all() for each in street.acts[before:])
 
 
-@pytest.mark.xfail(strict=True, reason="N-break-host-1: only a record tells a host that its disk is not old")
+@pytest.mark.xfail(strict=True, reason="N9: only a record tells a host that its disk is not old")
 @pytest.mark.parametrize("case", ["across a gate", "across a gate, with the leader in reach", "twice"])
 def test_a_host_that_restarts_in_an_outage_holds_on(street, case):
     if "leader" in case:

@@ -98,7 +98,7 @@ def test_an_edge_counts_only_if_both_ends_were_shown_the_same_ladder(shown_anoth
 def test_a_host_sits_out_a_pass_whose_directory_lists_another_key_than_it_now_seals_with(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
-    """N-outside-2: its seals would not come off, and it would be accused of spoiling the total."""
+    """N6: its seals would not come off, and it would be accused of spoiling the total."""
     since = property(lambda of: of.fleet.version + (of.number == HOST.number))
     monkeypatch.setattr(FixedMembership, "seal_key_since", since, raising=False)
     host = Stopped(m.Commit)

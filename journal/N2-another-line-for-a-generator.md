@@ -1,4 +1,4 @@
-# N-host-1: a generator ignored a different line for it in the record
+# N2: a generator ignored a different line for it in the record
 
 Status: fixed
 

@@ -1,4 +1,4 @@
-# A home that had been silent for an hour bid a known figure, and counted as cover
+# N13: a home that had been silent for an hour bid a known figure, and counted as cover
 
 Status: fixed
 

@@ -1,4 +1,4 @@
-# N-outside-4: a routine change of a coordinator's key restarts the whole ledger
+# N8: a routine change of a coordinator's key restarts the whole ledger
 
 Status: open
 

@@ -1,4 +1,4 @@
-# N-home-1: a home with no meter and only an idle charger counts as cover
+# N12: a home with no meter and only an idle charger counts as cover
 
 Status: open
 

@@ -1,4 +1,4 @@
-# N-keys-1: an export could not be verified or restored under another zlib
+# N5: an export could not be verified or restored under another zlib
 
 Status: fixed
 

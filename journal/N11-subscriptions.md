@@ -1,4 +1,4 @@
-# N-break-members-1: one small message to each home swamps the brokers with subscriptions
+# N11: one small message to each home swamps the brokers with subscriptions
 
 Status: partly fixed
 

@@ -1,4 +1,4 @@
-# N-keys-2: a restored authority issued an old key of the auditor's again, or revived one
+# N4: a restored authority issued an old key of the auditor's again, or revived one
 
 Status: fixed
 

@@ -1,4 +1,4 @@
-# N-numerics-1: a shortage that comes of a generator's ramp limit never ends
+# N10: a shortage that comes of a generator's ramp limit never ends
 
 Status: open
 

@@ -1,4 +1,4 @@
-# N-outside-2: a host that changed its key in mid-clearing was accused of spoiling a total
+# N6: a host that changed its key in mid-clearing was accused of spoiling a total
 
 Status: fixed
 

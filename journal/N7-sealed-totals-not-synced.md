@@ -1,4 +1,4 @@
-# N-outside-3: on SQLite, a power cut in mid-clearing cost the interval
+# N7: on SQLite, a power cut in mid-clearing cost the interval
 
 Status: fixed
 

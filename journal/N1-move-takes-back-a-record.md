@@ -1,4 +1,4 @@
-# N-break-chain-1: a move of the ledger took back a record that devices had acted on
+# N1: a move of the ledger took back a record that devices had acted on
 
 Status: fixed
 

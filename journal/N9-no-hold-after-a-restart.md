@@ -1,4 +1,4 @@
-# N-break-host-1: a host that restarts in an outage may not hold
+# N9: a host that restarts in an outage may not hold
 
 Status: open
 

@@ -1,4 +1,4 @@
-# N-numerics-2: a record that devices refuse stayed fresh, and OpenADR served it unmarked
+# N3: a record that devices refuse stayed fresh, and OpenADR served it unmarked
 
 Status: fixed
 

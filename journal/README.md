@@ -1,0 +1,151 @@
+# The journal
+
+What went wrong, what was tried, and what it cost.
+
+## Bugs
+
+The README's [known issues](../README.md#known-issues) say what to do about those that are not fixed.
+
+| id | what happened | status |
+|---|---|---|
+| [F1](F1-snapshot-before-a-key-change.md) | a coordinator from before its key change committed other records | fixed |
+| [F2](F2-silence-taken-for-proof.md) | a restored ledger went by one host that had been away | partly fixed |
+| [F3](F3-another-ledger.md) | a standby on another ledger leads beside the true leader | partly fixed |
+| [F4](F4-wrong-timetable.md) | a wrong timetable uses up the future | fixed |
+| [F5](F5-new-chain.md) | the runbook's new start did not work | fixed |
+| [F6](F6-intact-disk-given-up.md) | an intact etcd disk was given up for one that held less | fixed |
+| [F7](F7-init-replaces-keys.md) | `init` replaced the authority's key, or the nodes' | fixed |
+| [F8](F8-forged-record-under-an-old-key.md) | an expired key and one host put a forged record into the ledger | fixed |
+| [W9](W9-bids-read-by-a-wrong-clock.md) | bids that were read by a wrong clock made a wrong price | fixed |
+| [W10](W10-restored-authority.md) | a restored authority's revocation did nothing, and its next change let a revoked host back in | fixed |
+| [W11](W11-check-wants-a-cause.md) | `hushgrid check` passed a market that did nothing | fixed |
+| [W12](W12-holds-beyond-limits.md) | a held setpoint ignored limits that its host knew | partly fixed |
+| [W13](W13-old-setpoints-called-fresh.md) | an old setpoint stayed marked fresh | partly fixed |
+| [W14](W14-new-car-held-at-zero.md) | a newly plugged-in car was held at 0 A | fixed |
+| [W15](W15-missing-bids-taken-as-zero.md) | bids that were missing were taken as zero | partly fixed |
+| [W16](W16-old-and-lost-disks.md) | an old disk sent a generator back, and a lost one took its setpoint away | partly fixed |
+| [W17](W17-slow-charger-clock.md) | a charger whose clock was wrong ran flat out | partly fixed |
+| [W18](W18-old-readings-after-a-pause.md) | after a pause, old readings were dated as new | fixed |
+| [W19](W19-chargers-that-were-never-steered.md) | some lawful chargers were let go, or never steered | fixed |
+| [W20](W20-rounding-called-a-surplus.md) | rounding was called a surplus, and gossip gave a small shortage the wrong size | fixed |
+| [W21](W21-extreme-prices.md) | rows with prices very near zero, or very far from it | fixed |
+| [W22](W22-false-statements.md) | a change of directory put false statements in the ledger | fixed |
+| [W23](W23-clock-set-back-and-rating.md) | a clock that was set back lengthened commands, and a home over its rating held | fixed |
+| [H1](H1-fresh-without-a-bid.md) | a home with no sound bid took a fresh setpoint | fixed |
+| [H2](H2-revoked-leader.md) | revoking the leader did nothing, and a revoked coordinator could write the ledger | partly fixed |
+| [H3](H3-revocations-that-did-nothing.md) | revocations that reported success, and did nothing | fixed |
+| [H4](H4-closing-the-route.md) | one home closes the route between two brokers | partly fixed |
+| [H5](H5-filling-a-line.md) | one home fills a generator's line, and an aggregator can't shut it out | fixed |
+| [H6](H6-one-frame.md) | a frame is unpacked before its sender's role is checked | fixed |
+| [H7](H7-withheld-round.md) | a home withholds its last round, and its neighbours are dropped | fixed |
+| [H8](H8-many-rows.md) | one home's 50,000 rows dropped its whole host | fixed |
+| [H8](H8-no-row-and-false-restarts.md) | a host gives no row for its generator, or claims to restart again and again | fixed |
+| [H9](H9-floods-at-home.md) | callers, a charger or a broker could use up a home's memory and disk | fixed |
+| [H10](H10-console-runs-local-files.md) | a console ran Python files from the current folder | fixed |
+| [H11](H11-auditor-put-back.md) | an auditor that is put back within an interval opens a second set | open |
+| [H12](H12-damage-that-spares-the-canaries.md) | damage that spared the canaries passed the certificate | partly fixed |
+| [L1](L1-one-member-sets-the-price.md) | one member that alters its software can set the price | open |
+| [P9](P9-chosen-crowd.md) | an altered operator reads a home by choosing the crowd | partly fixed |
+| [P10](P10-other-prices.md) | an altered operator taught one home other prices | fixed |
+| [P11](P11-second-set.md) | an altered operator reads a home from a second set, again and again | partly fixed |
+| [P12](P12-timing-a-host.md) | an altered operator timed a home's host | fixed |
+| [P13](P13-alternate-intervals.md) | an altered operator reads a home by leaving it out of alternate intervals | open |
+| [P14](P14-kept-from-setpoints.md) | a home that is kept from its setpoints stands out | open |
+| [B9](B9-operator-and-auditor.md) | the operator and the auditor together can read any home | open |
+| [B15](B15-forged-totals.md) | devices agree with a price that the operator has forged | open |
+| [S8](S8-stock-python.md) | no node started on Debian 12's own Python | fixed |
+| [S9](S9-huge-messages.md) | one member stops the leader with a huge message, or fills a generator's memory | fixed |
+| [S10](S10-wrong-clocks-use-up-the-future.md) | two fast clocks used up intervals still to come | partly fixed |
+| [S11](S11-brokers-apart.md) | two brokers are up, and can't reach each other | fixed |
+| [S12](S12-leader-without-auditor.md) | a leader that could not reach the auditor kept the lead | fixed |
+| [S13](S13-broker-memory.md) | one home takes each broker to 1.5 GB | fixed |
+| [S14](S14-steep-market.md) | a market that a few homes can move far was mostly stale | fixed |
+| [S15](S15-thin-uplink.md) | a home with a thin uplink never took part | fixed |
+| [S16](S16-dawdling-home.md) | one home that dawdles in each open round adds 10 s to every interval | partly fixed |
+| [S17](S17-slow-price-jump.md) | a price jump at 6,000 homes took 12 s | fixed |
+| [S18](S18-search-never-ends.md) | simple markets were stale for ever | fixed |
+| [S19](S19-replaced-coordinator.md) | a node that lost its `data_dir` never caught up with a new coordinator | fixed |
+| [S20](S20-slow-copy-begun-again.md) | after a blackout, a slow copy of the ledger was begun again and again | fixed |
+| [S21](S21-member-never-rejoins.md) | a member with a read error never rejoined, and one killed in mid-rejoin needed three copies | fixed |
+| [S22](S22-retiring-a-generator.md) | retiring a generator in mid-clearing cost the interval | fixed |
+| [S23](S23-damaged-old-record.md) | one damaged old record kept a new host out for good | fixed |
+| [S24](S24-left-out-after-brokers-restart.md) | a healthy host was left out after all brokers restarted | fixed |
+| [S25](S25-mistyped-etcd-address.md) | a mistyped etcd address ended in a traceback | fixed |
+| [S26](S26-lossy-links.md) | healthy hosts are given up on when links lose packets | partly fixed |
+| [N1](N1-move-takes-back-a-record.md) | a move of the ledger took back a record that devices had acted on | fixed |
+| [N2](N2-another-line-for-a-generator.md) | a generator ignored a different line for it in the record | fixed |
+| [N3](N3-refused-record.md) | a record that devices refuse stayed fresh, and OpenADR served it unmarked | fixed |
+| [N4](N4-auditor-key-issued-again.md) | a restored authority issued an old key of the auditor's again, or revived one | fixed |
+| [N5](N5-export-under-another-zlib.md) | an export could not be verified or restored under another zlib | fixed |
+| [N6](N6-new-key-in-an-old-pass.md) | a host that changed its key in mid-clearing was accused of spoiling a total | fixed |
+| [N7](N7-sealed-totals-not-synced.md) | on SQLite, a power cut in mid-clearing cost the interval | fixed |
+| [N8](N8-key-change-restarts-the-ledger.md) | a routine change of a coordinator's key restarts the whole ledger | open |
+| [N9](N9-no-hold-after-a-restart.md) | a host that restarts in an outage may not hold | open |
+| [N10](N10-shortage-of-ramp.md) | a shortage that comes of a generator's ramp limit never ends | open |
+| [N11](N11-subscriptions.md) | one small message to each home swamps the brokers with subscriptions | partly fixed |
+| [N12](N12-idle-charger-counts-as-cover.md) | a home with no meter and only an idle charger counts as cover | open |
+| [N13](N13-silent-hour-counts-as-cover.md) | a home that had been silent for an hour bid a known figure, and counted as cover | fixed |
+| [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
+| [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |
+| [T3](T3-fragile-tests.md) | other tests that failed now and then | fixed |
+
+Suspected from reading the code, and not yet tried: `auditor.key` never expires, and its replacement reaches hosts only through the operator; anonymous handshakes have no limit on CPU; nothing warns before etcd's quota stops the ledger.
+
+## Design and measurements
+
+- [Attacks that won, and attacks that lost](attacks.md)
+- [Where the auditor keeps its log](auditor-log.md)
+- [What the auditor's log can show](auditor-warnings.md)
+- [One bad row, one agent](bad-bids.md)
+- [The baseline](baseline.md)
+- [The broker: homes that only dial out](broker.md)
+- [Cells](cells.md)
+- [Cheaper gossip](cheaper-gossip.md)
+- [Checking a run from outside](checking.md)
+- [Clocks](clocks.md)
+- [A console that can't slow clearing, or mislead](console.md)
+- [The coordinator, when each home is a host](coordinator-scaling.md)
+- [Testing the defences](defences.md)
+- [Devices: who keeps them safe](devices.md)
+- [Emulating thousands of homes, each on its own connection](emulating-homes.md)
+- [etcd forgets, when a member does](etcd-data-loss.md)
+- [Breaking the real cluster](fault-campaign.md)
+- [Floods: a budget for each host](floods.md)
+- [Gathering in place of gossip](gather-or-gossip.md)
+- [The neighbour graph](graph.md)
+- [Getting readings and controls to the leader](grid.md)
+- [When the leader is the one that is cut off](handing-over.md)
+- [A thin uplink, a slow disk and a forgetful router](hard-homes.md)
+- [Herding: what makes a fleet of like devices misbehave](herding.md)
+- [The home's page, and its owner's controls](home-page.md)
+- [Where a host's time goes](host-hot-path.md)
+- [Identity: who may say who a node is](identity.md)
+- [Joining: from an invitation to a running home](joining.md)
+- [Playing large scenarios, and accounting for faults that nobody asked for](launcher.md)
+- [The lean pass](lean-pass.md)
+- [A flipped bit in the ledger](ledger-damage.md)
+- [Who may append](ledger-leadership.md)
+- [Links: how frames cross TLS](links.md)
+- [Lost, late and duplicated control messages](lost-control-messages.md)
+- [How masking and ratio consensus interact](masking-and-ratio-consensus.md)
+- [Is one exact set always enough?](never-stale.md)
+- [One home that hangs or lies](one-bad-home.md)
+- [One exact set an interval](one-exact-set.md)
+- [What the operator can put into a bid](outlook.md)
+- [Runs of the outside check](outside-check.md)
+- [Every device reaches the price](own-price.md)
+- [Plans, envelopes and the fee](planning.md)
+- [The price search: short ladders, and few openings](price-search.md)
+- [Real devices without glue](real-devices.md)
+- [Measuring on many machines](real-machines.md)
+- [Seals, against an operator that cheats](seals-under-attack.md)
+- [Seals, and an auditor with no leader](seals.md)
+- [Three secret rounds that never wait, on six edges](secret-rounds.md)
+- [The simulator, and what it found](simulator.md)
+- [Sizes: what one member can make another hold](sizes.md)
+- [Slow attacks: what a week of totals gives away](slow-attacks.md)
+- [How long to wait for a silent host](stalled-hosts.md)
+- [Phases in one table](state-machines.md)
+- [A stock machine](stock-machine.md)
+- [The published two-scalar method, and why hushgrid does not use it](two-scalar-method.md)
+- [Useless brokers, and idle traffic](useless-brokers.md)
