@@ -1,6 +1,6 @@
 # F2: a restored ledger went by one host that had been away
 
-Status: partly fixed. What is left can't be told from an ordinary failover.
+Status: partly fixed
 
 **How it showed.** A ledger was restored, or empty. One host answered, and those that held the lost records were 25 s late. The leader wrote stale records over intervals that devices had acted on.
 
@@ -13,7 +13,7 @@ Status: partly fixed. What is left can't be told from an ordinary failover.
 **Tests.** `tests/protocol/simulated/test_lost_records.py`, with one cell, several, and concentrators.
 
 **Afterwards.** An independent attack tried other snapshots and orders of restart, and one large host that says nothing. It found four faults, each now mended and tested in the same file:
-- After an override, a second restore took the given-up records from one host that still held them, over those that the fleet had acted on since. Now most hosts must answer before any is restored.
+- After an override, a second restore took the given-up records from one host that still held them, over those that the fleet had acted on since. Now hosts with most of the agents must answer before any is restored.
 - Hosts that had all lost their disks vouched for the ledger while the auditor, which knew better, was late.
 - With `min_share` under a half, a silent host with most of the agents stopped a new leader for good if any other host was gone too.
 - So it did alone, if the old leader died between the countersignature and the append. `LogEnd` now says who was left out.
@@ -21,6 +21,7 @@ Status: partly fixed. What is left can't be told from an ordinary failover.
 **What is left.** The witnesses can all be wrong. If the ledger loses exactly one stale record, which only a few absent hosts hold, the auditor and every host that answers say just what they would after
 a crash before that record was written, with those hosts gone for good. That must clear unaided, so no rule can do both. A test that is expected to fail shows it.
 Nor is there a witness to a record that reached no host, or to records that the auditor's log and most hosts have lost too, or that every host has lost while the auditor is away.
+And if one host has most of the agents, its given-up records are still restored after an override and a second restore, while the others are away. A review found that; a test that is expected to fail shows it, and no mend has been tried.
 
 **Cost.**
 - Availability: after a start or a failover, no record is written while hosts with half of the agents are away, or the auditor and any host. Before, those intervals got stale records on time; now they get them afterwards.

@@ -27,9 +27,9 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [W17](W17-slow-charger-clock.md) | a charger whose clock was wrong ran flat out | partly fixed |
 | [W18](W18-old-readings-after-a-pause.md) | after a pause, old readings were dated as new | fixed |
 | [W19](W19-chargers-that-were-never-steered.md) | some lawful chargers were let go, or never steered | fixed |
-| [W20](W20-rounding-called-a-surplus.md) | rounding was called a surplus, and gossip gave a small shortage the wrong size | fixed |
+| [W20](W20-rounding-called-a-surplus.md) | rounding was called a surplus, and gossip gave a small shortage the wrong size | partly fixed |
 | [W21](W21-extreme-prices.md) | rows with prices very near zero, or very far from it | fixed |
-| [W22](W22-false-statements.md) | a change of directory put false statements in the ledger | fixed |
+| [W22](W22-false-statements.md) | a change of directory put false statements in the ledger | partly fixed |
 | [W23](W23-clock-set-back-and-rating.md) | a clock that was set back lengthened commands, and a home over its rating held | fixed |
 | [H1](H1-fresh-without-a-bid.md) | a home with no sound bid took a fresh setpoint | fixed |
 | [H2](H2-revoked-leader.md) | revoking the leader did nothing, and a revoked coordinator could write the ledger | partly fixed |

@@ -21,3 +21,6 @@ Until then, only a profile with no end would hold it, and that would keep a car 
 An independent attack, with `ocpp-rpc` against real processes, found that slow clocks held, but a charger an hour fast ran flat out again after each reconnection and each message from its queue.
 Its clock is now remembered (`fast_clock_is_not_forgotten`). A charge for part of an interval also ran on with a slow clock, and began again whenever its profile was sent again.
 It now counts from the command, and a new profile ends it (`part_of_an_interval`).
+
+A later review found that a timestamp which was only a moment late started the minute after which less is believed, so the first one from a queue was then believed at once.
+Now 2 s count as no difference, and the minute starts again with each connection (`test_the_first_timestamp_of_a_queue_is_not_believed_for_an_earlier_one_that_was_late`).

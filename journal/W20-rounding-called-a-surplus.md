@@ -1,6 +1,6 @@
 # W20: rounding was called a surplus, and gossip gave a small shortage the wrong size
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** 30,000 homes drew a third of a kilowatt each, and a generator had to give 10,000 kW. The record said `surplus`, of 1 W.
 
@@ -20,3 +20,5 @@ That market is flat, so it is gossiped over the whole grid: its five intervals t
 The margin is a share of demand, and homes that supply each other show the leader the same totals as homes that draw nothing.
 
 **Afterwards.** An independent attack turned the market round, so that 30,000 homes supplied a generator. That was stale for no good reason, since only generators' output counted as proof of demand. What they draw now counts too.
+
+`test_homes_that_balance_only_among_themselves_are_cleared` shows what is left, and is expected to fail.

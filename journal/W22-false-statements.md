@@ -1,6 +1,6 @@
 # W22: a change of directory put false statements in the ledger
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** Homes that had just been enrolled stood in `not_acted`, for an interval in which they did not exist. A successor that finished a pass under an older directory wrote a `homes_enrolled` that
 was not `homes` plus those left out. The members' log showed "countersigned at" a price for an interval whose record came too late, and ended stale. `hushgrid check` read neither count, nor `not_acted`.
@@ -20,3 +20,5 @@ was not `homes` plus those left out. The members' log showed "countersigned at" 
 If the store has lost them too, its first `not_acted` may omit the newest homes, at most as many as have ever been retired: a record does not name its directory, and naming too few is the safe side. `docs/ledger.md` says so.
 
 **Afterwards.** An independent attack killed the leader at four moments, in a fleet that had retired 20 homes. At first a successor went by the record's counts alone, and omitted 5 of the 20 homes that had not acted. That is mended, and tested.
+
+`test_so_does_a_successor_that_finds_no_sealed_totals` shows what is left, and is expected to fail.

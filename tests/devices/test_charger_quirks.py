@@ -7,6 +7,7 @@ import json
 import subprocess
 import threading
 import time
+from unittest import mock
 
 import pytest
 from websockets import WebSocketException
@@ -333,3 +334,16 @@ def test_a_charger_that_stops_giving_its_power_is_metered_by_its_register(device
     for minute in range(1, 4):
         session.read_meter([{"value": str(1000 + 50 * minute)}], 60 * minute)
     assert device.port.latest("power_kw") == pytest.approx(3)
+
+
+@pytest.mark.parametrize(
+    ("before_s", "redials"), [(3599.7, False), (3500.0, True)], ids=["after jitter", "after a redial"]
+)
+def test_the_first_timestamp_of_a_queue_is_not_believed_for_an_earlier_one_that_was_late(before_s, redials):
+    session = ChargingSession(mock.Mock(), mock.Mock(ranges={"power_kw": (0, 7)}))
+    session.read_clock(3600.0, 0.0)
+    session.read_clock(before_s, 10.0)
+    if redials:
+        session.connect(0.0)
+    session.read_clock(3310.0, 310.0)
+    assert session.fast_by_s == 3600.0

@@ -239,6 +239,8 @@ def test_a_move_that_leaves_the_newest_records_behind_gets_them_back(tmp_path, c
         last = enrolled.config(COORDINATOR).timetable.interval_at(time.time()) + left_behind
         eventually(lambda: (row := enrolled.generator()).get("hash") and int(row["interval"]) >= last)
         enrolled.stop(COORDINATOR)
+        if (row := enrolled.generator()).get("hash"):  # the stop may have come late
+            last = max(last, int(row["interval"]))
         followed = ledger_of(enrolled)[: last + 1]
 
         enrolled.copy("directory.signed")

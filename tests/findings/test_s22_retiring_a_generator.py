@@ -45,7 +45,8 @@ def test_the_interval_is_fresh_and_balances(monkeypatch, moment, alone, then):
     once_at(cluster, f"sending {moment}", 0, retire)
     play_until(cluster, 40)
     assert retired
-    publish(active=AGENTS != 1)
+    if then == "the auditor lags":
+        publish(active=AGENTS != 1)
     play_until(cluster, 130)
     first, second = cluster.ledger.records
     assert (first.status, first.homes, second.status, list(second.generators)) == (

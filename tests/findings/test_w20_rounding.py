@@ -58,3 +58,9 @@ def test_gossip_sizes_a_shortage_within_the_balance_margin(loss):
     cluster = played(10_000, 2e-4, offer, intervals=5, faults=faults, tuning=Tuning("gossip"))
     assert min(record.rounds for record in cluster.ledger.records) > 80
     assert [record.imbalance_kw for record in cluster.ledger.records] == pytest.approx([1.0] * 5, abs=1e-7)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W20: totals can't prove the homes' demand")
+def test_homes_that_balance_only_among_themselves_are_cleared():
+    record = played(HOMES, 1 / 3, must_run(HOMES / 3, agent=1), must_run(0.0)).ledger.records[0]
+    assert record.status == "fresh"

@@ -292,7 +292,8 @@ class Judge:
     def audit(self):
         pages = collections.defaultdict(list)
         for _, page in self.h["audit"]:
-            if all("blurred" in s for s in page["sets"]):  # or it was served before an upgrade
+            is_from_before = self.h.get("upgraded") and any("blurred" not in s for s in page["sets"])
+            if not is_from_before:
                 pages[page["interval"], page["begun_at"]].append(page)
         for (n, _), versions in pages.items():
             page, t = versions[-1], self.gate(n) + 1
@@ -427,7 +428,8 @@ class Judge:
                 f"{who}: agent {key[off.argmax()] // 8} is {off.max():.4g} kW off",
             )
             first_at, told, told_kw = self.acted[n].get(i, (t, key, kw))
-            kept = ~np.isin(told, key) & self.lost_disk(i, t)  # it now knows only its generators' lines
+            # An upgrade sets its journal aside, and it then knows only its generators' lines.
+            kept = ~np.isin(told, key) & bool(self.h.get("upgraded") and self.lost_disk(i, t))
             self.acted[n][i] = first_at, np.append(key, told[kept]), np.append(kw, told_kw[kept])
 
     def held_rows(self, t, i, n, who, key, kw, age, expired):

@@ -760,7 +760,7 @@ def upgrade(rig):
     """From the release in $OLD, an installed clone of 567e67d: members one by one, and all other nodes
     between two gates.
     """
-    rig.bin = str(rig.repo / ".venv/bin/hushgrid")
+    rig.bin, rig.history["upgraded"] = str(rig.repo / ".venv/bin/hushgrid"), True
     for member in rig.M:
         with case(rig, f"upgrade {member.name}", [member], free="D25"):
             strike(rig, "sigterm", [member])()

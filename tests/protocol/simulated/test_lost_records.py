@@ -209,8 +209,15 @@ def test_nor_by_hosts_that_have_all_lost_their_disks_while_the_auditor_is_late()
     assert "has lost record 2" in story.problem
 
 
-def test_nor_by_one_host_that_still_holds_records_which_were_given_up():
-    story = Story()
+_ONE_HAS_MOST = pytest.param(
+    [0, 0, 0, *range(1, 8), *[8] * 12],
+    marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="F2: it is most of the witnesses"),
+)
+
+
+@pytest.mark.parametrize("host", [None, _ONE_HAS_MOST], ids=["of one home", "with most of the agents"])
+def test_nor_by_one_host_that_still_holds_records_which_were_given_up(host):
+    story = Story(host=host)
     story.play_to(2.5)
     story.stop(story.hosts[-1:], until=4.6)
     story.wipe(story.hosts[:-1])

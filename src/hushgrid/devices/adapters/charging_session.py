@@ -19,6 +19,7 @@ _ENERGY, _POWER = "Energy.Active.Import.Register", "Power.Active.Import"
 _LEAST_SPAN_S = 20.0
 _POWER_KEPT_S = 60.0
 _QUEUE_EMPTIED_S = 60.0
+_JITTER_S = 2.0  # timestamps may be in whole seconds, and take a while to come
 
 
 class ChargingSession:
@@ -46,12 +47,15 @@ class ChargingSession:
 
     def connect(self, wall_s: float) -> None:
         """A charger does not repeat the statuses that we missed, and may have lost its other messages."""
+        self._less_fast_since = math.inf  # its queue is still to come
         if 0 < self._leaves_at <= wall_s:
             self._start_afresh()
 
     def read_clock(self, fast_by_s: float, now_s: float) -> None:
         """A timestamp from the charger's queue shows too little, so less is not believed at once."""
-        if fast_by_s >= self.fast_by_s or now_s - self._less_fast_since > _QUEUE_EMPTIED_S:
+        if fast_by_s >= self.fast_by_s - _JITTER_S:
+            self.fast_by_s, self._less_fast_since = max(fast_by_s, self.fast_by_s), math.inf
+        elif now_s - self._less_fast_since > _QUEUE_EMPTIED_S:
             self.fast_by_s, self._less_fast_since = fast_by_s, math.inf
         else:
             self._less_fast_since = min(self._less_fast_since, now_s)
