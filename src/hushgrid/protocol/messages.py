@@ -700,7 +700,7 @@ class LogEnd(_Message, frozen=True):
     """The first that the auditor has not begun."""
     participants: Count
     """In the countersigned record of the one before that. 0 if there is none."""
-    packed_left_out: bytes = b""
+    packed_left_out: ByAgent = b""
     """Of that record."""
 
 
