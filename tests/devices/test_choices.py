@@ -8,10 +8,11 @@ import numpy as np
 import pytest
 
 from hushgrid.devices.adapters.adapters import Adapters
+from hushgrid.devices.adapters.charging_session import ChargingSession
 from hushgrid.devices.adapters.settings import MqttConfig, OcppConfig, parse_device
 from hushgrid.devices.choices import Choices
 from hushgrid.devices.household import Household
-from hushgrid.market.outlook import SignedOutlook
+from hushgrid.market.outlook import FIRST_OUTLOOK, SignedOutlook
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.terms import NO_TERMS
 from hushgrid.services.home.costs import Costs, Spent
@@ -22,6 +23,7 @@ from tests.support import eventually, free_port
 AGENT = np.zeros(1, np.int32)
 EVENING = datetime.datetime(2030, 1, 31, 20).timestamp()
 TABLES = {"base": {}, "car": {}, "battery": {"capacity_kwh": 10, "max_kw": 5}, "heat_pump": {"max_kw": 3}}
+CHARGER = {"id": "garage", "password": "x" * 16, "energy_kwh": 20, "departure": "07:00:00"}
 READINGS = {
     "power_kw": 1.0, "needed_kwh": 20, "leaves_in_h": 12, "soc_percent": 50, "indoor_c": 20.5, "outdoor_c": 5,
 }  # fmt: skip
@@ -179,3 +181,54 @@ def test_costs_add_the_fee_to_imports_only_and_start_afresh_each_day_and_month(t
     january, february = costs.so_far(EVENING).month, costs.so_far(EVENING + 2 * 86_400)
     assert (january.cost, january.imported_kwh, january.exported_kwh) == pytest.approx((0.3 - 0.3, 2, 3))
     assert february.today == Spent() and february.month.cost == pytest.approx(-0.1)
+
+
+@pytest.mark.parametrize(
+    ("tables", "envelope_kw", "fuse_kw", "base_kw", "must_kw"),
+    [
+        ({"car": {"phases": 3}}, 2.5, math.inf, 1, {"car": 2.5}),  # its least current is 4.14 kW
+        ({"car": {}, "van": {"kind": "car"}}, math.inf, 11, 1, {"car": 6.6, "van": 0}),
+        ({"car": {}, "van": {"kind": "car"}}, 9, math.inf, 1, {"car": 7.36, "van": 1.64}),
+        ({"car": {}}, math.inf, 11, 8, {"car": 3}),
+        ({"car": {}, "heat_pump": {"max_kw": 3, "min_c": 21}}, 5, math.inf, 1, {"car": 2, "heat_pump": 3}),
+    ],
+)
+def test_charge_now_takes_only_the_room_that_is_left(
+    tmp_path, tables, envelope_kw, fuse_kw, base_kw, must_kw
+):
+    home = Home(tmp_path, {"base": {}} | tables, fuse_kw)
+    home.ports["base"].report("power_kw", base_kw)
+    terms = NO_TERMS.with_envelopes(np.array([envelope_kw]), np.array([np.inf]))
+    home.household.take_outlook(FIRST_OUTLOOK, terms)
+    home.choices.choose({key: "on" for key in home.choices.controls if key.endswith("charge_now")})
+    assert home.must_kw() == {"base": base_kw} | must_kw
+
+
+def test_charge_now_outlasts_a_chargers_fault(tmp_path):
+    home = Home(tmp_path, {"base": {}, "car": {"ocpp": CHARGER}})
+    session = ChargingSession(home.devices[1].wiring.ocpp, home.ports["car"])
+    home.choices.choose({"car/charge_now": "on"})
+    for status in ("Charging", "Faulted", "Unavailable", "Preparing", "Available"):
+        session.set_status(status, EVENING)
+        session.report(EVENING)
+        home.choices.tick(EVENING)
+        assert home.choices.values()["car/charge_now"] == (status != "Available"), status
+
+
+def test_a_departure_is_not_put_off_by_a_clock_that_was_fast(home):
+    home.choices.choose({"car/departure": "22:30"})
+    home.choices.tick(EVENING + 3 * 3600)
+    assert home.must_kw()["car"] == 7.36
+
+
+def test_nor_is_the_departure_in_a_chargers_table(tmp_path):
+    home = Home(tmp_path, {"car": {"ocpp": CHARGER}})
+    session = ChargingSession(home.devices[0].wiring.ocpp, home.ports["car"])
+    session.set_status("Preparing", EVENING + 12 * 3600)
+    session.report(EVENING)
+    assert home.ports["car"].latest("leaves_in_h") == 11
+
+
+def test_only_metered_load_can_have_the_name_that_envelopes_do_not_count():
+    with pytest.raises(BadInput, match="another name"):
+        parse_device("base", {"kind": "battery"} | TABLES["battery"], "test")

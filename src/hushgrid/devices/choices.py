@@ -115,9 +115,12 @@ class Choices:
             port.given = {}
             self._leaves_at.pop(name, None)
             return
-        if self._leaves_at.get(name, (None,))[0] != departure or self._needed_kwh(name) == 0:
-            self._leaves_at[name] = departure, next_time(datetime.time.fromisoformat(str(departure)), wall_s)
-        port.given = {"leaves_in_h": max(0.0, self._leaves_at[name][1] - wall_s) / 3600}
+        leaves_at = next_time(datetime.time.fromisoformat(str(departure)), wall_s)
+        before, noted_at = self._leaves_at.get(name, (None, leaves_at))
+        if before == departure and self._needed_kwh(name) != 0:
+            leaves_at = min(leaves_at, noted_at)  # the clock may have been fast when that was noted
+        self._leaves_at[name] = departure, leaves_at
+        port.given = {"leaves_in_h": max(0.0, leaves_at - wall_s) / 3600}
 
     def _needed_kwh(self, name: str) -> float | None:
         return self._devices[name].port.latest("needed_kwh")

@@ -29,8 +29,9 @@ import numpy as np
 
 from hushgrid.devices.adapters.port import Command, DeviceProblem, Port, SetBack, uptime
 from hushgrid.devices.models.base_load import BaseLoad
+from hushgrid.devices.models.car import Car
 from hushgrid.devices.models.generator import Generator
-from hushgrid.devices.models.model import Outlook, Segment, fixed, to_bids
+from hushgrid.devices.models.model import Outlook, Segment, fixed, limits_kw, to_bids
 from hushgrid.devices.plans import plan_kw
 from hushgrid.market.bids import Bids
 from hushgrid.market.outlook import FIRST_OUTLOOK, SignedOutlook
@@ -217,7 +218,7 @@ class Household:
     def _take_up(self, resuming_kw: dict[str, float]) -> None:
         """Limits are for the rest of the interval, since some of its energy has been spent."""
         self._bid_room_kw = self._room_kw()
-        outlook = self._outlook_over(max(1.0, self._bid_left_s()))
+        outlook = self._outlook_over(max(1.0, self._bid_left_s()))._replace(room_kw=0.0)
         for name, device in self._devices.items():
             if (label := _label(name, device)) not in resuming_kw:
                 continue
@@ -230,7 +231,7 @@ class Household:
         self._resuming_kw = None
         self._bid_at = self._now() - self._since_gate_s(self._interval)
         self._bid_room_kw = self._room_kw()
-        outlook = self._outlook_over(self._period_s)
+        outlook = self._outlook_over(self._period_s)._replace(room_kw=0.0)
         for name, device in self._devices.items():
             try:
                 device.bid, device.problem = _checked_bid(device.port, outlook), None
@@ -241,6 +242,17 @@ class Household:
             device.paused = device.port.paused and not isinstance(device.port.model, BaseLoad)
             if device.is_unsteered:
                 device.bid, device.held_kw = [fixed(device.port.fixed_kw())], None
+        self._give_cars_the_room(outlook)
+
+    def _give_cars_the_room(self, outlook: Outlook) -> None:
+        """For "charge now", which is no duty. Every car bids again, or timing would show who chose it."""
+        counted = [device for device in self._devices.values() if not isinstance(device.port.model, BaseLoad)]
+        for device in counted:
+            if isinstance(device.port.model, Car) and not device.is_unsteered:
+                taken_kw = sum(max(0.0, float(limits_kw(each.bid)[0])) for each in counted)
+                room_kw = max(0.0, min(self._bid_room_kw[0], float(outlook.import_kw)) - taken_kw)
+                with suppress(DeviceProblem):  # it fell silent a moment ago
+                    device.bid = _checked_bid(device.port, outlook._replace(room_kw=room_kw))
 
     def _outlook_over(self, seconds: float) -> Outlook:
         outlook = Outlook.of(self._outlook, self._interval, self._period_s / 3600)

@@ -31,7 +31,7 @@ from ocpp.routing import after, on
 from ocpp.v16 import ChargePoint, call, call_result
 from websockets.asyncio.server import ServerConnection
 
-from hushgrid.devices.adapters.charging_session import ChargingSession
+from hushgrid.devices.adapters.charging_session import OUT_OF_ORDER, ChargingSession
 from hushgrid.devices.adapters.port import POLL_S, Command, Port, uptime
 from hushgrid.devices.adapters.settings import ChargerConfig
 from hushgrid.devices.models.car import Car
@@ -182,7 +182,7 @@ class Charger(ChargePoint):
     def _fault(self) -> str | None:
         if self._refused_at is not None:
             return "the charger refuses charging profiles; turn on its smart charging"
-        if self._session.status in ("Faulted", "Unavailable"):
+        if self._session.status in OUT_OF_ORDER:
             return f"the charger says that it is {self._session.status.lower()}"
         if self._session.status == "SuspendedEV" and not self._holding_back:
             return "the car takes no charge: it is full, or on a timer of its own"

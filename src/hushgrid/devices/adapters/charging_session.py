@@ -13,6 +13,7 @@ from hushgrid.devices.adapters.settings import ChargerConfig
 from hushgrid.devices.choices import next_time
 from hushgrid.devices.models.model import METER_SLACK
 
+OUT_OF_ORDER = {"Faulted", "Unavailable"}
 _PLUGGED_IN = {"Preparing", "Charging", "SuspendedEV", "SuspendedEVSE"}
 _BETWEEN_TRANSACTIONS = {"Available", "Reserved", "Preparing", "Finishing"}
 _ENERGY, _POWER = "Energy.Active.Import.Register", "Power.Active.Import"
@@ -112,8 +113,9 @@ class ChargingSession:
         return self._average_kw
 
     def _set_departure(self, wall_s: float) -> None:
-        if self._has_car and not self._leaves_at:
-            self._leaves_at = next_time(self._config.departure, wall_s)
+        """Never later than the next, since the clock may have been fast when the car came."""
+        if self._has_car:
+            self._leaves_at = min(self._leaves_at or math.inf, next_time(self._config.departure, wall_s))
 
     def _average(self, register_kwh: float, at_s: float) -> None:
         """A register may count in coarse steps, so that a short span shows more than the charger can give."""
@@ -131,7 +133,8 @@ class ChargingSession:
             return
         self._set_departure(wall_s)
         needed_kwh = self._config.energy_kwh - self._delivered_kwh if self._has_car else 0.0
-        self._port.report("needed_kwh", 0.0 if needed_kwh < 0 else needed_kwh)
+        if self.status not in OUT_OF_ORDER:  # which does not say whether the car has left
+            self._port.report("needed_kwh", 0.0 if needed_kwh < 0 else needed_kwh)
         self._port.report("leaves_in_h", max(0.0, self._leaves_at - wall_s) / 3600)
         if self.status != "Charging":
             self._port.report("power_kw", 0.0)

@@ -144,8 +144,10 @@ def parse_device(name: str, table: dict[str, Any], where: str) -> Device:
         raise BadInput(f'{where}: only kind = "car" can have an ocpp table')
     if "charge_now" in settings:
         raise BadInput(f"{where}: charge_now is chosen on the home's page, or in Home Assistant")
-    port = Port(model, wiring.silent_after_s, wiring.fallback_kw)
-    return Device(name, wiring, port, _sources(wiring, where))
+    sources = _sources(wiring, where)
+    if name == "base" and not isinstance(model, BaseLoad):
+        raise BadInput(f"{where}: give it another name, since `base` is for load that is only metered")
+    return Device(name, wiring, Port(model, wiring.silent_after_s, wiring.fallback_kw), sources)
 
 
 def _check_kind(wiring: Wiring, where: str) -> None:

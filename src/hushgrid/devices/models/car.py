@@ -57,8 +57,9 @@ class Car(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         lowest_on_kw = np.minimum(self.min_amps * self.kw_per_amp, most_kw)
         later_kw = np.minimum(np.maximum(outlook.import_kw, needed_kwh / left_h), full_kw)
         must_kw = (needed_kwh - later_kw * (left_h - now_h)) / now_h
-        must_kw = np.maximum(must_kw, self.charge_now * later_kw)
         must_kw = np.where(must_kw > 0, np.clip(must_kw, lowest_on_kw, most_kw), 0.0)
+        wished_kw = np.minimum(np.minimum(later_kw, most_kw), must_kw + outlook.room_kw)
+        must_kw = np.maximum(must_kw, self.charge_now * wished_kw)
         step_kw = np.maximum(must_kw, lowest_on_kw)
         worth = self._worth(needed_kwh, later_kw, left_h, outlook)
         return [

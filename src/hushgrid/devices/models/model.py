@@ -64,6 +64,8 @@ class Outlook(NamedTuple):
     """On imports. A model bids in its home's own price, which includes the fee while the home imports."""
     import_kw: Numbers = math.inf
     """The most that the home's devices may draw together."""
+    room_kw: Numbers = math.inf
+    """The most that this device may insist on beyond its duties, after what the others must draw."""
 
     @classmethod
     def of(cls, signed: SignedOutlook, interval: int, interval_h: float) -> "Outlook":
