@@ -546,3 +546,9 @@ def test_the_operator_proposes_envelopes_and_the_board_signs_them_from_midnight(
         (tmp_path / "e.csv").write_text(f"agent,import_kw,export_kw\n{row}\n")
         assert said in hushgrid("enroll grid terms --envelopes e.csv", code=2)
     assert "the fee must be" in hushgrid("enroll grid terms --fee -1", code=2)
+
+
+@pytest.mark.parametrize("row", ["0,4,5,3,2", "0,4", "0"], ids=["decimal commas", "cut short", "no limits"])
+def test_envelopes_with_too_many_or_too_few_cells_are_not_signed(grid, hushgrid, tmp_path, row):
+    (tmp_path / "e.csv").write_text(f"agent,import_kw,export_kw\n1,,5\n{row}\n")
+    assert "line 3" in hushgrid("enroll grid terms --envelopes e.csv", code=2)

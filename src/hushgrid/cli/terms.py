@@ -78,9 +78,13 @@ def read_rows(path: Path, columns: tuple[str, ...]) -> list[tuple[str, list[str]
     """Each row's place, for a message, and its cells in those columns."""
     try:
         with path.open(newline="", encoding="utf-8-sig") as file:
-            reader = csv.DictReader(file, restval="", skipinitialspace=True)
+            reader = csv.DictReader(file, skipinitialspace=True)
             if not set(columns) <= set(reader.fieldnames or ()):
                 raise BadInput(f"{path}: its first line must name the columns {', '.join(columns)}")
-            return [(f"{path} line {reader.line_num}", [row[name] for name in columns]) for row in reader]
+            rows = [(f"{path} line {reader.line_num}", row) for row in reader]
     except (OSError, UnicodeDecodeError, csv.Error) as error:
         raise BadInput(f"{path}: can't read it as a CSV file: {error}") from error
+    for where, row in rows:
+        if None in row or None in row.values():  # how the reader shows a cell too many, or too few
+            raise BadInput(f"{where}: give one cell for each column, and write decimals with a point")
+    return [(where, [row[name] for name in columns]) for where, row in rows]
