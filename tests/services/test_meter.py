@@ -83,6 +83,14 @@ def test_a_reading_that_follows_closely_on_another_is_not_lost(substation: Subst
         substation.await_posted(import_kw)
 
 
+def test_a_reading_says_when_it_came(substation: Substation) -> None:
+    substation.coordinator(period_s=60)
+    sent_at = time.time()
+    substation.send(100)
+    substation.await_posted(100)
+    assert sent_at <= Posted.from_bytes(substation.site.ledger.notice("grid")).reading.came_at <= time.time()
+
+
 def test_a_coordinator_that_was_held_up_never_posts_over_a_newer_reading(substation: Substation) -> None:
     substation.coordinator(period_s=1)
     slow = substation.coordinator(period_s=3600)

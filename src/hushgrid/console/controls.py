@@ -36,6 +36,8 @@ from hushgrid.protocol.record import Record
 from hushgrid.services.coordinator.config import GridConfig
 
 _MOST_PRICES = 1000
+_LONGEST_STEP_S = 86_400
+"""One post can replace every price that waits, since none may be further ahead than a post can reach."""
 _LAST_INTERVAL = 2**40
 _CHANGES_SHOWN = 100
 
@@ -60,7 +62,7 @@ class NewPrices(Body):
         list[Annotated[Number, Field(ge=-MAX_PRICE, le=MAX_PRICE)]],
         Field(min_length=1, max_length=_MOST_PRICES),
     ]
-    step_s: Annotated[Number, Field(gt=0, le=86_400)] = 3600.0
+    step_s: Annotated[Number, Field(gt=0, le=_LONGEST_STEP_S)] = 3600.0
     starts_at: AwareDatetime | None = None
     first_interval: Annotated[int, Field(ge=0, le=_LAST_INTERVAL)] | None = None
 
@@ -151,6 +153,7 @@ def _add_inputs(router: APIRouter, board: Board, writer: _Writer) -> None:
         """The grid connection's import. The last reading before a gate counts."""
         grid = _connection(board)
         filed = []
+        came_at = board.records.clock.now() if body.interval is None else None
 
         def edit(posted: Posted, head: Record | None) -> Posted:
             newest = head.interval if head else -1
@@ -159,7 +162,7 @@ def _add_inputs(router: APIRouter, board: Board, writer: _Writer) -> None:
                 raise HTTPException(400, f"interval: {interval} has no record yet. The newest is {newest}.")
             terms = terms_in_force(grid.terms, _controls(board, posted, head))
             filed.append(FiledReading(interval=interval, plausible=terms.is_plausible(body.import_kw)))
-            return posted.with_reading(Reading(interval, body.import_kw))
+            return posted.with_reading(Reading(interval, body.import_kw, came_at=came_at))
 
         await writer.post(edit)
         return filed[-1]
@@ -174,6 +177,12 @@ def _add_inputs(router: APIRouter, board: Board, writer: _Writer) -> None:
             next_interval = head.interval + 1 if head else 0
             if spans[-1].end <= next_interval:
                 raise HTTPException(400, f"These prices all end before the next interval, {next_interval}.")
+            present = max(next_interval, board.timetable.interval_at(board.records.clock.now()) or 0)
+            period_s = board.timetable.period_s or NOMINAL_PERIOD_S
+            if spans[-1].end > present + 1 + _MOST_PRICES * _LONGEST_STEP_S / period_s:
+                raise HTTPException(
+                    400, f"These prices end over {_MOST_PRICES} days ahead. Check their start."
+                )
             return posted.with_prices(spans, next_interval)
 
         await writer.post(edit)

@@ -99,6 +99,8 @@ class Reading(msgspec.Struct, frozen=True):
     import_kw: float
     number: int = 0
     """Counts those from MQTT, so that a value that has come again is not taken for the first time it came."""
+    came_at: float | None = None
+    """Unix seconds. None if its sender named the interval."""
 
 
 class Span(msgspec.Struct, frozen=True, array_like=True):
@@ -149,10 +151,16 @@ class Posted(msgspec.Struct, frozen=True):
         is_late = self.reading and self.reading.interval > reading.interval
         return self if is_late else msgspec.structs.replace(self, reading=reading)
 
+    def without_a_reading_after(self, wall_s: float) -> Self:
+        came_at = self.reading.came_at if self.reading else None
+        return msgspec.structs.replace(self, reading=None) if came_at and came_at > wall_s else self
+
     def with_prices(self, spans: list[Span], interval: int) -> Self:
-        """Forgets those that ended before `interval`, and those that the new ones repeat. May overflow."""
-        repeated = {(span.first, span.end) for span in spans}
-        kept = [old for old in self.wholesale if old.end > interval and (old.first, old.end) not in repeated]
+        """`spans` have no gaps. Forgets what they cover, and what ended before `interval`. May overflow."""
+        first, end = spans[0].first, spans[-1].end
+        before = (Span(old.first, min(old.end, first), old.price) for old in self.wholesale)
+        after = (Span(max(old.first, end), old.end, old.price) for old in self.wholesale)
+        kept = [old for old in (*before, *after) if old.end > max(old.first, interval)]
         if len(kept) + len(spans) > _MOST_SPANS:
             raise OverflowError(f"At most {_MOST_SPANS} prices can wait for their gates")
         return msgspec.structs.replace(self, wholesale=(*kept, *spans))

@@ -33,6 +33,7 @@ class Coordinator(CellsDriver):
         """`check_head` is shown the ledger's newest record before each term as leader, and may raise."""
         self._check_head = check_head
         self._grid = grid
+        self._timetable = timetable
         self._ledger = ledger
         self.machine = CoordinatorMachine(world, number, membership, timetable, tuning, may_close_gate)
         self.health = self.machine.health
@@ -84,6 +85,10 @@ class Coordinator(CellsDriver):
         terms, tariff = (self._grid.terms, self._grid.wholesale_price) if self._grid else (None, 0.0)
         if previous is None:
             return posted.at_gate(0, terms, tariff, AtGate(), 0.0)
+        gate_at = self._timetable.gate_at(previous.interval + 1)
+        if gate_at is not None and self._world.wall() > (over_at := gate_at + self._timetable.fresh_for_s):
+            # In an outage, readings go on being filed under a schedule that devices may have left.
+            posted = posted.without_a_reading_after(over_at)
         last = AtGate(previous.grid, previous.controls)
         return posted.at_gate(previous.interval + 1, terms, tariff, last, previous.net_kw)
 

@@ -175,7 +175,7 @@ class MqttMeter:
             self._filed = None
             interval = interval_in_force(self._reader)
             if time.monotonic() <= heard_at + self._pause_s:  # or the ledger was away, and may have moved on
-                self._filed = Reading(interval, reading_kw(payload, self._config))
+                self._filed = Reading(interval, reading_kw(payload, self._config), came_at=time.time())
             self._heard = None
         return self._filed
 

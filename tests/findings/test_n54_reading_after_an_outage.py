@@ -1,0 +1,40 @@
+"""N54: after an outage, the newest reading was set against a schedule that devices had long since left."""
+
+import time
+from pathlib import Path
+from unittest import mock
+
+import pytest
+
+from hushgrid.market.timetable import Timetable
+from hushgrid.services.coordinator.coordinator import Coordinator
+from tests.console.support import GRID, Site, importing
+
+SCHEDULED_KW = 5000.0
+TOTALS = {"total_lo_kw": SCHEDULED_KW, "total_hi_kw": SCHEDULED_KW, "fill": 0.0}
+
+
+def residual_at_the_next_gate(site: Site, wall_s: float) -> tuple[float, bool]:
+    world = mock.Mock(wall=lambda: wall_s)
+    with mock.patch("hushgrid.services.coordinator.coordinator.CoordinatorMachine"):
+        leader = Coordinator(world, 0, mock.Mock(), site.timetable, site.ledger, mock.Mock(), grid=GRID)
+    bid = leader._read_controls(site.ledger.head()).bid
+    return bid.residual_kw, bid.meter_stale
+
+
+@pytest.mark.parametrize(
+    ("console_s", "leader_s", "named", "due"),
+    [
+        (7200, 7200, {}, (1500, True)),
+        (7200, 7200, {"interval": 0}, (-3400, False)),
+        (290, 7200, {}, (-3400, False)),  # the meter stopped too
+        (7200, 300, {}, (-3400, False)),  # the console's clock is fast
+        (400, 410, {}, (-3400, False)),  # a failover, while devices hold
+    ],
+)
+def test_a_reading_counts_only_if_it_came_in_time(tmp_path: Path, console_s, leader_s, named, due) -> None:
+    """The times are since the gate of the newest record."""
+    site = Site(tmp_path, Timetable(first_gate_at=time.time() - console_s))
+    site.commit(**importing(SCHEDULED_KW + 1500) | TOTALS)
+    assert site.client(site.board(), "meter").post("/api/meter", json={"import_kw": 1600} | named).is_success
+    assert residual_at_the_next_gate(site, site.timetable.first_gate_at + leader_s) == due
