@@ -87,6 +87,11 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N13](N13-silent-hour-counts-as-cover.md) | a home that had been silent for an hour bid a known figure, and counted as cover | fixed |
 | [N50](N50-charge-now-passes-the-fuse.md) | "Charge now" passed the envelope and the main fuse | fixed |
 | [N51](N51-lost-choices-for-a-car.md) | a charger's fault ended "Charge now", and a fast clock put a departure off by a day | fixed |
+| [N52](N52-broker-makes-a-home-delete-its-key.md) | a broker could have a home enrolled, and also get a final refusal to show it | fixed |
+| [N53](N53-restore-forgets-joins-and-withdrawals.md) | a restored authority gave a home's number away, and revived withdrawn invitations | fixed |
+| [N54](N54-reading-after-an-outage.md) | after an outage, the residual came from a reading and a schedule that were hours apart | fixed |
+| [N55](N55-prices-that-keep-others-out.md) | prices that were replaced, or were ages ahead, kept new ones out | fixed |
+| [N56](N56-misread-envelopes.md) | a row of envelopes with decimal commas, or cut short, was signed | fixed |
 | [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
 | [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |
 | [T3](T3-fragile-tests.md) | other tests that failed now and then | fixed |

@@ -42,4 +42,3 @@ costs little more than one home. An invitation has about 1,800 characters, since
   that is beside a victim. It needs all of the victim's in-neighbours to gain by that. We have not measured it.
 - The operator can keep anyone from joining or renewing, as it can keep anyone from the market.
 - A home whose certificate has expired can't reach a broker, and needs `enroll renew` by hand.
-- Homes that joined in the interval before the authority was lost may be dropped by `recover`, and need new invitations.

@@ -269,8 +269,16 @@ def test_only_a_home_that_joined_and_still_stands_is_renewed(board, tmp_path):
         assert said in renew(tmp_path / name / "node.key", days=3000).reason
 
 
-def test_a_restored_service_signs_nothing_until_it_has_relearnt_what_is_used(board, tmp_path):
-    backup = tmp_path / "backup"
+@pytest.fixture
+def own_board(tmp_path):
+    """Once a backup has recovered, the original is behind the nodes, and of no use to another test."""
+    with running(tmp_path / "board") as board:
+        board.serve()
+        yield board
+
+
+def test_a_restored_service_signs_nothing_until_it_has_relearnt_what_is_used(own_board, tmp_path):
+    board, backup = own_board, tmp_path / "backup"
     shutil.copytree(board.grid, backup)
     invitation = Invitation.parse(used(board, tmp_path))
     kept = board.machine("auditor-0") / "data/adopted-directory.signed"

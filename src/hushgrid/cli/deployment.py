@@ -203,7 +203,8 @@ class Deployment:
 
     def tell_auditor(self) -> list[Peer]:
         """Offers its replicas the directory that was saved last. Returns those that have not taken it."""
-        replicas, signed = self.nodes("auditor"), (self.folder / DIRECTORY_FILE).read_bytes()
+        replicas = self.nodes("auditor")
+        signed = sign_directory(self.register.signed_last, self.register.authority.key)
         held = ask_for_directories(self.authority_folder, self.register, replicas, signed)
         return [each for each in replicas if each not in held]
 

@@ -37,7 +37,7 @@ from hushgrid.transport.membership import KEPT_FILE
 
 _REQUEST_FILE = "node.csr"
 _MOST_NAMED = 1000
-_FOR_JOINING = {"invite": invite.invite, "withdraw": invite.withdraw, "serve": service.serve}
+_FOR_JOINING = {"invite": invite.invite, "serve": service.serve}
 _TAKE_OTHER_STEPS_FIRST = (
     "brokers",
     "chain",
@@ -63,7 +63,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     host = action("host", _add_host, "add a host with its agents")
     hosts = action("hosts", _add_hosts, "add many hosts at once, such as homes on their own connections")
     invite.add_invite_arguments(action("invite", None, "print invitations, for `hushgrid join`"))
-    invite.add_withdraw_arguments(action("withdraw", None, "end invitations that have not been used"))
+    invite.add_withdraw_arguments(
+        action("withdraw", invite.withdraw, "end invitations that have not been used")
+    )
     service.add_arguments(action("serve", None, "answer invitations and renewals, through the brokers"))
     coordinator = action("coordinator", _add_coordinator, "add a coordinator")
     concentrator = action("concentrator", _add_concentrator, "add a concentrator, to run cells")

@@ -2,10 +2,12 @@
 
 It calls a node's ordinary port, and shows its own certificate. The node sends one frame, its signed
 directory. The authority may then offer a newer one, which the node acknowledges with an empty frame. The
-auditor is offered each directory, so that the operator can't keep it on an old one.
+auditor is offered each directory, so that the operator can't keep it on an old one. Or the authority sends an
+empty frame, and the node answers with the offer that it has yet to adopt, if any.
 """
 
 import asyncio
+import contextlib
 import ssl
 from collections.abc import Iterable
 from pathlib import Path
@@ -24,7 +26,10 @@ _ANSWER_WITHIN_S = 5.0
 def ask_for_directories(
     folder: Path, register: Register, peers: Iterable[Peer], offer: bytes = b""
 ) -> dict[Peer, Directory]:
-    """Of those that answer, and take any `offer`. `folder` is the authority's."""
+    """Of those that answer, and take any `offer`. `folder` is the authority's.
+
+    With an offer, it is the one that each has adopted. Without, it is the newest that each knows of.
+    """
     certificate = folder / AUTHORITY_FILE
     context = tls_context(ssl.PROTOCOL_TLS_CLIENT, certificate, folder / AUTHORITY_KEY_FILE, certificate)
 
@@ -36,25 +41,33 @@ def ask_for_directories(
 
 
 async def _ask(context: ssl.SSLContext, register: Register, peer: Peer, offer: bytes) -> Directory | None:
+    authority = register.authority.key.public_key()
     try:
         async with asyncio.timeout(_ANSWER_WITHIN_S):
             address = register.directory.addresses(peer.role)[peer.number]
-            signed = await _read_answer(context, address, peer, offer)
-        return open_directory(signed, register.authority.key.public_key())
+            signed, waiting = await _read_answer(context, address, peer, offer)
+        held = open_directory(signed, authority)
     except (OSError, EOFError, ValueError, BadDirectory):
         return None
+    with contextlib.suppress(BadDirectory):
+        offered = open_directory(waiting, authority)
+        if offered.fleet.version > held.fleet.version and not offered.conflict_with(held):
+            return offered
+    return held
 
 
-async def _read_answer(context: ssl.SSLContext, address: str, peer: Peer, offer: bytes) -> bytes:
+async def _read_answer(
+    context: ssl.SSLContext, address: str, peer: Peer, offer: bytes
+) -> tuple[bytes, bytes]:
     reader, writer = await asyncio.open_connection(*parse_address(address), ssl=context)
     try:
         if read_credential(writer.get_extra_info("peercert")).peer != peer:
             raise ValueError("another node is at that address")
         held = await _read_frame(reader)
-        if offer not in (b"", held):
-            writer.writelines(pieces(offer))
-            await _read_frame(reader)
-        return held
+        if offer == held:
+            return held, b""
+        writer.writelines(pieces(offer))
+        return held, await _read_frame(reader)
     finally:
         writer.transport.abort()
 

@@ -43,6 +43,9 @@ class Owner(Protocol):
     def take_offer(self, signed: bytes) -> None:
         """A directory from the authority itself. Raises `Rejected` or `OSError` unless it is kept."""
 
+    def waiting_offer(self) -> bytes:
+        """Empty if there is none."""
+
     def link_up(self, link: "Link") -> None: ...
 
     def link_frame(self, link: "Link", frame: memoryview) -> None: ...
@@ -215,7 +218,9 @@ class Link:
                 continue
             if self.up:
                 self._owner.link_frame(self, frame)
-            elif self.credential is None:  # the authority
+            elif self.credential is None and not len(frame):  # the authority
+                self.send(self._owner.waiting_offer(), 0)
+            elif self.credential is None:
                 self._owner.take_offer(bytes(frame))
                 self.send(b"", 0)
             else:

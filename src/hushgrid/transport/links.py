@@ -150,6 +150,9 @@ class Links:
     def take_offer(self, signed: bytes) -> None:
         self._membership.take_offer(signed)
 
+    def waiting_offer(self) -> bytes:
+        return self._membership.waiting_offer()
+
     def link_up(self, link: Link) -> None:
         peer = link.peer
         if self._acceptor and link.dialled is None:

@@ -146,11 +146,21 @@ class FileMembership:
                     self._forget_offer()
 
     def take_offer(self, signed: bytes) -> None:
-        """A newer one takes the place of one that waits, and is due when that was."""
-        self.open_genuine(signed)
+        """A newer one takes the place of one that waits, and is due when that was. An older one does not."""
+        version = self.open_genuine(signed)[1].fleet.version
+        with contextlib.suppress(Rejected):
+            if self.open_genuine(self.waiting_offer())[1].fleet.version >= version:
+                return
         self._offered_at = min(self._offered_at, time.time())
         replace_file(self._offer_path, signed)
         os.utime(self._offer_path, (self._offered_at, self._offered_at))
+
+    def waiting_offer(self) -> bytes:
+        """Empty if there is none. It may be damaged."""
+        try:
+            return self._offer_path.read_bytes()
+        except OSError:
+            return b""
 
     def sign(self, data: bytes) -> bytes:
         """A coordinator's signature is held against the directory, and a host's against its certificate."""

@@ -1,7 +1,8 @@
 """How the enrolment service answers requests, a batch at a time. `fleet.invitations` has what is said.
 
 A home is enrolled by one write of the register, and is only then answered, from the register alone. So after
-a crash on either side, the same request gets the same answer.
+a crash on either side, the same request gets the same answer. The auditor is offered the new directory before
+that answer, so that a restored authority gives neither the home's number nor its invitation to another.
 
 A renewal keeps the serial number, and only moves the end. So even a register from an older backup can
 revoke every certificate that this service has renewed.
@@ -82,9 +83,9 @@ class _Books:
         grant, directory = applicant.grant, self.register.directory
         own = self._by_key.get(applicant.keys.signing.public_bytes_raw(), [])
         if grant and self._by_serial.get(grant.number) not in own:
-            if grant.number in self._by_serial or grant.number in directory.revoked:
+            if grant.number in self._by_serial or grant.number in directory.revoked_hosts:
                 return Refusal("this invitation has been used. If that was not you, tell the board")
-            if grant.number in withdrawn:
+            if grant.number in withdrawn or grant.number in directory.revoked:
                 return Refusal("the board has withdrawn this invitation; ask it for a new one")
             if time.time() > grant.expires_at:
                 return Refusal(grant.expired)
@@ -134,6 +135,8 @@ class Answerer:
             self._watch = Watch(deployment.authority_folder / REGISTER_FILE)
             self._books = _Books(deployment, days)
         self._is_current = True
+        self._offered = b""
+        """The newest directory that the auditor is known to have been offered."""
 
     def books(self) -> _Books:
         if self._watch.changed() or not self._is_current:
@@ -174,9 +177,17 @@ class Answerer:
             if isinstance(decision, Refusal):
                 answers[sender] = decision
             else:
+                if applicant.grant:
+                    self._tell_auditor(books)
                 credentials = books.credentials(decision, with_directory=applicant.grant is not None)
                 answers[sender] = encrypt_credentials(credentials, decision.exchange_key)
         return answers
+
+    def _tell_auditor(self, books: _Books) -> None:
+        deployment = books.deployment
+        if books.signed != self._offered and deployment.tell_auditor() == deployment.nodes("auditor"):
+            raise BadInput("no auditor has taken the directory, so a restore could forget these homes")
+        self._offered = books.signed
 
     def _change_books(self, applicants: Sequence[_Applicant]) -> None:
         """It decides again, under the lock. Of several invitations for one key, only the last is used."""
@@ -224,7 +235,10 @@ def _enrol(
 
 
 def _read(sender: str, signed: bytes, authority: Ed25519PublicKey) -> _Applicant | Refusal | None:
-    """A grant counts only from the sender that it names, so a batch has one request for each."""
+    """A grant counts only from the sender that it names, so a batch has one request for each.
+
+    From another it gets no answer: a broker could show the home a refusal, and it would delete its key.
+    """
     try:
         request = Request.peek(signed)
         keys = requested_keys(request.signing_request)
@@ -236,4 +250,4 @@ def _read(sender: str, signed: bytes, authority: Ed25519PublicKey) -> _Applicant
         Request.check(signed, Ed25519PublicKey.from_public_bytes(grant.key) if grant else keys.signing)
     except Rejected:
         return _FORGED
-    return _FORGED if grant and sender != invited_name(grant.number) else _Applicant(keys, grant)
+    return None if grant and sender != invited_name(grant.number) else _Applicant(keys, grant)

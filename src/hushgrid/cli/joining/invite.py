@@ -4,6 +4,7 @@ import argparse
 import re
 import sys
 import time
+from dataclasses import replace
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -14,7 +15,6 @@ from hushgrid.fleet.authority import certificate_pem
 from hushgrid.fleet.broker_access import BROKER_AUTHORITY_FILE, BrokerAccess
 from hushgrid.fleet.invitations import GRACE_S, Grant, Invitation, draw_number, is_an_invitations
 from hushgrid.system.errors import BadInput
-from hushgrid.system.files import replace_file
 
 _WITHDRAWN_FILE = "withdrawn-invitations.txt"
 _DAYS = 14.0
@@ -62,18 +62,18 @@ def invite(arguments: argparse.Namespace) -> None:
     )
 
 
-def withdraw(arguments: argparse.Namespace) -> None:
-    numbers = set(map(_number, arguments.invitations))
-    with opened(arguments.folder) as deployment:
-        for issued in deployment.register.issued:
-            if issued.serial in numbers:
-                raise BadInput(f"invitation {issued.serial} is used; `revoke` and `retire` {issued.node}")
-        lines = "".join(f"{number}\n" for number in sorted(numbers | withdrawn(deployment)))
-        replace_file(deployment.authority_folder / _WITHDRAWN_FILE, lines.encode())
-    print(f"Withdrew {len(numbers)} invitations.")
+def withdraw(deployment: Deployment, arguments: argparse.Namespace) -> str:
+    """It revokes the serial numbers that they would give, since no restore can undo a revocation."""
+    numbers, register = set(map(_number, arguments.invitations)), deployment.register
+    for issued in register.issued:
+        if issued.serial in numbers:
+            raise BadInput(f"invitation {issued.serial} is used; `revoke` and `retire` {issued.node}")
+    register.directory = replace(register.directory, revoked=register.directory.revoked | numbers)
+    return f"Withdrew {len(numbers)} invitations."
 
 
 def withdrawn(deployment: Deployment) -> set[int]:
+    """By an earlier release, which kept them in a file."""
     path = deployment.authority_folder / _WITHDRAWN_FILE
     try:
         return set(map(int, path.read_text().split())) if path.exists() else set()
