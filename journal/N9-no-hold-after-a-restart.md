@@ -1,12 +1,17 @@
 # N9: a host that restarts in an outage may not hold
 
-Status: open
+Status: partly fixed
 
 **How it showed.** With no records coming, a host that restarted gave its devices no setpoint, where they should hold for 12 intervals. It came with the fix of [W16](W16-old-and-lost-disks.md), which is kept: a generator that goes back to an older setpoint is worse.
 
-**Cause.** A host that has just started takes its journal for an old copy, unless that shows every gate. Of three cases, only the first can't be helped:
-- It was down across a gate, and no leader is in reach. Its disk is then just like an old one.
-- The same, with a leader in reach whose ledger is down. The leader sends nothing to a host that is up to date, so the doubt stays. Still to try: an empty `Commit` that says so.
-- It restarts twice, with a gate in between, and misses none. After the first start its clock is unconfirmed, so it saves no bids, and the journal seems to lack that gate. Still to try: save a mark of the gate alone.
+**Cause.** A host that has just started takes its journal for an old copy, unless that shows every gate and no pass since its newest record. One that restarted twice seemed to have missed a gate, since it saves no bids until its clock is confirmed.
 
-**Test.** `tests/findings/test_w16_old_and_lost_disks.py`: `restarts_in_an_outage_holds_on`, which is expected to fail.
+**Fix.** Unless the machine has booted, [a note in memory](N14-fresh-setpoints-taken-away.md) says what the devices have, and they hold that. A host whose clock is unconfirmed saves an empty list of passes for each gate.
+
+**Test.** `tests/findings/test_n14_what_devices_were_last_told.py`: `n9_a_host_that_restarts`. `test_w16_old_and_lost_disks.py`: `restarts_in_an_outage_holds_on`, of which two cases are expected to fail.
+
+**What remains.** A machine that was down across a gate, or after a pass, and has booted. Its disk is byte for byte a copy from that moment of one that went on to act.
+
+**Not chosen.** An empty `Commit` from a coordinator whose ledger is down, to say that the host is up to date. It can't know: if only it is cut off from the ledger, another has led since, and the host may have acted on those records.
+
+**Cost.** One fsync for a gate that no pass follows, while the clock is unconfirmed.

@@ -19,8 +19,8 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [W9](W9-bids-read-by-a-wrong-clock.md) | bids that were read by a wrong clock made a wrong price | fixed |
 | [W10](W10-restored-authority.md) | a restored authority's revocation did nothing, and its next change let a revoked host back in | fixed |
 | [W11](W11-check-wants-a-cause.md) | `hushgrid check` passed a market that did nothing | fixed |
-| [W12](W12-holds-beyond-limits.md) | a held setpoint ignored limits that its host knew | partly fixed |
-| [W13](W13-old-setpoints-called-fresh.md) | an old setpoint stayed marked fresh | partly fixed |
+| [W12](W12-holds-beyond-limits.md) | a held setpoint ignored limits that its host knew | fixed |
+| [W13](W13-old-setpoints-called-fresh.md) | an old setpoint stayed marked fresh | fixed |
 | [W14](W14-new-car-held-at-zero.md) | a newly plugged-in car was held at 0 A | fixed |
 | [W15](W15-missing-bids-taken-as-zero.md) | bids that were missing were taken as zero | partly fixed |
 | [W16](W16-old-and-lost-disks.md) | an old disk sent a generator back, and a lost one took its setpoint away | partly fixed |
@@ -80,11 +80,12 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N6](N6-new-key-in-an-old-pass.md) | a host that changed its key in mid-clearing was accused of spoiling a total | fixed |
 | [N7](N7-sealed-totals-not-synced.md) | on SQLite, a power cut in mid-clearing cost the interval | fixed |
 | [N8](N8-key-change-restarts-the-ledger.md) | a routine change of a coordinator's key restarts the whole ledger | open |
-| [N9](N9-no-hold-after-a-restart.md) | a host that restarts in an outage may not hold | open |
+| [N9](N9-no-hold-after-a-restart.md) | a host that restarts in an outage may not hold | partly fixed |
 | [N10](N10-shortage-of-ramp.md) | a shortage that comes of a generator's ramp limit never ends | open |
 | [N11](N11-subscriptions.md) | one small message to each home swamps the brokers with subscriptions | partly fixed |
 | [N12](N12-idle-charger-counts-as-cover.md) | a home with no meter and only an idle charger counts as cover | open |
 | [N13](N13-silent-hour-counts-as-cover.md) | a home that had been silent for an hour bid a known figure, and counted as cover | fixed |
+| [N14](N14-fresh-setpoints-taken-away.md) | a host on an old disk took away the fresh setpoints that it had given | partly fixed |
 | [N50](N50-charge-now-passes-the-fuse.md) | "Charge now" passed the envelope and the main fuse | fixed |
 | [N51](N51-lost-choices-for-a-car.md) | a charger's fault ended "Charge now", and a fast clock put a departure off by a day | fixed |
 | [N52](N52-broker-makes-a-home-delete-its-key.md) | a broker could have a home enrolled, and also get a final refusal to show it | fixed |

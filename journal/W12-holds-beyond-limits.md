@@ -1,6 +1,6 @@
 # W12: a held setpoint ignored limits that its host knew
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** A full car was told 7 kW and an empty battery -5, for up to 12 intervals: when the gateway had moved on to the next interval's rows, when another of the
 home's rows was bad, or when the home was over its rating. A hold at the deadline also renewed a real device's command for a whole period from then.
@@ -13,9 +13,8 @@ interval that has rows. A household counts a bid's life from its gate.
 
 **Test.** `tests/findings/test_w12_h1_known_limits.py`, `test_w12_a_hold_ends_with_its_interval.py`.
 
-**What remains.** A row of interval *n* keeps to the limits read for *n*, even if it is written after the next gate. A fresh setpoint keeps to the bid that was cleared.
-
 **Cost.** None in peace. A device whose rows allow no power within its agent's rating gets no row.
 
-An independent attack had the equipment refuse a setpoint until the next gate had shown a full car. It was then told 7 kW, marked stale. A test that is expected to fail shows it.
-Still to try: cut such a row to the newest read too, which the outside check's rules for holds must then allow.
+An independent attack had the equipment refuse a setpoint until the next gate had shown a full car. It was then told 7 kW, marked stale.
+Now every stale row is cut, as it is handed over, to the limits of any later gate too. The journal keeps it as its own interval's limits leave it. A fresh setpoint keeps to the bid that was cleared.
+The judge of `hushgrid chaos` had demanded the uncut value, and now takes either.

@@ -1,6 +1,6 @@
 # W13: an old setpoint stayed marked fresh
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** For ever, if equipment raised anything but `OSError`; for a period after one failed write; while the disk was full; and after a power cut.
 Writing the tests showed three more: records that the leader never called the newest, a journal that could not be read, and a host that died before acting and came back too late.
@@ -15,10 +15,14 @@ A household turns a command stale by its own timer, every command lapses, and ea
 
 **Test.** `tests/findings/test_w13_old_setpoints_called_fresh.py`, and the outside check's lanes `hold_full_disk` and `hold_power_cut`.
 
-**What remains.** A host that is down, a read-only disk or an `act` that never returns can't replace a row, so a gateway must check `interval`. A test that is expected to fail shows the last.
-Giving up on such a call would let it land after a newer one, and so send devices back.
+**An `act` that hangs** now has its own thread. When newer setpoints come it is ended, so it takes no further step once it wakes. The one step in which it hung can't be called back, and may land late.
+So the newest setpoints are told again as soon as it is over. A call that is only slow is left to finish.
+
+**A host that is down** can't replace a row, nor can one with a read-only disk. So each fresh row of `setpoints.csv` carries `fresh_until`, which a gateway must heed.
+A host that is stopped marks its setpoints stale, and tells them as fresh again if it is back in time, by [its note](N14-fresh-setpoints-taken-away.md).
 
 **Cost.** Two more fsyncs an interval at a file gateway, one of them before the rows appear. After a failed write there may be no file for a moment.
+`setpoints.csv` has a ninth column. A host that is stopped and booted within one interval leaves its rows stale for the rest of it.
 
 **An independent attack** on the adapters found four more, now mended (`test_w13_real_devices.py`, and `no_ordinary_exception`):
 - A SunSpec device that refused a write, or a read, was dialled again every 2 s, and each trial of its timeout renewed the old setpoint, without end. It is now handed back before the trial, which costs a moment on its default at each new connection.

@@ -13,9 +13,13 @@ those whose it may be: the agent whose number is part of the cell; or else, if e
 
 **Not chosen.** Leaving out all for every such row: a line break in one home's device name would then drop its whole host.
 
-**What remains.** A file that is cut exactly at the end of a row is a sound file, so an agent can lose its later rows unseen. Only the gateway's write and rename prevents that.
+**A cut at the end of a row.** A file may end in the line `end`, and once one has, all must. For gateways that write none, the host keeps which rows the last whole file had (`last_rows.py`).
+Agents whose rows came after all that are still there are left out, until a second file lacks just the same. That list also says whose a row with no agent is. And the rest of a row that a line break has split goes with its beginning.
 
-**Cost.** The format is stricter: a row for every agent, and a final line break. A row with no agent between two agents costs an innocent one its place, since nothing says whose it is. Scenarios are unchanged.
+**What remains.** Without `end`, a file that lost only new rows is byte for byte that of a gateway which never had them. So is one that is cut twice at the same row. And a new row with no agent may be either neighbour's.
+Tests that are expected to fail show the first and the last. Demanding `end` of all would close the first two, and leave out every home of every existing gateway.
+
+**Cost.** The format is stricter: a row for every agent, and a final line break. Without `end`, an agent whose rows at the very end of the file are dropped on purpose sits out until the file is written again. Scenarios are unchanged.
 
 An independent attack cut a file that was in order of device within a row. Only that row's agent was left out, and one whose later row was lost bid 2 kW for 6.9. Such a file now leaves out all,
-which also costs a gateway that merely omits the last line break all its homes, until it is mended. Tests that are expected to fail show the cut at a row's end, which needs an end mark in the format, and the innocent neighbour.
+which also costs a gateway that merely omits the last line break all its homes, until it is mended.

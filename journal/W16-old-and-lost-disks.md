@@ -11,7 +11,10 @@ A generator whose pass the journal lacks takes its line in the newest fresh reco
 
 **Test.** `tests/findings/test_w16_old_and_lost_disks.py`. Three older tests asserted that such a generator gets nothing, and now assert its line.
 
-**What remains.** A copy that is made after a gate and before its pass, and put back within that same interval, is byte for byte the disk of a host that restarted in an outage, which must hold.
+[What the devices were last told](N14-fresh-setpoints-taken-away.md) now outranks the journal. That mends both cases below, unless the machine has booted and its equipment can't say, or the gateway's folder was put back too.
+`test_n14_what_devices_were_last_told.py` has them. The boot id alone would not do: a disk can be put back without a boot, and most boots are on the right disk.
+
+**What remains,** in that case only. A copy that is made after a gate and before its pass, and put back within that same interval, is byte for byte the disk of a host that restarted in an outage, which must hold.
 No rule can serve both. A test that is expected to fail shows it.
 
 **Cost.** Availability: with no leader in reach, a host that was down across a gate, or restarts after a pass that got no record, leaves its devices to their defaults instead of holding.

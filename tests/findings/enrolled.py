@@ -120,6 +120,11 @@ class Enrolled(contextlib.AbstractContextManager):
         with self._running.pop(name) as process:
             process.kill()
 
+    def terminate(self, name: str) -> int:
+        with self._running.pop(name) as process:
+            process.terminate()
+            return process.wait()
+
     def exit_code(self, name: str) -> int | None:
         """None while it runs."""
         return self._running[name].poll()

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -9,6 +10,9 @@ import pytest
 from hushgrid.market.bids import Bids, Row
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.timetable import Timetable
+from hushgrid.services.host.host import Host
+from hushgrid.services.host.last_told import LastTold
+from hushgrid_testbed.faults import injection
 from hushgrid_testbed.scenario.markets import Market
 from hushgrid_testbed.simulator.machines import EPOCH
 from hushgrid_testbed.simulator.stores import VirtualEquipment
@@ -33,7 +37,9 @@ def gate_s(interval: int) -> float:
 class Street:
     """Twelve homes and a generator. At first, one home's car takes 7 kW and its battery gives 5."""
 
-    def __init__(self, monkeypatch: pytest.MonkeyPatch, **setup: object) -> None:
+    def __init__(self, monkeypatch: pytest.MonkeyPatch, note: Path | None = None, **setup: object) -> None:
+        """Without a `note` of what it last told its devices, each start of host 0 is as after a boot."""
+        self.ask_the_equipment: Callable[[], Setpoints | None] = lambda: None
         self.rows = [UNIT, BASE, CAR, BATTERY]
         self.load_kw = 1.0
         """Of each of the other homes."""
@@ -53,6 +59,11 @@ class Street:
                 self.before_acting()
             act(equipment, setpoints)
 
+        def host(world, number, *rest):
+            last_told = LastTold(note, lambda: self.ask_the_equipment())
+            return Host(world, number, *rest, last_told=None if number else last_told)
+
+        monkeypatch.setattr(injection, "Host", host)
         monkeypatch.setattr(VirtualEquipment, "bids", bids)
         monkeypatch.setattr(VirtualEquipment, "act", acting)
         market = Market(("generator",) + ("home",) * 12, [self.rows] * 40)

@@ -136,7 +136,6 @@ def test_a_home_with_no_sound_bid_takes_no_fresh_setpoint_although_the_record_co
     assert (street.told_kw(HOME), street.stale_for(HOME)) == (IDLE, {1})
 
 
-@pytest.mark.xfail(strict=True, reason="W12: a late row keeps to the limits of its own interval")
 def test_a_setpoint_that_is_delivered_after_the_next_gate_keeps_to_the_limits_read_there(monkeypatch):
     street = Street(monkeypatch)
     street.play_through(0)
@@ -148,3 +147,16 @@ def test_a_setpoint_that_is_delivered_after_the_next_gate_keeps_to_the_limits_re
     street.before_acting = lambda: None
     street.play_to(gate_s(2) + 3)
     assert street.told_kw(HOME) == IDLE
+
+
+def test_so_does_a_hold_that_is_delivered_then(monkeypatch):
+    street = Street(monkeypatch)
+    street.play_through(0)
+    street.lose_the_ledger()
+    street.before_acting = failing(OSError("no answer"))
+    street.play_through(1)
+    street.rows = [UNIT, BASE, FULL_CAR, EMPTY_BATTERY, CAR._replace(device="second car")]
+    street.play_to(gate_s(2) + 1)
+    street.before_acting = lambda: None
+    street.play_to(gate_s(2) + 3)
+    assert (street.acts[-1].interval, street.told_kw(HOME), street.stale_for(HOME)) == (1, IDLE, {1})

@@ -1,9 +1,11 @@
 """W13: an old setpoint stayed marked fresh after an error in the equipment, a full disk or a power cut."""
 
 import asyncio
+import csv
 import errno
 import os
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from unittest import mock
@@ -15,12 +17,14 @@ from msgspec.structs import replace
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
+from hushgrid.services.host import timed_equipment
 from hushgrid.services.host.file_gateway import FileGateway
 from hushgrid.services.host.timed_equipment import TimedEquipment
 from hushgrid_testbed.simulator.stores import VirtualJournal
 from tests.findings.one_street import GENERATOR, HOME, PERIOD_S, Street, failing, gate_s
 from tests.findings.simulated import LEADER, once_at, sending_through
 from tests.services.test_power_loss import disk  # noqa: F401
+from tests.support import eventually
 
 ERRORS = [OSError(errno.EIO, "no answer"), ValueError("502 Bad Gateway")]
 
@@ -130,7 +134,6 @@ def test_a_read_that_ends_in_no_ordinary_exception_is_not_taken_to_hang_for_ever
             equipment.bids(interval, np.arange(3))
 
 
-@pytest.mark.xfail(strict=True, reason="W13: a later call could be overtaken by the one that hangs")
 def test_one_call_of_act_that_hangs_does_not_keep_later_setpoints_from_the_equipment():
     released, told = threading.Event(), threading.Event()
     source = mock.Mock(act=lambda setpoints: told.set() if setpoints.interval else released.wait())
@@ -141,6 +144,72 @@ def test_one_call_of_act_that_hangs_does_not_keep_later_setpoints_from_the_equip
         in_time = told.wait(4)
         released.set()
     assert in_time
+
+
+@pytest.mark.parametrize("fails_once", [False, True])
+def test_such_a_call_takes_no_further_step_and_the_newest_setpoints_follow_its_last(monkeypatch, fails_once):
+    monkeypatch.setattr(timed_equipment, "_LEAST_LIMIT_S", 0.0)
+    released, sent, failures = threading.Event(), [], [OSError("no answer")] * fails_once
+
+    def act(setpoints):
+        if released.is_set() and failures:
+            raise failures.pop()
+        for device in ("car", "battery"):
+            if not setpoints.interval:
+                released.wait()
+            sent.append((setpoints.interval, device))
+
+    equipment = TimedEquipment(mock.Mock(act=act), Timetable(0.05))
+    with pytest.raises(TimeoutError, match="`act` took over"):
+        equipment.act(setpoints_of(0))
+    eventually(lambda: takes(equipment, setpoints_of(1)))
+    released.set()
+    eventually(lambda: len(sent) >= 4)
+    assert sent == [(1, "car"), (1, "battery")] * 2
+
+
+def takes(equipment: TimedEquipment, setpoints: Setpoints) -> bool:
+    try:
+        equipment.act(setpoints)
+    except TimeoutError:
+        return False
+    return True
+
+
+def test_a_call_that_is_only_slow_is_left_to_finish(monkeypatch):
+    monkeypatch.setattr(timed_equipment, "_LEAST_LIMIT_S", 0.0)
+    released = threading.Event()
+    source = mock.Mock(**{"act.side_effect": lambda _: released.wait()})
+    equipment = TimedEquipment(source, Timetable(0.05))
+    assert not any(takes(equipment, setpoints_of(0)) for _ in range(20))
+    released.set()
+    eventually(lambda: takes(equipment, setpoints_of(0)))
+    assert source.act.call_count == 1
+
+
+@pytest.mark.parametrize(("period_s", "lasts_s"), [(300.0, 300), (100.0, 240), (None, 240)])
+def test_a_fresh_row_says_when_its_time_is_over_in_case_its_host_is_down_by_then(tmp_path, period_s, lasts_s):
+    before = time.time()
+    FileGateway(tmp_path, timetable=Timetable(period_s, 1000.0)).act(setpoints_of(2))
+    earliest, latest = (1000 + 2 * period_s,) * 2 if period_s else (before - 0.001, time.time() + 0.001)
+    (row,) = csv.DictReader((tmp_path / "setpoints.csv").read_text().splitlines())
+    assert earliest <= float(row["fresh_until"]) - lasts_s <= latest
+
+
+@pytest.mark.parametrize(("down_s", "stale_for"), [(2, 0), (PERIOD_S, 1)])
+def test_a_host_that_stops_marks_its_setpoints_stale_until_it_is_back_in_time(
+    monkeypatch, tmp_path, down_s, stale_for
+):
+    street = Street(monkeypatch, note=tmp_path / "note")
+    street.play_to(gate_s(0) + 5)
+    street.lose_the_ledger()
+    fresh_kw = street.told_kw(HOME)
+    street.cluster.network.processes[street.host].node.host.mark_stale()
+    street.play_to(gate_s(0) + 6)
+    assert (street.told_kw(HOME), street.stale_for(HOME)) == (fresh_kw, {1})
+    street.cluster.kill(street.host, down_s=down_s)
+    street.play_to(gate_s(0) + 8 + down_s)
+    assert (street.told_kw(HOME), street.stale_for(HOME)) == (fresh_kw, {stale_for})
 
 
 def intervals_in(folder: Path) -> list[str]:

@@ -1,10 +1,14 @@
 """W15: bids that were missing or cut short were taken as zero. H8: one home's many rows dropped its host."""
 
+import os
+from unittest import mock
+
 import numpy as np
 import pytest
 
 from hushgrid.market.bids import MAX_ROWS, Bids, Row
 from hushgrid.market.timetable import Timetable
+from hushgrid.services.host import last_rows
 from hushgrid.services.host.file_gateway import FileGateway
 from hushgrid.services.host.timed_equipment import TimedEquipment
 from tests.findings.enrolled import BID_HEADER
@@ -36,10 +40,7 @@ def test_an_agent_with_no_rows_is_left_out_alone(tmp_path):
 
 
 @pytest.mark.parametrize("rows", [ROWS, [*ROWS[:2], *ROWS[3:], ROWS[2]]], ids=["by agent", "by device"])
-@pytest.mark.parametrize(
-    "at_a_rows_end",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="W15: it is a sound file"))],
-)
+@pytest.mark.parametrize("at_a_rows_end", [False, True])
 def test_a_file_that_is_cut_short_gives_nobody_another_bid(tmp_path, rows, at_a_rows_end):
     whole = file_of(rows)
     read(tmp_path, whole)
@@ -54,12 +55,62 @@ def test_a_file_that_is_cut_short_gives_nobody_another_bid(tmp_path, rows, at_a_
             )
 
 
+CAR = "9,car,7,0,20,40"
+
+
+def test_a_cut_that_only_takes_the_second_row_of_the_last_device_shows_too(tmp_path):
+    read(tmp_path, file_of([*ROWS, CAR, CAR]))
+    left_out, said = read(tmp_path, file_of([*ROWS, CAR]))
+    assert left_out == [9] and "agent 9 is left out: the file lacks its rows that used to come last" in said
+
+
+def test_rows_that_are_dropped_on_purpose_cost_nothing_or_only_until_the_file_is_written_again(tmp_path):
+    read(tmp_path, file_of([*ROWS, CAR]))
+    assert read(tmp_path, file_of([*ROWS[:2], *ROWS[3:], CAR]))[0] == []
+    assert read(tmp_path, file_of(ROWS))[0] == [9]
+    assert FileGateway(tmp_path).bids(4, AGENTS).unsound_agents().tolist() == [9]
+    os.utime(tmp_path / "bids.csv", (1, 1))
+    assert FileGateway(tmp_path).bids(5, AGENTS).unsound_agents().tolist() == []
+
+
+def test_an_interval_that_another_follows_has_lost_nothing(tmp_path):
+    read(tmp_path, file_of([*ROWS, CAR]))
+    assert read(tmp_path, "interval," + file_of(f"{n},{row}" for n in (3, 4) for row in ROWS))[0] == []
+
+
+def test_a_gateway_that_ends_its_files_may_change_any_row_and_is_never_believed_without_that_line(tmp_path):
+    read(tmp_path, file_of([*ROWS, CAR]))
+    assert read(tmp_path, file_of([*ROWS, "end"]))[0] == []
+    for _ in range(3):
+        left_out, said = read(tmp_path, file_of(ROWS))
+        assert left_out == AGENTS.tolist() and "its last line is not `end`" in said
+    (tmp_path / ".last-rows").unlink()
+    assert read(tmp_path, file_of(ROWS))[0] == []
+
+
+def test_a_cut_shows_on_a_disk_that_is_too_full_to_keep_the_last_rows(tmp_path, monkeypatch):
+    monkeypatch.setattr(last_rows, "replace_file", mock.Mock(side_effect=OSError("No space left")))
+    gateway = FileGateway(tmp_path)
+    for rows, left_out in ([*ROWS, CAR], []), (ROWS, [9]):
+        (tmp_path / "bids.csv").write_text(file_of(rows))
+        assert gateway.bids(3, AGENTS).unsound_agents().tolist() == left_out
+
+
+@pytest.mark.xfail(strict=True, reason="W15: it is the very file of a gateway whose home has no car")
+def test_a_file_with_no_end_line_shows_the_loss_of_rows_that_no_earlier_file_had(tmp_path):
+    read(tmp_path, file_of(ROWS))
+    assert read(tmp_path, file_of([*ROWS, CAR])[: -len(CAR) - 1])[0] == [9]
+
+
 @pytest.mark.parametrize(
     ("rows", "expected"),
     [
         pytest.param([*ROWS[:2], "7x,battery,5,0,20,40", *ROWS[3:]], [7], id="its number shows"),
         pytest.param([*ROWS[:2], ",car,7,0,20,40", *ROWS[2:]], [7], id="among its own"),
         pytest.param([*ROWS[:2], ",battery,5,0,20,40", *ROWS[3:]], [7, 8], id="between two agents"),
+        pytest.param([*ROWS[:2], "7,bat\ntery,5,0,20,40", *ROWS[3:]], [7], id="a line break in a name"),
+        pytest.param([*ROWS, '7,"my\nnew\ncar",5,0,20,40'], [7], id="two, in no order"),
+        pytest.param([*ROWS[:2], "7,battery", "x,car,7,0", *ROWS[3:]], [7, 8], id="two rows that are short"),
         pytest.param([*ROWS, ",battery,5,0,20,40"], [9], id="at the end"),
         pytest.param([*ROWS, ",car,7,0,20,40", "4,car,7,0,20,40"], [4, 7, 8, 9], id="in no order"),
     ],
@@ -69,7 +120,16 @@ def test_no_agent_bids_on_without_a_row_that_may_be_its_own(tmp_path, rows, expe
     assert left_out == expected and "not a whole number" in said
 
 
-@pytest.mark.xfail(strict=True, reason="W15: nothing says which of its two neighbours the row belongs to")
+@pytest.mark.parametrize("rows", [ROWS, [*ROWS, "4,car,7,0,20,40"]], ids=["by agent", "in no order"])
+def test_a_row_with_no_agent_is_that_of_the_agent_which_had_such_a_row(tmp_path, rows):
+    read(tmp_path, file_of(rows))
+    for _ in range(3):
+        assert read(tmp_path, file_of(rows).replace("7,battery", ",battery"))[0] == [7]
+
+
+@pytest.mark.xfail(
+    strict=True, reason="W15: in a first file, nothing says which neighbour the row belongs to"
+)
 def test_a_row_with_no_agent_costs_no_other_home_its_place(tmp_path):
     assert read(tmp_path, file_of([*ROWS[:2], ",battery,5,0,20,400", *ROWS[3:]]))[0] == [7]
 

@@ -53,7 +53,7 @@ def test_an_old_disk_with_no_leader_in_reach_gives_no_older_setpoint(street, cop
     assert (output_kw(street), street.stale_for(GENERATOR)) == (pytest.approx(36), {0})
 
 
-@pytest.mark.xfail(strict=True, reason="W16: it is the very disk of a host that restarted in an outage")
+@pytest.mark.xfail(strict=True, reason="W16: after a boot, it is the very disk of a host in an outage")
 def test_nor_does_one_that_was_copied_between_this_intervals_gate_and_its_pass(street):
     street.cluster.kill(LEADER, down_s=gate_s(1) + 2 - street.cluster.network.now)
     street.play_to(gate_s(1) + 1.5)
@@ -145,7 +145,7 @@ def test_a_record_with_another_line_than_the_generators_bid_gives_is_refused(mon
     assert health(street.cluster).price_checks.holding == {0: "wrong_generator"}
 
 
-@pytest.mark.xfail(strict=True, reason="W16: by its disk and its clock, no gate has been missed")
+@pytest.mark.xfail(strict=True, reason="W16: after a boot, nothing shows that a gate has been missed")
 def test_an_old_disk_with_a_clock_as_old_gives_no_older_setpoint(street):
     copy = dict(street.disk.entries)
     street.play_through(2)
@@ -156,8 +156,17 @@ def test_an_old_disk_with_a_clock_as_old_gives_no_older_setpoint(street):
     assert all(each.expired.all() for each in street.acts[before:])
 
 
-@pytest.mark.xfail(strict=True, reason="N9: only a record tells a host that its disk is not old")
-@pytest.mark.parametrize("case", ["across a gate", "across a gate, with the leader in reach", "twice"])
+LOOKS_OLD = pytest.mark.xfail(strict=True, reason="N9: after a boot, it is the very disk of an old copy")
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        pytest.param("across a gate", marks=LOOKS_OLD),
+        pytest.param("across a gate, with the leader in reach", marks=LOOKS_OLD),
+        "twice",
+    ],
+)
 def test_a_host_that_restarts_in_an_outage_holds_on(street, case):
     if "leader" in case:
         street.lose_the_ledger()

@@ -67,7 +67,17 @@ def test_setpoints_are_written_out(tmp_path):
     columns = AGENTS, device, np.array([0.1, -2.5]), stale_for, np.array([False, True]), np.zeros(2)
     FileGateway(tmp_path).act(Setpoints(3, "ab", 41.5, ("heat, pump", "ev"), *columns))
     assert list(csv.reader((tmp_path / "setpoints.csv").read_text().splitlines())) == [
-        ["interval", "agent", "device", "setpoint_kw", "stale_for", "expired", "price", "hash"],
-        ["3", "4", "ev", "0.1", "0", "0", "41.5", "ab"],
-        ["3", "7", "heat, pump", "-2.5", "2", "1", "41.5", "ab"],
+        [
+            "interval",
+            "agent",
+            "device",
+            "setpoint_kw",
+            "stale_for",
+            "expired",
+            "price",
+            "hash",
+            "fresh_until",
+        ],
+        ["3", "4", "ev", "0.1", "0", "0", "41.5", "ab", "1200.0"],
+        ["3", "7", "heat, pump", "-2.5", "2", "1", "41.5", "ab", ""],
     ]

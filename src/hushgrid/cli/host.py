@@ -10,6 +10,7 @@ from hushgrid.services.host.equipment import Equipment, TakeOutlook
 from hushgrid.services.host.file_gateway import FileGateway
 from hushgrid.services.host.host import Host
 from hushgrid.services.host.journal import FileJournal
+from hushgrid.services.host.last_told import LastTold, note_for
 from hushgrid.services.host.service import serve
 from hushgrid.services.host.timed_equipment import TimedEquipment
 from hushgrid.system.errors import BadInput
@@ -23,14 +24,16 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def main(arguments: argparse.Namespace) -> int:
     config = load_config(arguments.config, HostConfig)
+    hosts: list[Host] = []
 
     def build(world: World, membership: Membership) -> Node:
         assert isinstance(membership, FileMembership)
-        journal = FileJournal(config.journal_folder(membership.directory.chain_number), config.keep_intervals)
+        folder = config.journal_folder(membership.directory.chain_number)
+        journal = FileJournal(folder, config.keep_intervals)
         equipment = _equipment(config, membership)
         timed = TimedEquipment(equipment, config.timetable)
         take_outlook = _take_outlook(config, equipment)
-        return Host(
+        host = Host(
             world,
             config.number,
             membership,
@@ -39,9 +42,12 @@ def main(arguments: argparse.Namespace) -> int:
             timed,
             config.expire_after,
             take_outlook,
+            LastTold(note_for(folder, config.timetable), timed.told),
         )
+        hosts.append(host)
+        return host
 
-    serve(config, build)
+    serve(config, build, stopping=lambda: hosts[0].mark_stale())
     return 0
 
 
@@ -56,7 +62,7 @@ def _take_outlook(config: HostConfig, equipment: Equipment) -> TakeOutlook | Non
 
 def _equipment(config: HostConfig, membership: Membership) -> Equipment:
     if config.bids is not None and config.equipment is None:
-        return FileGateway(config.bids, lambda agents: membership.fleet.rating_of(agents))
+        return FileGateway(config.bids, lambda agents: membership.fleet.rating_of(agents), config.timetable)
     if config.bids is not None or config.equipment is None:
         raise BadInput(f'{config.source}: set one of `bids` = "folder" and `equipment` = "module:factory"')
     try:

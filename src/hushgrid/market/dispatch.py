@@ -1,6 +1,6 @@
 """From a committed price and a saved bid to each device's setpoint."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -61,6 +61,16 @@ def dispatch(
     never = np.full(len(devices), np.nan)
     head = schedule.interval, schedule.hash, schedule.price, bids.names
     return Setpoints(*head, agent, device, setpoint_kw, stale_for, expired, never, schedule.switched_off)
+
+
+def cut_to(bids: Bids, setpoints: Setpoints, limits: Limits) -> Setpoints:
+    """The stale rows, within the limits of `bids` too. A device that has no bid there keeps its setpoint."""
+    schedule = Schedule(setpoints.interval, None, None, switched_off=setpoints.switched_off)
+    held = dispatch(bids, schedule, bids.agent, setpoints, limits, int(setpoints.stale_for.max(initial=1)))
+    found, was = _find(held.agent.astype(np.int64) * len(held.names) + held.device, held.names, setpoints)
+    setpoint_kw = setpoints.setpoint_kw.copy()
+    setpoint_kw[was] = np.where(setpoints.stale_for[was] > 0, held.setpoint_kw[found], setpoint_kw[was])
+    return replace(setpoints, setpoint_kw=setpoint_kw)
 
 
 def _find(devices: Ints, names: tuple[str, ...], last: Setpoints) -> tuple[Ints, Ints]:

@@ -54,13 +54,15 @@ class Setpoints:
         if older is None:
             return self
         kept = older.select(~among(older.agent, self.agent) & ~older.expired)
-        if not len(kept.agent):
+        return self.joined(replace(kept, stale_for=kept.stale_for + np.int32(self.interval - kept.interval)))
+
+    def joined(self, other: "Setpoints") -> "Setpoints":
+        """With the rows of other agents."""
+        if not len(other.agent):
             return self
-        names, device = shared_names(self.names, kept.names, kept.device)
-        stale_for = kept.stale_for + np.int32(self.interval - kept.interval)
-        aged = replace(kept, device=device, stale_for=stale_for)
-        columns = (np.concatenate(pair) for pair in zip(self._columns, aged._columns, strict=True))
-        return self._with_rows(names, columns)
+        names, device = shared_names(self.names, other.names, other.device)
+        pairs = zip(self._columns, replace(other, device=device)._columns, strict=True)
+        return self._with_rows(names, map(np.concatenate, pairs))
 
     def _with_rows(self, names: tuple[str, ...], columns: Iterable[np.ndarray]) -> "Setpoints":
         agent, device, setpoint_kw, stale_for, expired, acted_at = columns

@@ -123,6 +123,11 @@ class Hold(Job[None]):
 
 
 @dataclass(eq=False)
+class MarkStale(Job[None]):
+    """The host is stopping, so its devices hold what they have."""
+
+
+@dataclass(eq=False)
 class Retry(Job[bool]):
     """Offer again what the disk or the equipment refused. True if a record has now been acted on."""
 

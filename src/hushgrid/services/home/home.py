@@ -33,6 +33,7 @@ from hushgrid.services.home.traffic import CountingWorld
 from hushgrid.services.host.host import Host
 from hushgrid.services.host.journal import FileJournal
 from hushgrid.services.host.journal_entry import Damaged
+from hushgrid.services.host.last_told import LastTold, note_for
 from hushgrid.services.host.service import serve
 from hushgrid.system.errors import BadInput
 from hushgrid.system.files import replace_file
@@ -62,6 +63,7 @@ def run_home(config: HomeConfig, show: Callable[[str], None]) -> bool:
             home,
             host.expire_after,
             home.take_outlook,
+            LastTold(note_for(folder, host.timetable)),
         )
         if setpoints := _newest_setpoints(journal):
             home.resume_saved(setpoints)

@@ -4,6 +4,7 @@ So a CSV row is one line, whatever its quotes say, and bytes that are not UTF-8 
 """
 
 import csv
+import os
 from collections import Counter
 from collections.abc import Sequence
 from itertools import takewhile
@@ -16,6 +17,7 @@ from hushgrid.market.bids import MAX_ROWS
 from hushgrid.system.errors import BadInput
 
 NUMBERS = ("p_max_kw", "p_min_kw", "price_lo", "price_hi")
+END = "end"
 UNREADABLE = "\N{REPLACEMENT CHARACTER}"
 
 _REQUIRED = ("agent", "device", *NUMBERS)
@@ -30,6 +32,12 @@ class BidTable(NamedTuple):
     """Each row's number in the file."""
     is_cut_short: bool = False
     """Or may be: its last line does not end. Then any agent may have lost rows."""
+    has_end: bool = False
+    """Its last line is `END`, so it is whole."""
+    version: tuple[int, int] | None = None
+    """Of a CSV file: another for each time that it is written. Parquet has an end of its own."""
+    continued: frozenset[int] = frozenset()
+    """The rows that are the rest of the one before, which a line break in a cell has split."""
 
 
 def read_table(path: Path) -> BidTable:
@@ -48,9 +56,12 @@ def read_table(path: Path) -> BidTable:
 def _read_csv(path: Path) -> BidTable:
     with path.open(encoding="utf-8-sig", errors="replace") as file:
         every_line = file.read().split("\n")
+        found = os.fstat(file.fileno())
     lines = [line for line in every_line if line.strip()]
+    if has_end := bool(lines) and lines[-1].strip() == END:
+        lines.pop()
     header = _cells(lines.pop(0)) if lines else []
-    rows, broken = [], {}
+    rows, broken, widths = [], {}, []
     numbers = _worth_reading(header, lines)
     for number, line in enumerate(map(lines.__getitem__, numbers)):
         try:
@@ -58,15 +69,35 @@ def _read_csv(path: Path) -> BidTable:
         except csv.Error as error:
             cells = line.replace('"', "").split(",")
             broken[number] = f"it has a stray quote, or a cell that is too long ({error})"
+        widths.append(len(cells))
         if len(cells) != len(header):
             broken.setdefault(number, f"it has {len(cells)} cells, and the header has {len(header)}")
             cells = (cells + [""] * len(header))[: len(header)]
         rows.append(cells)
-    is_cut_short = bool(every_line[-1].strip())
+    is_cut_short = bool(every_line[-1].strip()) and not has_end
     if is_cut_short and rows and numbers[-1] == len(lines) - 1:
         broken[len(rows) - 1] = "it does not end in a line break"
     columns = np.array(rows, object).reshape(len(rows), len(header)).T
-    return BidTable(dict(zip(header, columns, strict=True)), broken, numbers, is_cut_short)
+    named, version = dict(zip(header, columns, strict=True)), (found.st_ino, found.st_mtime_ns)
+    continued = _continued(sorted(broken), widths, len(header))
+    return BidTable(named, broken, numbers, is_cut_short, has_end, version, continued)
+
+
+def _continued(broken: list[int], widths: list[int], whole: int) -> frozenset[int]:
+    """Broken rows that follow each other, and have together just the cells of one."""
+    continued: list[int] = []
+    run: list[int] = []
+    width = 0
+    for row in broken:
+        if run and row == run[-1] + 1 and width + widths[row] - 1 <= whole:
+            run.append(row)
+            width += widths[row] - 1
+        else:
+            run, width = [row], widths[row]
+        if width == whole:
+            continued += run[1:]
+            run = []
+    return frozenset(continued)
 
 
 def _worth_reading(header: list[str], lines: list[str]) -> Sequence[int]:

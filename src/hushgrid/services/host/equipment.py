@@ -16,7 +16,11 @@ The terms are only to plan by. The host itself applies them to the bids."""
 
 
 class Equipment(Protocol):
-    """Calls come one at a time, and should return quickly. A read of the bids that hangs is abandoned."""
+    """Calls come one at a time, and should return quickly. One that hangs is abandoned.
+
+    It may also have `told()`, which returns the `Setpoints` that its devices have, or None. A host asks that
+    when it starts, in case its disk has lost them.
+    """
 
     def bids(self, interval: int, agents: Index) -> Bids:
         """The agents' bids as they stand at this interval's gate closure."""

@@ -14,6 +14,7 @@ import io
 import logging
 import os
 import re
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -21,25 +22,52 @@ import numpy as np
 
 from hushgrid.market.bids import MAX_ROWS, Bids
 from hushgrid.market.setpoints import Setpoints
+from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import MAX_AGENT_KW, Flags, Floats, Index, Ints, among
-from hushgrid.services.host.bid_table import NUMBERS, UNREADABLE, BidTable, read_table
+from hushgrid.services.host.bid_table import END, NUMBERS, UNREADABLE, BidTable, read_table
+from hushgrid.services.host.last_rows import LastRows
 from hushgrid.system.errors import BadInput
 from hushgrid.system.files import replace_file, sync
 
 BID_FILES = ("bids.csv", "bids.parquet")
 SETPOINTS_FILE = "setpoints.csv"
 PROBLEMS_FILE = "problems.txt"
+LAST_ROWS_FILE = ".last-rows"
 
+_COLUMNS = (
+    "interval",
+    "agent",
+    "device",
+    "setpoint_kw",
+    "stale_for",
+    "expired",
+    "price",
+    "hash",
+    "fresh_until",
+)
 _MAX_PROBLEMS = 100
 _NO_NUMBER = -1
 _NO_ROWS = "it has no rows; to bid nothing, give it one of 0 kW"
 _CUT_SHORT = "it does not end in a line break, so it may have been cut short, and all agents are left out"
+_NO_END = (
+    f"its last line is not `{END}`, as the one before had, so it may have been cut short, and all agents are "
+    f"left out. To do without that line, delete {LAST_ROWS_FILE}"
+)
+_CUT_OFF = (
+    "the file lacks its rows that used to come last, so may have been cut short. If they are gone on "
+    f"purpose, write the file again, or give it a last line `{END}`"
+)
 
 log = logging.getLogger(__name__)
 
 
 class FileGateway:
-    def __init__(self, folder: Path, rating_of: Callable[[Index], Floats] | None = None) -> None:
+    def __init__(
+        self,
+        folder: Path,
+        rating_of: Callable[[Index], Floats] | None = None,
+        timetable: Timetable | None = None,
+    ) -> None:
         """The host enforces the ratings, and this only says so."""
         try:
             folder.mkdir(mode=0o770, parents=True, exist_ok=True)
@@ -47,6 +75,8 @@ class FileGateway:
             raise BadInput(f"{folder}: can't use it as the folder for bids: {error.strerror}") from error
         self._folder = folder
         self._rating_of = rating_of
+        self._last_rows = LastRows(folder / LAST_ROWS_FILE)
+        self._timetable = timetable or Timetable()
 
     def bids(self, interval: int, agents: Index) -> Bids:
         try:
@@ -63,24 +93,32 @@ class FileGateway:
         ours, missing = np.isin(bids.agent, agents), agents[~among(agents, bids.agent)]
         if table.is_cut_short:
             problems, refused = [f"{path}: {_CUT_SHORT}"], agents
+        elif table.version and not table.has_end and self._last_rows.had_end:
+            problems, refused = [f"{path}: {_NO_END}"], agents
         elif found != interval or not len(rows):
             problems, refused = [f"{path}: it has no rows for interval {interval}"], agents
         else:
-            stray, refused = _stray_rows(table, rows, bids, agents)
+            stray, refused = _stray_rows(table, rows, bids, agents, self._last_rows)
             by_row = _left_out(bids, ours, faults, self._rating_of) + _ignored(bids, ours) + stray
             problems = [f"{path} row {table.numbers[rows[at]]}: {what}" for at, what in sorted(by_row)]
             problems += [
                 f"{path}: agent {agent} is left out: {_NO_ROWS}" for agent in missing[:_MAX_PROBLEMS]
             ]
+            cut_off = np.setdiff1d(self._cut_off(table, rows, bids, agents), missing)
+            problems += [
+                f"{path}: agent {agent} is left out: {_CUT_OFF}"
+                for agent in np.setdiff1d(cut_off, refused)[:_MAX_PROBLEMS]
+            ]
+            refused = np.union1d(refused, cut_off)
         self._report(interval, problems[:_MAX_PROBLEMS])
         return bids.select(ours).refusing(refused).joined(Bids.missing(missing))
 
     def act(self, setpoints: Setpoints) -> None:
         text = io.StringIO()
         writer = csv.writer(text, lineterminator="\n")
-        writer.writerow(
-            ("interval", "agent", "device", "setpoint_kw", "stale_for", "expired", "price", "hash")
-        )
+        writer.writerow(_COLUMNS)
+        gate_at = self._timetable.gate_at(setpoints.interval)
+        fresh_until = round((time.time() if gate_at is None else gate_at) + self._timetable.fresh_for_s, 3)
         columns = (
             setpoints.agent,
             setpoints.device,
@@ -98,6 +136,7 @@ class FileGateway:
                 int(expired),
                 setpoints.price,
                 setpoints.hash,
+                None if stale_for else fresh_until,
             )
             for agent, device, kw, stale_for, expired in zip(
                 *(column.tolist() for column in columns), strict=True
@@ -109,6 +148,45 @@ class FileGateway:
         except OSError:  # no rows are better than old ones that say fresh, and this may free the space
             _withdraw(path)
             replace_file(path, data)
+
+    def told(self) -> Setpoints | None:
+        """Read back from the file. Raises `ValueError` if that is not as a host left it."""
+        try:
+            text = (self._folder / SETPOINTS_FILE).read_text()
+        except FileNotFoundError:
+            return None
+        if not (rows := list(csv.reader(io.StringIO(text)))[1:]):
+            return None
+        interval, agent, name, kw, stale_for, expired, price, record_hash, *_ = zip(*rows, strict=True)
+        setpoint_kw = np.array(kw, np.float64)
+        if not text.endswith("\n") or len({*interval}) > 1 or not np.isfinite(setpoint_kw).all():
+            raise ValueError(f"{SETPOINTS_FILE} has been altered")
+        names, device = np.unique(name, return_inverse=True)
+        return Setpoints(
+            int(interval[0]),
+            record_hash[0] or None,
+            float(price[0]) if price[0] else None,
+            tuple(names.tolist()),
+            np.array(agent, np.int32),
+            device.astype(np.int32),
+            setpoint_kw,
+            np.array(stale_for, np.int32),
+            np.array(expired, np.int32) > 0,
+            np.full(len(rows), np.nan),
+        )
+
+    def _cut_off(self, table: BidTable, rows: Ints, bids: Bids, agents: Index) -> Index:
+        """The agents that may have lost rows with the end of the file. If none has, its rows are kept."""
+        if table.version is None:
+            return agents[:0]
+        # Where intervals come one after another, only the last can lose rows.
+        is_followed = rows[-1] - rows[0] + 1 == len(rows) and rows[-1] + 1 < len(table.numbers)
+        cut_off = agents[:0]
+        if not table.has_end and not is_followed:
+            cut_off = np.intersect1d(self._last_rows.cut_off(bids, table.version), agents)
+        if not len(cut_off) and (bids.agent != _NO_NUMBER).all():
+            self._last_rows.keep(bids.select(np.isin(bids.agent, agents)), table.has_end)
+        return cut_off
 
     def _bid_file(self) -> Path:
         found = [self._folder / name for name in BID_FILES if (self._folder / name).exists()]
@@ -219,12 +297,13 @@ def _ignored(bids: Bids, ours: Flags) -> list[tuple[int, str]]:
 
 
 def _stray_rows(
-    table: BidTable, rows: Ints, bids: Bids, agents: Index
+    table: BidTable, rows: Ints, bids: Bids, agents: Index, last_rows: LastRows
 ) -> tuple[list[tuple[int, str]], Index]:
     """What to say of the rows whose agent can't be told, and the agents that they may belong to.
 
-    Those must not bid their other rows as if they were all. A row is taken for that of the agent whose number
-    is part of the cell. Failing that, where each agent's rows are together, it is that of a neighbour.
+    Those must not bid their other rows as if they were all. The rest of a row that was split is of that row's
+    agent. Another is taken for that of the agent whose number is part of the cell. Failing that, it is of one
+    that lacks a row which it had for this device. Where each agent's rows are together, it is a neighbour's.
     """
     is_stray = bids.agent == _NO_NUMBER
     if not is_stray.any():
@@ -234,14 +313,16 @@ def _stray_rows(
     together = np.count_nonzero(np.diff(owners)) + 1 == len(np.unique(owners))
     found: list[tuple[int, str]] = []
     refused, everyone = set[int](), False
+    lacking = last_rows.lacking(bids)
     for at in np.flatnonzero(is_stray).tolist():
         cell, place = str(table.columns["agent"][rows[at]])[:40], int(np.searchsorted(told, at))
         neighbours = set(owners[max(0, place - 1) : place + 1].tolist())
-        named = (
-            own.intersection(map(int, re.findall("[0-9]+", cell)[:1]))
-            if rows[at] not in table.broken
-            else None
-        )
+        named = set[int]()
+        if rows[at] not in table.broken:
+            named = own.intersection(map(int, re.findall("[0-9]+", cell)[:1]))
+            named = named or lacking[bids.device[at]] & own & (neighbours if together else own)
+        elif place and table.continued.issuperset(range(rows[told[place - 1]] + 1, rows[at] + 1)):
+            named = own & {int(owners[place - 1])}
         if named or together:
             suspects = named or neighbours & own
             refused |= suspects

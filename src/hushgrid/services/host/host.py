@@ -14,6 +14,7 @@ from hushgrid.protocol.world import Membership, World
 from hushgrid.services.driver import Driver
 from hushgrid.services.host.equipment import Equipment, TakeOutlook
 from hushgrid.services.host.journal import Journal
+from hushgrid.services.host.last_told import LastTold
 from hushgrid.services.host.store import Store
 
 log = logging.getLogger(__name__)
@@ -32,11 +33,13 @@ class Host(Driver):
         equipment: Equipment,
         expire_after: int = 12,
         take_outlook: TakeOutlook | None = None,
+        last_told: LastTold | None = None,
     ) -> None:
         self.own_prices: OwnPrices | None = None
         """The newest that its devices worked out."""
-        self._store = Store(journal, equipment, world, membership, expire_after, take_outlook)
+        self._store = Store(journal, equipment, world, membership, expire_after, take_outlook, last_told)
         self.device = Device(world, number, membership, timetable, self._store.recover())
+        self._store.recall()
         super().__init__(world, membership, self.device, self._run_and_log)
         self._retried_at = world.now()
         self._wiring = self.device.wiring
@@ -66,6 +69,10 @@ class Host(Driver):
             self._retried_at = self._world.now()
             self._start(jobs.Retry())
         return min(wake_in_s, _RETRY_S)
+
+    def mark_stale(self) -> None:
+        """The last job of a host that is stopping."""
+        self._start(jobs.MarkStale())
 
     def _prepare_links(self) -> None:
         wiring = self._wiring
@@ -99,6 +106,8 @@ class Host(Driver):
                 return self._store.recover()
             case jobs.GiveAccount(summons=summons):
                 return self._store.account(summons.records_from if summons else None)
+            case jobs.MarkStale():
+                return self._store.mark_stale()
             case jobs.Retry():
                 return self._store.retry()
         raise AssertionError(f"{job} is not a host's job")

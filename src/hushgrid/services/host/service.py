@@ -8,9 +8,17 @@ from hushgrid.services.host.renewal import keep_renewed
 from hushgrid.transport.runtime import Runtime
 
 
-def serve(config: HostConfig, build: Callable[[World, Membership], Node]) -> None:
-    """Run the node until SIGTERM or SIGINT. `build` runs with `data_dir` made and locked."""
+def serve(
+    config: HostConfig,
+    build: Callable[[World, Membership], Node],
+    stopping: Callable[[], None] = lambda: None,
+) -> None:
+    """Run the node until SIGTERM or SIGINT. `build` and `stopping` run with `data_dir` made and locked."""
     with Runtime(config) as runtime:
         if config.renews:
             runtime.beside(keep_renewed(config, runtime.membership))
-        runtime.run(build(runtime, runtime.membership))
+        node = build(runtime, runtime.membership)
+        try:
+            runtime.run(node)
+        finally:
+            stopping()

@@ -3,8 +3,10 @@
 After construction every method runs on the worker thread, in the order submitted. The rules:
 - Bids and the note of a pass are on disk before the host answers that pass's roll call. They go in one save.
 - If no pass soon follows a gate, the bids go on disk alone, but only if the market has confirmed their clock.
+  Otherwise an empty list of passes does, to show that the host was there.
 - A home follows a record only if the journal shows that its saved bid was sound, and went into the record's
-  pass. One that can't show it gets no setpoint: any would contradict the record. A generator takes its line.
+  pass. Otherwise it keeps what it was told on that record, or gets no setpoint: any other would contradict
+  the record. A generator takes its line.
 - An agent that was retired before that pass gets none either, although its bid may have been frozen.
 - One that is enrolled after the gate has its bid frozen with the first pass that it is in.
 - Unless the host is exempt, its bids come from the signed outlook, which is frozen with them.
@@ -15,8 +17,9 @@ After construction every method runs on the worker thread, in the order submitte
 - Whatever is held is cut to the limits that the host knows: see `limits`.
 - Setpoints are offered to the equipment until it takes them or newer ones come, and saved only then. So after
   a crash their record is sent again. Once their time is over they are offered as stale.
-- After a start, the journal may be an old copy. Unless it accounts for every gate before that start, devices
-  have nothing to hold until the leader has brought the host up to date.
+- After a start, the journal may be an old copy. What the devices were told since outranks it: see
+  `last_told`. If that is not known for certain, and the journal lacks a gate before that start, devices have
+  nothing to hold until the leader has brought the host up to date.
 - A full disk keeps a host out of new passes, but not from acting on one it was part of.
 - An entry that is damaged is set aside, and the host carries on as if it had never been saved.
 """
@@ -33,7 +36,7 @@ import msgspec
 import numpy as np
 
 from hushgrid.market.bids import Bids
-from hushgrid.market.dispatch import Schedule, dispatch
+from hushgrid.market.dispatch import Schedule, cut_to, dispatch
 from hushgrid.market.outlook import HOUR, SignedOutlook
 from hushgrid.market.own_prices import OwnPrices
 from hushgrid.market.rewriting import under_terms
@@ -51,6 +54,7 @@ from hushgrid.services.host.frozen import Frozen
 from hushgrid.services.host.generator_lines import at_its_prices, nearest_to_its_line, on_their_lines
 from hushgrid.services.host.journal import Journal, Kind
 from hushgrid.services.host.journal_entry import Damaged
+from hushgrid.services.host.last_told import LastTold
 from hushgrid.services.host.limits import known_limits
 from hushgrid.system.errors import Rejected
 
@@ -65,6 +69,7 @@ _RECORDS_AT_ONCE = 64
 _REPORT_DAMAGE_FOR_S = 86_400.0
 _DISK_FULL = "the journal can't be written; free some disk space: %s"
 _NOBODY: Index = np.empty(0, np.int32)
+_NO_PASSES = msgspec.msgpack.encode([])
 _OTHER_OUTLOOK = (
     "its bid came from another outlook, fee or envelope than the one announced. That happens once if it has "
     "had no record for an hour; if it goes on, tell the board"
@@ -101,7 +106,8 @@ class Undelivered(NamedTuple):
 
     setpoints: Setpoints
     source: tuple[FollowRecord, Judged] | None
-    """None for a hold."""
+    """None for a hold, and for those of an earlier start."""
+    fresh_until: float = math.inf
 
 
 def _past(agents: Index) -> int:
@@ -118,6 +124,7 @@ class Store:
         membership: Membership,
         expire_after: int,
         take_outlook: TakeOutlook | None = None,
+        last_told: LastTold | None = None,
     ) -> None:
         self.outlook_problem: str | None = None
         """Why it sat out the newest pass. Any thread may read this, and `missed`."""
@@ -128,6 +135,7 @@ class Store:
         self._head: Record | None = None
         self._journal = journal
         self._equipment = equipment
+        self._last_told = last_told or LastTold()
         self._senses = senses
         self._membership = membership
         self._limits = membership.fleet.limits
@@ -137,7 +145,7 @@ class Store:
         self._unconfirmed: deque[Frozen] = deque(maxlen=_MAX_UNCONFIRMED)
         """Read by a clock that the market had not confirmed."""
         self._awaiting_pass: tuple[Frozen, float] | None = None
-        """Read by a confirmed clock, and when to save them if no pass has."""
+        """The newest gate's, and when to save that gate if no pass has."""
         self._unsaved: deque[tuple[Kind, int, bytes]] = deque()
         self._set_aside_at: list[float] = []
         self._last: Setpoints | None = None
@@ -147,6 +155,12 @@ class Store:
         self._held: Setpoints | None = None
         """For want of the next record. They may have been cut to newer limits than its bids have."""
         self._undelivered: Undelivered | None = None
+        self._offered: Undelivered | None = None
+        """The newest, taken or not."""
+        self._told: Setpoints | None = None
+        """Before this start, and newer than the journal's. Until the records have caught up with them."""
+        self._told_is_newest = False
+        self._told_stands_until = -math.inf
         self._known = Bids.from_rows([])
         """The devices' limits, as of the newest read."""
         self._lines: dict[int, Record] = {}
@@ -204,20 +218,50 @@ class Store:
             self._followed = self._last.agent[(self._last.stale_for == 0) & ~np.isnan(self._last.acted_at)]
         # Only the newest is needed, but damage to any recent entry is reported.
         recent = [self._passes(at) for at in self._journal.intervals("passes")[-self._expire_after - 1 :]]
-        passes = [noted.announce for noted in recent[-1]] if recent else []
+        passes = [noted.announce for noted in next(filter(None, reversed(recent)), list[NotedPass]())]
         self._journal.prepare()  # again, since setting an entry aside uses up its drafts
         return Recovered(head[1] if head else None, passes)
+
+    def recall(self) -> None:
+        """Once, after the first `recover`."""
+        if (told := self._last_told.recall()) is None:
+            return
+        setpoints, last = told.setpoints, self._last
+        if last and last.interval >= setpoints.interval and last.hash != setpoints.hash:
+            return
+        self._offered = Undelivered(setpoints, None, told.fresh_until)
+        if not told.taken and not setpoints.stale_for.all() and self._senses.now() <= told.fresh_until:
+            self._undelivered = self._offered
+        self._told_is_newest = told.is_newest
+        if last and last.interval >= setpoints.interval:
+            return
+        self._told = setpoints
+        if setpoints.hash is not None:
+            self._complete_through = max(self._complete_through, setpoints.interval)
+            self._told_stands_until = told.fresh_until if told.taken or self._undelivered else -math.inf
+
+    def mark_stale(self) -> None:
+        """The host is stopping, and will not be there to say when their time is over."""
+        self._stop_delivering()
+        if (offered := self._offered) and not offered.setpoints.stale_for.all():
+            if offered.fresh_until < math.inf:  # or they are only the equipment's word
+                self._last_told.keep(offered.setpoints, offered.fresh_until, taken=False)
+            self._equipment.act(self._as_of_now(offered.setpoints, in_time=False))
 
     def _read_on_from(self, newest: int) -> None:
         """What the journal has of the gates after its newest record. A pass may have led to a later one."""
         complete_through = newest
         later = [interval for interval in self._journal.intervals("bids") if interval > newest]
-        while complete_through + 1 in later and not self._passes(complete_through + 1):
+        gates = {*later, *self._journal.intervals("passes")}
+        while complete_through + 1 in gates and not self._may_have_a_pass(complete_through + 1):
             complete_through += 1
         self._complete_through = max(self._complete_through, complete_through)
         for interval in later[: self._expire_after + 1]:
             if frozen := self._saved_bids(interval):
                 self._known = self._limits_of(frozen)
+
+    def _may_have_a_pass(self, interval: int) -> bool:
+        return interval in self._journal.intervals("passes") and self._load("passes", interval) != _NO_PASSES
 
     def close_gate(self, interval: int, agents: Index, read_by: float, confirmed: bool) -> None:
         self._stop_awaiting_pass()
@@ -226,7 +270,7 @@ class Store:
         assert self._frozen
         if not confirmed:
             self._unconfirmed.append(self._frozen)
-        elif self._on_disk is not self._frozen:
+        if self._on_disk is not self._frozen:
             self._awaiting_pass = self._frozen, self._senses.now() + _PASS_COMES_WITHIN_S
 
     def forget_bids(self, first_to_come: int) -> None:
@@ -237,6 +281,9 @@ class Store:
             if interval >= first_to_come and not self._passes(interval):
                 log.warning("the bids of interval %d were read before its gate; setting them aside", interval)
                 self._journal.set_aside("bids", interval)
+        for interval in self._journal.intervals("passes"):
+            if interval >= first_to_come and self._load("passes", interval) == _NO_PASSES:
+                self._journal.set_aside("passes", interval)
 
     def freeze(self, interval: int, agents: Index, read_by: float = np.inf) -> FrozenBids | None:
         frozen = self._saved_bids(interval)
@@ -306,17 +353,24 @@ class Store:
         self._journal.prepare()
 
     def hold(self, job: Hold) -> None:
+        if (told := self._told) and job.interval <= told.interval:
+            if told.interval <= job.started_in < math.inf and self._senses.now() <= self._told_stands_until:
+                return  # the devices have had that record, which only the journal lacks
+            if job.interval < told.interval:  # by a clock that is behind, or on another chain
+                self._told = replace(told, interval=job.interval, hash=None)
         self._stop_delivering()
-        price = self._last.price if self._last else None
+        newest = self._told or self._last
+        price = newest.price if newest else None
         schedule = Schedule(job.interval, None, price, switched_off=self._switched_off(self._head))
         at_the_gate = self._saved_pass(job.interval, None)[0]
         now = self._bids_now(job.interval, job.agents)
         self._take_lines(now)
-        last = self._last
+        # A device that the newer setpoints lack must not go back to the journal's.
+        last = self._told if self._told and self._complete_through < math.inf else self._remembered()
         for bids in (self._limits_of(at_the_gate), now) if at_the_gate else (now,):
             held = dispatch(bids, schedule, job.agents, last, self._limits, self._expire_after)
             last = held.remembering(last)
-        if job.started_in > self._complete_through and self._last:
+        if job.started_in > self._complete_through and self._remembered() and not self._told_is_newest:
             log.warning("the journal may be an old copy, so devices have no setpoint until a record comes")
             held = held.select(held.expired | np.isin(held.agent, held.switched_off))
         else:
@@ -362,8 +416,11 @@ class Store:
         (frozen, _), self._awaiting_pass = self._awaiting_pass, None
         try:
             self._flush()  # or the journal would seem complete up to this gate
-            self._journal.save("bids", frozen.interval, frozen.to_bytes())
-            self._on_disk = frozen
+            if frozen not in self._unconfirmed:
+                self._journal.save("bids", frozen.interval, frozen.to_bytes())
+                self._on_disk = frozen
+            elif frozen.interval not in self._journal.intervals("passes"):
+                self._journal.save("passes", frozen.interval, _NO_PASSES)
         except OSError as error:
             log.error(_DISK_FULL, error)
 
@@ -377,48 +434,71 @@ class Store:
     def _apply(self, job: FollowRecord, judged: Judged) -> None:
         record = job.record
         held, self._held = self._held, None
+        told = self._told if self._told and self._told.interval <= record.interval else None
+        if told:
+            self._told = None
+            if told.interval < record.interval or told.hash is None:
+                self._last = told.remembering(self._last)
         if held and held.interval == record.interval:
             self._last = held.remembering(self._last)
         if judged.fresh and not judged.joined:
             self._forget_participants(record)
             self._note_lines(judged)
+        if told and told.hash == record.hash:
+            self._last = told.remembering(self._last)
+        else:
+            told = None
         if judged.frozen is None and not job.newest:
             return
         bids = (
             self._limits_of(judged.frozen) if judged.frozen else self._bids_now(record.interval, job.agents)
         )
         unfinished = self._unfinished is not None and self._unfinished.hash == record.hash
-        setpoints = self._dispatch(bids, judged, in_time=True)
+        setpoints = self._dispatch(bids, judged, in_time=True, told=told)
         if record.status == "fresh" and self._senses.now() > job.fresh_until and not unfinished:
             log.warning("the record of interval %d came too late: holding, marked stale", record.interval)
-            setpoints = self._dispatch(bids, judged, in_time=False)
+            setpoints = self._dispatch(bids, judged, in_time=False, told=told)
         self._remember(judged, setpoints)
         self._unfinished = None
         if job.newest and not job.superseded:
-            self._deliver(Undelivered(setpoints, (job, judged)))
+            self._told = None
+            self._deliver(Undelivered(setpoints, (job, judged), job.fresh_until))
         else:
             self._finish(judged, setpoints)
 
     def _deliver(self, undelivered: Undelivered) -> None:
         """Whatever the equipment raises, they stay undelivered."""
-        self._undelivered = undelivered
-        setpoints, source = undelivered
-        acted_at = np.full(len(setpoints.agent), self._senses.wall())
-        if source is None:
-            self._equipment.act(replace(setpoints, acted_at=acted_at))
-            self._undelivered = None
-            return
-        job, judged = source
-        in_time, acting = self._senses.now() <= job.fresh_until, ~among(setpoints.agent, job.down)
-        stale_for = setpoints.stale_for if in_time else np.maximum(setpoints.stale_for, 1)
-        self._equipment.act(replace(setpoints, stale_for=stale_for, acted_at=acted_at).select(acting))
+        self._undelivered = self._offered = undelivered
+        setpoints, source, fresh_until = undelivered
+        in_time = self._senses.now() <= fresh_until
+        acting = ~among(setpoints.agent, source[0].down if source else _NOBODY)
+        present = self._as_of_now(setpoints, in_time)
+        told = present if acting.all() else present.select(acting)
+        self._last_told.keep(told, fresh_until, taken=False)
+        self._equipment.act(told)
         self._undelivered = None
+        self._last_told.keep(told, fresh_until, taken=True)
+        if source is None:
+            return
+        (job, judged), stale_for = source, present.stale_for
         if in_time and judged.joined and judged.frozen and not judged.fault:
             self._followed = job.agents[~among(job.agents, np.concatenate([job.down, judged.frozen.unsound]))]
         else:
             self._followed = np.unique(setpoints.agent[acting & (stale_for == 0)])
-        acted_at = np.where(acting & (stale_for == setpoints.stale_for), acted_at, np.nan)
+        acted_at = np.where(acting & (stale_for == setpoints.stale_for), present.acted_at, np.nan)
         self._finish(judged, replace(setpoints, acted_at=acted_at))
+
+    def _as_of_now(self, setpoints: Setpoints, in_time: bool) -> Setpoints:
+        """If a later gate has closed meanwhile, whatever is held keeps to the limits read there too."""
+        stale_for = setpoints.stale_for if in_time else np.maximum(setpoints.stale_for, 1)
+        acted_at = np.full(len(stale_for), self._senses.wall())
+        setpoints = replace(setpoints, stale_for=stale_for, acted_at=acted_at)
+        if self._frozen and self._frozen.interval > setpoints.interval and stale_for.any():
+            return cut_to(self._limits_of(self._frozen), setpoints, self._limits)
+        return setpoints
+
+    def _remembered(self) -> Setpoints | None:
+        return self._told.remembering(self._last) if self._told else self._last
 
     def _stop_delivering(self) -> None:
         undelivered, self._undelivered = self._undelivered, None
@@ -463,7 +543,10 @@ class Store:
             line = nearest_to_its_line(bids, self._lines[generator], generator, self._limits)
             self._last = self._last.remembering(line) if self._last else line
 
-    def _dispatch(self, bids: Bids, judged: Judged, in_time: bool) -> Setpoints:
+    def _dispatch(
+        self, bids: Bids, judged: Judged, in_time: bool, told: Setpoints | None = None
+    ) -> Setpoints:
+        """`told` on this very record, before the journal lost that."""
         record, frozen, joined = judged.record, judged.frozen, judged.joined
         self._take_lines(bids)
         price = (self._last.price if self._last else None) if judged.fault else record.price
@@ -478,11 +561,15 @@ class Store:
                 prices = record.price_lo, record.price_hi
                 schedule = replace(schedule, prices=prices, fill=record.fill or 0.0)
         elif judged.fresh:
-            bids = bids.select(among(bids.agent, np.concatenate([holding, by_line])))
+            known = np.concatenate([holding, by_line, told.agent if told else _NOBODY])
+            bids = bids.select(among(bids.agent, known))
         setpoints = dispatch(bids, schedule, holding, self._last, self._limits, self._expire_after)
         if in_time and len(by_line):
             fresh = among(setpoints.agent, on_their_lines(setpoints, record, by_line))
-            return replace(setpoints, stale_for=setpoints.stale_for * ~fresh)
+            setpoints = replace(setpoints, stale_for=setpoints.stale_for * ~fresh)
+        if in_time and told and judged.fresh and not joined and not judged.fault:
+            kept = told.select((told.stale_for == 0) & ~among(told.agent, holding))
+            setpoints = setpoints.select(~among(setpoints.agent, kept.agent)).joined(kept)
         return setpoints
 
     def _switched_off(self, record: Record | None) -> tuple[int, ...]:
@@ -533,7 +620,7 @@ class Store:
     def _limits_of(self, read: Frozen) -> Bids:
         generators = np.array(list(self._lines), np.int32)
         fleet = self._membership.fleet
-        return known_limits(read, self._known, self._last, generators, fleet, self._expire_after)
+        return known_limits(read, self._known, self._remembered(), generators, fleet, self._expire_after)
 
     def _bids_now(self, interval: int, agents: Index) -> Bids:
         """For holding, which must go on even if the equipment can't say what its limits are."""

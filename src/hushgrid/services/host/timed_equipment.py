@@ -1,11 +1,16 @@
-"""Equipment that may be anyone's code: a limit on how long its bids may take to read, and a check of them.
+"""Equipment that may be anyone's code: a limit on how long its calls may take, and a check of its bids.
 
-A host has one worker. If a read hung there, its devices would never be told that their setpoints are stale.
+A host has one worker. If a call hung there, its devices would never be told that their setpoints are stale.
 """
 
+import ctypes
+import logging
 import math
 import threading
-from concurrent.futures import Future
+import time
+from collections.abc import Callable
+from dataclasses import replace
+from typing import Generic, TypeVar
 
 from hushgrid.market.bids import Bids
 from hushgrid.market.setpoints import Setpoints
@@ -13,43 +18,126 @@ from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import Index, among
 from hushgrid.services.host.equipment import Equipment
 
+log = logging.getLogger(__name__)
+
+T = TypeVar("T")
+
 _MOST_HUNG = 16
 _LEAST_LIMIT_S = 2.0
+_AGAIN_S = 0.5
+
+
+class _Call(threading.Thread, Generic[T]):
+    def __init__(self, what: str, work: Callable[[], T]) -> None:
+        super().__init__(daemon=True)
+        self._what, self._work = what, work
+        self._error: Exception | None = None
+        self.start()
+
+    def run(self) -> None:
+        try:
+            self._result = self._work()
+        except Exception as error:
+            self._error = error
+        except BaseException as error:  # such as asyncio's CancelledError
+            self._error = RuntimeError(f"{self._what} ended in {error!r}")
+
+    def result(self, limit_s: float) -> T:
+        self.join(limit_s)
+        if self.is_alive():
+            raise TimeoutError(f"{self._what} took over {limit_s:g} s")
+        if self._error:
+            raise self._error
+        return self._result
+
+    def end(self) -> None:
+        """It gets `SystemExit` as soon as whatever it waits for returns."""
+        ctypes.pythonapi.PyThreadState_SetAsyncExc(
+            ctypes.c_ulong(self.ident or 0), ctypes.py_object(SystemExit)
+        )
 
 
 class TimedEquipment:
-    """A read that takes too long is left to hang on its own thread, and the next one starts afresh."""
+    """A call that takes too long is left on its own thread, and the next one starts afresh.
+
+    An `act` must not land after a later one. So it is ended before that begins. The one step in which it
+    hangs may still take effect, so once it is over the newest setpoints are told again.
+    """
 
     def __init__(self, equipment: Equipment, timetable: Timetable) -> None:
         self._equipment = equipment
+        interval_s = min(timetable.deadline_s, timetable.period_s or math.inf)
         # An interval needs at most two reads, and one that is slower than this is of little use to it.
-        self._limit_s = max(_LEAST_LIMIT_S, min(timetable.deadline_s, timetable.period_s or math.inf) / 3)
-        self._reads: list[Future[Bids]] = []
+        self._read_limit_s = max(_LEAST_LIMIT_S, interval_s / 3)
+        self._act_limit_s = max(_LEAST_LIMIT_S, interval_s)
+        self._reads: list[_Call[Bids]] = []
+        self._lock = threading.Lock()
+        self._acts: list[_Call[None]] = []
+        """The newest is the last."""
+        self._newest: Setpoints
+        self._is_awaited = False
+        """The host has yet to learn how the newest call ended."""
 
     def bids(self, interval: int, agents: Index) -> Bids:
-        self._reads = [read for read in self._reads if not read.done()]
-        if len(self._reads) >= _MOST_HUNG:
-            raise TimeoutError(
-                f"{_MOST_HUNG} reads of the bids still hang; mend their source, and restart this host"
-            )
-        read: Future[Bids] = Future()
+        self._reads = _still_running(self._reads, "reads of the bids")
+        read = _Call("reading the bids", lambda: _for_each(agents, self._equipment.bids(interval, agents)))
         self._reads.append(read)
-        threading.Thread(target=self._read, args=(read, interval, agents), daemon=True).start()
-        try:
-            return read.result(self._limit_s)
-        except TimeoutError as error:
-            raise TimeoutError(f"reading the bids took over {self._limit_s:g} s") from error
+        return read.result(self._read_limit_s)
+
+    def told(self) -> Setpoints | None:
+        if not hasattr(self._equipment, "told"):
+            return None
+        told: Setpoints | None = _Call("`told`", self._equipment.told).result(_LEAST_LIMIT_S)
+        return told
 
     def act(self, setpoints: Setpoints) -> None:
-        self._equipment.act(setpoints)
+        """Offered the same again, it lets a slow call go on, and only says how that stands."""
+        with self._lock:
+            is_under_way = self._is_awaited and _are_the_same(setpoints, self._newest)
+            if not is_under_way:
+                self._start(setpoints)
+            call, self._is_awaited = self._acts[-1], True
+        call.join(0.0 if is_under_way else self._act_limit_s)
+        if call.is_alive():
+            raise TimeoutError(f"`act` took over {self._act_limit_s:g} s")
+        self._is_awaited = False
+        call.result(0.0)
 
-    def _read(self, read: Future[Bids], interval: int, agents: Index) -> None:
-        try:
-            read.set_result(_for_each(agents, self._equipment.bids(interval, agents)))
-        except Exception as error:
-            read.set_exception(error)
-        except BaseException as error:  # such as asyncio's CancelledError, or else the read would never end
-            read.set_exception(RuntimeError(f"reading the bids ended in {error!r}"))
+    def _start(self, setpoints: Setpoints) -> None:
+        hung = _still_running(self._acts, "calls of `act`")
+        if hung and hung[-1] is self._acts[-1]:
+            hung[-1].end()
+            threading.Thread(target=self._tell_again_after, args=(hung[-1],), daemon=True).start()
+        self._newest = setpoints
+        self._acts = [*hung, _Call("`act`", lambda: self._equipment.act(setpoints))]
+
+    def _tell_again_after(self, call: _Call[None]) -> None:
+        """Until the equipment takes them, or newer ones come."""
+        call.join()
+        while True:
+            (newest := self._acts[-1]).join()
+            with self._lock:
+                if newest is not self._acts[-1]:
+                    return
+                self._start(self._newest)
+                again = self._acts[-1]
+            again.join()
+            try:
+                return again.result(0.0)
+            except Exception as error:
+                log.error("after a call of `act` that hung, the equipment failed: %r", error)
+            time.sleep(_AGAIN_S)
+
+
+def _still_running(calls: list[_Call[T]], what: str) -> list[_Call[T]]:
+    running = [call for call in calls if call.is_alive()]
+    if len(running) >= _MOST_HUNG:
+        raise TimeoutError(f"{_MOST_HUNG} {what} still hang; mend the equipment, and restart this host")
+    return running
+
+
+def _are_the_same(one: Setpoints, other: Setpoints) -> bool:
+    return replace(one, acted_at=other.acted_at).to_bytes() == other.to_bytes()
 
 
 def _for_each(agents: Index, bids: Bids) -> Bids:

@@ -1,0 +1,84 @@
+"""What a host last told its devices, from sources that are not put back with its journal.
+
+One is a note in a folder that is held in memory. It outlives the process but not the boot, so no copy of the
+disk has it. The other is the equipment, if it can say. A gateway's file may be as old as the journal, though.
+"""
+
+import hashlib
+import logging
+import math
+import os
+import stat
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+from hushgrid.market.setpoints import Setpoints
+from hushgrid.market.timetable import Timetable
+from hushgrid.system.files import replace_file
+
+log = logging.getLogger(__name__)
+
+
+class Told(NamedTuple):
+    setpoints: Setpoints
+    fresh_until: float = math.inf
+    """On the monotonic clock. Only the note has it."""
+    taken: bool = True
+    """The equipment has them as they are."""
+    is_newest: bool = False
+    """For certain: they are from the note."""
+
+
+class LastTold:
+    def __init__(self, note: Path | None = None, ask: Callable[[], Setpoints | None] = lambda: None) -> None:
+        self._note, self._ask = note, ask
+
+    def keep(self, setpoints: Setpoints, fresh_until: float, taken: bool) -> None:
+        if self._note is None:
+            return
+        data = msgspec.msgpack.encode((setpoints.to_bytes(), fresh_until, taken))
+        try:
+            replace_file(self._note, data, durable=False, private=True)
+        except OSError as error:
+            log.warning("the note of the last setpoints can't be written: %s", error)
+            with suppress(OSError):  # or an older one would be taken for the newest
+                self._note.unlink()
+
+    def recall(self) -> Told | None:
+        """The equipment can be ahead of the note if another machine has stood in for this one."""
+        noted = self._noted()
+        try:
+            answer = self._ask()
+        except Exception as error:  # equipment can be anyone's code
+            log.warning("the equipment can't say what it was last told: %r", error)
+            return noted
+        return (
+            Told(answer) if answer and not (noted and noted.setpoints.interval >= answer.interval) else noted
+        )
+
+    def _noted(self) -> Told | None:
+        try:
+            data = self._note.read_bytes() if self._note else b""
+            setpoints, fresh_until, taken = msgspec.msgpack.decode(data, type=tuple[bytes, float, bool])
+            return Told(Setpoints.from_bytes(setpoints), fresh_until, taken, is_newest=True)
+        except (OSError, ValueError, msgspec.DecodeError):
+            return None
+
+
+def note_for(journal_folder: Path, timetable: Timetable) -> Path | None:
+    """In the folder that systemd gives a service, or else in one of this user's own in `/dev/shm`."""
+    given = os.environ.get("RUNTIME_DIRECTORY", "").partition(":")[0]
+    folder = Path(given or f"/dev/shm/hushgrid-{os.geteuid()}")
+    try:
+        folder.mkdir(mode=0o700, exist_ok=True)
+        found = folder.lstat()
+        if not stat.S_ISDIR(found.st_mode) or found.st_uid != os.geteuid() or found.st_mode & 0o022:
+            raise PermissionError(f"{folder} is not this user's alone")
+    except OSError as error:
+        log.warning("there is no place for a note of the last setpoints; set RUNTIME_DIRECTORY: %s", error)
+        return None
+    return folder / hashlib.sha256(f"{journal_folder.resolve()} {timetable}".encode()).hexdigest()[:32]

@@ -1,0 +1,212 @@
+"""N14: a host whose disk was put back took away the fresh setpoints that it had given. Also W16 and N9."""
+
+import csv
+import shutil
+from dataclasses import replace
+
+import pytest
+
+from hushgrid.market.timetable import Timetable
+from hushgrid.services.host.file_gateway import FileGateway
+from hushgrid.services.host.last_told import LastTold, note_for
+from tests.findings.enrolled import Enrolled
+from tests.findings.one_street import (
+    BASE,
+    EMPTY_BATTERY,
+    FULL_CAR,
+    GENERATOR,
+    HOME,
+    NEIGHBOUR,
+    UNIT,
+    Street,
+    failing,
+    gate_s,
+)
+from tests.findings.simulated import LEADER, once_at
+from tests.findings.test_w13_old_setpoints_called_fresh import setpoints_of
+from tests.findings.test_w16_old_and_lost_disks import output_kw, restart_with
+from tests.support import eventually
+
+NEITHER = pytest.mark.xfail(strict=True, reason="N14: after a boot, nothing has the homes' setpoints or bids")
+
+
+@pytest.fixture(params=["the note", "the gateway's file"])
+def street(request, monkeypatch, tmp_path) -> Street:
+    """The generator gives 14 kW in interval 0, and will give 36 from then on."""
+    street = Street(monkeypatch, note=tmp_path / "note" if request.param == "the note" else None)
+
+    def from_the_file():
+        FileGateway(tmp_path).act(street.acts[-1])
+        return FileGateway(tmp_path).told()
+
+    if request.param == "the gateway's file":
+        street.ask_the_equipment = from_the_file
+    street.play_through(0)
+    street.load_kw = 3.0
+    return street
+
+
+def rows_of(setpoints) -> set[tuple]:
+    columns = setpoints.agent, setpoints.device, setpoints.setpoint_kw.round(6), setpoints.stale_for
+    return {(agent, setpoints.names[device], *rest) for agent, device, *rest in zip(*columns, strict=True)}
+
+
+@pytest.mark.parametrize("street", [pytest.param("neither", marks=NEITHER)], indirect=True)
+def test_a_host_that_has_booted_on_a_new_disk_takes_no_fresh_setpoint_away(street):
+    test_devices_keep_their_fresh_setpoints_and_then_hold_them(street, "lost", leader_is_away=False)
+
+
+@pytest.mark.parametrize("leader_is_away", [False, True])
+@pytest.mark.parametrize("disk", ["old", "lost", "copied in the pass"])
+def test_devices_keep_their_fresh_setpoints_and_then_hold_them(street, disk, leader_is_away):
+    copy = {} if disk == "lost" else dict(street.disk.entries)
+    if disk == "copied in the pass":
+        once_at(street.cluster, "before appending", 1, lambda: copy.update(street.disk.entries))
+    street.play_to(gate_s(1) + 3)
+    fresh, street.load_kw = street.acts[-1], 2.0
+    assert output_kw(street) == pytest.approx(36) and not fresh.stale_for.any()
+    if leader_is_away:
+        street.cluster.kill(LEADER, down_s=1000)
+    before = restart_with(street, copy)
+    street.play_to(gate_s(2) - 0.1)
+    assert all(rows_of(each) == rows_of(fresh) for each in street.acts[before:])
+
+    street.lose_the_ledger()
+    street.play_through(2)
+    assert (output_kw(street), street.told_kw(HOME)) == (pytest.approx(36), street.told_kw(HOME, fresh))
+    assert street.stale_for(GENERATOR) == street.stale_for(HOME) == {1}
+    street.rows = [UNIT, BASE, FULL_CAR, EMPTY_BATTERY]
+    street.play_through(3)
+    assert (street.told_kw(HOME), street.stale_for(HOME)) == ({"base": 1, "car": 0, "battery": 0}, {2})
+
+
+def test_the_next_record_does_not_say_that_they_failed_to_act(street):
+    street.play_to(gate_s(1) + 3)
+    restart_with(street, {})
+    street.play_through(2)
+    record = street.cluster.ledger.records[2]
+    assert (record.status, record.not_acted.tolist(), street.stale_for(NEIGHBOUR)) == ("fresh", [], {0})
+
+
+def test_a_host_that_is_back_too_late_calls_none_of_them_fresh(street):
+    street.play_to(gate_s(1) + 3)
+    for auditor in street.cluster.auditors:
+        street.cluster.kill(auditor, down_s=1000)
+    street.cluster.kill(street.host, down_s=gate_s(2) + 1 - street.cluster.network.now)
+    street.disk.become({})
+    before = len(street.acts)
+    street.play_through(2)
+    assert street.acts[before:] and all(each.stale_for.all() for each in street.acts[before:])
+    assert (output_kw(street), street.told_kw(HOME)["car"]) == (pytest.approx(36), 7)
+
+
+def test_setpoints_that_the_equipment_had_yet_to_take_reach_it(monkeypatch, tmp_path):
+    street = Street(monkeypatch, note=tmp_path / "note")
+    street.play_through(0)
+    street.load_kw, street.before_acting = 3.0, failing(OSError("no answer"))
+    street.play_to(gate_s(1) + 3)
+    street.cluster.kill(LEADER, down_s=1000)
+    street.before_acting = lambda: None
+    restart_with(street, {})
+    street.play_to(gate_s(1) + 5)
+    assert (output_kw(street), street.stale_for(HOME)) == (pytest.approx(36), {0})
+
+
+def test_those_of_another_chain_are_never_fresh_and_keep_no_record_out(monkeypatch):
+    street = Street(monkeypatch)
+    street.play_to(gate_s(0) + 3)
+    street.ask_the_equipment = lambda: replace(street.acts[0], interval=5000, hash="ab")
+    street.cluster.kill(LEADER, down_s=gate_s(2) - 5 - street.cluster.network.now)
+    before = restart_with(street, {})
+    street.play_through(1)
+    assert street.acts[before:] and all(each.stale_for.all() for each in street.acts[before:])
+    street.play_through(3)
+    assert (street.acts[-1].interval, street.stale_for(HOME)) == (3, {0})
+
+
+def test_w16_a_disk_that_was_copied_between_a_gate_and_its_pass_sends_no_device_back(street):
+    street.cluster.kill(LEADER, down_s=gate_s(1) + 2 - street.cluster.network.now)
+    street.play_to(gate_s(1) + 1.5)
+    copy = dict(street.disk.entries)
+    street.play_to(gate_s(1) + 9)
+    street.cluster.kill(LEADER, down_s=1000)
+    before = restart_with(street, copy)
+    street.play_through(2)
+    assert [street.told_kw(GENERATOR, each) for each in street.acts[before - 1 :]] == [{"unit": -36}] * 2
+
+
+@pytest.mark.parametrize("starts", [1, 2])
+def test_w16_nor_does_an_old_disk_with_a_clock_as_old(street, starts):
+    copy = dict(street.disk.entries)
+    street.play_through(2)
+    street.cluster.kill(LEADER, down_s=1000)
+    street.cluster.clock_offsets_s[street.host] = gate_s(0) - gate_s(2)
+    before = restart_with(street, copy)
+    street.play_through(3)
+    assert output_kw(street) == pytest.approx(36)
+    if starts == 2:
+        restart_with(street, street.disk.entries)
+    street.play_through(5)
+    assert {kw for each in street.acts[before:] for kw in street.told_kw(GENERATOR, each).values()} == {-36}
+    assert all(each.stale_for.all() for each in street.acts[before:])
+
+
+@pytest.mark.parametrize("street", ["the note"], indirect=True)
+@pytest.mark.parametrize("case", ["across a gate", "with the leader in reach", "twice", "after a pass"])
+def test_n9_a_host_that_restarts_in_an_outage_holds_on_for_twelve_intervals(street, case):
+    if case == "after a pass":
+        once_at(street.cluster, "before appending", 1, street.lose_the_ledger)
+    elif "leader" in case:
+        street.lose_the_ledger()
+    else:
+        street.cluster.kill(LEADER, down_s=1000)
+    downs_at_s = {"twice": (gate_s(1) + 5, gate_s(2) + 15), "after a pass": (gate_s(1) + 5,)}
+    for down_at_s in downs_at_s.get(case, (gate_s(1) - 1,)):
+        street.play_to(down_at_s)
+        street.cluster.kill(street.host, down_s=2)
+    for interval in (3, 12):
+        street.play_through(interval)
+        assert (output_kw(street), street.stale_for(GENERATOR)) == (pytest.approx(14), {interval})
+    street.play_through(13)
+    assert street.acts[-1].expired.all()
+
+
+@pytest.mark.parametrize("harm", [lambda text: text[:-3], lambda text: text.replace("1.0", "nan"), str.title])
+def test_a_file_that_was_altered_is_not_believed(tmp_path, harm):
+    gateway, path = FileGateway(tmp_path), tmp_path / "setpoints.csv"
+    gateway.act(setpoints_of(4))
+    assert rows_of(LastTold(None, gateway.told).recall().setpoints) == rows_of(setpoints_of(4))
+    path.write_text(harm(path.read_text()) + "5,0,unit\n" * (harm is str.title))
+    assert LastTold(None, gateway.told).recall() is None
+
+
+def test_no_note_is_kept_where_another_user_could_replace_it(tmp_path, monkeypatch):
+    monkeypatch.setenv("RUNTIME_DIRECTORY", str(tmp_path))
+    assert note_for(tmp_path / "journal", Timetable()).parent == tmp_path
+    tmp_path.chmod(0o777)
+    assert note_for(tmp_path / "journal", Timetable()) is None
+
+
+def test_a_real_host_marks_its_rows_as_it_stops_and_holds_them_without_its_journal(tmp_path, monkeypatch):
+    monkeypatch.setenv("RUNTIME_DIRECTORY", str(tmp_path / "run"))
+    with Enrolled(tmp_path, 6, "--period-s", 3) as enrolled:
+        host = enrolled.machine("host-0")
+
+        def rows() -> dict[str, dict[str, str]]:
+            lines = (host / "bids/setpoints.csv").read_text().splitlines()
+            return {row["agent"]: row for row in csv.DictReader(lines)}
+
+        enrolled.start()
+        enrolled.await_fresh(60)
+        assert enrolled.terminate("host-0") == 0
+        enrolled.stop("coordinator-0")
+        at_the_stop = rows()
+        assert len(at_the_stop) == 6 and all(row["stale_for"] != "0" for row in at_the_stop.values())
+
+        shutil.rmtree(host / "data/journal")
+        enrolled.start("host-0")
+        eventually(lambda: int(enrolled.generator().get("interval", 0)) > int(at_the_stop["5"]["interval"]))
+        for agent, row in rows().items():
+            is_held = row["setpoint_kw"] == at_the_stop[agent]["setpoint_kw"] and row["expired"] == "0"
+            assert is_held or int(row["stale_for"]) > 12
+        assert rows().keys() == at_the_stop.keys()
