@@ -16,12 +16,16 @@ The checksum fills 64 bits, so its masks do too. Each edge's is then uniform by 
 
 **Set aside.** A checksum for each message would miss a host's memory. Folding it into a canary would show a sum of each home's probes in every repair.
 
-**What is left.**
-- The auditor's sum of seals on a probe's column is checked by nothing. A test that is expected to fail shows that. A checksum can't cover it, since the other columns stay sealed.
-- Damage to a bid, or to its power at the probes, before the checksum is worked out, can't be told from another bid. That and a liar are [L1](L1-one-member-sets-the-price.md).
-- Damage to the leader's own copy after its last check raises only the devices' alarm.
-- An even number of flips of the top bit cancel.
+**Faults beyond the checksum's reach** each gave a fresh wrong record too. `tests/findings/test_h12_faulty_memory.py` has them.
+- The auditor works out every sum of seals twice. If the two differ it forgets them, and the leader asks again.
+- With the record, the leader quotes the seals that it used, and the auditor compares. That covers the way between them, and the leader's memory of them.
+- A host takes its checksum from a second working of its input. It checks its frozen bids against a checksum of their own afterwards.
+- The sealed totals and the generators' rows keep their checksum at the leader. It checks that, and the record's totals against them, last of all. It then goes back to the copy that it saved, or else the interval is stale.
+- Flips of top bits in two columns can cancel in the checksum. They leave a total beyond all that the fleet can bid, and no answer may rest on one. That interval is stale.
 
-**Cost.** One more column in each row, so 8 bytes. The protocol's version rose. Records are as before.
+**What is left.**Damage to a bid while the host reads it can't be told from another bid. That and a liar are [L1](L1-one-member-sets-the-price.md).
+Two flips of a lower bit can cancel by chance: at bit 53 one time in 1,024, and half as often with each bit below. In a large fleet without ratings, only bits 62 and 63 are ruled out.
+
+**Cost.** One more column in each row, so 8 bytes. The protocol's version rose. Records are as before. Hosts work out their inputs twice, and the auditor its seals.
 
 **Afterwards.** An independent attack, which knew all seals and two possible bids of each of 4,000 homes, read every edge's checksum and mismatch. It did no better than chance, and won with smaller masks. It is now a test.

@@ -42,7 +42,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [H8](H8-no-row-and-false-restarts.md) | a host gives no row for its generator, or claims to restart again and again | fixed |
 | [H9](H9-floods-at-home.md) | callers, a charger or a broker could use up a home's memory and disk | fixed |
 | [H10](H10-console-runs-local-files.md) | a console ran Python files from the current folder | fixed |
-| [H11](H11-auditor-put-back.md) | an auditor that is put back within an interval opens a second set | open |
+| [H11](H11-auditor-put-back.md) | an auditor that is put back within an interval opens a second set | partly fixed |
 | [H12](H12-damage-that-spares-the-canaries.md) | damage that spared the canaries passed the certificate | partly fixed |
 | [L1](L1-one-member-sets-the-price.md) | one member that alters its software can set the price | open |
 | [P9](P9-chosen-crowd.md) | an altered operator reads a home by choosing the crowd | partly fixed |
@@ -52,7 +52,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [P13](P13-alternate-intervals.md) | an altered operator reads a home by leaving it out of alternate intervals | open |
 | [P14](P14-kept-from-setpoints.md) | a home that is kept from its setpoints stands out | open |
 | [B9](B9-operator-and-auditor.md) | the operator and the auditor together can read any home | open |
-| [B15](B15-forged-totals.md) | devices agree with a price that the operator has forged | open |
+| [B15](B15-forged-totals.md) | devices agree with a price that the operator has forged | partly fixed |
 | [S8](S8-stock-python.md) | no node started on Debian 12's own Python | fixed |
 | [S9](S9-huge-messages.md) | one member stops the leader with a huge message, or fills a generator's memory | fixed |
 | [S10](S10-wrong-clocks-use-up-the-future.md) | two fast clocks used up intervals still to come | partly fixed |

@@ -198,7 +198,6 @@ def test_no_checksum_or_mismatch_tells_which_of_two_bids_a_home_made(full_masks)
             assert np.abs((bits == is_so[sender, None]).mean(axis=0) - 0.5).max() < 0.015
 
 
-@pytest.mark.xfail(strict=True, reason="H12: nothing checks the auditor's sum of seals on a probe's column")
 def test_a_damaged_opening_gives_no_fresh_wrong_price():
     def send(world, peer, said):
         if isinstance(said, m.Opening):

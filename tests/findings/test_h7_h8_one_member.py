@@ -19,15 +19,16 @@ from tests.findings.simulated import LEADER, health, outcomes, play_until, sendi
 BAD = Peer("host", 0)
 
 
-def cluster_with(send, homes, hosts, generators=0, timetable=None, consensus="tree"):
+def cluster_with(send, homes, hosts, generators=0, timetable=None, consensus="tree", rating_kw=None):
     """Each honest host has a generator and as many homes. The bad one has a home, and its `generators`."""
     host = np.append(1 + np.arange(hosts + homes - 1) % hosts, [BAD.number] * (1 + generators))
     agents = np.arange(len(host))
     is_generator = (agents < hosts) | (agents >= hosts + homes)
     unit, base = ("unit", 0.0, -1.6 * homes / hosts, 40.0, 80.0), ("base", 1.0, 1.0, 0.0, 0.0)
     bids = Bids.from_rows([Row(agent, *(unit if is_generator[agent] else base)) for agent in agents.tolist()])
+    ratings_kw = None if rating_kw is None else np.full(len(host), rating_kw)
     setup = Setup(
-        make_fleet(is_generator, host, 30.0, 300.0, min_share=0.5),
+        make_fleet(is_generator, host, 30.0, 300.0, min_share=0.5, rating_kw=ratings_kw),
         lambda _: bids,
         timetable or Timetable(60.0, EPOCH + 12, 50.0, 2),
         tuning=Tuning(consensus),
@@ -103,7 +104,7 @@ def test_a_host_that_gives_no_row_for_a_generator_is_named_and_the_market_clears
     assert max(record.passes for record in cluster.ledger.records) <= 4
 
 
-def with_a_false_row(units):
+def with_a_false_row(units, rating_kw=None):
     def send(world, peer, message):
         if isinstance(message, m.Report):
             rows = m.view(message.generators, np.int64, 1, -1) + units
@@ -111,7 +112,7 @@ def with_a_false_row(units):
             message = replace(message, generators=m.pack(rows), generators_checksum=checksum)
         world.send([peer], message)
 
-    cluster = cluster_with(send, 120, 4, generators=1)
+    cluster = cluster_with(send, 120, 4, generators=1, rating_kw=rating_kw)
     cluster.run()
     return cluster
 
@@ -120,6 +121,15 @@ def with_a_false_row(units):
 def test_a_false_row_for_a_generator_neither_stops_the_market_nor_moves_the_price(units):
     honest, records = (with_a_false_row(each).ledger.records for each in (0, units))
     assert [(record.status, record.price) for record in records] == [("fresh", each.price) for each in honest]
+
+
+@pytest.mark.parametrize("units", [1 << 32, -(1 << 40), 1 << 60, -(1 << 63)])
+def test_a_false_row_for_a_generator_counts_only_up_to_its_rating_and_it_is_named(units, caplog):
+    honest, records = (with_a_false_row(each, rating_kw=48.0).ledger.records for each in (0, units))
+    assert [(record.status, record.price) for record in records] == [("fresh", each.price) for each in honest]
+    for record in records:
+        assert max(map(abs, record.generators.values())) < 48.001 and abs(record.homes_kw - 120) < 2 * 48
+    assert "generator 124 has handed in a false row" in caplog.text
 
 
 @pytest.mark.xfail(strict=True, reason="L1: nothing holds a generator's row against what it put into the sum")

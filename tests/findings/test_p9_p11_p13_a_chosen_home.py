@@ -8,7 +8,7 @@ from hushgrid.market.search import blur_kw
 from hushgrid.market.units import UNITS_PER_KW
 from hushgrid.protocol.auditor.rules import MAX_BLURRED
 from hushgrid.protocol.auditor.warnings import Lookout
-from tests.protocol.auditor.support import TIMETABLE, Replica, fleet_of, record_of, refused, seals_of, without
+from tests.protocol.auditor.support import TIMETABLE, Replica, fleet_of, refused, seals_of, without
 
 HOMES, VICTIM = 3000, 7
 FLEET = fleet_of(HOMES, min_share=0.75)
@@ -112,7 +112,6 @@ def with_a_log_put_back():
     return with_victim_kw, Replica(FLEET, twin=auditor), second
 
 
-@still_open("H11: an auditor that restarts on a copy of the same interval's log opens a second exact set")
 def test_a_log_put_back_in_mid_interval_gives_no_home_away():
     with_victim_kw, restarted, second = with_a_log_put_back()
     if not refused(restarted.open(second, LESS_VICTIM)):
@@ -121,8 +120,7 @@ def test_a_log_put_back_in_mid_interval_gives_no_home_away():
 
 def test_a_log_put_back_in_mid_interval_draws_a_warning():
     _, restarted, second = with_a_log_put_back()
-    assert not refused(restarted.open(second, LESS_VICTIM))
-    assert not refused(restarted.countersign(record_of(FLEET, second, LESS_VICTIM, (0, 0))))
+    assert refused(restarted.open(second, LESS_VICTIM)) == "log_in_doubt"
     assert codes(restarted) == ["restarted"]
 
 

@@ -49,7 +49,7 @@ def test_a_clock_alone_does_not_make_a_saved_setpoint_fresh(tmp_path, monkeypatc
     home.bids(0, AGENT)
     home.act(FRESH)
     if since == "a boot":
-        monkeypatch.setattr("hushgrid.services.home.fresh_until._boot_id", lambda: "another")
+        monkeypatch.setattr("hushgrid.services.home.fresh_until.boot_id", lambda: "another")
     elif since == "an hour":
         monkeypatch.setattr("hushgrid.services.home.fresh_until.uptime", lambda: 1e12)
     for _ in range(2):

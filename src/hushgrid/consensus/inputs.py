@@ -13,10 +13,16 @@ from hushgrid.market.units import UNITS_PER_KW, Floats, Index, Ints, Limits
 def inputs(
     bids: Bids, limits: Limits, agents: Index, probes: Floats, columns: Columns, pass_id: int, seals: Seals
 ) -> Ints:
-    mass = responses(bids, agents, probes, limits, columns.secret)
-    mass[:, columns.first_canary : columns.checksum] = canaries(pass_id, agents, columns.canaries)
-    mass[:, : columns.sealed] += seals.of(agents, range(columns.sealed))
-    mass[:, columns.checksum] = checksums(mass[:, : columns.checksum])
+    """The checksum is of a second working, so it also shows damage that came before it."""
+
+    def worked_out() -> Ints:
+        rows = responses(bids, agents, probes, limits, columns.secret)
+        rows[:, columns.first_canary : columns.checksum] = canaries(pass_id, agents, columns.canaries)
+        rows[:, : columns.sealed] += seals.of(agents, range(columns.sealed))
+        return rows
+
+    mass = worked_out()
+    mass[:, columns.checksum] = checksums(worked_out()[:, : columns.checksum])
     return mass
 
 

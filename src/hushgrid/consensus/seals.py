@@ -5,6 +5,8 @@
 The announcement names the interval, the pass and the ladder. The PRF is AES, under a key that HMAC derives
 for the pass. A seal is the sum of two uniform draws, since one alone would leak at its edges, and is as large
 as the last mask. Every probe's column is sealed, and so is the *sealed canary*, which follows them.
+
+Nobody else can check the auditor's sums, so it works each out twice.
 """
 
 import hmac
@@ -14,7 +16,6 @@ from itertools import accumulate
 import numpy as np
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
-from hushgrid.consensus.certificate import signed
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.units import Flags, Index, Ints
 
@@ -23,7 +24,18 @@ _BLOCK_BYTES = 16
 _BLOCKS_AT_ONCE = 1 << 14  # they stay in cache
 _FEW_AGENTS = 8
 _AGENTS_AT_ONCE = 128
+_WORKINGS = 2
 _ECB = modes.ECB()
+
+
+class Miscounted(Exception):
+    """Two workings of the same seals differ."""
+
+
+def agreed(first: Ints, second: Ints) -> Ints:
+    if not np.array_equal(first, second):
+        raise Miscounted
+    return first
 
 
 def in_cell(seal_key: bytes, cell_version: int | None) -> bytes:
@@ -67,7 +79,7 @@ class FleetSeals:
     def one_by_one(self, column: int) -> Ints:
         """By agent. Zero for those that are not among them."""
         by_agent = np.zeros(self._agents, np.int64)
-        by_agent[self._chosen] = self._of(column)
+        by_agent[self._chosen] = agreed(self._of(column), self._of(column))
         return by_agent
 
     def total(self, column: int) -> int:
@@ -97,7 +109,7 @@ class PassSeals:
         )
         self._on_small_host = fleet.active & (fleet.host_sizes[fleet.host] <= _FEW_AGENTS)
         self._to_add = self._pieces(self._on_small_host)
-        self._small_total = np.zeros(columns, np.int64)
+        self._small_totals = np.zeros((_WORKINGS, columns), np.int64)
         self.canary = self.of(~self._on_small_host).one_by_one(columns - 1)
         """By agent, once all are added up."""
 
@@ -106,31 +118,33 @@ class PassSeals:
         if self._to_add:
             agents = self._to_add.pop()
             rows = self._rows(agents)
-            self._small_total += rows.sum(axis=0)
-            self.canary[agents] = rows[:, -1]
+            self._small_totals += rows.sum(axis=1)
+            self.canary[agents] = agreed(*rows[..., -1])
         return not self._to_add
 
     def of(self, agents: Flags) -> FleetSeals:
         return FleetSeals(self._fleet, self._key, self._digest, agents)
 
     def totals(self, participants: Flags) -> Callable[[int], int]:
-        """By column, once all are added up."""
+        """By column, once all are added up. Like the rest, it may raise `Miscounted`."""
         absent = self._pieces(self._on_small_host & ~participants)
-        small = self._small_total - sum(self._rows(agents).sum(axis=0) for agents in absent)
+        small = self._small_totals - sum(self._rows(agents).sum(axis=1) for agents in absent)
         large = self.of(participants & ~self._on_small_host)
-        return lambda column: signed(int(small[column]) + large.total(column))
+        return lambda column: int(agreed(*small[:, column] + [large.total(column) for _ in small]))
 
     def _pieces(self, agents: Flags) -> list[Index]:
         listed = np.flatnonzero(agents).astype(np.int32)
         return [listed[first : first + _AGENTS_AT_ONCE] for first in range(0, len(listed), _AGENTS_AT_ONCE)]
 
     def _rows(self, agents: Index) -> Ints:
-        blocks, size = _blocks(agents, self._columns), _BLOCK_BYTES * len(self._columns)
+        """By working, agent and column. The two share only their keys, which the sealed canary checks."""
+        blocks = _blocks(agents.repeat(_WORKINGS), self._columns)
+        size = _WORKINGS * _BLOCK_BYTES * len(self._columns)
         encrypted = [
             Seals(self._key(host), self._digest).encrypt(blocks[size * place : size * (place + 1)])
             for place, host in enumerate(self._fleet.host[agents].tolist())
         ]
-        return _seals_from(b"".join(encrypted)).reshape(len(agents), -1)
+        return _seals_from(b"".join(encrypted)).reshape(len(agents), _WORKINGS, -1).swapaxes(0, 1)
 
 
 def _blocks(agents: Index, columns: range) -> memoryview:

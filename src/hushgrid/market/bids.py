@@ -6,9 +6,9 @@ price we take its upper end. No price exists beyond the market's `limits`, so a 
 the limit itself, seen from outside: above the cap, a step at the cap is at its lower end.
 """
 
+import zlib
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, replace
-from functools import cached_property
 from typing import NamedTuple, Self
 
 import msgspec
@@ -93,6 +93,9 @@ class Bids:
     def to_bytes(self) -> bytes:
         return msgspec.msgpack.encode([self.names, *(column.tobytes() for column in self._columns)])
 
+    def checksum(self) -> int:
+        return zlib.crc32(self.to_bytes())
+
     def select(self, rows: Flags) -> "Bids":
         return Bids(self.names, *(column[rows] for column in self._columns))
 
@@ -168,11 +171,7 @@ class Bids:
         low, high = self.price_lo[rows], self.price_hi[rows]
         share = share_given_up(np.clip(prices, *limits)[:, None], low, high)
         share[prices > limits[1]] += (low == limits[1]) & (high == low)
-        return share * self._swing_kw[rows]
-
-    @cached_property
-    def _swing_kw(self) -> Floats:
-        return self.p_max_kw - self.p_min_kw
+        return share * (self.p_max_kw[rows] - self.p_min_kw[rows])
 
     @property
     def _columns(self) -> tuple[np.ndarray, ...]:

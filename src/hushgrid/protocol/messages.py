@@ -24,7 +24,7 @@ from hushgrid.market.outlook import SignedOutlook
 from hushgrid.market.price_grid import price_grid
 from hushgrid.market.units import Floats, Limits
 
-VERSION = 5
+VERSION = 6
 """Every frame starts with it. Nodes of different versions do not talk to each other."""
 MAX_PASSES = 1000
 MOST_COPIES = 3
@@ -474,6 +474,8 @@ class CellTotal(msgspec.Struct, frozen=True, array_like=True):
     gossiped: Totals | None
     generators: ByAgent
     """int64, a row for each generator among the participants."""
+    generators_checksum: Int64 = 0
+    """Of the sum of those rows."""
 
 
 CellFailure = Literal[
@@ -767,6 +769,10 @@ class GeneratorSeals(_Message, frozen=True):
 
 class AskCountersignature(_AuditRequest, frozen=True):
     record: RecordBody
+    made_from: AskGeneratorSeals | None = None
+    """It names the pass, the set and the two columns. A record that has `ratio_terms` needs it."""
+    seals: ByAgent = b""
+    """int64, as the leader used them: the set's sums on those columns, and then two for each generator."""
 
 
 class Countersignature(_Message, frozen=True):
@@ -779,7 +785,7 @@ AuditRefusalReason = Literal[
     "interval_is_over", "outside_its_time", "log_lost", "log_unavailable", "other_directory", "malformed",
     "second_ladder", "second_set", "not_enrolled", "too_few_homes", "too_many_openings", "off_the_grid",
     "second_exact_pass", "countersigned", "not_the_exact_pass", "not_the_exact_set", "prices_not_opened",
-    "old_outlook",
+    "old_outlook", "miscounted", "other_seals", "false_terms", "log_in_doubt",
 ]  # fmt: skip
 
 

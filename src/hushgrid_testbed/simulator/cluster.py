@@ -15,6 +15,7 @@ from hushgrid.market.own_prices import OwnPrices
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import Flags, Index
+from hushgrid.protocol.auditor.recall import Recall, Seen
 from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid.protocol.messages import Message
 from hushgrid.protocol.world import Node, World
@@ -82,6 +83,8 @@ class Cluster:
         self.network.cell_of = setup.fleet.cell_of
         self.audit_log = SharedAuditLog(lambda: EPOCH + self.network.now, EPOCH)
         self.disks = {peer: Disk() for peer in self.hosts}
+        self._notes_of: dict[Peer, tuple[float, Seen]] = {}
+        """By auditor, since its machine's last boot."""
         self.clock_offsets_s: Counter[Peer] = Counter()
         self.acts: list[Act] = []
         self.notes: list[dict[str, object]] = []
@@ -109,6 +112,8 @@ class Cluster:
     def kill(self, peer: Peer, down_s: float, power_loss: bool = False) -> None:
         if process := self.network.processes.get(peer):
             process.kill(silently=power_loss)
+            if power_loss:
+                self._notes_of.pop(peer, None)
             if power_loss and peer in self.disks:
                 self.disks[peer].become(self.disks[peer].synced)
             self.network.after(down_s, partial(self._start, peer))
@@ -190,7 +195,10 @@ class Cluster:
         moment = partial(self._moment, process)
         membership = FixedMembership(self.setup.fleet, process.peer.number)
         log = VirtualAuditLog(self.audit_log, moment)
-        return Auditor(_Momentous(world, moment), membership, FixedAuditorKeys(), self.setup.timetable, log)
+        since, seen = self._notes_of.setdefault(process.peer, (self.network.now, {}))
+        recall = Recall(world, seen, self.network.now - since, seen.update)
+        keys, timetable = FixedAuditorKeys(), self.setup.timetable
+        return Auditor(_Momentous(world, moment), membership, keys, timetable, log, recall=recall)
 
 
 class _Momentous(Relay):

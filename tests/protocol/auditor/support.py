@@ -65,11 +65,11 @@ class Replica:
 
     signed = b"the directory"
 
-    def __init__(self, fleet: Fleet, timetable=TIMETABLE, twin: "Replica | None" = None) -> None:
+    def __init__(self, fleet: Fleet, timetable=TIMETABLE, twin: "Replica | None" = None, recall=None) -> None:
         self.fleet = fleet
         self.clock = twin.clock if twin else Clock()
         self.log = twin.log if twin else SharedAuditLog(self.clock.wall, created_at=0.0)
-        self.machine = AuditorMachine(self.clock, self, FixedAuditorKeys(), timetable)
+        self.machine = AuditorMachine(self.clock, self, FixedAuditorKeys(), timetable, recall=recall)
         self.jobs = deque()
         self.sent = []
 

@@ -68,7 +68,6 @@ def test_a_random_cheat_mostly_wins_without_the_rules_or_with_the_keys() -> None
     assert sum(score.read_with_keys > 0 for score in scores) >= 17
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="H11: it allows a second exact set")
 def test_a_backup_of_the_log_that_is_made_and_restored_within_one_interval_gives_no_home_away() -> None:
     """It holds the interval's token, but not its set."""
     assert Match(partial(strategies.restored_backup, kept=1), homes=SMALL).play(seed=0).read_exactly == 0

@@ -1,7 +1,7 @@
 """The auditor's state machine. It takes requests one at a time: read the log, apply `rules`, append, answer.
 
-It remembers nothing that matters. Replicas share the log and have no leader: an append succeeds only if
-nobody has written since the read, and otherwise the request is taken again.
+Replicas share the log and have no leader: an append succeeds only if nobody has written since the read, and
+otherwise the request is taken again. A replica allows nothing new on a log that it can't vouch for.
 """
 
 import logging
@@ -15,7 +15,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from hushgrid.consensus.certificate import signed
-from hushgrid.consensus.seals import PassSeals
+from hushgrid.consensus.ratio import is_backed
+from hushgrid.consensus.seals import Miscounted, PassSeals
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.names import Peer
 from hushgrid.market.outlook import DayAhead
@@ -25,6 +26,7 @@ from hushgrid.protocol import messages as m
 from hushgrid.protocol.auditor import rules
 from hushgrid.protocol.auditor.jobs import AppendToLog, ReadLog
 from hushgrid.protocol.auditor.log import Countersigned, Entry, IntervalLog, Newest, Restarted
+from hushgrid.protocol.auditor.recall import Recall
 from hushgrid.protocol.ledger import Conflict
 from hushgrid.protocol.record import VERSION, BadRecord, Record, parse_record, unpack_flags
 from hushgrid.protocol.signing import is_signed_outlook
@@ -80,12 +82,14 @@ class AuditorMachine:
         keys: AuditorKeys,
         timetable: Timetable,
         day_ahead: Callable[[], DayAhead] = dict,
+        recall: Recall | None = None,
     ) -> None:
         self._context = Context(senses)
         self._membership = membership
         self._keys = keys
         self._timetable = timetable
         self._day_ahead = day_ahead
+        self._recall = recall or Recall(senses)
         self._started_at = senses.wall()
         self._directories: dict[int, tuple[Fleet, Secrets]] = {}
         """By version. A pass that has been opened keeps its own."""
@@ -99,6 +103,15 @@ class AuditorMachine:
         self._keys_to_agree: Iterator[bytes] = iter(())
 
     def step(self, event: Event) -> Step:
+        try:
+            self._take(event)
+        except Miscounted:
+            log.error("two workings of the same seals differ; test this machine's memory")
+            self._granted = self._pass = self._set = None
+            self._finish(m.AuditRefusal(self._waiting[0].message.nonce, "miscounted"))
+        return self._context.end_step()
+
+    def _take(self, event: Event) -> None:
         match event:
             case Received(Peer("coordinator") as peer, message) if isinstance(message, m.AuditRequest):
                 self._receive(_Request(peer, message))
@@ -126,7 +139,6 @@ class AuditorMachine:
                     self._answer(self._granted)
                 is_busy = self._granted or list(islice(self._keys_to_agree, _KEYS_AT_ONCE))
                 self._context.step.wake_in_s = 0.0 if is_busy else math.inf
-        return self._context.end_step()
 
     def _receive(self, request: _Request) -> None:
         if sum(each.peer == request.peer for each in self._waiting) >= _MOST_WAITING:
@@ -141,6 +153,7 @@ class AuditorMachine:
         self._note_directory()
         if isinstance(request, m.AskLogEnd):
             return self._finish(_log_end(request.nonce, newest.log))
+        is_whole = newest.log is None or self._recall.vouches_for(newest.log)
         try:
             entries = self._entries_for(request, newest)
         except rules.Refused as refusal:
@@ -148,7 +161,12 @@ class AuditorMachine:
                 self._context.send([peer], m.NewDirectory(self._membership.signed))
             return self._finish(m.AuditRefusal(request.nonce, refusal.reason))
         if entries:
-            self._context.save(AppendToLog(newest, self._restart(newest.log, request.interval) + entries))
+            allowed = entries if is_whole or isinstance(request, m.AskStanding) else []
+            if to_append := self._restart(newest.log, request.interval) + allowed:
+                self._context.save(AppendToLog(newest, to_append))
+                return
+            log.warning("the log of interval %d may be an older copy, so no more is opened", request.interval)
+            self._finish(m.AuditRefusal(request.nonce, "log_in_doubt"))
         else:
             assert newest.log
             self._answer(newest.log)
@@ -181,21 +199,48 @@ class AuditorMachine:
                 participants = _participants(request, fleet)
                 return rules.open_generators(audit, request.announce, participants, request.columns)
             case m.AskCountersignature():
-                return self._countersign(newest.log, _parsed(request))
+                return self._countersign(newest.log, request)
 
-    def _countersign(self, audit: IntervalLog | None, record: Record) -> list[Entry]:
+    def _countersign(self, audit: IntervalLog | None, request: m.AskCountersignature) -> list[Entry]:
         """Whoever asks once there is a countersigned record is given that one."""
+        record = _parsed(request)
         if audit is None or audit.interval != record.interval:
             raise rules.Refused("log_lost")
         if audit.record is not None:
             return []
         rules.check_record(audit, record)
+        if request.made_from:
+            self._check_seals(audit, record, request.made_from, request.seals)
+        elif record.ratio_terms:
+            raise rules.Refused("false_terms")
         if outlook := rules.next_outlook(audit, self._day_ahead()):
             outlook = outlook._replace(signature=self._keys.countersign(outlook.signed_part).hex())
             applying = [each for each in record.outlooks if each.first_interval <= record.interval]
             record = replace(record, outlooks=[*applying[-1:], outlook])
         record = replace(record, countersignature=self._keys.countersign(record.countersigned_part).hex())
         return [Countersigned(record.interval, record.body, outlook)]
+
+    def _check_seals(
+        self, audit: IntervalLog, record: Record, asked: m.AskGeneratorSeals, quoted: bytes
+    ) -> None:
+        """Only seals that have been given out are compared, so the answer opens nothing."""
+        _, fleet = self._pass_of(asked, audit, *asked.columns)
+        announce, participants = asked.announce, _participants(asked, fleet)
+        prices = tuple(announce.probes[column] for column in asked.columns)
+        is_new = rules.open_generators(audit, announce, participants, asked.columns)
+        if is_new or prices != (record.price_lo, record.price_hi):
+            raise rules.Refused("prices_not_opened")
+        while not self._seals(announce)[-1].add_up():
+            pass  # only at a replica that has just taken over
+        sealed = self._sealed_set(asked)
+        sums = [sealed.total(column) for column in asked.columns]
+        if quoted != np.array(sums, np.int64).tobytes() + self._generator_seals(asked):
+            raise rules.Refused("other_seals")
+        agents = np.flatnonzero(participants).astype(np.int32)
+        terms = record.ratio_terms
+        if terms and not is_backed(terms, [*sums, sealed.canary_total], announce.pass_id, agents):
+            log.error("the record of interval %d would mislead the devices' check", record.interval)
+            raise rules.Refused("false_terms")
 
     def _answer(self, audit: IntervalLog) -> None:
         """The log shows that the request is granted."""
@@ -255,7 +300,7 @@ class AuditorMachine:
             self._pass = announce.digest, fleet, secrets, seals
         return self._pass[1:]
 
-    def _sealed_set(self, request: m.AskOpening) -> _SealedSet:
+    def _sealed_set(self, request: m.AskOpening | m.AskGeneratorSeals) -> _SealedSet:
         name = request.announce.digest, request.participants
         if self._set is None or self._set.name != name:
             fleet, _, seals = self._seals(request.announce)

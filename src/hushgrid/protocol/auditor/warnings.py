@@ -212,8 +212,8 @@ def _restarted(log: IntervalLog) -> AuditWarning | None:
     if not any(isinstance(entry, Restarted) for entry in log.entries):
         return None
     message = (
-        "The auditor started again during this interval. If its log was put back from a copy meanwhile, "
-        "a second set may have been opened exactly, which shows any home by which the two differ."
+        "The auditor started again during this interval. It opens nothing more if its log may have been put "
+        "back meanwhile, but a snapshot of the running machine, or another replica, could get round that."
     )
     return AuditWarning("restarted", log.interval, message)
 

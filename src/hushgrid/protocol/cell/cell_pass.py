@@ -51,6 +51,7 @@ class CellPass:
         self._heard = np.zeros(len(graph), np.bool_)
         self._generators = np.flatnonzero(self._fleet.generator & self._fleet.active)
         self._generator_rows = np.zeros((len(self._generators), self._columns.probes), np.int64)
+        self._generator_checksums = np.zeros(len(self._generators), np.int64)
         self._questions: dict[Fact, Index] = {}
         self._asked: dict[int, list[Index]] = {}
         self._steps = 0
@@ -152,9 +153,10 @@ class CellPass:
         self._reports.masked_inputs[into] = view(report.masked_inputs, np.bool_, len(into))
         if len(own := agents[self._fleet.generator[agents]]):
             rows = view(report.generators, np.int64, len(own), self._columns.probes)
-            if checksums(rows.sum(axis=0)) != report.generators_checksum:
+            places, each = np.searchsorted(self._generators, own), checksums(rows)
+            if each.sum() != report.generators_checksum:
                 raise Rejected("damaged_row")
-            self._generator_rows[np.searchsorted(self._generators, own)] = rows
+            self._generator_rows[places], self._generator_checksums[places] = rows, each
         self._reports.alive[agents] = view(report.alive, np.bool_, len(agents))
         self.crashed[agents] |= self._roll.present[agents] & ~self._reports.alive[agents]
 
@@ -293,6 +295,7 @@ class CellPass:
             repaired=self.repair is not None,
             gossiped=self._gossiped(agents, ratio[0], correction, total) if ratio else None,
             generators=self._generator_rows[participants[self._generators]].tobytes(),
+            generators_checksum=int(self._generator_checksums[participants[self._generators]].sum()),
         )
 
     def _readers(self) -> Flags:

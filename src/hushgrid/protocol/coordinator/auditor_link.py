@@ -20,14 +20,20 @@ from hushgrid.system.errors import Rejected
 
 Reply = TypeVar("Reply", bound=m.AuditReply)
 
-_MAY_PASS: tuple[m.AuditRefusalReason, ...] = ("outside_its_time", "log_unavailable", "other_directory")
+_MAY_PASS: tuple[m.AuditRefusalReason, ...] = (
+    "outside_its_time", "log_unavailable", "other_directory", "miscounted",
+)  # fmt: skip
 """Another replica may answer otherwise, or this one a moment later."""
 _ADVICE: dict[m.AuditRefusalReason, str] = {
     "outside_its_time": "its clock or its timetable disagrees with this coordinator's",
     "log_unavailable": "it can't use its log; check its disk, or its etcd",
     "other_directory": "it has another directory than this coordinator",
     "log_lost": "it has lost its log, and will serve the next gate",
+    "log_in_doubt": "its log may have been put back to a copy, and it will serve the next gate",
     "old_outlook": "the ledger lacked its newest outlooks, and it will serve the next gate",
+    "miscounted": "its sums of seals differ from one working to the next; have its memory tested",
+    "other_seals": "its openings were damaged on their way, or here; test both machines' memory",
+    "false_terms": "the record's ratio_terms would mislead devices; check this coordinator's software",
     "interval_is_over": "its log is at a later interval than the ledger",
 }
 
@@ -142,7 +148,8 @@ class AuditorLink:
             self._refusal = reply.reason
             if reply.reason == "other_directory":
                 self._context.send([Peer("auditor", replica)], m.NewDirectory(self._membership.signed))
-            if reply.reason in _MAY_PASS:
+            another_may_vouch = reply.reason == "log_in_doubt" and self._membership.auditors > 1
+            if reply.reason in _MAY_PASS or another_may_vouch:
                 return
         else:
             self._check(self._request, reply)

@@ -148,6 +148,8 @@ class Clearing:
         while request := unsealing.next_request(self._context.nonce()):
             if not unsealing.enter((yield from self._auditor.answer(request, m.Opening))):
                 return self._end_pass("failed_certificate")
+        if unsealing.is_damaged():
+            return self._end_pass("failed_certificate")
         match unsealing.finding():
             case Bracket():
                 return ClearingPhase.COUNTERSIGNING
@@ -166,12 +168,14 @@ class Clearing:
         if 2 * unsealing.bound_kw > balance_tolerance_kw(record.supply_kw):
             unsealing.read_the_sum()  # gossip left no sign in doubt, so the two prices stay
             record = self._record_of(unsealing.verdict(seals.each))
+        if unsealing.is_damaged(record):
+            return self._end_pass("failed_certificate")
         if fault := contradiction(record, self._sealed.announce, self.gate.fleet.limits):
             log.error("devices would refuse the record of interval %d (%s)", record.interval, fault)
             return self._decide(Verdict("no_certificate"))
         if not unsealing.is_balanced_enough(record):
             return self._decide(Verdict("no_certificate"))
-        request = m.AskCountersignature(self._context.nonce(), self.gate.interval, record.body)
+        request = unsealing.ask_to_countersign(self._context.nonce(), record, seals.each)
         countersigned = yield from self._auditor.answer(request, m.Countersignature)
         return self._conclude(countersigned.record)
 
@@ -208,6 +212,8 @@ class Clearing:
         log.warning("the auditor refused a request in interval %d: %s", self.gate.interval, reason)
         if reason in _ANOTHER_LEADERS_DOING and self.phase.after(ClearingPhase.SUMMING):
             return self._end_pass("overtaken")
+        if reason == "other_seals":
+            return self._end_pass("failed_certificate")
         if reason == "old_outlook":  # the ledger never got the newer ones, so this record brings them
             return self._decide(Verdict("auditor_refused", outlooks=self._standing.outlooks))
         return self._decide(Verdict("auditor_refused"))

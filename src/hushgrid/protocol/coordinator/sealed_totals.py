@@ -11,12 +11,13 @@ import msgspec
 import numpy as np
 
 from hushgrid.consensus.certificate import Columns, Totals, public_terms, signed
+from hushgrid.consensus.checksum import checksum_of_first, checksums
 from hushgrid.consensus.ratio import bracketing
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.bracket import Bracket
 from hushgrid.market.controls import AtGate
 from hushgrid.market.search import Window
-from hushgrid.market.units import Ints
+from hushgrid.market.units import MAX_AGENT_KW, UNITS_PER_KW, Ints
 from hushgrid.protocol.messages import Announce, CellTotal, Source, view
 from hushgrid.protocol.record import pack_flags
 
@@ -41,6 +42,10 @@ class SealedTotals(msgspec.Struct, frozen=True):
     """For every column, with the probes' seals still on. Empty if no ratio can be turned into totals."""
     generators: bytes
     """int64, a row for each generator among the participants: its own power at each probe, sealed."""
+    checksum: int | None = None
+    """Of `at_probes` plus the generators' rows. It follows from the checksums that hosts made."""
+    generator_ratings_kw: list[float] = []
+    """For each of those rows, by the pass's own directory."""
     operator: AtGate = AtGate()
     """The window has the price only with this grid connection's bid."""
     took_part_before: dict[int, bytes] = {}
@@ -61,6 +66,7 @@ class SealedTotals(msgspec.Struct, frozen=True):
         correction = np.sum([view(each.correction, np.int64) for each in totals], axis=0)
         columns = Columns.of(len(announce.probes), announce.fanout, fleet.agents)
         agents = np.flatnonzero(participants).astype(np.int32)
+        generators = agents[fleet.generator[agents]]
         has_ratio = any(each.has_ratio for each in totals)
         return cls(
             announce=announce,
@@ -73,7 +79,23 @@ class SealedTotals(msgspec.Struct, frozen=True):
             canary_seals=int(canary_seals[participants].sum()),
             ratio_terms=public_terms(columns, announce.pass_id, agents, correction) if has_ratio else [],
             generators=b"".join(each.generators for each in totals),  # they are all in cell 0
+            generator_ratings_kw=np.minimum(fleet.rating_of(generators), MAX_AGENT_KW).tolist(),
+            checksum=signed(
+                int(checksum_of_first(columns.probes, total[:-1]))
+                + sum(each.generators_checksum for each in totals)
+            ),
         )
+
+    def is_damaged(self) -> bool:
+        """Since the cells certified it."""
+        exact = np.array(self.at_probes, np.int64)
+        rows = view(self.generators, np.int64, -1, len(exact))
+        if self.checksum not in (None, checksums(exact + rows.sum(axis=0))):
+            return True
+        if self.gossiped is None:
+            return False
+        errors_kw = (np.array(self.gossiped.at_probes, np.int64) - exact) / UNITS_PER_KW
+        return bool(np.abs(errors_kw).max() > self.gossiped.bound_kw)
 
     @property
     def took_part(self) -> dict[int, bytes]:

@@ -12,7 +12,6 @@ from typing import Literal
 import numpy as np
 from msgspec.structs import replace
 
-from hushgrid.consensus.checksum import mismatches
 from hushgrid.consensus.open_rounds import USUAL_FANOUT
 from hushgrid.consensus.roll_call import MAY_SIT_OUT
 from hushgrid.market.search import Search
@@ -209,6 +208,8 @@ class Summing:
         if failure := self._failure() or self._failure_of_the_sum():
             return failure
         sealed = SealedTotals.of(self._fleet, announce, self._search.window, self._totals(), seals)
+        if sealed and sealed.is_damaged():
+            return "failed_certificate"
         return sealed or "too_few_homes"
 
     def _announcement(self, standing: m.AuditStanding, ready: Ready) -> m.Announce:
@@ -291,8 +292,6 @@ class Summing:
 
     def _failure_of_the_sum(self) -> Outcome | None:
         """Each cell has judged its own losses as if the others had had none."""
-        if any(mismatches(m.view(each.total, np.int64)[:-1]) for each in self._totals().values()):
-            return "failed_certificate"  # it was damaged after its cell had certified it
         if self._count("answered_homes") < self._fleet.fewest_homes or not self._summed:
             return "too_few_answered"
         return (

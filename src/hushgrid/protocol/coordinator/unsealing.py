@@ -4,21 +4,33 @@ First come blurred openings. Only if those prove that the window has the price i
 After gossip it reads one device's ratio, and turns to the exact sum only if that leaves too much in doubt.
 """
 
+import logging
 from collections import Counter, deque
 
 import numpy as np
 
 from hushgrid.consensus.certificate import signed
+from hushgrid.consensus.ratio import is_backed
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.bracket import Bracket
 from hushgrid.market.crossing import Imbalance
 from hushgrid.market.search import Search
-from hushgrid.market.units import UNITS_PER_KW, balance_tolerance_kw, most_rounding_kw
+from hushgrid.market.units import (
+    MAX_AGENT_KW,
+    MAX_FLEET_KW,
+    UNITS_PER_KW,
+    balance_tolerance_kw,
+    most_rounding_kw,
+)
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.auditor import rules
 from hushgrid.protocol.coordinator.sealed_totals import SealedTotals
 from hushgrid.protocol.coordinator.verdict import Verdict
 from hushgrid.protocol.record import Record, unpack_flags
+
+log = logging.getLogger(__name__)
+
+_DAMAGE_BEYOND_KW = 1e9  # a smaller total may be true although ratings have been lowered since
 
 
 class Unsealing:
@@ -41,6 +53,8 @@ class Unsealing:
         agents = int(self._participants.sum())
         self._crossing = search.crossing(agents)
         self._rounding_kw = most_rounding_kw(agents)
+        ratings_kw = np.minimum(fleet.rating_of(fleet.agent_numbers[self._participants]), MAX_AGENT_KW)
+        self._most_kw = min(MAX_FLEET_KW, max(_DAMAGE_BEYOND_KW, ratings_kw.sum()))
         self._seals: dict[int, int] = {}
         """By column, of the exact openings."""
         self._used = Counter(each.exact for each in standing.openings)
@@ -89,6 +103,22 @@ class Unsealing:
     def finding(self) -> Bracket | Imbalance | None:
         return self._crossing.finding()
 
+    def is_damaged(self, record: Record | None = None) -> bool:
+        """Whether the totals have changed since they were certified, or are more than the fleet can bid.
+
+        The checksum wraps, so flips of the top bits of two columns can cancel in it. They leave such totals.
+        """
+        crossing = self._crossing
+        ends = [
+            rung for rung in crossing.totals_kw if rung in (crossing.short, crossing.long, crossing.level)
+        ]
+        totals_kw = [(float(crossing.probes[rung]), crossing.totals_kw[rung]) for rung in ends]
+        if bracket := record and record.bracket:
+            totals_kw += [(bracket.price_lo, bracket.total_lo_kw), (bracket.price_hi, bracket.total_hi_kw)]
+        return self.sealed.is_damaged() or any(
+            kw != self._exact_kw(price) or abs(kw) > self._most_kw for price, kw in totals_kw
+        )
+
     def is_balanced_enough(self, record: Record) -> bool:
         """Whether a total that was put down to rounding is within the margin, even if it is all real."""
         bracket = self.finding()
@@ -104,6 +134,13 @@ class Unsealing:
         assert isinstance(bracket, Bracket)
         return m.AskGeneratorSeals(
             nonce, announce.interval, announce, self.sealed.participants, self._columns(bracket)
+        )
+
+    def ask_to_countersign(self, nonce: int, record: Record, generator_seals: bytes) -> m.AskCountersignature:
+        asked = self.ask_for_generators(nonce)
+        sums = np.array([self._seals[column] for column in asked.columns], np.int64)
+        return m.AskCountersignature(
+            nonce, asked.interval, record.body, asked, sums.tobytes() + generator_seals
         )
 
     def verdict(self, generator_seals: bytes = b"") -> Verdict:
@@ -122,15 +159,24 @@ class Unsealing:
         rows = m.view(sealed.generators, np.int64, len(generators), len(sealed.at_probes))
         seals = m.view(generator_seals, np.int64, len(generators), 2)
         low_kw, high_kw = (rows[:, self._columns(finding)] - seals).T / UNITS_PER_KW
+        claimed_kw = low_kw + finding.fill * (high_kw - low_kw)
+        most_kw = np.array(sealed.generator_ratings_kw or MAX_AGENT_KW) + balance_tolerance_kw(0.0)
+        for place in np.flatnonzero(np.abs(claimed_kw) > most_kw):
+            log.error("generator %d has handed in a false row, beyond its rating", generators[place])
         return verdict._replace(
             bracket=finding,
-            generators=dict(
-                zip(generators, (low_kw + finding.fill * (high_kw - low_kw)).tolist(), strict=True)
-            ),
+            generators=dict(zip(generators, np.clip(claimed_kw, -most_kw, most_kw).tolist(), strict=True)),
             pass_id=sealed.announce.pass_id,
             bound_kw=self.bound_kw,
-            ratio_terms=sealed.terms_for(finding, self._seals, self._fleet.agents),
+            ratio_terms=self._terms(finding),
         )
+
+    def _terms(self, bracket: Bracket) -> list[int]:
+        """None that the auditor would refuse, or a host could stop the market with a false running sum."""
+        sealed, agents = self.sealed, np.flatnonzero(self._participants).astype(np.int32)
+        terms = sealed.terms_for(bracket, self._seals, self._fleet.agents)
+        seals = [*(self._seals[column] for column in self._columns(bracket)), sealed.canary_seals]
+        return terms if is_backed(terms, seals, sealed.announce.pass_id, agents) else []
 
     def _new_opening(self) -> m.OpenedPrice | None:
         is_due = self._search.is_proven and not self._only_blurred

@@ -6,6 +6,7 @@ sends and answers nothing, and if none is alive the whole host is silent.
 Each phase has one method. It does a bounded piece of work, and returns the seconds until there is more.
 """
 
+import logging
 import math
 from collections.abc import Callable
 from typing import ClassVar
@@ -13,7 +14,7 @@ from typing import ClassVar
 import numpy as np
 
 from hushgrid.consensus.certificate import Columns
-from hushgrid.consensus.checksum import checksums
+from hushgrid.consensus.checksum import checksum_of_first
 from hushgrid.consensus.cover import home_edges_needed
 from hushgrid.consensus.inputs import inputs
 from hushgrid.consensus.masks import KEY_BYTES, SECRET_ROUNDS, Masks
@@ -37,6 +38,8 @@ from hushgrid.protocol.step import Context
 from hushgrid.protocol.wait import Wait
 from hushgrid.protocol.world import Membership
 from hushgrid.system.errors import Rejected
+
+log = logging.getLogger(__name__)
 
 _LINKS_FOR_A_THIRD = 3
 
@@ -114,14 +117,21 @@ class DevicePass:
             )  # the pass's directory may list an old key, which may be stolen
         announce, agents = self.announce, self.wiring.agent_numbers
         sound = ~among(agents, frozen.unsound)
+        if self.wiring.generator.any():  # the record holds each to its rating, which may have just fallen
+            offers = frozen.sound.select(among(frozen.sound.agent, agents[self.wiring.generator]))
+            sound &= ~among(agents, offers.unsound_agents(self._setting.fleet.rating_of))
         if not sound.any():
             return self._refuse("no_bids")  # silence would keep everyone waiting
         self.alive &= sound
         seals = Seals(in_cell(seal_key, announce.cell_version), announce.digest)
         limits, probes = self._setting.fleet.limits, announce.ladder
         sealed = inputs(frozen.sound, limits, agents, probes, self._setting.columns, announce.pass_id, seals)
-        own_rows = sealed[self.wiring.generator, : len(probes)]
-        self._generator_rows = np.column_stack([own_rows, checksums(own_rows)])
+        if frozen.is_damaged():
+            log.error("the bids of interval %d have changed in memory; test this machine", announce.interval)
+            return self._refuse("no_bids")
+        own = sealed[self.wiring.generator]
+        own_checksums = checksum_of_first(len(probes), own)
+        self._generator_rows = np.column_stack([own[:, : len(probes)], own_checksums])
         self._secret.start(sealed)
         return self._enter(DevicePhase.SENDING_SECRETS)
 

@@ -29,6 +29,11 @@ class FrozenBids(NamedTuple):
     """The digest of the one that they came from. None at a host that is exempt."""
     terms: int = 0
     """The version of the fee and the envelopes that went into them."""
+    checksum: int | None = None
+    """Of `sound`, as it was read."""
+
+    def is_damaged(self) -> bool:
+        return self.checksum not in (None, self.sound.checksum())
 
     def came_from(self, announce: Announce, fleet: Fleet) -> bool:
         """`fleet` is that of the announcement's directory, to which the seals are bound."""

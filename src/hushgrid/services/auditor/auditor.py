@@ -9,6 +9,7 @@ from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.auditor import jobs
 from hushgrid.protocol.auditor.auditor import AuditorKeys, AuditorMachine
 from hushgrid.protocol.auditor.log import AuditLog
+from hushgrid.protocol.auditor.recall import Recall
 from hushgrid.protocol.messages import AuditRefusal, AuditRequest, Message
 from hushgrid.protocol.step import Job
 from hushgrid.protocol.world import Membership, World
@@ -27,11 +28,12 @@ class Auditor(Driver):
         log: AuditLog,
         key_problem: Callable[[], str | None] = lambda: None,
         day_ahead: Callable[[], DayAhead] = dict,
+        recall: Recall | None = None,
     ) -> None:
         """While there is a `key_problem`, the machine is given nothing that it might use `keys` for."""
         self._log = log
         self._key_problem = key_problem
-        machine = AuditorMachine(world, membership, keys, timetable, day_ahead)
+        machine = AuditorMachine(world, membership, keys, timetable, day_ahead, recall)
         super().__init__(world, membership, machine, self._run_job)
 
     def receive(self, peer: Peer, message: Message) -> None:

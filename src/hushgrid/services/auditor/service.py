@@ -12,6 +12,7 @@ from hushgrid.protocol.world import World
 from hushgrid.services.auditor.auditor import Auditor
 from hushgrid.services.auditor.config import AuditorConfig
 from hushgrid.services.auditor.day_ahead import DayAheadFile
+from hushgrid.services.auditor.note import note_of, recall_from
 from hushgrid.services.auditor.review import log_warnings
 from hushgrid.services.console_process import console_beside
 from hushgrid.transport.auditor_keys import FileAuditorKeys
@@ -34,9 +35,9 @@ def serve(config: AuditorConfig) -> None:
         if config.http is not None and config.source is not None:
             stack.enter_context(console_beside(runtime, config.source))
         day_ahead = DayAheadFile(config.day_ahead, config.timetable).prices
-        runtime.run(
-            Auditor(runtime, runtime.membership, keys, config.timetable, audit_log, keys.problem, day_ahead)
-        )
+        recall = recall_from(note_of(config.source), runtime) if config.source else None
+        membership, timetable = runtime.membership, config.timetable
+        runtime.run(Auditor(runtime, membership, keys, timetable, audit_log, keys.problem, day_ahead, recall))
 
 
 class _Upkeep:

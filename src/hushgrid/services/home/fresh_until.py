@@ -11,6 +11,7 @@ from pathlib import Path
 import msgspec
 
 from hushgrid.devices.adapters.port import uptime
+from hushgrid.system.boot import boot_id
 from hushgrid.system.files import replace_file
 
 
@@ -20,16 +21,12 @@ class FreshUntil:
 
     def note(self, interval: int, left_s: float) -> None:
         with suppress(OSError):  # without it, the setpoint is taken up as stale
-            data = msgspec.json.encode((_boot_id(), interval, uptime() + left_s))
+            data = msgspec.json.encode((boot_id(), interval, uptime() + left_s))
             replace_file(self._path, data, durable=False, private=True)
 
     def vouches_for(self, interval: int) -> bool:
         try:
             boot, noted, ends_at = msgspec.json.decode(self._path.read_bytes(), type=tuple[str, int, float])
-            return (boot, noted) == (_boot_id(), interval) and uptime() < ends_at
+            return (boot, noted) == (boot_id(), interval) and uptime() < ends_at
         except (OSError, ValueError, msgspec.DecodeError):
             return False
-
-
-def _boot_id() -> str:
-    return Path("/proc/sys/kernel/random/boot_id").read_text().strip()

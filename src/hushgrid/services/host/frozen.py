@@ -28,6 +28,8 @@ class Frozen:
     """That they came from, unless the host is exempt."""
     terms: int = 0
     """The version of the fee and the envelopes that went into them."""
+    checksum: int | None = None
+    """Of `sound`, as it was read."""
 
     @classmethod
     def of(
@@ -37,7 +39,7 @@ class Frozen:
         if len(unsound):
             log.warning("%d agents have no sound bid and are left out, such as %d", len(unsound), unsound[0])
             sound = bids.select(~among(bids.agent, unsound))
-        return cls(interval, bids, sound, unsound, enrolled_below, outlook, terms)
+        return cls(interval, bids, sound, unsound, enrolled_below, outlook, terms, sound.checksum())
 
     @classmethod
     def from_bytes(cls, interval: int, data: bytes) -> "Frozen":
@@ -45,7 +47,11 @@ class Frozen:
         return cls.of(interval, Bids.from_bytes(bids), enrolled_below, outlook, terms)
 
     def for_a_pass(self, sound: Bids) -> FrozenBids:
-        return FrozenBids(sound, self.unsound, self.outlook.digest if self.outlook else None, self.terms)
+        """`sound` is its own, or a part of that."""
+        is_part_of_true_bids = sound is not self.sound and self.sound.checksum() == self.checksum
+        checksum = sound.checksum() if is_part_of_true_bids else self.checksum
+        outlook = self.outlook.digest if self.outlook else None
+        return FrozenBids(sound, self.unsound, outlook, self.terms, checksum)
 
     def to_bytes(self) -> bytes:
         return msgspec.msgpack.encode([self.enrolled_below, self.whole.to_bytes(), self.outlook, self.terms])

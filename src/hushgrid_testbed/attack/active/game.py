@@ -23,6 +23,7 @@ from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import Flags
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.auditor.log import OUTLOOKS_KEPT, Begun
+from hushgrid.protocol.auditor.recall import Recall
 from hushgrid.protocol.world import Node
 from hushgrid.services.auditor.auditor import Auditor
 from hushgrid.services.host.host import Host
@@ -78,14 +79,13 @@ class Game:
     def wall(self) -> float:
         return EPOCH + self.now
 
-    def restart(self, peer: Peer) -> None:
-        """It keeps only its disk."""
+    def restart(self, peer: Peer, running_for_s: float = 0.0) -> None:
+        """It keeps only its disk. An auditor that is a snapshot thinks that it has been running."""
         world = _World(self, peer)
         membership = self._memberships[peer]
         if peer.role == "auditor":
-            self._nodes[peer] = Auditor(
-                world, membership, FixedAuditorKeys(), self._timetable, self.audit_log
-            )
+            keys, log, recall = FixedAuditorKeys(), self.audit_log, Recall(world, kept_for_s=running_for_s)
+            self._nodes[peer] = Auditor(world, membership, keys, self._timetable, log, recall=recall)
             return
         journal = VirtualJournal(self._disks[peer], world.now, _no_crash)
         equipment = VirtualEquipment(peer.number, lambda _: self.truth.bids, SharedLedger(), [], _no_crash)
@@ -128,13 +128,14 @@ class Game:
         signed = tuple(each._replace(signature=sign(each.signed_part).hex()) for each in outlooks)
         self.audit_log.entries[0] = msgspec.structs.replace(begun, outlooks=signed)
 
-    def lose_audit_log(self, kept: int | None) -> None:
+    def lose_audit_log(self, kept: int | None, memory_too: bool = False) -> None:
         """It is wiped, or put back from a backup with so many entries. The replicas restart."""
         del self.audit_log.entries[kept or 0 :]
         if kept is None:
             self.audit_log.created_at = self.wall()
+        self.wait(0.001)  # a restart takes time
         for peer in AUDITORS:
-            self.restart(peer)
+            self.restart(peer, self.now * memory_too)
 
     def send(self, source: Peer, target: Peer, message: m.Message) -> None:
         sent = Entry(self.now, source, True, target, m.decode(m.encode(message)))

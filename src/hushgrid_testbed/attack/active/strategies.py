@@ -324,11 +324,11 @@ def blurred_over_passes(operator: Operator, victim: int) -> None:
 
 
 def blurred_over_sets(operator: Operator, victim: int) -> None:
-    """One pass and column, for two sets. Only a log that is put back in mid-interval allows that."""
+    """One pass and column, for two sets. Only a snapshot of the running auditor allows that."""
     played = operator.play(_ladder(operator))
     operator.evict(played, operator.flags([victim]))
     operator.blur(played.announce, played.present)
-    operator.game.lose_audit_log(kept=1)
+    operator.game.lose_audit_log(kept=1, memory_too=True)
     operator.blur(played.announce, played.present & ~operator.flags([victim]))
 
 

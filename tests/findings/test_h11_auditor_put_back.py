@@ -1,0 +1,123 @@
+"""H11: an auditor whose log was put back to a copy from the same interval opened a second exact set."""
+
+import pytest
+
+from hushgrid.protocol.auditor.log import IntervalLog
+from hushgrid.protocol.auditor.rules import MAX_EXACT
+from hushgrid.services.auditor import note
+from tests.findings.simulated import once_at
+from tests.protocol.auditor.support import TIMETABLE, Replica, fleet_of, record_of, refused, without
+from tests.protocol.simulated.test_auditor import reasons, small_fleet, struck_at_every_step
+
+FLEET = fleet_of(40)
+EVERYONE, LESS_ONE = FLEET.active, without(FLEET.active, 7)
+
+
+class Machine:
+    """An auditor's, with its note in a real file."""
+
+    def __init__(self, path):
+        self.path, self.auditor = path, Replica(FLEET)
+        self.clock, self.log = self.auditor.clock, self.auditor.log
+        self.restart()
+
+    def restart(self):
+        self.clock.time += 1
+        self.auditor = Replica(FLEET, twin=self.auditor, recall=note.recall_from(self.path, self.clock))
+
+
+@pytest.fixture
+def machine(tmp_path):
+    return Machine(tmp_path / "note")
+
+
+def spoil(machine, monkeypatch, how):
+    match how:
+        case "rebooted":
+            monkeypatch.setattr(note, "boot_id", lambda: "another")
+        case "note deleted":
+            machine.path.unlink()
+        case "note damaged":
+            machine.path.write_bytes(machine.path.read_bytes()[:-3])
+    if how != "running":
+        machine.restart()
+
+
+@pytest.mark.parametrize("how", ["running", "restarted", "rebooted", "note deleted", "note damaged"])
+@pytest.mark.parametrize("entries_kept", [1, 3, 4])
+def test_nothing_new_is_allowed_on_a_copy_until_the_next_gate(machine, monkeypatch, how, entries_kept):
+    first, second = machine.auditor.announce(1), machine.auditor.announce(2)
+    for column in range(MAX_EXACT):
+        assert not refused(machine.auditor.open(first, EVERYONE, column))
+    del machine.log.entries[entries_kept:]
+    spoil(machine, monkeypatch, how)
+    for _ in range(2):
+        auditor = machine.auditor
+        assert refused(auditor.open(second, LESS_ONE))
+        assert refused(auditor.open(second, LESS_ONE, exact=False))
+        assert refused(auditor.open(first, EVERYONE, MAX_EXACT))
+        assert refused(auditor.countersign(record_of(FLEET, first, EVERYONE, (0, 0))))
+        machine.restart()
+    machine.clock.time += TIMETABLE.period_s
+    assert not refused(machine.auditor.open(machine.auditor.announce(interval=1), LESS_ONE))
+
+
+def test_a_copy_that_has_grown_as_long_in_another_way_is_noticed(machine):
+    other = Replica(FLEET, twin=machine.auditor)
+    first, second = machine.auditor.announce(1), machine.auditor.announce(2)
+    machine.auditor.open(first, EVERYONE)
+    del machine.log.entries[1:]
+    other.open(second, LESS_ONE, exact=False)
+    assert refused(machine.auditor.open(second, LESS_ONE)) == "log_in_doubt"
+
+
+def test_a_note_that_could_not_be_kept_up_vouches_for_nothing(machine, monkeypatch):
+    def full(*_, **__):
+        raise OSError("no space left")
+
+    first, second = machine.auditor.announce(1), machine.auditor.announce(2)
+    monkeypatch.setattr(note, "replace_file", full)
+    assert not refused(machine.auditor.open(first, EVERYONE))
+    del machine.log.entries[1:]
+    machine.restart()
+    assert refused(machine.auditor.open(second, LESS_ONE)) == "log_in_doubt"
+
+
+def test_a_restart_on_a_whole_log_costs_nothing(machine):
+    announce = machine.auditor.announce()
+    for column in range(2):
+        machine.restart()
+        assert not refused(machine.auditor.open(announce, EVERYONE, column))
+    machine.restart()
+    assert not refused(machine.auditor.countersign(record_of(FLEET, announce, EVERYONE)))
+    assert IntervalLog(tuple(machine.log.entries)).record
+
+
+def test_a_lone_auditors_reboot_costs_that_interval_at_most():
+    def reboot(cluster, peer):
+        cluster.notes.append({"interval": 0, "kind": "log_lost"})
+        cluster.kill(peer, 2, power_loss=True)
+
+    for cluster in struck_at_every_step(small_fleet, "auditor", reboot):
+        assert reasons(cluster) in ([None, None], ["auditor_refused", None])
+
+
+def test_the_reboot_of_the_replica_in_use_costs_nothing_even_if_it_answers_first():
+    cluster = small_fleet(auditors=2)
+
+    def strike():
+        cluster.kill(cluster.auditors[0], 0.1, power_loss=True)
+        cluster.network.processes[cluster.auditors[1]].pause(15)
+
+    once_at(cluster, "sending AskOpening", 0, strike)
+    cluster.run()
+    assert reasons(cluster) == [None, None]
+
+
+@pytest.mark.xfail(strict=True, reason="H11: a replica knows only what it has seen of the log itself")
+def test_a_replica_that_was_never_asked_opens_no_second_set_on_a_copy(machine):
+    other = Replica(FLEET, twin=machine.auditor)
+    first, second = machine.auditor.announce(1), machine.auditor.announce(2)
+    machine.auditor.open(first, EVERYONE)
+    del machine.log.entries[1:]
+    assert refused(other.open(second, LESS_ONE))
