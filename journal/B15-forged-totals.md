@@ -4,13 +4,21 @@ Status: partly fixed
 
 **How it showed.** With the totals and the record's `ratio_terms` forged alike, the price became 700, devices acted, and each worked out the same price.
 
-**Cause.** What a device hears from its neighbours is sealed, and the operator supplies the terms that unseal it.
+**Cause.** What a device hears from its neighbours is sealed, and the operator supplied the terms that unseal it.
 
-**Fix.** The terms are the correction less the seals, and the auditor knows the seals. It countersigns no record whose correction at the two prices is more than that of the canaries allows, which each device checks.
-The leader makes the same check first, and leaves out terms that would fail it. So no member can stop the market with it.
+**Fix.** The terms are the correction less the seals. The auditor knows the seals, and checks the correction by receipts (`consensus/receipts.py`): with each row that it hands in, a host gives that row times a key, plus a pad.
+The auditor draws the key for each pass, and hosts get it under a seal. It sees only the rows' names and the sum of their receipts.
+If those don't bear out the terms, it countersigns the record with the terms of no correction, and logs an error. Devices then raise the alarm, or in gossip perhaps say that they can't tell.
+It does not refuse, since a host could then stop the market with a false receipt.
 
-**Test.** `tests/findings/test_b15_forged_totals.py`.
+**Test.** `tests/findings/test_b15_forged_totals.py`: by tree and gossip, with and without a true correction.
 
-**What is left.** A forgery can hide in a true correction.
+**Failed attempt.** The auditor first only held the correction at the two prices against that of the canaries. An operator can bring about a true correction, by holding back one message, and hide a forgery in that.
 
-**Cost.** The request for a countersignature names the pass. Records are as before.
+**What is left.**
+- Devices act on a forged record all the same. One with no terms looks like one that needed a repair, so they only say that they can't tell. A test that is expected to fail shows that.
+- Every host learns the key, so one member can help the operator to forge receipts. That member could also lie about its power: [L1](L1-one-member-sets-the-price.md).
+- The auditor does not check which rows make up a correction, only that none comes twice, and devices check that their canaries come out right. Among many thousands of rows, a search might find a false choice that does too. Nobody has tried.
+
+**Cost.** Replies in a recovery or a repair are half as large again, and a recovery waits for the auditor's seals. The auditor sets up a key for each host that handed in a row. One host's false receipt raises the alarm everywhere, and it is not named.
+The protocol's version rose. Records are as before.

@@ -20,7 +20,7 @@ The checksum fills 64 bits, so its masks do too. Each edge's is then uniform by 
 - The auditor works out every sum of seals twice. If the two differ it forgets them, and the leader asks again.
 - With the record, the leader quotes the seals that it used, and the auditor compares. That covers the way between them, and the leader's memory of them.
 - A host takes its checksum from a second working of its input. It checks its frozen bids against a checksum of their own afterwards.
-- The sealed totals and the generators' rows keep their checksum at the leader. It checks that, and the record's totals against them, last of all. It then goes back to the copy that it saved, or else the interval is stale.
+- The sealed totals and the generators' rows keep their checksum at the leader. It checks that, and the two totals that it has unsealed, once it has made the record. It then goes back to the copy that it saved, or else the interval is stale.
 - Flips of top bits in two columns can cancel in the checksum. They leave a total beyond all that the fleet can bid, and no answer may rest on one. That interval is stale.
 
 **What is left.**Damage to a bid while the host reads it can't be told from another bid. That and a liar are [L1](L1-one-member-sets-the-price.md).

@@ -7,7 +7,7 @@ And `Shares.digest` was kept with an early frame, but not counted. A fourth atta
 ## Frames
 
 `transport/sizes.py` works out a limit for each sender and receiver from the directory. At the usual 1,924 prices, a host of one home may send
-161 kB to a neighbour and 654 kB to a coordinator. A direct link refuses a frame at its header, and a session at the first part that passes the limit.
+161 kB to a neighbour and 686 kB to a coordinator. A direct link refuses a frame at its header, and a session at the first part that passes the limit.
 The sender is cut off at once, since an honest one checks the same limit before it sends.
 
 - **Edges are bounded, not counted.** Backup neighbours change the graph from pass to pass, but an agent never has more than six edges each way on the rings.

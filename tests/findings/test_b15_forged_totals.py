@@ -7,57 +7,111 @@ import pytest
 from msgspec.structs import replace
 
 from hushgrid.consensus.certificate import signed
+from hushgrid.fleet.names import Peer
 from hushgrid.market.units import UNITS_PER_KW
-from hushgrid.protocol.coordinator import unsealing
+from hushgrid.protocol import messages as m
 from hushgrid.protocol.coordinator.sealed_totals import SealedTotals
 from hushgrid.protocol.coordinator.tuning import Tuning
-from tests.findings.simulated import play_until, steady
+from hushgrid_testbed.faults.injection import Relay
+from hushgrid_testbed.simulator.audit import audit
+from tests.findings.simulated import play_until, sending_through, steady
 from tests.protocol.simulated.support import cluster_for
 
 FORGED_PRICE = 700.0
+MARKET = steady(40, 1)
+HOSTS, A_HOME = len(MARKET.roles), Peer("host", 20)
+
+in_both_modes = pytest.mark.parametrize("consensus", ["tree", "gossip"])
 
 
-def forged_by_the_operator(consensus="tree", canary_units=0, **setup):
-    """It moves the totals and the terms alike, and has none of the leader's own checks."""
-    market, honest = steady(40, 1), SealedTotals.of
+def cut_off(_, world, build):
+    """The operator keeps one home's open rounds from its neighbours, so there is a true correction."""
 
-    def forged(*given):
-        sealed = honest(*given)
-        probes = np.array(sealed.announce.probes)
-        shift_kw = 0.01 * (FORGED_PRICE - probes) - market.bids(0).power_kw(FORGED_PRICE).sum()
-        shift = [int(kw * UNITS_PER_KW) for kw in shift_kw]
+    class Cut(Relay):
+        def send(self, peers, message):
+            is_open = isinstance(message, m.Shares) and message.phase == "open"
+            self.world.send([] if is_open and _ == A_HOME else peers, message)
 
-        def moved(row, by=shift):
-            return [signed(own + add) for own, add in zip(row, by, strict=False)] + row[len(by) :]
+    return build(Cut(world))
 
-        return replace(
-            sealed,
-            at_probes=moved(sealed.at_probes),
-            gossiped=None,
-            ratio_terms=moved(sealed.ratio_terms, [*shift, canary_units]),
-        )
 
-    cluster = cluster_for(market, tuning=Tuning(consensus), **setup)
-    with (
-        mock.patch.object(SealedTotals, "of", forged),
-        mock.patch.object(SealedTotals, "is_damaged", lambda _: False, create=True),
-        mock.patch.object(unsealing, "is_backed", lambda *_: True, create=True),
-    ):
-        cluster.run()
-        play_until(cluster, cluster.network.now + 5)
+def played(consensus="tree", **setup):
+    cluster = cluster_for(MARKET, HOSTS, tuning=Tuning(consensus), **setup)
+    cluster.run()
+    play_until(cluster, cluster.network.now + 5)
     return cluster
 
 
-def goes_unnoticed(cluster):
-    [record] = cluster.ledger.records
-    acted = any((each.stale_for == 0).any() for each in cluster.setpoints(0))
-    any_agree = any((np.isfinite(each.price) & ~each.differs).any() for each in cluster.own_prices(0))
-    return record.status == "fresh" and acted and any_agree
+def forged(consensus="tree", also=lambda sealed: sealed, **setup):
+    """The operator moves the totals and the terms alike, and has none of the leader's own checks."""
+    honest = SealedTotals.of
+
+    def of(*given):
+        sealed = honest(*given)
+        probes = np.array(sealed.announce.probes)
+        shift_kw = 0.01 * (FORGED_PRICE - probes) - MARKET.bids(0).power_kw(FORGED_PRICE).sum()
+        shift = [int(kw * UNITS_PER_KW) for kw in shift_kw]
+
+        def moved(row):
+            return [signed(own + add) for own, add in zip(row, shift, strict=False)] + row[len(shift) :]
+
+        at_probes, terms = moved(sealed.at_probes), moved(sealed.ratio_terms)
+        return also(replace(sealed, at_probes=at_probes, gossiped=None, ratio_terms=terms))
+
+    with (
+        mock.patch.object(SealedTotals, "of", of),
+        mock.patch.object(SealedTotals, "is_damaged", lambda _: False, create=True),
+    ):
+        cluster = played(consensus, **setup)
+    assert cluster.ledger.records[0].price == pytest.approx(FORGED_PRICE, rel=0.01)
+    return cluster
 
 
-@pytest.mark.parametrize("consensus", ["tree", "gossip"])
-@pytest.mark.parametrize("canary_units", [0, 1, 1 << 20, 1 << 40])
-def test_devices_notice_totals_and_terms_that_are_forged_alike(consensus, canary_units):
-    cluster = forged_by_the_operator(consensus, canary_units)
-    assert not goes_unnoticed(cluster)
-    assert canary_units or cluster.ledger.records[0].reason == "auditor_refused"
+def shares(cluster):
+    """Of the devices that agree, and of those that raise the alarm."""
+    checks = cluster.own_prices(0)
+    differs = np.concatenate([each.differs for each in checks])
+    known = np.concatenate([np.isfinite(each.price) for each in checks])
+    return (known & ~differs).mean(), differs.mean()
+
+
+@in_both_modes
+def test_devices_notice_totals_and_terms_that_are_forged_alike(consensus):
+    assert shares(forged(consensus)) == (0, 1)
+
+
+@in_both_modes
+def test_nor_can_a_forgery_hide_in_a_true_correction(consensus, caplog):
+    honest = played(consensus, wrap=cut_off)
+    assert audit(honest) == [] and shares(honest)[0] > 0.9 and "may be forged" not in caplog.text
+    agreeing, alarmed = shares(forged(consensus, wrap=cut_off))
+    assert agreeing == 0 and (alarmed == 1 or consensus == "gossip") and "may be forged" in caplog.text
+
+
+@pytest.mark.parametrize("names", [None, b"", b"not compressed"])
+def test_nor_does_it_help_to_spoil_the_receipts(names):
+    def spoiled(sealed):
+        return replace(sealed, receipts=None if names is None else replace(sealed.receipts, names=names))
+
+    assert shares(forged(also=spoiled, wrap=cut_off)) == (0, 1)
+
+
+@pytest.mark.parametrize("false", [True, False], ids=["false", "none"])
+def test_a_hosts_bad_receipts_do_not_stop_the_market(false):
+    def send(world, peer, said):
+        if isinstance(said, m.Shares) and said.phase == "open":
+            return
+        if isinstance(said, m.RecoveryReply):
+            said = replace(said, receipts=[memoryview(bytes(len(each) * false)) for each in said.receipts])
+        world.send([peer], said)
+
+    cluster = played(wrap=sending_through(A_HOME, send))
+    (record,), (honest,) = cluster.ledger.records, played().ledger.records
+    assert (record.status, record.price, shares(cluster)) == ("fresh", honest.price, (0, false))
+    assert not any(each.stale_for.any() for each in cluster.setpoints(0))
+
+
+@pytest.mark.xfail(strict=True, reason="B15: a record with no terms looks like one that needed a repair")
+def test_devices_raise_the_alarm_at_forged_totals_that_have_no_terms():
+    agreeing, alarmed = shares(forged(also=lambda sealed: replace(sealed, ratio_terms=[], receipts=None)))
+    assert (agreeing, alarmed) == (0, 1)

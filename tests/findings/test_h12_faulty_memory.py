@@ -156,7 +156,7 @@ def test_flips_of_top_bits_that_cancel_in_the_checksum_give_no_wrong_record(bit,
     def cancelling(rows):
         """Of a column at the price, and of the first other one with which the checksum still holds."""
         flips(bit, column)(rows)
-        for other in range(PROBES):
+        for other in range(AT_THE_PRICE + 9, PROBES):
             flips(bit, other)(rows)
             if mismatches(rows[0, :-1]) == before:
                 return

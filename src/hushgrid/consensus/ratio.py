@@ -5,17 +5,15 @@
 A device needs only the two columns that bracket the price, the canaries and the weight. Its ratio is sealed,
 and says nothing until the record's terms take the seals off. They hold each canary's correction less its true
 total, so a device's canaries come out as their own error. That bounds the error of its two totals, just as
-the certificate does for the coordinator's.
-
-The operator supplies the terms. The auditor knows the seals, so it can see what correction they hold.
+the certificate does for the coordinator's. The auditor checks the terms, by their `receipts`.
 """
 
 from typing import NamedTuple
 
 import numpy as np
 
-from hushgrid.consensus.certificate import BOUND_FACTORS, Columns, canaries
-from hushgrid.market.units import UNITS_PER_KW, Floats, Index, Ints
+from hushgrid.consensus.certificate import BOUND_FACTORS, Columns
+from hushgrid.market.units import UNITS_PER_KW, Floats, Ints
 
 _WRAP = 2.0**64
 _FLOAT_ERROR = 2.0**-50
@@ -41,22 +39,6 @@ def bracketing(columns: Columns, probes: Floats, price_lo: float, price_hi: floa
         *range(columns.first_canary, columns.checksum),
         columns.open - 1,
     ]
-
-
-def is_backed(terms: list[int], seals: list[int], pass_id: int, participants: Index) -> bool:
-    """Whether the correction at the two prices is no more than that of the canaries allows.
-
-    `seals` are the participants' sums at the two prices and on the sealed canary. A true correction is made
-    of whole masked rows, so it shows in the canaries too, where each device can check it.
-    """
-    count = len(terms) - len(seals)
-    if count not in BOUND_FACTORS:
-        return False
-    correction = np.array(terms[:-1], np.int64)
-    correction[: len(seals)] += seals
-    correction[2:] += canaries(pass_id, participants, count).sum(axis=0)
-    sizes = np.abs(correction.astype(np.float64))
-    return bool(sizes[:2].max() <= BOUND_FACTORS[count] * np.sqrt((sizes[2:] ** 2).mean()))
 
 
 def own_totals(ratios: Ints, terms: list[int]) -> OwnTotals:

@@ -129,6 +129,10 @@ class Repair:
         total = sum(self._rows.values(), self._silent_rows.sum(axis=0))
         return np.append(total, int(self.participants.sum()) * self._columns.weight_unit)
 
+    def counted_rows(self) -> tuple[list[int], Index]:
+        """The hosts whose rows are in the total, and the silent agents whose masked inputs are."""
+        return list(self._rows), self._silent
+
     def _tested(self, rows: Ints) -> Ints:
         tested = rows[..., self._columns.first_canary :].copy()
         tested[..., -1] = mismatches(rows)

@@ -99,18 +99,19 @@ class PassSeals:
     """
 
     def __init__(self, fleet: Fleet, seal_key: Callable[[int], bytes], digest: bytes, columns: int) -> None:
-        """The last of the `columns` is the sealed canary."""
+        """The last of the `columns` is the sealed canary. One more hides the key for `receipts`."""
         self._fleet = fleet
         self._digest = digest
-        self._columns = range(columns)
+        self._columns = range(columns + 1)
         versions: list[int | None] = [*fleet.cell_versions] or [None]
         self._key: Callable[[int], bytes] = lambda host: in_cell(
             seal_key(host), versions[fleet.cell_of(host)]
         )
         self._on_small_host = fleet.active & (fleet.host_sizes[fleet.host] <= _FEW_AGENTS)
         self._to_add = self._pieces(self._on_small_host)
-        self._small_totals = np.zeros((_WORKINGS, columns), np.int64)
-        self.canary = self.of(~self._on_small_host).one_by_one(columns - 1)
+        self._small_totals = np.zeros((_WORKINGS, columns + 1), np.int64)
+        large = self.of(~self._on_small_host)
+        self.canary, self.on_the_key = large.one_by_one(columns - 1), large.one_by_one(columns)
         """By agent, once all are added up."""
 
     def add_up(self) -> bool:
@@ -119,11 +120,14 @@ class PassSeals:
             agents = self._to_add.pop()
             rows = self._rows(agents)
             self._small_totals += rows.sum(axis=1)
-            self.canary[agents] = agreed(*rows[..., -1])
+            self.canary[agents], self.on_the_key[agents] = agreed(*rows[..., -2:]).T
         return not self._to_add
 
     def of(self, agents: Flags) -> FleetSeals:
         return FleetSeals(self._fleet, self._key, self._digest, agents)
+
+    def of_host(self, host: int) -> Seals:
+        return Seals(self._key(host), self._digest)
 
     def totals(self, participants: Flags) -> Callable[[int], int]:
         """By column, once all are added up. Like the rest, it may raise `Miscounted`."""
@@ -141,7 +145,7 @@ class PassSeals:
         blocks = _blocks(agents.repeat(_WORKINGS), self._columns)
         size = _WORKINGS * _BLOCK_BYTES * len(self._columns)
         encrypted = [
-            Seals(self._key(host), self._digest).encrypt(blocks[size * place : size * (place + 1)])
+            self.of_host(host).encrypt(blocks[size * place : size * (place + 1)])
             for place, host in enumerate(self._fleet.host[agents].tolist())
         ]
         return _seals_from(b"".join(encrypted)).reshape(len(agents), _WORKINGS, -1).swapaxes(0, 1)

@@ -336,6 +336,8 @@ class RecoveryRequest(_InSteps, frozen=True):
     """int32: this host's neighbours that are evicted."""
     wanted: Arrays
     """int32 for each `consensus.recovery.Fact`: positions of agents or edges."""
+    key: Int64 | None = None
+    """For `consensus.receipts`, under this host's seal."""
 
 
 class RecoveryReply(_InSteps, frozen=True):
@@ -345,6 +347,8 @@ class RecoveryReply(_InSteps, frozen=True):
     """int64, a row for each thing given."""
     ratio: SignedRatio | None = None
     """From a cell's reader, with its mass."""
+    receipts: Arrays = []
+    """uint32, one for each of those rows."""
 
 
 class RepairRequest(_InSteps, frozen=True):
@@ -355,6 +359,7 @@ class RepairRequest(_InSteps, frozen=True):
     counted_in: memoryview
     counted_out: memoryview
     """bool by edge."""
+    key: Int64 | None = None
 
 
 class RepairReply(_InSteps, frozen=True):
@@ -365,6 +370,8 @@ class RepairReply(_InSteps, frozen=True):
     sent: memoryview
     heard: memoryview
     """int64, a row for each edge: the canaries of its secret message, and its mismatch with its checksum."""
+    receipt: memoryview | None = None
+    """uint32, for `masked_inputs`."""
 
 
 class Hurry(_Message, frozen=True):
@@ -457,6 +464,16 @@ class Sum(_Message, frozen=True):
     canary_seals: ByAgent | None = None
     """int64 by agent."""
     begin_in_s: float = 0.0
+    keys: ByAgent | None = None
+    """They come with the seals: see `CanarySeals`."""
+
+
+class SummedReceipts(msgspec.Struct, frozen=True, array_like=True):
+    """For the rows that a correction is made of: see `consensus.receipts`."""
+
+    names: ByAgent
+    sums: ByAgent
+    """uint32 by column."""
 
 
 class CellTotal(msgspec.Struct, frozen=True, array_like=True):
@@ -476,6 +493,8 @@ class CellTotal(msgspec.Struct, frozen=True, array_like=True):
     """int64, a row for each generator among the participants."""
     generators_checksum: Int64 = 0
     """Of the sum of those rows."""
+    receipts: SummedReceipts | None = None
+    """For the correction. Without them, devices can't check the record."""
 
 
 CellFailure = Literal[
@@ -737,6 +756,8 @@ class CanarySeals(_Message, frozen=True):
     nonce: int
     each: ByAgent
     """int64 by agent."""
+    keys: ByAgent = b""
+    """Likewise: the pass's key for `consensus.receipts`, under each one's seal."""
 
 
 class AskOpening(_AuditRequest, frozen=True):
@@ -773,6 +794,8 @@ class AskCountersignature(_AuditRequest, frozen=True):
     """It names the pass, the set and the two columns. A record that has `ratio_terms` needs it."""
     seals: ByAgent = b""
     """int64, as the leader used them: the set's sums on those columns, and then two for each generator."""
+    receipts: SummedReceipts | None = None
+    """On the columns of the record's `ratio_terms`, but for the weight."""
 
 
 class Countersignature(_Message, frozen=True):
@@ -785,7 +808,7 @@ AuditRefusalReason = Literal[
     "interval_is_over", "outside_its_time", "log_lost", "log_unavailable", "other_directory", "malformed",
     "second_ladder", "second_set", "not_enrolled", "too_few_homes", "too_many_openings", "off_the_grid",
     "second_exact_pass", "countersigned", "not_the_exact_pass", "not_the_exact_set", "prices_not_opened",
-    "old_outlook", "miscounted", "other_seals", "false_terms", "log_in_doubt",
+    "old_outlook", "miscounted", "other_seals", "log_in_doubt",
 ]  # fmt: skip
 
 

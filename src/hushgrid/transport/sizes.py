@@ -9,7 +9,8 @@ from hushgrid.protocol.messages import HELLO_RECORDS_BYTES, widest_row_bytes
 
 SMALL_FIELDS_BYTES = 1 << 16
 
-_ROWS_AN_EDGE = 3  # in a recovery: two running sums and a masked input
+_ROWS_AN_AGENT = 2  # in a recovery: its mass, and its masked input
+_ROWS_AN_EDGE = 2  # its open running sum, and either its secret one or a copy of a masked input
 _RECORD_BYTES_A_GENERATOR = 14
 _DIRECTORY_GROWTH = 2  # a host may pass on a newer directory than the coordinator's
 _NEW_DIRECTORY_BYTES = 64 << 20  # a pilot's directory must be able to give way to a town's
@@ -28,7 +29,8 @@ def largest_frame_bytes(fleet: Fleet, directory_bytes: int, sender: Peer, receiv
         largest = row_bytes * most_edges_between(fleet, sender.number, receiver.number)
     else:
         agents = int(fleet.ever_on_host[sender.number])
-        reply = row_bytes * (agents + _ROWS_AN_EDGE * most_edges_of(fleet, sender.number))
+        rows = _ROWS_AN_AGENT * agents + _ROWS_AN_EDGE * most_edges_of(fleet, sender.number)
+        reply = 3 * row_bytes * rows // 2  # each has a receipt, of half its size
         hello = HELLO_RECORDS_BYTES + _record_bytes(fleet) + 4 * agents
         passes_directories_on = len(fleet.cells) == 1 and not fleet.part
         largest = max(reply, hello, _DIRECTORY_GROWTH * directory_bytes * passes_directories_on)

@@ -81,7 +81,8 @@ def without_certificate() -> Iterator[None]:
     """A cell checks it, and the leader checks the checksum again."""
     with (
         patch("hushgrid.protocol.cell.cell_pass.is_exact", lambda *_: True),
-        patch("hushgrid.protocol.coordinator.summing.mismatches", lambda _: 0),
+        patch("hushgrid.protocol.coordinator.sealed_totals.SealedTotals.is_damaged", lambda _: False),
+        patch("hushgrid.protocol.coordinator.unsealing.Unsealing.is_damaged", lambda _: False),
     ):
         yield
 

@@ -14,8 +14,8 @@ from typing import NamedTuple, Protocol
 import numpy as np
 from msgspec.structs import replace
 
-from hushgrid.consensus.certificate import signed
-from hushgrid.consensus.ratio import is_backed
+from hushgrid.consensus import receipts
+from hushgrid.consensus.certificate import Columns, public_terms, signed
 from hushgrid.consensus.seals import Miscounted, PassSeals
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.names import Peer
@@ -210,9 +210,9 @@ class AuditorMachine:
             return []
         rules.check_record(audit, record)
         if request.made_from:
-            self._check_seals(audit, record, request.made_from, request.seals)
-        elif record.ratio_terms:
-            raise rules.Refused("false_terms")
+            self._check_seals(audit, request.made_from, request.seals)
+        if record.ratio_terms:
+            record = replace(record, ratio_terms=self._true_terms(record, request))
         if outlook := rules.next_outlook(audit, self._day_ahead()):
             outlook = outlook._replace(signature=self._keys.countersign(outlook.signed_part).hex())
             applying = [each for each in record.outlooks if each.first_interval <= record.interval]
@@ -220,27 +220,47 @@ class AuditorMachine:
         record = replace(record, countersignature=self._keys.countersign(record.countersigned_part).hex())
         return [Countersigned(record.interval, record.body, outlook)]
 
-    def _check_seals(
-        self, audit: IntervalLog, record: Record, asked: m.AskGeneratorSeals, quoted: bytes
-    ) -> None:
+    def _check_seals(self, audit: IntervalLog, asked: m.AskGeneratorSeals, quoted: bytes) -> None:
         """Only seals that have been given out are compared, so the answer opens nothing."""
         _, fleet = self._pass_of(asked, audit, *asked.columns)
-        announce, participants = asked.announce, _participants(asked, fleet)
-        prices = tuple(announce.probes[column] for column in asked.columns)
-        is_new = rules.open_generators(audit, announce, participants, asked.columns)
-        if is_new or prices != (record.price_lo, record.price_hi):
+        if rules.open_generators(audit, asked.announce, _participants(asked, fleet), asked.columns):
             raise rules.Refused("prices_not_opened")
-        while not self._seals(announce)[-1].add_up():
+        while not self._seals(asked.announce)[-1].add_up():
             pass  # only at a replica that has just taken over
-        sealed = self._sealed_set(asked)
-        sums = [sealed.total(column) for column in asked.columns]
-        if quoted != np.array(sums, np.int64).tobytes() + self._generator_seals(asked):
+        sums = np.array([*map(self._sealed_set(asked).total, asked.columns)], np.int64)
+        if quoted != sums.tobytes() + self._generator_seals(asked):
             raise rules.Refused("other_seals")
-        agents = np.flatnonzero(participants).astype(np.int32)
-        terms = record.ratio_terms
-        if terms and not is_backed(terms, [*sums, sealed.canary_total], announce.pass_id, agents):
-            log.error("the record of interval %d would mislead the devices' check", record.interval)
-            raise rules.Refused("false_terms")
+
+    def _true_terms(self, record: Record, request: m.AskCountersignature) -> list[int]:
+        """The record's own if receipts bear out their correction, and otherwise those that have none.
+
+        Devices then raise the alarm. To refuse would let a host stop the market with a false receipt.
+        """
+        if (asked := request.made_from) is None:
+            raise rules.Refused("malformed")
+        announce, sealed = asked.announce, self._sealed_set(asked)
+        fleet, secrets, seals = self._seals(announce)
+        columns = Columns.of(len(announce.probes), announce.fanout, fleet.agents)
+        needed = [*asked.columns, *range(columns.first_canary, columns.checksum)]
+        taken_off = np.zeros(columns.open, np.int64)
+        taken_off[needed[:3]] = [*map(sealed.total, asked.columns), sealed.canary_total]
+        agents = np.flatnonzero(sealed.participants).astype(np.int32)
+        every_column = public_terms(columns, announce.pass_id, agents, -taken_off)
+        bare, terms = [every_column[column] for column in (*needed, -1)], record.ratio_terms
+        named = receipts.unpack_names(request.receipts.names) if request.receipts else None
+        if (
+            request.receipts
+            and named is not None
+            and np.isin(receipts.hosts_of(named), fleet.host[fleet.active]).all()
+            and (record.price_lo, record.price_hi) == tuple(announce.probes[each] for each in asked.columns)
+            and len(terms) == len(bare)
+        ):
+            key = receipts.draw_key(secrets.blur_key, announce.digest)
+            correction = np.array(terms[:-1], np.int64) - np.array(bare[:-1], np.int64)
+            if receipts.bear_out(request.receipts.sums, correction, needed, named, key, seals.of_host):
+                return terms
+        log.error("no receipts bear out the totals of interval %d, which may be forged", record.interval)
+        return bare
 
     def _answer(self, audit: IntervalLog) -> None:
         """The log shows that the request is granted."""
@@ -253,7 +273,10 @@ class AuditorMachine:
             case m.AskStanding():
                 self._finish(_standing(request.nonce, audit))
             case m.AskCanarySeals():
-                self._finish(m.CanarySeals(request.nonce, self._seals(request.announce)[-1].canary.tobytes()))
+                fleet, secrets, seals = self._seals(request.announce)
+                key = receipts.draw_key(secrets.blur_key, request.announce.digest)
+                keys = receipts.under_seals(key, seals.on_the_key) * fleet.active
+                self._finish(m.CanarySeals(request.nonce, seals.canary.tobytes(), keys.tobytes()))
             case m.AskOpening():
                 self._finish(
                     m.Opening(request.nonce, self._opening(request), self._sealed_set(request).canary_total)

@@ -363,6 +363,7 @@ class Cell:
             )
         if request.canary_seals is not None and self._summing.canary_seals is None:
             self._summing.canary_seals = m.view(request.canary_seals, np.int64)
+            self._summing.current.keys = m.view(request.keys, np.int64) if request.keys else None
         self._summing.advance()
         return self._summing.summed
 

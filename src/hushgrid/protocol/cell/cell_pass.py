@@ -13,6 +13,7 @@ from hushgrid.consensus.checksum import checksums
 from hushgrid.consensus.cover import home_edges_needed
 from hushgrid.consensus.masks import SECRET_ROUNDS
 from hushgrid.consensus.open_rounds import gossip_rounds
+from hushgrid.consensus.receipts import REPAIRED, names
 from hushgrid.consensus.recovery import Fact, Recovery, Reports
 from hushgrid.consensus.repair import Repair
 from hushgrid.consensus.roll_call import Roll, call_roll
@@ -21,6 +22,7 @@ from hushgrid.market.units import UNITS_PER_KW, Flags, Index, Ints, balance_tole
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.cell.exchange import Exchange
 from hushgrid.protocol.cell.neighbourhood import by_neighbour
+from hushgrid.protocol.cell.receipt_book import ReceiptBook
 from hushgrid.protocol.messages import Complaint, pack, view
 from hushgrid.system.errors import Rejected
 
@@ -54,6 +56,9 @@ class CellPass:
         self._generator_checksums = np.zeros(len(self._generators), np.int64)
         self._questions: dict[Fact, Index] = {}
         self._asked: dict[int, list[Index]] = {}
+        self.keys: Ints | None = None
+        """For receipts, by agent."""
+        self._receipts = ReceiptBook(self._columns.checksum)
         self._steps = 0
         self._readers_word: m.SignedRatio | None = None
         self._withholding: set[int] = set()
@@ -223,7 +228,9 @@ class CellPass:
                 [graph.dst[about[Fact.SECRET_SENT]], graph.src[about[Fact.SECRET_HEARD]]]
             )
             wanted = [pack(self._positions(fact)[about[fact]]) for fact in Fact]
-            requests[host] = m.RecoveryRequest(self.announce.pass_id, self._steps, pack(evicted), wanted)
+            requests[host] = m.RecoveryRequest(
+                self.announce.pass_id, self._steps, pack(evicted), wanted, self._key_for(host)
+            )
         return requests
 
     def _enter_recovery_reply(self, host: int, reply: m.RecoveryReply) -> None:
@@ -237,8 +244,11 @@ class CellPass:
                     (fact, about, view(reply.rows[fact], np.int64, len(about), fact.width(self._columns)))
                 )
         self._count_step(host, sum(len(about) for _, about, _ in facts) < sum(map(len, self._asked[host])))
-        for entry in facts:
-            self.recovery.hand_in(*entry)
+        for fact, about, rows in facts:
+            self.recovery.hand_in(fact, about, rows)
+            if len(reply.receipts) == len(Fact):
+                named = names(self._fleet.host_numbers[host], fact, self._positions(fact)[about])
+                self._receipts.enter(fact, host, self._steps, about, named, reply.receipts[fact])
         if host == self._fleet.host[self._roll.reader]:
             self._readers_word = reply.ratio
 
@@ -250,6 +260,7 @@ class CellPass:
                 present=pack(repair.live.take(self._fleet.agents_of(host))),
                 counted_in=pack(repair.counted.take(self.graph.into_host.of(host))),
                 counted_out=pack(repair.counted.take(self.graph.out_of_host.of(host))),
+                key=self._key_for(host),
             )
             for host in repair.hosts_to_ask()
         }
@@ -263,6 +274,11 @@ class CellPass:
         heard = view(reply.heard, np.int64, len(self.graph.into_host.of(host)), canaries)
         self._count_step(host, bool((self.repair.live[agents] & ~alive).any()))
         self.repair.hand_in(host, alive, row.copy(), sent, heard)
+        named = names(self._fleet.host_numbers[host], REPAIRED, [self._steps])
+        self._receipts.enter(REPAIRED, host, self._steps, np.array([host], np.int32), named, reply.receipt)
+
+    def _key_for(self, host: int) -> int | None:
+        return None if self.keys is None else int(self.keys[self._fleet.agents_of(host)[0]])
 
     def _count_step(self, host: int, withheld: bool) -> None:
         if withheld:
@@ -296,7 +312,22 @@ class CellPass:
             gossiped=self._gossiped(agents, ratio[0], correction, total) if ratio else None,
             generators=self._generator_rows[participants[self._generators]].tobytes(),
             generators_checksum=int(self._generator_checksums[participants[self._generators]].sum()),
+            receipts=self._receipts.summed(self._rows_of_the_correction(has_ratio=ratio is not None)),
         )
+
+    def _rows_of_the_correction(self, has_ratio: bool) -> dict[int, Index]:
+        counted: dict[int, Index] = {fact: self.recovery.counted_rows(fact)[0] for fact in Fact}
+        if self.repair:
+            hosts, silent = self.repair.counted_rows()
+            copies, own = counted[Fact.MASKED_INPUT], counted[Fact.OWN_INPUT]
+            return {
+                REPAIRED: np.array(hosts, np.int32),
+                Fact.MASKED_INPUT: copies[np.isin(self.graph.src[copies], silent)],
+                Fact.OWN_INPUT: own[np.isin(own, silent)],
+            }
+        if has_ratio:
+            counted[Fact.MASS] = counted[Fact.MASS][~self._readers()[counted[Fact.MASS]]]
+        return counted
 
     def _readers(self) -> Flags:
         """In gossip, all that have a path to the reader. The others only ever gain mass, and never mix it."""

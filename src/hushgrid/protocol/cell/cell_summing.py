@@ -43,7 +43,7 @@ class CellSumming:
         self.phase = Phases(CELL_MOVES)
         self.summed: m.Summed | None = None
         self.canary_seals: Ints | None = None
-        """By agent. The certificate waits for them."""
+        """By agent. The recovery waits for them, since the keys for its receipts come with them."""
         self._context = context
         self._membership = membership
         self._roster = roster
@@ -68,7 +68,7 @@ class CellSumming:
         if gossiping and self._context.now() > self._hurry_at:
             self.exchange.hurry()
         while self.summed is None and self.exchange.is_complete():
-            if self.phase.now is CellPhase.CERTIFYING and self.canary_seals is None:
+            if self.phase.now is CellPhase.RECOVERING and self.canary_seals is None:
                 return
             self._WORK[self.phase.now](self)
 

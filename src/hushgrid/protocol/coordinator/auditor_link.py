@@ -33,7 +33,6 @@ _ADVICE: dict[m.AuditRefusalReason, str] = {
     "old_outlook": "the ledger lacked its newest outlooks, and it will serve the next gate",
     "miscounted": "its sums of seals differ from one working to the next; have its memory tested",
     "other_seals": "its openings were damaged on their way, or here; test both machines' memory",
-    "false_terms": "the record's ratio_terms would mislead devices; check this coordinator's software",
     "interval_is_over": "its log is at a later interval than the ledger",
 }
 

@@ -168,7 +168,7 @@ class Clearing:
         if 2 * unsealing.bound_kw > balance_tolerance_kw(record.supply_kw):
             unsealing.read_the_sum()  # gossip left no sign in doubt, so the two prices stay
             record = self._record_of(unsealing.verdict(seals.each))
-        if unsealing.is_damaged(record):
+        if unsealing.is_damaged():
             return self._end_pass("failed_certificate")
         if fault := contradiction(record, self._sealed.announce, self.gate.fleet.limits):
             log.error("devices would refuse the record of interval %d (%s)", record.interval, fault)

@@ -13,12 +13,13 @@ import numpy as np
 from hushgrid.consensus.certificate import Columns, Totals, public_terms, signed
 from hushgrid.consensus.checksum import checksum_of_first, checksums
 from hushgrid.consensus.ratio import bracketing
+from hushgrid.consensus.receipts import pack_names, unpack_names
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.bracket import Bracket
 from hushgrid.market.controls import AtGate
 from hushgrid.market.search import Window
 from hushgrid.market.units import MAX_AGENT_KW, UNITS_PER_KW, Ints
-from hushgrid.protocol.messages import Announce, CellTotal, Source, view
+from hushgrid.protocol.messages import Announce, CellTotal, Source, SummedReceipts, view
 from hushgrid.protocol.record import pack_flags
 
 _DIGEST_BYTES = 32
@@ -46,6 +47,8 @@ class SealedTotals(msgspec.Struct, frozen=True):
     """Of `at_probes` plus the generators' rows. It follows from the checksums that hosts made."""
     generator_ratings_kw: list[float] = []
     """For each of those rows, by the pass's own directory."""
+    receipts: SummedReceipts | None = None
+    """For the correction in `ratio_terms`."""
     operator: AtGate = AtGate()
     """The window has the price only with this grid connection's bid."""
     took_part_before: dict[int, bytes] = {}
@@ -67,7 +70,8 @@ class SealedTotals(msgspec.Struct, frozen=True):
         columns = Columns.of(len(announce.probes), announce.fanout, fleet.agents)
         agents = np.flatnonzero(participants).astype(np.int32)
         generators = agents[fleet.generator[agents]]
-        has_ratio = any(each.has_ratio for each in totals)
+        receipts = _together([each.receipts for each in totals])
+        has_ratio = receipts and any(each.has_ratio for each in totals)
         return cls(
             announce=announce,
             window=window,
@@ -80,6 +84,7 @@ class SealedTotals(msgspec.Struct, frozen=True):
             ratio_terms=public_terms(columns, announce.pass_id, agents, correction) if has_ratio else [],
             generators=b"".join(each.generators for each in totals),  # they are all in cell 0
             generator_ratings_kw=np.minimum(fleet.rating_of(generators), MAX_AGENT_KW).tolist(),
+            receipts=receipts if has_ratio else None,
             checksum=signed(
                 int(checksum_of_first(columns.probes, total[:-1]))
                 + sum(each.generators_checksum for each in totals)
@@ -116,8 +121,26 @@ class SealedTotals(msgspec.Struct, frozen=True):
 
     def terms_for(self, bracket: Bracket, seals: dict[int, int], agents: int) -> list[int]:
         """The record's `ratio_terms`. `seals` are the auditor's openings, by column."""
+        needed = self._needed(bracket, agents)
+        return [signed(self.ratio_terms[column] - seals.get(column, 0)) for column in needed]
+
+    def receipts_for(self, bracket: Bracket, agents: int) -> SummedReceipts | None:
+        if self.receipts is None:
+            return None
+        sums = view(self.receipts.sums, np.uint32)[self._needed(bracket, agents)[:-1]]
+        return SummedReceipts(self.receipts.names, sums.tobytes())
+
+    def _needed(self, bracket: Bracket, agents: int) -> list[int]:
         columns = Columns.of(len(self.at_probes), self.announce.fanout, agents)
         needed = bracketing(columns, np.array(self.announce.probes), bracket.price_lo, bracket.price_hi)
-        if needed is None or not self.ratio_terms:
-            return []
-        return [signed(self.ratio_terms[column] - seals.get(column, 0)) for column in needed]
+        return needed if needed and self.ratio_terms else []
+
+
+def _together(cells: list[SummedReceipts | None]) -> SummedReceipts | None:
+    names, sums = [], []
+    for each in cells:
+        if each is None or (named := unpack_names(each.names)) is None:
+            return None
+        names.append(named)
+        sums.append(view(each.sums, np.uint32))
+    return SummedReceipts(pack_names(np.concatenate(names)), np.sum(sums, axis=0, dtype=np.uint32).tobytes())

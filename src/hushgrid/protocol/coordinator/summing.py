@@ -202,12 +202,13 @@ class Summing:
         if auditor.waiting:
             auditor.drop()
             return self._failure() or "overtaken"
-        seals = m.view(auditor.take(m.CanarySeals).each, np.int64, self._fleet.agents)
+        given = auditor.take(m.CanarySeals)
+        seals = m.view(given.each + given.keys, np.int64, 2, self._fleet.agents)
         self._cells.ask({cell: self._sum_for(cell, announce, began_at, seals) for cell in self._cells.asked})
         yield from self._await_totals()
         if failure := self._failure() or self._failure_of_the_sum():
             return failure
-        sealed = SealedTotals.of(self._fleet, announce, self._search.window, self._totals(), seals)
+        sealed = SealedTotals.of(self._fleet, announce, self._search.window, self._totals(), seals[0])
         if sealed and sealed.is_damaged():
             return "failed_certificate"
         return sealed or "too_few_homes"
@@ -238,6 +239,7 @@ class Summing:
         )
 
     def _sum_for(self, cell: int, announce: m.Announce, began_at: float, seals: Ints | None) -> m.Sum:
+        """`seals` are two rows by agent: the sealed canary's, and the keys for receipts."""
         fleet = self._fleet.cell(cell)
         left_s = self._gate.deadline_at - self._context.now()
         share = max(0, cell - 1) / max(1, len(self._fleet.cells) - 2)
@@ -246,7 +248,8 @@ class Summing:
             hurry_in_s=self._gossip_left_s(),
             deadline_in_s=min(left_s, timeouts.CELL_PATIENCE * self._tuning.silence_s) if cell else left_s,
             may_find_imbalance=self._search.may_find_imbalance,
-            canary_seals=None if seals is None else seals[fleet.agent_numbers].tobytes(),
+            canary_seals=None if seals is None else seals[0, fleet.agent_numbers].tobytes(),
+            keys=None if seals is None else seals[1, fleet.agent_numbers].tobytes(),
             begin_in_s=began_at - self._context.now() + share * self._tuning.spread_s,
         )
 

@@ -10,7 +10,6 @@ from collections import Counter, deque
 import numpy as np
 
 from hushgrid.consensus.certificate import signed
-from hushgrid.consensus.ratio import is_backed
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.bracket import Bracket
 from hushgrid.market.crossing import Imbalance
@@ -103,7 +102,7 @@ class Unsealing:
     def finding(self) -> Bracket | Imbalance | None:
         return self._crossing.finding()
 
-    def is_damaged(self, record: Record | None = None) -> bool:
+    def is_damaged(self) -> bool:
         """Whether the totals have changed since they were certified, or are more than the fleet can bid.
 
         The checksum wraps, so flips of the top bits of two columns can cancel in it. They leave such totals.
@@ -113,8 +112,6 @@ class Unsealing:
             rung for rung in crossing.totals_kw if rung in (crossing.short, crossing.long, crossing.level)
         ]
         totals_kw = [(float(crossing.probes[rung]), crossing.totals_kw[rung]) for rung in ends]
-        if bracket := record and record.bracket:
-            totals_kw += [(bracket.price_lo, bracket.total_lo_kw), (bracket.price_hi, bracket.total_hi_kw)]
         return self.sealed.is_damaged() or any(
             kw != self._exact_kw(price) or abs(kw) > self._most_kw for price, kw in totals_kw
         )
@@ -137,10 +134,12 @@ class Unsealing:
         )
 
     def ask_to_countersign(self, nonce: int, record: Record, generator_seals: bytes) -> m.AskCountersignature:
-        asked = self.ask_for_generators(nonce)
-        sums = np.array([self._seals[column] for column in asked.columns], np.int64)
+        asked, bracket = self.ask_for_generators(nonce), self.finding()
+        assert isinstance(bracket, Bracket)
+        seals = np.array([self._seals[column] for column in asked.columns], np.int64).tobytes()
+        receipts = self.sealed.receipts_for(bracket, self._fleet.agents)
         return m.AskCountersignature(
-            nonce, asked.interval, record.body, asked, sums.tobytes() + generator_seals
+            nonce, asked.interval, record.body, asked, seals + generator_seals, receipts
         )
 
     def verdict(self, generator_seals: bytes = b"") -> Verdict:
@@ -168,15 +167,8 @@ class Unsealing:
             generators=dict(zip(generators, np.clip(claimed_kw, -most_kw, most_kw).tolist(), strict=True)),
             pass_id=sealed.announce.pass_id,
             bound_kw=self.bound_kw,
-            ratio_terms=self._terms(finding),
+            ratio_terms=sealed.terms_for(finding, self._seals, self._fleet.agents),
         )
-
-    def _terms(self, bracket: Bracket) -> list[int]:
-        """None that the auditor would refuse, or a host could stop the market with a false running sum."""
-        sealed, agents = self.sealed, np.flatnonzero(self._participants).astype(np.int32)
-        terms = sealed.terms_for(bracket, self._seals, self._fleet.agents)
-        seals = [*(self._seals[column] for column in self._columns(bracket)), sealed.canary_seals]
-        return terms if is_backed(terms, seals, sealed.announce.pass_id, agents) else []
 
     def _new_opening(self) -> m.OpenedPrice | None:
         is_due = self._search.is_proven and not self._only_blurred

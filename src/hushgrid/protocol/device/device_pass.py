@@ -19,6 +19,7 @@ from hushgrid.consensus.cover import home_edges_needed
 from hushgrid.consensus.inputs import inputs
 from hushgrid.consensus.masks import KEY_BYTES, SECRET_ROUNDS, Masks
 from hushgrid.consensus.open_rounds import OpenRounds
+from hushgrid.consensus.receipts import Receipts
 from hushgrid.consensus.seals import Seals, in_cell
 from hushgrid.consensus.secret_rounds import SecretRounds, secret_round_of
 from hushgrid.fleet.fleet import Fleet
@@ -124,14 +125,15 @@ class DevicePass:
             return self._refuse("no_bids")  # silence would keep everyone waiting
         self.alive &= sound
         seals = Seals(in_cell(seal_key, announce.cell_version), announce.digest)
-        limits, probes = self._setting.fleet.limits, announce.ladder
-        sealed = inputs(frozen.sound, limits, agents, probes, self._setting.columns, announce.pass_id, seals)
+        limits, probes, columns = self._setting.fleet.limits, announce.ladder, self._setting.columns
+        sealed = inputs(frozen.sound, limits, agents, probes, columns, announce.pass_id, seals)
         if frozen.is_damaged():
             log.error("the bids of interval %d have changed in memory; test this machine", announce.interval)
             return self._refuse("no_bids")
         own = sealed[self.wiring.generator]
         own_checksums = checksum_of_first(len(probes), own)
         self._generator_rows = np.column_stack([own[:, : len(probes)], own_checksums])
+        self._receipts = Receipts(seals, agents[0], columns.sealed, columns.checksum)
         self._secret.start(sealed)
         return self._enter(DevicePhase.SENDING_SECRETS)
 
@@ -165,6 +167,7 @@ class DevicePass:
             self._open_rounds,
             roll,
             self._home_edges_needed,
+            self._receipts,
         )
         self.alive &= self.open.taking_part(fleet)
         self._answer.patience_s = roll.patience_s

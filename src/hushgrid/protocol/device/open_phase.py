@@ -5,6 +5,7 @@ import numpy as np
 from hushgrid.consensus.certificate import Columns
 from hushgrid.consensus.cover import covered
 from hushgrid.consensus.open_rounds import Gossip, OpenRounds, Tree
+from hushgrid.consensus.receipts import REPAIRED, Receipts
 from hushgrid.consensus.recovery import Fact
 from hushgrid.consensus.recovery_reply import RecoveryReplies
 from hushgrid.consensus.rows import Rows
@@ -43,7 +44,9 @@ class OpenPhase:
         rounds: OpenRounds,
         roll: m.RollCall,
         home_edges_needed: Ints,
+        receipts: Receipts,
     ) -> None:
+        self._receipts = receipts
         self._wiring = wiring
         self._columns = columns
         self._home_edges_needed = home_edges_needed
@@ -101,7 +104,14 @@ class OpenPhase:
             raise Rejected("impossible_request")
         wanted = {fact: view(about, np.int32) for fact, about in zip(Fact, request.wanted, strict=True)}
         given, rows = self._replies.answer(view(request.evicted, np.int32), wanted, alive)
-        return m.RecoveryReply(request.pass_id, request.step, [*map(pack, given)], [*map(pack, rows)], ratio)
+        receipts = [
+            pack(self._receipts.of(request.key, fact, wanted[fact][gives], own) if len(own) else own)
+            for fact, gives, own in zip(Fact, given, rows, strict=True)
+            if request.key is not None
+        ]
+        return m.RecoveryReply(
+            request.pass_id, request.step, [*map(pack, given)], [*map(pack, rows)], ratio, receipts
+        )
 
     def repair_reply(self, request: m.RepairRequest, alive: Flags) -> m.RepairReply:
         giving, row = self._replies.restate(
@@ -111,4 +121,8 @@ class OpenPhase:
         )
         sent = self._replies.canaries(Fact.SECRET_SENT, self._columns.first_canary, giving)
         heard = self._replies.canaries(Fact.SECRET_HEARD, self._columns.first_canary, giving)
-        return m.RepairReply(request.pass_id, request.step, pack(giving), pack(row), pack(sent), pack(heard))
+        key = request.key
+        receipt = None if key is None else pack(self._receipts.of(key, REPAIRED, [request.step], row[None]))
+        return m.RepairReply(
+            request.pass_id, request.step, pack(giving), pack(row), pack(sent), pack(heard), receipt
+        )

@@ -5,7 +5,7 @@
 2. Do its totals agree with the device's own ratio? If not, the device *acts, and raises an alarm*. It can't
    tell a false record from a lying neighbour, and one lying home must not be able to halt the fleet.
 
-These catch bugs and crude tampering. They don't stop an operator from moving the price, as any bidder can.
+These catch bugs, and show forged totals. They don't stop an operator from moving the price.
 """
 
 import numpy as np
