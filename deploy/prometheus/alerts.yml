@@ -70,7 +70,7 @@ groups:
         expr: max by (job) (hushgrid_problem{code="ledger_replica"}) == 1
         labels: {severity: warning}
         annotations:
-          summary: A copy of the ledger was set aside as damaged, or a member can't catch up. The console says which.
+          summary: A copy of the ledger was set aside as damaged, or a member can't catch up or is nearly full. The console says which.
       - alert: HushgridScheduleNotFollowed
         expr: max by (job, code) (hushgrid_problem{code=~"generators_not_acting|out_of_balance"}) == 1
         labels: {severity: critical}

@@ -139,7 +139,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, job: hushgrid}
             exp_annotations:
-              summary: A copy of the ledger was set aside as damaged, or a member can't catch up. The console says which.
+              summary: A copy of the ledger was set aside as damaged, or a member can't catch up or is nearly full. The console says which.
 
   - name: no leader, even when every console is down
     interval: 1m

@@ -36,6 +36,7 @@ _MAX_PATIENCE_S = 1800.0
 _MAX_BACKOFF_S = 5.0
 _CHANGE_S = 3.0
 _FAILURES_UNREMARKED = 2
+_WARN_AT_SHARE_OF_QUOTA = 0.75
 
 log = logging.getLogger("hushgrid.etcd")  # not `__name__`: outside "hushgrid", only warnings are written
 
@@ -252,7 +253,17 @@ class Supervisor:
             self._disk.note_heads(folder, replica.heads)
         self._status = replace(self._status, heads=replica.heads)
         self._disk.keep_only(folder)
-        self._report(self._status.client_url)
+        self._report(self._status.client_url, *self._lack_of_room())
+
+    def _lack_of_room(self) -> list[str]:
+        """It must be said early: at the quota etcd takes no report either."""
+        try:
+            status = Gateway(self._client, [self._status.client_url]).call("maintenance/status", {})
+        except Unavailable:  # the next walk asks again
+            return []
+        used = int(status.get("dbSize", 0)) / (self._config.quota_gib * 2**30)
+        warning = f"has used {used:.0%} of its quota, at which the ledger stops: raise `quota_gib`"
+        return [warning] if used >= _WARN_AT_SHARE_OF_QUOTA else []
 
     def _report(self, url: str, *problems: str) -> None:
         """Into etcd, where every console finds it."""
