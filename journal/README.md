@@ -93,11 +93,14 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N54](N54-reading-after-an-outage.md) | after an outage, the residual came from a reading and a schedule that were hours apart | fixed |
 | [N55](N55-prices-that-keep-others-out.md) | prices that were replaced, or were ages ahead, kept new ones out | fixed |
 | [N56](N56-misread-envelopes.md) | a row of envelopes with decimal commas, or cut short, was signed | fixed |
+| [N15](N15-quota-without-warning.md) | nothing warned before etcd's quota stopped the ledger | fixed |
+| [N16](N16-stolen-auditor-key.md) | an operator could keep a host sealing for a stolen auditor's key, for ever | fixed |
 | [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
 | [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |
 | [T3](T3-fragile-tests.md) | other tests that failed now and then | fixed |
 
-Suspected from reading the code, and not yet tried: `auditor.key` never expires, and its replacement reaches hosts only through the operator; anonymous handshakes have no limit on CPU; nothing warns before etcd's quota stops the ledger.
+Suspected, and tried without harm: anonymous handshakes have no limit on CPU. Two processes replayed a TLS greeting as fast as they could, from one address or 5,000, at the coordinator, a host or the auditor of 300 homes
+on direct links. Clearing took up to 1.2 s instead of 0.2. Every interval was fresh with nobody left out, even when a host was restarted during the flood.
 
 ## Design and measurements
 

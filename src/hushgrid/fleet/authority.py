@@ -27,6 +27,7 @@ _AUTHORITY_DAYS = 30 * 365
 _SERVICE_DAYS = 10 * 365
 _BACKDATED = timedelta(days=30)  # so that a node whose clock is behind accepts a new certificate
 _EXCHANGE_KEY = x509.ObjectIdentifier("2.25.20677990579973558600570563496176297512")  # a UUID: ITU-T X.667
+_REVOKED_AUDITOR_KEYS = x509.ObjectIdentifier("2.25.131366114164187132993872721578714245355")
 
 
 class PublicKeys(NamedTuple):
@@ -60,14 +61,23 @@ class Authority:
         return cls(key, builder.sign(key, None))
 
     def issue(
-        self, peer: Peer, key: Ed25519PublicKey, days: float = CERTIFICATE_DAYS, serial: int | None = None
+        self,
+        peer: Peer,
+        key: Ed25519PublicKey,
+        days: float = CERTIFICATE_DAYS,
+        serial: int | None = None,
+        revoked_auditor_keys: int = 0,
     ) -> x509.Certificate:
+        """An operator can keep a directory from a host for ever, but not its next certificate."""
         both_ends = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH])
         issuer = x509.AuthorityKeyIdentifier.from_issuer_public_key(self.key.public_key())
         builder = certificate_builder(peer_name(peer), self.certificate.subject, key, days, serial)
         builder = builder.add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
         builder = builder.add_extension(_key_usage(signs_certificates=False), critical=True)
         builder = builder.add_extension(both_ends, critical=False).add_extension(issuer, critical=False)
+        if revoked_auditor_keys and peer.role == "host":
+            octets = b"\x04\x04" + revoked_auditor_keys.to_bytes(4)  # in DER
+            builder = builder.add_extension(x509.UnrecognizedExtension(_REVOKED_AUDITOR_KEYS, octets), False)
         return builder.sign(self.key, None)
 
     def issue_to_service(
@@ -139,6 +149,12 @@ def certificate_builder(
     builder = builder.not_valid_before(now - _BACKDATED).not_valid_after(now + timedelta(days=days))
     builder = builder.add_extension(x509.SubjectKeyIdentifier.from_public_key(key), critical=False)
     return builder.serial_number(serial or 1 + secrets.randbelow(MOST_DRAWN_SERIAL))
+
+
+def revoked_auditor_keys(certificate: x509.Certificate) -> int:
+    """How many of the auditor's keys, from the first on, were revoked when it was signed."""
+    found = (one.value for one in certificate.extensions if one.oid == _REVOKED_AUDITOR_KEYS)
+    return next((int.from_bytes(value.public_bytes()[2:]) for value in found), 0)
 
 
 def lifetime_s(certificate: x509.Certificate) -> float:

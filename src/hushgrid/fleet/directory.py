@@ -86,6 +86,11 @@ class AuditorListing(NamedTuple):
     exchange_key: _PublicKey = NO_KEY
     """That of its newest key."""
 
+    @property
+    def revoked_keys(self) -> int:
+        """How many. They are the oldest."""
+        return sum(key.last_interval is not None for key in self.record_keys)
+
     def with_key(self, key: Ed25519PrivateKey) -> Self:
         record_key = RecordKey(key.public_key().public_bytes_raw())
         return self._replace(

@@ -15,7 +15,7 @@ from cryptography.exceptions import InternalError, InvalidSignature, Unsupported
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from cryptography.hazmat.primitives.serialization import Encoding, load_pem_private_key
 
-from hushgrid.fleet.authority import certificate_pem, key_pem
+from hushgrid.fleet.authority import certificate_pem, key_pem, revoked_auditor_keys
 from hushgrid.fleet.exchange import ExchangeKey
 from hushgrid.fleet.names import Peer, parse_peer, peer_name
 from hushgrid.system import tcp
@@ -54,6 +54,7 @@ class Identity:
         self._issuer = authority.public_bytes(Encoding.DER)
         self.certificate = certificate.public_bytes(Encoding.DER)
         self.credential = _credential(peer, certificate)
+        self.revoked_auditor_keys = revoked_auditor_keys(certificate)
         self.pem = key_pem(self.key) + certificate_pem(certificate)
         files = certificate_file, key_file, folder / AUTHORITY_FILE
         if direct:

@@ -423,7 +423,8 @@ class Register:
             raise BadInput(f"a certificate can last up to {MOST_CERTIFICATE_DAYS} days, not {days:g}")
 
         def certify(peer: Peer) -> tuple[bytes, Issued]:
-            certificate = self.authority.issue(peer, requests[peer].signing, days, (serials or {}).get(peer))
+            serial, revoked = (serials or {}).get(peer), self.directory.auditor.revoked_keys
+            certificate = self.authority.issue(peer, requests[peer].signing, days, serial, revoked)
             return certificate_pem(certificate), _entry(certificate, requests[peer].exchange)
 
         certified = map_in_forks(certify, list(requests))

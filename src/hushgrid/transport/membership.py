@@ -126,7 +126,16 @@ class FileMembership:
                 "the directory lists none of its keys as current; "
                 f"copy the newest {DIRECTORY_FILE} to {self._config.directory}, and {copy_keys}"
             )
+        if self._lists_a_revoked_auditor_key:
+            return (
+                "its certificate says that the auditor's key in its directory is revoked; "
+                f"copy the newest {DIRECTORY_FILE} to {self._config.directory}"
+            )
         return None
+
+    @property
+    def _lists_a_revoked_auditor_key(self) -> bool:
+        return 0 < len(self.directory.auditor.record_keys) <= self.identity.revoked_auditor_keys
 
     def adopt(self, signed: bytes) -> None:
         if not self.must_stop and (newer := self._if_newer(signed)):
@@ -188,7 +197,7 @@ class FileMembership:
 
     @property
     def seal_key(self) -> bytes | None:
-        if self._listed is None or not self._is_current(self._listed):
+        if self._listed is None or not self._is_current(self._listed) or self._lists_a_revoked_auditor_key:
             return None
         exchange, auditors = self._listed.exchange_key, self.directory.auditor.exchange_key
         if self._agreed is None or self._agreed[:2] != (exchange, auditors):

@@ -108,9 +108,8 @@ class _Books:
         authority, directory = self.register.authority, self.register.directory
         peer = parse_peer(issued.node)
         days = (issued.expires_at + 0.5 - time.time()) / _DAY_S
-        certificate = authority.issue(
-            peer, Ed25519PublicKey.from_public_bytes(issued.key), days, issued.serial
-        )
+        key = Ed25519PublicKey.from_public_bytes(issued.key)
+        certificate = authority.issue(peer, key, days, issued.serial, directory.auditor.revoked_keys)
         cells = directory.signed_cells
         signed = cells[directory.fleet.cell_of(peer.number)] if cells else self.signed
         return Credentials(

@@ -1,0 +1,40 @@
+"""N16: an operator that withheld the directory kept a host sealing for a stolen auditor's key, for ever."""
+
+import pytest
+
+from tests.findings.enrolled import Enrolled
+
+HOST = "host-1"
+
+
+def renewed(enrolled: Enrolled):
+    enrolled.enroll(f"renew {HOST}")
+    enrolled.copy("node.crt", HOST)
+    return enrolled.membership(HOST)
+
+
+@pytest.mark.parametrize("broker", [False, True])
+def test_a_renewed_host_seals_nothing_for_a_revoked_key_though_the_directory_is_withheld(tmp_path, broker):
+    enrolled = Enrolled(tmp_path, 2, broker=broker)
+    running = enrolled.membership(HOST)
+    stolen = running.seal_key
+    enrolled.enroll("replace-auditor-key")
+    assert renewed(enrolled).seal_key == stolen is not None  # the replicas may not have the new key yet
+
+    enrolled.enroll("revoke-auditor-keys")
+    restarted = renewed(enrolled)
+    running.refresh()
+    for host in (running, restarted):
+        assert host.seal_key is None
+        assert "copy the newest directory.signed" in host.key_problem
+        host.adopt((enrolled.grid / "directory.signed").read_bytes())
+        assert host.seal_key not in (None, stolen)
+        assert host.key_problem is None
+
+
+def test_the_directory_from_between_the_two_steps_is_new_enough(tmp_path):
+    enrolled = Enrolled(tmp_path, 2)
+    enrolled.enroll("replace-auditor-key")
+    enrolled.copy("directory.signed", HOST)
+    enrolled.enroll("revoke-auditor-keys")
+    assert renewed(enrolled).seal_key is not None
