@@ -1,15 +1,21 @@
 # N10: a shortage that comes of a generator's ramp limit never ends
 
-Status: open
+Status: fixed
 
 **How it showed.** In the simulator a generator gave 100 kW, and could add 20 an interval. Demand stepped to 150 kW. Nine intervals later the record still said `shortage`.
 
 **Cause.** A generator bids what it can reach from its present output. A shortage is a stale interval, in which every device holds. So its output, and its next bid, stay as they were.
 A surplus has the same cause. With a grid connection there is neither.
 
-**Fix.** None has been built. Two were weighed.
-- Send generators to their power at the cap in a shortage. That breaks promise 4, by which a stale device holds, and would move them on a record that no auditor has countersigned.
-- After a shortage, let a generator bid only the upper half of its reach, so that its held setpoint is cut upward. That keeps the promise, and is the one to try. It needs the record's reason to reach the
-  equipment, and a rule against swinging between shortage and surplus. It would not help a generator that bids through a file.
+**Fix.** The record's imbalance reaches the equipment. After two shortages running, a generator bids only from half a ramp above its output, so what it holds is cut upward, as promise 4 allows.
+Its least is then never more than the most that was too little last time, so it can't overshoot a steady demand. It stops once all that it offers up to the cap is within reach. A surplus is the same, downward.
+One interval of the other kind brings back the whole bid, so it can't swing. A generator with nothing to hold, as on a first day or after twelve stale intervals, is commanded to the near end of such a bid.
 
-**Test.** `tests/findings/test_shortage_of_ramp.py` is expected to fail.
+A gateway's bid is its own, and its host knows no ramp. It gets the imbalance in `setpoints.csv`, and [must do the same](../docs/deployment.md#the-file-gateway).
+
+**Test.** `tests/findings/test_shortage_of_ramp.py` plays a real `Household` in the simulator.
+
+**Not chosen.** Sending generators to their power at the cap in a shortage. That breaks promise 4, by which a stale device holds.
+
+**Cost.** A generator climbs at half its ramp, from the third interval. If demand falls back meanwhile, that costs one `surplus`. Stale records are not countersigned, so a leader that writes false shortages
+can move generators within their offers. `setpoints.csv` has one more column, at the end.

@@ -24,10 +24,10 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [W14](W14-new-car-held-at-zero.md) | a newly plugged-in car was held at 0 A | fixed |
 | [W15](W15-missing-bids-taken-as-zero.md) | bids that were missing were taken as zero | partly fixed |
 | [W16](W16-old-and-lost-disks.md) | an old disk sent a generator back, and a lost one took its setpoint away | partly fixed |
-| [W17](W17-slow-charger-clock.md) | a charger whose clock was wrong ran flat out | partly fixed |
+| [W17](W17-slow-charger-clock.md) | a charger whose clock was wrong ran flat out | fixed |
 | [W18](W18-old-readings-after-a-pause.md) | after a pause, old readings were dated as new | fixed |
 | [W19](W19-chargers-that-were-never-steered.md) | some lawful chargers were let go, or never steered | fixed |
-| [W20](W20-rounding-called-a-surplus.md) | rounding was called a surplus, and gossip gave a small shortage the wrong size | partly fixed |
+| [W20](W20-rounding-called-a-surplus.md) | rounding was called a surplus, and gossip gave a small shortage the wrong size | fixed |
 | [W21](W21-extreme-prices.md) | rows with prices very near zero, or very far from it | fixed |
 | [W22](W22-false-statements.md) | a change of directory put false statements in the ledger | partly fixed |
 | [W23](W23-clock-set-back-and-rating.md) | a clock that was set back lengthened commands, and a home over its rating held | fixed |
@@ -79,11 +79,11 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N5](N5-export-under-another-zlib.md) | an export could not be verified or restored under another zlib | fixed |
 | [N6](N6-new-key-in-an-old-pass.md) | a host that changed its key in mid-clearing was accused of spoiling a total | fixed |
 | [N7](N7-sealed-totals-not-synced.md) | on SQLite, a power cut in mid-clearing cost the interval | fixed |
-| [N8](N8-key-change-restarts-the-ledger.md) | a routine change of a coordinator's key restarts the whole ledger | open |
+| [N8](N8-key-change-restarts-the-ledger.md) | a routine change of a coordinator's key restarts the whole ledger | fixed |
 | [N9](N9-no-hold-after-a-restart.md) | a host that restarts in an outage may not hold | partly fixed |
-| [N10](N10-shortage-of-ramp.md) | a shortage that comes of a generator's ramp limit never ends | open |
+| [N10](N10-shortage-of-ramp.md) | a shortage that comes of a generator's ramp limit never ends | fixed |
 | [N11](N11-subscriptions.md) | one small message to each home swamps the brokers with subscriptions | partly fixed |
-| [N12](N12-idle-charger-counts-as-cover.md) | a home with no meter and only an idle charger counts as cover | open |
+| [N12](N12-idle-charger-counts-as-cover.md) | a home with no meter and only an idle charger counts as cover | partly fixed |
 | [N13](N13-silent-hour-counts-as-cover.md) | a home that had been silent for an hour bid a known figure, and counted as cover | fixed |
 | [N14](N14-fresh-setpoints-taken-away.md) | a host on an old disk took away the fresh setpoints that it had given | partly fixed |
 | [N50](N50-charge-now-passes-the-fuse.md) | "Charge now" passed the envelope and the main fuse | fixed |

@@ -9,8 +9,13 @@ Status: partly fixed
 **Fix.** The [lean pass](lean-pass.md) sends far fewer messages, so fewer of them stall, and it has no heartbeats to miss. In one run of `lossy` since, nobody was left out for loss.
 But one packet that is lost three times running still costs a host of several homes that interval. In the simulator, with such stalls drawn at 5%, that befell one host in 40 intervals of eight hosts.
 
-**Not tried.** Waiting longer for any host that carries over 0.5% of the homes. Every stalled host would then cost that time too. A larger `silence_s` in `[tuning]` does the same by hand.
+**Then** the leader learnt to tell lossy links. For each stall that is too long there are many that end in time. Once a third of a cell's hosts, and at least three, have had such a stall within 288 intervals,
+every host gets 2.5 s more for a reply, which covers a packet that is lost four times. One that has been given up on does not, until it has reported again. In eight runs of 60 simulated intervals at 5% loss,
+hosts were left out four times before, and once since, in the 22nd interval of its run.
 
-**Tests.** `tests/findings/test_s26_lossy_links.py`. The second is expected to fail.
+**Open.** Until then, a host that is stalled for 1.4 s and one that is dead have sent the same: nothing. `test_a_host_whose_reply_comes_too_late_is_never_waited_for` gives a whole clearing with the second 1.5 s,
+so the first can't be waited for. A larger `silence_s` in `[tuning]` makes the other choice.
 
-**Cost.** None beyond the lean pass's.
+**Tests.** `tests/findings/test_s26_lossy_links.py`. The last is expected to fail.
+
+**Cost.** On links that count as lossy, a host that falls silent holds up one pass for 2.5 s more. A new leader starts with no such history.

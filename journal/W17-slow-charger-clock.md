@@ -1,6 +1,6 @@
 # W17: a charger whose clock was wrong ran flat out
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** At a setpoint of 0 kW, a charger whose clock was 2 s slow drew 32 A for 45% of each 4 s interval. One that is fast did so at the interval's end.
 
@@ -15,8 +15,10 @@ because its `meter` command moved it into the future, which now earns a new prof
 
 **Cost.** Profiles last a day longer on paper. As before, a slow charger ends its last profile late by its slowness. A fast clock that has been put right is believed a minute late.
 
-**Open.** A clock that is over 20 s fast, and does not take our time, is noticed only at its first timestamp with a time zone (`before_its_first_timestamp`, expected to fail).
-Until then, only a profile with no end would hold it, and that would keep a car at 0 A for ever if the agent died.
+**Before its first timestamp,** a clock that was over 20 s fast, and would not take our time, still ran flat out. Now the agent asks before its first profile, with `TriggerMessage` for
+meter values and with `GetCompositeSchedule` (`limited_by_its_first_profile`). A charger that answers neither looks the same with a right clock and a fast one, and no profile both holds the one and lapses on the other.
+So while it is in a transaction and has told no time, it is bid as fixed load and reported (`until_the_charger_has_told_its_time`). A timestamp with no zone counts if UTC or local time makes it right, or if both mean the same.
+That costs two more calls at each connection, and 10 s if one of them goes unanswered. A charger with a wrong clock and no time zone may not be steered until it is set.
 
 An independent attack, with `ocpp-rpc` against real processes, found that slow clocks held, but a charger an hour fast ran flat out again after each reconnection and each message from its queue.
 Its clock is now remembered (`fast_clock_is_not_forgotten`). A charge for part of an interval also ran on with a slow clock, and began again whenever its profile was sent again.

@@ -1,6 +1,6 @@
 # W20: rounding was called a surplus, and gossip gave a small shortage the wrong size
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** 30,000 homes drew a third of a kilowatt each, and a generator had to give 10,000 kW. The record said `surplus`, of 1 W.
 
@@ -16,9 +16,11 @@ That market is flat, so it is gossiped over the whole grid: its five intervals t
 
 **Failed attempt.** Lifting the 0.25 W alone would call a real shortage of 1.4 W fresh, among 30,000 homes that bid nothing else.
 
-**Cost.** A fleet of over 10,000 agents that balances only at the floor or the cap, to within rounding, with next to nothing to or from generators, and no import, is stale. It was before too, for a false reason.
-The margin is a share of demand, and homes that supply each other show the leader the same totals as homes that draw nothing.
-
 **Afterwards.** An independent attack turned the market round, so that 30,000 homes supplied a generator. That was stale for no good reason, since only generators' output counted as proof of demand. What they draw now counts too.
 
-`test_homes_that_balance_only_among_themselves_are_cleared` shows what is left, and is expected to fail.
+**Homes that balance only among themselves** were still stale, above 10,000 of them: they show the leader the same totals as homes that draw nothing, so only the least margin could be proved.
+Rounding reached that because homes that bid alike rounded alike. Now each agent from number 4,000 on adds its own fixed fraction of a unit first, and these are spread evenly. The rounding of 400,000 equal bids
+is then within half a watt (`test_the_rounding_of_a_whole_fleet_that_bids_alike_is_within_half_the_least_margin`, `test_homes_that_balance_only_among_themselves_are_cleared`).
+
+**Cost.** One more row for each such agent to work out in a pass. One agent can be off by a whole unit, so half a unit each is now a bound on totals that only bids chosen for it could pass.
+A real imbalance of over half a watt, which is within that bound, is still `no_certificate`.

@@ -2,6 +2,7 @@
 
 Members learn of a revocation from a directory that any coordinator posts, or from each other, and never
 forget it. etcd checks a certificate only as a connection is made, so it must then be restarted.
+It reads the list anew for each, so a member that waits for its turn to restart already refuses new ones.
 """
 
 import base64
@@ -52,8 +53,9 @@ class Clients:
         self._watch: socket.socket | None = None
         self.revoked: frozenset[str] = frozenset()
         """Serial numbers, in hex."""
-        self._given: frozenset[str] = frozenset()
-        """To the etcd that was started last."""
+        self.shut_out: frozenset[str] = frozenset()
+        """Those that were revoked when etcd was started last."""
+        self._listed: frozenset[str] = frozenset()
         if self._ca_file and (path := self._ca_file.with_name(COORDINATORS_FILE)).exists():
             self._coordinators = read_certificate(path)
             with suppress(OSError, ValueError):  # then the other members say
@@ -63,7 +65,7 @@ class Clients:
     @property
     def has_news(self) -> bool:
         """For the etcd that runs."""
-        return self._coordinators is not None and self.revoked != self._given
+        return self._coordinators is not None and self.revoked != self.shut_out
 
     def learn(self, serials: Iterable[str]) -> None:
         with self._lock:
@@ -73,10 +75,20 @@ class Clients:
         """For an etcd that is about to start. None if it has only the ledger's own clients."""
         if self._ca_file is None or self._coordinators is None:
             return None
-        self._given = self.revoked
         replace_file(self._files.trusted, self._ca_file.read_bytes() + certificate_pem(self._coordinators))
-        replace_file(self._files.revoked, _revocation_list(self._coordinators, self._given))
+        self._write_list()
+        self.shut_out = self._listed
         return self._files
+
+    def refuse_new_connections(self) -> None:
+        if self.revoked != self._listed:
+            self._write_list()
+
+    def _write_list(self) -> None:
+        assert self._coordinators is not None
+        revoked = self.revoked
+        replace_file(self._files.revoked, _revocation_list(self._coordinators, revoked))
+        self._listed = revoked
 
     def watch(self, client: httpx.Client, own_url: Callable[[], str]) -> None:
         """A watch sees every directory that is posted, even if a thief deletes it at once."""

@@ -56,6 +56,8 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     client_url: str = ""
     revoked: frozenset[str] = frozenset()
     """The serial numbers of the clients that it knows to be revoked."""
+    shut_out: frozenset[str] = frozenset()
+    """Those that it knew of when it started its etcd. The rest may still have connections open."""
 
 
 Others = Sequence[Status | None]
@@ -95,6 +97,14 @@ def stuck(me: Status, others: Others) -> bool:
     """All wait, and none may found."""
     waiting = [other for other in others if other is not None and other.state == "waiting"]
     return len(waiting) == len(others) and founder([me, *waiting]) is None
+
+
+def has_its_turn(me: Status, others: Others) -> bool:
+    """To restart etcd for a revocation. Members go in order, each once the one before is back."""
+    heard = [other for other in others if other is not None]
+    return all(other.state in ("verifying", "serving") for other in heard) and all(
+        other.shut_out >= me.revoked for other in heard if other.number < me.number
+    )
 
 
 def adrift(me: Status, others: Others) -> bool:

@@ -35,6 +35,8 @@ _PATIENCE_S = 10.0
 _MAX_PATIENCE_S = 1800.0
 _MAX_BACKOFF_S = 5.0
 _CHANGE_S = 3.0
+_TURN_S = 15.0
+"""The longest that each member is waited for, when they restart one at a time."""
 _FAILURES_UNREMARKED = 2
 _WARN_AT_SHARE_OF_QUOTA = 0.75
 
@@ -64,7 +66,7 @@ class Supervisor:
         self._reported: str | None = None
 
     def run(self) -> NoReturn:
-        StatusServer(self._config, lambda: replace(self._status, revoked=self._clients.revoked))
+        StatusServer(self._config, self._told_status)
         self._clients.watch(self._client, lambda: self._status.client_url)
         while True:
             try:
@@ -78,6 +80,10 @@ class Supervisor:
                 self._stop()
             self._status = replace(self._status, failures=self._status.failures + 1)
             time.sleep(min(_LOOK_EVERY_S * 2 ** min(self._status.failures, 10), _MAX_BACKOFF_S))
+
+    def _told_status(self) -> Status:
+        shut_out = self._clients.shut_out  # first, so that it never goes with a state from before the restart
+        return replace(self._status, revoked=self._clients.revoked, shut_out=shut_out)
 
     def _wait(self) -> Path:
         """Until the rules let etcd start. Returns the folder that it was started on."""
@@ -191,16 +197,18 @@ class Supervisor:
 
     def _watch(self, folder: Path) -> None:
         """Until etcd exits, or ought to."""
-        hopeful_at = time.monotonic()
+        hopeful_at = no_news_at = time.monotonic()
         has_joined = False
         writes: list[int] = []
         scrub = Scrub(lambda: self._walk_own_replica(folder))
         while not self._exited():
             founder = self._status.invites is not None
-            if has_joined and self._clients.has_news:
+            if not self._clients.has_news:
+                no_news_at = time.monotonic()
+            elif has_joined and self._may_restart(no_news_at):
                 self._say("restarting etcd, to shut out a revoked coordinator")
                 self._restart(folder)
-                hopeful_at = time.monotonic()
+                hopeful_at = no_news_at = time.monotonic()
             if not founder and self._has_quorum():
                 has_joined = True
                 with suppress(Unavailable):  # the next look shows whether the quorum is lost
@@ -224,6 +232,13 @@ class Supervisor:
                 raise Unavailable("all members are up, but find no quorum; are their peer ports open?")
             time.sleep(_LOOK_EVERY_S)
         raise Unavailable("etcd exited")
+
+    def _may_restart(self, no_news_at: float) -> bool:
+        """No other member can keep a revoked key's connections open for long."""
+        self._clients.refuse_new_connections()
+        is_overdue = time.monotonic() - no_news_at > _TURN_S * (1 + self._config.number)
+        others = self._others()
+        return is_overdue or rules.has_its_turn(self._told_status(), others)
 
     def _serve(self, folder: Path, scrub: Scrub) -> None:
         if self._status.state == "serving":

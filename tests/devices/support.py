@@ -186,6 +186,10 @@ class _ChargePoint(ChargePoint):
             self._box.profile = None
         return call_result.ClearChargingProfile("Accepted" if known else "Unknown")
 
+    @on("GetCompositeSchedule")
+    def on_get_schedule(self, **_: object):
+        return call_result.GetCompositeSchedule("Rejected")
+
     @on("ChangeConfiguration")
     def on_configure(self, **_: object):
         return call_result.ChangeConfiguration("NotSupported")

@@ -4,6 +4,7 @@ import contextlib
 import datetime
 import itertools
 import json
+import os
 import subprocess
 import threading
 import time
@@ -63,6 +64,8 @@ class Box:
     def __init__(self, port, stack, ahead_s=0, dial=dial):
         self.ahead_s = ahead_s
         self.ignored = ()
+        self.tells_time_in = None
+        """The one message in which it does, when it is asked."""
         self.heard = []
         self.profiles = []
         self.transaction = 1
@@ -127,7 +130,16 @@ class Box:
                 if not is_ignored:
                     if frame[2] == "SetChargingProfile":
                         self.profiles.append(frame[3]["csChargingProfiles"])
-                    link.send(json.dumps([3, frame[1], {"status": "Accepted"}]))
+                    self._answer(link, *frame[1:])
+
+    def _answer(self, link, key, action, payload):
+        answer = {"status": "Accepted"}
+        if action == self.tells_time_in == "GetCompositeSchedule":
+            answer["scheduleStart"] = self.stamp()
+        link.send(json.dumps([3, key, answer]))
+        if payload.get("requestedMessage") == self.tells_time_in == "MeterValues":
+            values = [{"timestamp": self.stamp(), "sampledValue": [{"value": "50000"}]}]
+            link.send(json.dumps([2, f"for {key}", "MeterValues", {"connectorId": 1, "meterValue": values}]))
 
 
 @pytest.fixture
@@ -287,13 +299,52 @@ def test_until_it_has_been_right_for_a_while(box, device, monkeypatch):
     eventually(ends_on_time)
 
 
-@pytest.mark.xfail(strict=True, reason="W17: a fast clock is not known until it has given a timestamp")
-def test_a_charger_whose_clock_is_fast_is_limited_before_its_first_timestamp(box, device):
-    box.ahead_s = 3600
+@pytest.mark.parametrize("ahead_s", [0, 3600])
+@pytest.mark.parametrize("message", ["GetCompositeSchedule", "MeterValues"])
+def test_a_charger_whose_clock_is_fast_is_limited_by_its_first_profile(box, device, message, ahead_s):
+    box.ahead_s, box.tells_time_in = ahead_s, message
     device.port.command = sent = command(0.0)
     box.boot()
     eventually(lambda: box.profiles)
-    assert box.amps(sent.ends_at) == 0
+    assert box.amps(sent.ends_at) == 0 and box.amps(sent.valid_until + 2) == FLAT_OUT
+
+
+def test_a_charge_is_not_bid_as_steerable_until_the_charger_has_told_its_time(box, device):
+    """No profile would hold a fast clock for the interval, and also lapse on a right one."""
+    box.ahead_s = 3600
+    box.say("Charging")
+    eventually(lambda: "has not told its time" in (device.port.fault or ""))
+    box.meter(50_000)
+    eventually(lambda: reading(device))
+    device.port.command = sent = command(0.0)
+    eventually(lambda: box.amps(sent.ends_at) == 0)
+
+
+@pytest.fixture
+def zone(request):
+    with mock.patch.dict(os.environ, TZ=request.param):
+        time.tzset()
+        yield
+    time.tzset()
+
+
+@pytest.mark.parametrize(
+    ("zone", "ahead_s", "is_steered"),
+    [("UTC", 3600, True), ("EET-2", 0, True), ("EST5", 0, True), ("EST5", 3600, False)],
+    indirect=["zone"],
+)
+@pytest.mark.parametrize("box", [dial], indirect=True, ids=["plain"])  # ocpp-rpc sends no such timestamp
+def test_a_timestamp_with_no_zone_counts_only_if_it_leaves_no_doubt(zone, box, device, ahead_s, is_steered):
+    box.ahead_s = ahead_s
+    box.stamp = lambda _: datetime.datetime.fromtimestamp(time.time() + ahead_s).isoformat()
+    box.meter(50_000)
+    box.say("SuspendedEVSE")
+    if not is_steered:
+        eventually(lambda: "has not told its time" in (device.port.fault or ""))
+        return
+    device.port.command = sent = command(0.0)
+    eventually(lambda: box.profiles and reading(device))
+    assert box.amps(sent.ends_at) == 0 and box.amps(sent.valid_until + 2) == FLAT_OUT
 
 
 @pytest.mark.parametrize("ahead_s", [-600, 0])

@@ -66,3 +66,20 @@ def test_an_unreadable_log_is_not_a_first_start():
     assert founders(damaged, member(1), member(2)) == []
     assert rules.stuck(damaged, [member(1), member(2)])
     assert not rules.stuck(damaged, [member(1), None])
+
+
+def test_members_restart_for_a_revocation_one_at_a_time():
+    def turns(*states, done=0):
+        revoked = frozenset("a")
+        members = [
+            state and member(at, state, revoked=revoked, shut_out=revoked if at < done else frozenset())
+            for at, state in enumerate(states)
+        ]
+        due = [me for me in members if me and me.shut_out != me.revoked]
+        return [me.number for me in due if rules.has_its_turn(me, [one for one in members if one is not me])]
+
+    assert turns("serving", "serving", "serving") == [0]
+    assert turns("running", "serving", "serving", done=1) == []
+    assert turns("verifying", "serving", "serving", done=1) == [1]
+    assert turns("serving", "serving", "serving", done=2) == [2]
+    assert turns(None, "serving", "serving") == [1]

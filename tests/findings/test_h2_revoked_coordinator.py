@@ -10,6 +10,7 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
+from hushgrid.fleet.identity import read_certificate
 from hushgrid.fleet.ledger_access import DIRECTORIES
 from hushgrid.ledger.etcd_store import connect
 from hushgrid.ledger.gateway import Gateway, encoded
@@ -179,7 +180,6 @@ def test_a_running_coordinator_changes_its_key_to_the_ledger_with_its_own(tmp_pa
         enrolled.await_fresh(20)
 
 
-@pytest.mark.xfail(strict=False, reason="N8: the members restart etcd, as a rule all at once")
 def test_a_routine_change_of_a_coordinators_key_leaves_a_quorum_running(tmp_path, cluster):
     def etcds():
         return {child for each in cluster.processes.values() for child in psutil.Process(each.pid).children()}
@@ -196,3 +196,15 @@ def test_a_routine_change_of_a_coordinators_key_leaves_a_quorum_running(tmp_path
         enrolled.copy("directory.signed", HONEST)
         eventually(lambda: not before & etcds(), 120, lambda: outages.append(not let_in_by(cluster, welcome)))
         assert let_in_by(cluster, welcome) and not any(outages)
+
+
+def test_a_member_that_awaits_its_turn_refuses_new_connections(tmp_path, cluster):
+    """Member 0's list is written as its supervisor would, and its etcd is not restarted."""
+    with deployment(tmp_path, cluster) as enrolled:
+        stolen, honest = enrolled.config(STOLEN).ledger, enrolled.config(HONEST).ledger
+        eventually(lambda: let_in_by(cluster, stolen) == [*ALL], 60)
+        config = load_table(cluster.etcd.member_files[0], MemberConfig)
+        member = Clients(config)
+        member.learn([f"{read_certificate(stolen.cert_file).serial_number:x}"])
+        member.refuse_new_connections()
+        assert let_in_by(cluster, stolen) == [1, 2] and let_in_by(cluster, honest) == [*ALL]

@@ -10,14 +10,14 @@ from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.messages import Present
 from hushgrid_testbed.faults.injection import Relay
 from hushgrid_testbed.simulator.machines import EPOCH
-from tests.findings.simulated import outcomes, steady
+from tests.findings.simulated import clearing_s, outcomes, steady
 from tests.protocol.simulated.support import cluster_for
 
 LOSS, FIRST_RESEND_S, HOSTS, INTERVALS = 0.05, 0.2, 8, 20
 LEGS = 2  # to the broker, and from it
 
 
-def over_tcp(stall_s, intervals):
+def played(stall_s, intervals):
     """`stall_s(node, message)` is how long TCP takes to make good that message's losses."""
     free_at = defaultdict(float)
 
@@ -36,7 +36,11 @@ def over_tcp(stall_s, intervals):
         wrap=lambda _, world, build: build(OverTcp(world)),
     )
     cluster.run()
-    return outcomes(cluster)
+    return cluster
+
+
+def over_tcp(stall_s, intervals):
+    return outcomes(played(stall_s, intervals))
 
 
 def resending_s(losses: int) -> float:
@@ -55,7 +59,37 @@ def test_every_interval_is_fresh_and_hosts_are_seldom_left_out():
     assert sum(len(hosts) for _, hosts in found) <= 0.05 * HOSTS * INTERVALS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="S26: a host gets little over a second")
+def stalling(*stalls_s: dict[int, float]):
+    """For each interval: by host, how long its first `Present` is held up."""
+    left = [dict(each) for each in stalls_s]
+    passes: dict[int, int] = {}
+
+    def stall_s(node, message) -> float:
+        if not isinstance(message, Present):
+            return 0.0
+        return left[passes.setdefault(message.pass_id, len(passes))].pop(node.number, 0.0)
+
+    return played(stall_s, len(stalls_s))
+
+
+@pytest.mark.parametrize("losses", [3, 4])
+def test_once_a_third_of_the_hosts_have_stalled_a_longer_stall_leaves_nobody_out(losses):
+    cluster = stalling(*({host: resending_s(2)} for host in (4, 5, 6)), {7: resending_s(losses)})
+    assert outcomes(cluster) == [("fresh", set())] * 4
+
+
+def test_two_hosts_that_stall_win_a_third_no_time():
+    cluster = stalling(*({host: resending_s(2)} for host in (5, 6, 5, 6)), {7: 30.0})
+    assert outcomes(cluster)[-1] == ("fresh", {7}) and clearing_s(cluster)[-1] < 1.5
+
+
+def test_on_lossy_links_a_host_that_stays_silent_has_the_extra_time_only_once():
+    cluster = stalling(*({host: resending_s(2)} for host in (4, 5, 6)), {7: 30.0}, {7: 30.0})
+    assert outcomes(cluster)[-2:] == [("fresh", {7})] * 2
+    assert clearing_s(cluster)[-2] < 4.0 and clearing_s(cluster)[-1] < 1.5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="S26: a first stall looks like a dead host")
 def test_a_host_whose_packet_is_lost_three_times_running_is_not_left_out():
     stalls_s = [resending_s(3)]
 

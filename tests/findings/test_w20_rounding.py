@@ -1,9 +1,12 @@
 """Rounding was called a surplus, and gossip gave a small shortage the wrong size (W20)."""
 
+import numpy as np
 import pytest
 
-from hushgrid.market.bids import Row
+from hushgrid.consensus.inputs import responses
+from hushgrid.market.bids import Bids, Row
 from hushgrid.market.price_grid import price_grid
+from hushgrid.market.units import UNITS_PER_KW, balance_tolerance_kw
 from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid_testbed.faults.injection import Faults
 from hushgrid_testbed.scenario.markets import Market
@@ -60,7 +63,18 @@ def test_gossip_sizes_a_shortage_within_the_balance_margin(loss):
     assert [record.imbalance_kw for record in cluster.ledger.records] == pytest.approx([1.0] * 5, abs=1e-7)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W20: totals can't prove the homes' demand")
-def test_homes_that_balance_only_among_themselves_are_cleared():
-    record = played(HOMES, 1 / 3, must_run(HOMES / 3, agent=1), must_run(0.0)).ledger.records[0]
-    assert record.status == "fresh"
+@pytest.mark.parametrize("load_kw", [1 / 3, 2 / 3], ids=["rounded down", "rounded up"])
+def test_homes_that_balance_only_among_themselves_are_cleared(load_kw):
+    cluster = played(HOMES, load_kw, must_run(HOMES * load_kw, agent=1), must_run(0.0))
+    assert (cluster.ledger.records[0].status, audit(cluster)) == ("fresh", [])
+
+
+@pytest.mark.parametrize("every", [1, 2, 3, 8, 89])
+@pytest.mark.parametrize("load_kw", [1 / 3, 0.25, 0.49e-7, 0.5e-7, 0.51e-7, 0.99e-7])
+def test_the_rounding_of_a_whole_fleet_that_bids_alike_is_within_half_the_least_margin(load_kw, every):
+    agents = np.arange(0, 400_000, every, dtype=np.int32)
+    bids = Bids(("base",), agents, 0 * agents, *np.full((4, len(agents)), load_kw))
+    probes = np.array([50.0])
+    units = responses(bids, agents, probes, LIMITS, 1)
+    assert np.array_equal(units, bids.responses(agents, probes, LIMITS))
+    assert abs(units.sum() / UNITS_PER_KW - len(agents) * load_kw) < balance_tolerance_kw(0.0) / 2

@@ -65,7 +65,7 @@ def test_without_a_usable_file_nobody_bids_zero(tmp_path, name, text, said):
 def test_setpoints_are_written_out(tmp_path):
     device, stale_for = np.array([1, 0], np.int32), np.array([0, 2], np.int32)
     columns = AGENTS, device, np.array([0.1, -2.5]), stale_for, np.array([False, True]), np.zeros(2)
-    FileGateway(tmp_path).act(Setpoints(3, "ab", 41.5, ("heat, pump", "ev"), *columns))
+    FileGateway(tmp_path).act(Setpoints(3, "ab", 41.5, ("heat, pump", "ev"), *columns, imbalance_kw=7.5))
     assert list(csv.reader((tmp_path / "setpoints.csv").read_text().splitlines())) == [
         [
             "interval",
@@ -77,7 +77,8 @@ def test_setpoints_are_written_out(tmp_path):
             "price",
             "hash",
             "fresh_until",
+            "imbalance_kw",
         ],
-        ["3", "4", "ev", "0.1", "0", "0", "41.5", "ab", "1200.0"],
-        ["3", "7", "heat, pump", "-2.5", "2", "1", "41.5", "ab", ""],
+        ["3", "4", "ev", "0.1", "0", "0", "41.5", "ab", "1200.0", "7.5"],
+        ["3", "7", "heat, pump", "-2.5", "2", "1", "41.5", "ab", "", "7.5"],
     ]

@@ -7,7 +7,7 @@ from hushgrid.consensus.certificate import Columns, canaries
 from hushgrid.consensus.checksum import checksums
 from hushgrid.consensus.seals import Seals
 from hushgrid.market.bids import Bids
-from hushgrid.market.units import UNITS_PER_KW, Floats, Index, Ints, Limits
+from hushgrid.market.units import UNITS_PER_KW, Floats, Index, Ints, Limits, dither_kw
 
 
 def inputs(
@@ -30,8 +30,11 @@ def responses(bids: Bids, agents: Index, probes: Floats, limits: Limits, columns
     """`Bids.responses`, in the first columns of wider rows."""
     mass = np.zeros((len(agents), columns), np.int64)
     if rows.native:
-        local_indices = np.searchsorted(agents, bids.agent).astype(np.int32)
-        curves = map(np.ascontiguousarray, (bids.p_max_kw, bids.p_min_kw, bids.price_lo, bids.price_hi))
+        dithers_kw = dither_kw(agents)
+        dithered = np.flatnonzero(dithers_kw)  # each gets one more row, which is level at any price
+        local_indices = np.concatenate([np.searchsorted(agents, bids.agent), dithered]).astype(np.int32)
+        own = bids.p_max_kw, bids.p_min_kw, bids.price_lo, bids.price_hi
+        curves = (np.concatenate([column, dithers_kw[dithered]]) for column in own)
         rows.native.respond(columns, *limits, UNITS_PER_KW, mass, probes, local_indices, *curves)
     else:
         mass[:, : len(probes)] = bids.responses(agents, probes, limits)

@@ -12,6 +12,8 @@ Rules:
 - A fresh setpoint turns stale when its period ends. If the next gate has closed on time, it first runs on
   into its grace for a moment, since its successor is probably about to come.
 - Bids and held setpoints alike are clipped to the main fuse and to the home's envelope.
+- After two shortages running, or two surpluses, models are told so: see `generator`. One alone may come of a
+  generator's own last move. A generator that must then move is commanded, even if it has nothing to hold.
 - A generator that the operator has taken out is commanded zero, whatever its limits and its readings.
 - Renewal stops when the host stops speaking. If this whole process dies, the last command runs out by itself.
 """
@@ -77,6 +79,12 @@ class _Device:
     problem: str | None = None
     held_kw: float | None = None
     paused: bool = False
+    must_reach_kw: float | None = None
+    """Of a generator whose bid has left its present power behind, to end a shortage or a surplus."""
+
+    @property
+    def wanted_kw(self) -> float | None:
+        return self.must_reach_kw if self.held_kw is None else self.held_kw
 
     @property
     def is_unsteered(self) -> bool:
@@ -110,6 +118,8 @@ class Household:
         self._lock = threading.Lock()
         self._bid_at = self._acted_at = -math.inf
         self._latest: Setpoints | None = None
+        self._imbalance_before_kw = 0.0
+        """Of the interval before theirs."""
         self._fresh_until = -math.inf
         self._period_ends_at = 0.0
         """Unix seconds. Of the latest setpoints."""
@@ -210,6 +220,8 @@ class Household:
         return any(port.knows_power for port in meters or ports)
 
     def _accept(self, setpoints: Setpoints, left_s: float) -> None:
+        if (latest := self._latest) and latest.interval != setpoints.interval:
+            self._imbalance_before_kw = latest.imbalance_kw or 0.0
         self._latest, self._acted_at = setpoints, self._now()
         self._period_ends_at = self._wall() + left_s
         self._set_back = SetBack(self._now, self._wall)
@@ -232,6 +244,12 @@ class Household:
         self._bid_at = self._now() - self._since_gate_s(self._interval)
         self._bid_room_kw = self._room_kw()
         outlook = self._outlook_over(self._period_s)._replace(room_kw=0.0)
+        imbalance_kw = (self._latest.imbalance_kw or 0.0) if self._latest else 0.0
+        lasts = imbalance_kw * self._imbalance_before_kw > 0
+        if lasts and imbalance_kw > 0:
+            outlook = outlook._replace(shortage_at=self._limits[1])
+        elif lasts:
+            outlook = outlook._replace(surplus_at=self._limits[0])
         for name, device in self._devices.items():
             try:
                 device.bid, device.problem = _checked_bid(device.port, outlook), None
@@ -242,6 +260,7 @@ class Household:
             device.paused = device.port.paused and not isinstance(device.port.model, BaseLoad)
             if device.is_unsteered:
                 device.bid, device.held_kw = [fixed(device.port.fixed_kw())], None
+            device.must_reach_kw = _must_reach_kw(device) if lasts else None
         self._give_cars_the_room(outlook)
 
     def _give_cars_the_room(self, outlook: Outlook) -> None:
@@ -296,12 +315,12 @@ class Household:
         ends_at = self._wall() + self._bid_left_s() if stale else period_ends_at
         is_out = self._is_switched_off()
         rows = self._rows()
-        held_kw = np.array([device.held_kw or 0.0 for device in self._devices.values()])
+        held_kw = np.array([device.wanted_kw or 0.0 for device in self._devices.values()])
         powers_kw = held_within(rows, rows.device, held_kw).tolist()
         for device, power_kw in zip(self._devices.values(), powers_kw, strict=True):
             if is_out and not host_is_silent:
                 device.port.command = Command(0.0, stale, ends_at, ends_at + GRACE_S)
-            elif device.held_kw is None or host_is_silent:
+            elif device.wanted_kw is None or host_is_silent:
                 device.port.command = None
             else:
                 device.port.command = Command(power_kw, stale, ends_at, ends_at + GRACE_S)
@@ -310,6 +329,14 @@ class Household:
 def _label(name: str, device: _Device) -> str:
     """Its name in a bid, from which the host can tell what an envelope does not count."""
     return f"base ({name})" if isinstance(device.port.model, BaseLoad) and name != "base" else name
+
+
+def _must_reach_kw(device: _Device) -> float | None:
+    if not isinstance(device.port.model, Generator):
+        return None
+    power_kw = min(0.0, device.port.fixed_kw())
+    nearest_kw = float(np.clip(power_kw, *limits_kw(device.bid)))
+    return None if device.is_unsteered or math.isclose(nearest_kw, power_kw) else nearest_kw
 
 
 def _is_commanded_afresh(device: _Device) -> bool:

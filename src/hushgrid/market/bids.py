@@ -15,7 +15,7 @@ import msgspec
 import numpy as np
 
 from hushgrid.market.device_names import shared_names
-from hushgrid.market.units import MAX_AGENT_KW, Flags, Floats, Index, Ints, Limits, among, to_units
+from hushgrid.market.units import MAX_AGENT_KW, Flags, Floats, Index, Ints, Limits, among, dither_kw, to_units
 
 _CELLS_AT_ONCE = 1 << 16  # keeps the rows-by-probes temporaries in cache
 _FEW_AGENTS = 8  # on a host with no more, one home could be told from the time that the host takes
@@ -156,7 +156,7 @@ class Bids:
         above = self.price_lo > max(probes[-1], limits[0])
         skipped = may_skip & (below | above | (self.p_max_kw <= self.p_min_kw))
         level_kw = np.bincount(local_index, np.where(below, self.p_min_kw, self.p_max_kw), len(agents))
-        net_kw = np.tile(level_kw.astype(np.float64), (len(probes), 1))
+        net_kw = np.tile(level_kw + dither_kw(agents), (len(probes), 1))
         moving = np.flatnonzero(~skipped)
         step = max(1, _CELLS_AT_ONCE // max(1, len(moving)))
         for first in range(0, len(probes), step):

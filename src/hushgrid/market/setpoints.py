@@ -31,6 +31,8 @@ class Setpoints:
     """Unix seconds. NaN where the device came back too late to act."""
     switched_off: tuple[int, ...] = ()
     """Generators that the operator has taken out. Their zero outranks their limits, and never expires."""
+    imbalance_kw: float | None = None
+    """The record's shortage, or below zero its surplus, if the host took part. It is not saved."""
 
     @classmethod
     def from_bytes(cls, data: bytes) -> Self:
@@ -66,8 +68,8 @@ class Setpoints:
 
     def _with_rows(self, names: tuple[str, ...], columns: Iterable[np.ndarray]) -> "Setpoints":
         agent, device, setpoint_kw, stale_for, expired, acted_at = columns
-        head = self.interval, self.hash, self.price, names
-        return Setpoints(*head, agent, device, setpoint_kw, stale_for, expired, acted_at, self.switched_off)
+        rows = replace(self, names=names, agent=agent, device=device, setpoint_kw=setpoint_kw)
+        return replace(rows, stale_for=stale_for, expired=expired, acted_at=acted_at)
 
     @property
     def _columns(self) -> tuple[np.ndarray, ...]:

@@ -16,6 +16,8 @@ MAX_AGENT_KW = 1e7
 MAX_FLEET_KW = 4e11
 """The most that all agents together may bid, so that a total fits 63 bits."""
 MAX_PRICE = 1e9
+_GOLDEN_RATIO = (1 + 5**0.5) / 2
+_FIRST_DITHERED = 4000  # the agents before it can be off by 0.2 W together
 _FEW_PAIRS = 2048
 _LARGEST_TABLE = 1 << 24
 
@@ -24,8 +26,18 @@ def to_units(power_kw: Floats) -> Ints:
     return np.rint(power_kw * UNITS_PER_KW).astype(np.int64)
 
 
+def dither_kw(agents: Index) -> Floats:
+    """Under half a unit either way, for each agent to add to its power before that is rounded.
+
+    Or else homes that bid alike would round alike, and in a large fleet that adds up to more than the least
+    balance margin. Multiples of the golden ratio are spread evenly. A small fleet needs none.
+    """
+    spread = (agents * _GOLDEN_RATIO) % 1 - 0.5
+    return np.where(agents < _FIRST_DITHERED, 0.0, spread / UNITS_PER_KW)
+
+
 def most_rounding_kw(agents: int) -> float:
-    """How far a total of so many agents can be from the truth, since each is rounded to a whole unit."""
+    """How far a total of so many agents may be from the truth, since each is rounded to a whole unit."""
     return 0.5 * agents / UNITS_PER_KW
 
 

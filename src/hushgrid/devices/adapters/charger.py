@@ -6,6 +6,7 @@ police it: every tag is accepted.
 
 A profile's times are by the charger's clock, and outside them it runs flat out. So a profile starts long ago,
 for a clock that is slow, and is put off by as much as the charger's own timestamps show its clock to be fast.
+We ask for one before the first profile. A charger that gives none in the middle of a charge is not steered.
 A timestamp never shows a clock to be slow, since its message may have waited in the charger's queue.
 So a charge for part of an interval, which such a charger would end late, is also ended by a new profile.
 
@@ -45,10 +46,13 @@ _RETRY_S = 30.0
 _HEARTBEAT_S = 60
 _MOST_CLOCK_ERROR_S = 86_400
 _CLOCK_SLACK_S = 2.0
+_RIGHT_WITHIN_S = 10.0  # a command lasts twice as long beyond its interval
 _METERING = {
     "MeterValuesSampledData": "Energy.Active.Import.Register,Power.Active.Import",
     "MeterValueSampleInterval": "30",
 }
+_IN_A_TRANSACTION = {"Charging", "SuspendedEV", "SuspendedEVSE"}
+"""In any other status it draws nothing before a `StartTransaction`, which has a timestamp."""
 _ACCEPTED = {"status": "Accepted"}
 
 # The library logs every frame, and those would put the car's usage in the system log.
@@ -134,8 +138,12 @@ class Charger(ChargePoint):
         self._needs_setting_up = False
         with suppress(TimeoutError):  # it can be steered without these
             await self._ask(call.TriggerMessage("StatusNotification", self._connector))
+            await self._ask(call.TriggerMessage("MeterValues", self._connector))
             for key, value in _METERING.items():
                 await self._ask(call.ChangeConfiguration(key, value))
+        with suppress(TimeoutError):  # a composite schedule starts at the charger's present time
+            if answer := await self._answer_to(call.GetCompositeSchedule(self._connector, duration=1)):
+                self._read_clock(answer.schedule_start or "")
         self._sent = self._port.command
         await self._follow(self._sent)
 
@@ -168,11 +176,14 @@ class Charger(ChargePoint):
         return _stamp(time.time())
 
     def _read_clock(self, stamp: str) -> None:
-        """One without a time zone could mean either of two times."""
+        """One without a time zone may be in local time or in UTC. It counts only if that leaves no doubt."""
         with suppress(ValueError, OverflowError):
-            if (stamped := datetime.datetime.fromisoformat(stamp)).tzinfo is not None:
-                fast_by_s = stamped.timestamp() - (uptime() + self._told_offset_s)
-                self._session.read_clock(min(max(0.0, fast_by_s), _MOST_CLOCK_ERROR_S), uptime())
+            stamped = datetime.datetime.fromisoformat(stamp)
+            meanings = stamped, stamped.replace(tzinfo=stamped.tzinfo or datetime.UTC)
+            least_s, most_s = sorted(each.timestamp() - (uptime() + self._told_offset_s) for each in meanings)
+            is_right = min(abs(least_s), abs(most_s)) < _RIGHT_WITHIN_S
+            if is_right or most_s < max(0.0, least_s) + _CLOCK_SLACK_S:
+                self._session.read_clock(min(max(0.0, least_s), _MOST_CLOCK_ERROR_S), uptime())
 
     async def _start_a_waiting_car(self) -> None:
         if self._start_tag and self._session.status == "Preparing" and time.monotonic() >= self._may_start_at:
@@ -184,6 +195,8 @@ class Charger(ChargePoint):
             return "the charger refuses charging profiles; turn on its smart charging"
         if self._session.status in OUT_OF_ORDER:
             return f"the charger says that it is {self._session.status.lower()}"
+        if self._session.status in _IN_A_TRANSACTION and not self._session.knows_clock:
+            return "the charger has not told its time, so may ignore a profile; set its clock and time zone"
         if self._session.status == "SuspendedEV" and not self._holding_back:
             return "the car takes no charge: it is full, or on a timer of its own"
         return None
@@ -212,12 +225,16 @@ class Charger(ChargePoint):
         self._refused_at = time.monotonic()
 
     async def _ask(self, request: object) -> bool:
+        answer = await self._answer_to(request)
+        return answer is not None and answer.status == "Accepted"
+
+    async def _answer_to(self, request: object) -> Any:
+        """None for an error."""
         self._awaited = str(uuid.uuid4())
         try:
-            answer = await self.call(request, suppress=False, unique_id=self._awaited)
-            return bool(answer.status == "Accepted")
+            return await self.call(request, suppress=False, unique_id=self._awaited)
         except OCPPError:
-            return False
+            return None
 
     @on("BootNotification")
     def _on_boot(self, **_: object) -> object:

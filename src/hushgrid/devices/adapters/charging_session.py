@@ -28,6 +28,7 @@ class ChargingSession:
         self.status: str | None = None
         self._config, self._port = config, port
         self._has_car = False
+        self.knows_clock = False
         self.fast_by_s = 0.0
         """The charger's clock, than the time that it last had from us."""
         self._less_fast_since = math.inf
@@ -54,6 +55,7 @@ class ChargingSession:
 
     def read_clock(self, fast_by_s: float, now_s: float) -> None:
         """A timestamp from the charger's queue shows too little, so less is not believed at once."""
+        self.knows_clock = True
         if fast_by_s >= self.fast_by_s - _JITTER_S:
             self.fast_by_s, self._less_fast_since = max(fast_by_s, self.fast_by_s), math.inf
         elif now_s - self._less_fast_since > _QUEUE_EMPTIED_S:

@@ -2,6 +2,11 @@
 
 Settings give output as a positive number, as a data sheet does. Its reading and its setpoint are negative,
 like all generation. A unit that is outside its range is bid straight back towards it.
+
+In a shortage every device holds, so a unit that bid all of its reach would never get any further. While one
+lasts it offers only the top of its reach, and what it holds is cut upward to that. It goes half a ramp at a
+time, so its least is never more than the most that it offered last time, which was too little. A surplus is
+the same, downward.
 """
 
 import msgspec
@@ -19,6 +24,7 @@ from hushgrid.devices.models.model import (
     Segment,
     fixed,
 )
+from hushgrid.market.bids import share_given_up
 
 
 class CostCurve(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -64,6 +70,22 @@ class Generator(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         reach_kw = self.ramp_kw_per_min * 60 * outlook.interval_h
         low_kw = np.clip(self.min_kw, output_kw - reach_kw, output_kw + reach_kw)
         high_kw = np.clip(self.max_kw, output_kw - reach_kw, output_kw + reach_kw)
+        if outlook.shortage_at is not None:
+            far_kw = self._output_kw(np.nextafter(outlook.shortage_at, np.inf))
+            low_kw = np.maximum(low_kw, np.minimum(output_kw + reach_kw / 2, far_kw - reach_kw))
+        if outlook.surplus_at is not None:
+            far_kw = self._output_kw(outlook.surplus_at)
+            high_kw = np.minimum(high_kw, np.maximum(output_kw - reach_kw / 2, far_kw + reach_kw))
+        return self._offer(low_kw, high_kw)
+
+    def _output_kw(self, price: float) -> Numbers:
+        """At that price, if it had no ramp limit."""
+        output_kw: Numbers = 0.0
+        for most_kw, least_kw, *prices in self._offer(self.min_kw, self.max_kw):
+            output_kw += share_given_up(*map(np.asarray, (price, *prices))) * (most_kw - least_kw) - most_kw
+        return output_kw
+
+    def _offer(self, low_kw: Numbers, high_kw: Numbers) -> list[Segment]:
         if self.cost is not None:
             return [Segment(-low_kw, -high_kw, self.cost.marginal(low_kw), self.cost.marginal(high_kw))]
         bid, from_kw = [fixed(-low_kw)], low_kw

@@ -66,6 +66,10 @@ class Outlook(NamedTuple):
     """The most that the home's devices may draw together."""
     room_kw: Numbers = math.inf
     """The most that this device may insist on beyond its duties, after what the others must draw."""
+    shortage_at: float | None = None
+    """The price cap, while a shortage lasts."""
+    surplus_at: float | None = None
+    """The price floor, while a surplus lasts."""
 
     @classmethod
     def of(cls, signed: SignedOutlook, interval: int, interval_h: float) -> "Outlook":

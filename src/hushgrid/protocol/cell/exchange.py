@@ -56,6 +56,7 @@ class Exchange:
         self._known = known
         self._worth_more_time = known.slow | (known.reported if request.may_find_imbalance else set())
         """By their numbers in the whole fleet."""
+        self._is_lossy = known.are_lossy(announce.interval, len(roster))
         self._overdue_s: defaultdict[int, float] = defaultdict(float)
         """By host: how much more time it has had in this pass."""
         self._deadline_in_s = request.deadline_in_s
@@ -153,10 +154,14 @@ class Exchange:
             except (Rejected, m.Malformed):
                 self.lose(host, "nonsense")
                 raise
-            self.refusals.pop(host, None)
-            if step.reply is m.Report and self._fleet.host_sizes[host] > self._fleet.host_homes[host]:
-                self._known.reported.add(self._fleet.host_numbers[host])
+            number, had_refused = self._fleet.host_numbers[host], self.refusals.pop(host, None)
+            if step.reply is m.Report:
+                self._known.silent.discard(number)
+                if self._fleet.host_sizes[host] > self._fleet.host_homes[host]:
+                    self._known.reported.add(number)
             step.wait.heard(host, now := self._now())
+            if now - step.late_since > timeouts.STALL_SHARE * self._least_s and not had_refused:
+                self._known.stalled_in[number] = self.announce.interval
             self._overdue_s[host] += max(0.0, self._extra_s(step, now))
 
     def lose(self, host: int, complaint: Complaint) -> None:
@@ -180,6 +185,7 @@ class Exchange:
         may_be_sending = step.reply is m.Present and self._extra_s(step, now) < (
             math.inf if is_crowd else timeouts.THIN_LINE_S_A_PROBE * len(self.announce.probes)
         )
+        may_be_resending = self._is_lossy and self._extra_s(step, now) < timeouts.LOSSY_EXTRA_S
         for host in sorted(wait.missing):
             number, is_single = fleet.host_numbers[host], fleet.host_sizes[host] == 1
             spare_s = timeouts.ONE_HOME_EXTRA_S - self._overdue_s[host] - self._extra_s(step, now)
@@ -187,7 +193,11 @@ class Exchange:
             reason = self.refusals[host].reason if host in self.refusals else None
             is_saving = reason == "still_saving" and step.reply is m.Present
             is_known = is_saving or number in self._worth_more_time
-            if not ((is_known and more_s > 0) or (is_single and may_be_sending and spare_s > 0)):
+            may_have_stalled = may_be_resending and not reason and number not in self._known.silent
+            if not (
+                ((is_known or may_have_stalled) and more_s > 0)
+                or (is_single and may_be_sending and spare_s > 0)
+            ):
                 self._known.give_up(number, step.requests[host], self._context.now() + more_s, is_known)
                 self.lose(host, "refused" if reason and not is_saving else "silent")
 

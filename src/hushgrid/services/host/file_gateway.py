@@ -44,6 +44,7 @@ _COLUMNS = (
     "price",
     "hash",
     "fresh_until",
+    "imbalance_kw",
 )
 _MAX_PROBLEMS = 100
 _NO_NUMBER = -1
@@ -137,6 +138,7 @@ class FileGateway:
                 setpoints.price,
                 setpoints.hash,
                 None if stale_for else fresh_until,
+                setpoints.imbalance_kw,
             )
             for agent, device, kw, stale_for, expired in zip(
                 *(column.tolist() for column in columns), strict=True

@@ -459,6 +459,8 @@ class Store:
             log.warning("the record of interval %d came too late: holding, marked stale", record.interval)
             setpoints = self._dispatch(bids, judged, in_time=False, told=told)
         self._remember(judged, setpoints)
+        if record.imbalance_kw and not among(job.agents, record.left_out).all():
+            setpoints = replace(setpoints, imbalance_kw=record.imbalance_kw)
         self._unfinished = None
         if job.newest and not job.superseded:
             self._told = None
