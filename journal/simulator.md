@@ -40,6 +40,17 @@ More passes alone would not do for the first: with three edges each, five passes
 
 **Not mended:** in seed 303324, only three of a cell's five hosts were alive, and lost messages made the second reply take 5 s. The wait for the rest grew with it, past a deadline of 15 s. The seed passes now, but only because timing has changed.
 
+## Two excuses of the wrong length
+
+Of 2,000 new seeds at c96a34d, two failed. In both the market was right.
+
+**7001674, with cells.** A host was down from 80.3 to 84.3 s, and a gate closed at 83. So it had no bid, and sat that interval out. But its excuse went by the ledger, which an outage had left an interval behind.
+A host's excuse now covers every gate that closes while it is down.
+
+**7001871, with cells and a grid.** Four of a cell's five homes crashed, so the fifth could be neither hidden nor left out, and the interval was rightly refused.
+But that home's disk had been put back in the interval before. It had long been up again, and its excuse ran 0.1 s past that interval's record. So the judge did not count it as healthy, and saw no cause.
+The judge now also counts cover with the agents whose excuse began in an earlier interval. `tests/protocol/simulated/test_thin_passes.py` has both seeds.
+
 ## Planted bugs
 
 `hushgrid simulate --seeds 200 --plant NAME`:

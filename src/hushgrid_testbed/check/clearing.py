@@ -90,11 +90,20 @@ def judge_imbalance(terms: Terms, entry: Entry, taking_part: Flags, offers: Offe
 
 
 def judge_refusal(
-    terms: Terms, entry: Entry, taking_part: Flags, healthy: Flags, offers: Offers, blame: Blame
+    terms: Terms,
+    entry: Entry,
+    taking_part: Flags,
+    healthy: Flags,
+    at_most: Flags,
+    offers: Offers,
+    blame: Blame,
 ) -> None:
-    """For a stale record that no fault excuses. Enough healthy homes must get a price, or an imbalance."""
+    """For a stale record that no fault excuses. Enough healthy homes must get a price, or an imbalance.
+
+    `at_most` are the healthy agents, and those that may be healthy again although they still have an excuse.
+    """
     if entry.reason not in IMBALANCES:
-        if _enough_homes(terms, healthy) and not _may_lack_cover(terms, entry, healthy):
+        if _enough_homes(terms, healthy) and not _may_lack_cover(terms, entry, healthy, at_most):
             blame.say(5, f"stale for {entry.reason!r}, with no fault to explain it")
     elif could_clear(terms, healthy, offers) and could_clear(terms, healthy | taking_part, offers):
         blame.say(5, f"there is a {entry.reason} only because healthy agents were left out")
@@ -110,12 +119,12 @@ def _enough_homes(terms: Terms, agents: Flags) -> bool:
     return int((agents & ~terms.generator).sum()) >= terms.fewest_homes
 
 
-def _may_lack_cover(terms: Terms, entry: Entry, healthy: Flags) -> bool:
+def _may_lack_cover(terms: Terms, entry: Entry, healthy: Flags, at_most: Flags) -> bool:
     """A home needs two of its twelve neighbours. Once half are gone, more than 0.2% of homes have fewer.
 
     With a `min_share` of a half or more, such an interval has too few homes anyway.
     """
-    if entry.reason == "too_little_cover" and terms.lacks_cover(healthy):
+    if entry.reason == "too_little_cover" and any(map(terms.lacks_cover, (healthy, at_most))):
         return True
     most_are_gone = max(healthy.mean(), healthy[~terms.generator].mean()) < 0.5
     return bool(most_are_gone) and entry.reason in ("too_little_cover", "too_few_homes", "deadline")

@@ -28,6 +28,7 @@ class Excuses:
     def __init__(self, terms: Terms, faults: Iterable[Fault]) -> None:
         self._agents = len(terms.generator)
         self._hit: defaultdict[int, list[tuple[bool, Index]]] = defaultdict(list)
+        self._newly_hit: defaultdict[int, list[int]] = defaultdict(list)
         self._always_slow = np.zeros(self._agents, np.bool_)
         self._disk_lost_in = np.full(self._agents, -1)
         self._market_hit = np.zeros(terms.intervals, np.bool_)
@@ -43,6 +44,7 @@ class Excuses:
                 continue
             for interval in range(fault.interval, min(fault.last + 1, terms.intervals)):
                 self._hit[interval].append((slow, agents))
+            self._newly_hit[fault.interval] += agents.tolist()
             if fault.kind in _DISK_LOSSES:
                 self._disk_lost_in[agents] = np.maximum(self._disk_lost_in[agents], fault.last)
 
@@ -52,6 +54,12 @@ class Excuses:
         for slow, agents in self._hit.get(interval, ()):
             (quick if slow else up)[agents] = False
         return up, up & quick
+
+    def may_have_stayed_up(self, interval: int) -> Flags:
+        """An excuse can outlast its fault, so an agent that was hit in an earlier interval may be back."""
+        up = ~self._always_slow
+        up[self._newly_hit.get(interval, [])] = False
+        return up
 
     def may_be_stale(self, interval: int) -> bool:
         """Faults that hit agents are no excuse: the market must clear without them."""

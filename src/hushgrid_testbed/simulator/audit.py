@@ -7,15 +7,11 @@ from functools import partial
 import msgspec
 import numpy as np
 
-from hushgrid.consensus.cover import home_edges_needed
-from hushgrid.consensus.roll_call import MAY_SIT_OUT, call_roll
-from hushgrid.fleet.fleet import Fleet
-from hushgrid.fleet.graph import draw_edges, to_bitmap
-from hushgrid.fleet.wiring import Graph
 from hushgrid.market.units import Flags
 from hushgrid.protocol.auditor.log import Begun, Countersigned, Entry, IntervalLog, SetFixed
 from hushgrid.protocol.auditor.rules import MAX_BLURRED, MAX_EXACT
 from hushgrid.protocol.record import parse_record, unpack_flags
+from hushgrid_testbed.check.cover import lacks_cover
 from hushgrid_testbed.check.envelopes import Envelopes
 from hushgrid_testbed.check.evidence import Acts, Fault, Terms
 from hushgrid_testbed.check.judge import judge
@@ -34,7 +30,7 @@ def audit(cluster: Cluster) -> list[str]:
             period_s=timetable.period_s,
             min_share=fleet.min_share,
             grid=cluster.setup.grid,
-            lacks_cover=partial(_lacks_cover, fleet),
+            lacks_cover=partial(lacks_cover, fleet),
             enrolled=partial(_enrolled, cluster),
             envelopes=Envelopes(*fleet.terms[0].envelopes_of(fleet.agent_numbers)) if fleet.terms else None,
         ),
@@ -63,18 +59,6 @@ def _enrolled(cluster: Cluster, interval: int) -> Flags:
         if isinstance(entry, SetFixed) and entry.interval <= interval:
             return unpack_flags(entry.participants, fleet.agents) | unpack_flags(entry.left_out, fleet.agents)
     return fleet.active
-
-
-def _lacks_cover(whole: Fleet, healthy: Flags) -> bool:
-    """Even with every message heard, and backup neighbours in place of all homes and hosts that are down."""
-    sitting_out = 0
-    for fleet in map(whole.cell, whole.cells):
-        up = healthy[fleet.agent_numbers]
-        hosts_down = sorted(fleet.carrying - set(fleet.host[up].tolist()))
-        graph = Graph(fleet, draw_edges(fleet, hosts_down, to_bitmap(fleet.homes & ~up)))
-        needed = home_edges_needed(fleet, fleet.generator, Graph(fleet, draw_edges(fleet)).home_degree)
-        sitting_out += call_roll(graph, up, np.ones(len(graph), np.bool_), needed, 0).sitting_out
-    return bool(sitting_out > MAY_SIT_OUT * healthy.sum())
 
 
 def _false_alarms(cluster: Cluster) -> Iterator[str]:

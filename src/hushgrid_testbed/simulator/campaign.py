@@ -36,6 +36,7 @@ _OUTAGE_S = 70.0  # several periods, and deadlines
 _HOSTS_TO_OUTVOTE_ONE = 4
 _FEWEST_HOSTS_A_CELL = 5
 _AFTERMATH_S = 10.0  # for dead links to be noticed
+_STOP_A_HOST = ("killed", "power_loss", "disk_wipe", "disk_rollback", "disk_damage")
 _FOR_WANT_OF_A_NODE = ("deadline", "no_auditor", "auditor_refused")
 _RARE_MOMENTS = (
     "appending",
@@ -136,7 +137,7 @@ class Nemesis:
     def __init__(self, cluster: Cluster, seed: int, plain: bool) -> None:
         self._cluster, self._draw = cluster, random.Random(f"nemesis {seed}")
         self._left = self._draw.randint(2, 8)
-        self._open: list[tuple[dict[str, object], float]] = []
+        self._open: list[tuple[dict[str, Any], float]] = []
         self._snapshots = {peer: dict(disk.entries) for peer, disk in cluster.disks.items()}
         self.quiet_from = 0.0
         self.struck: list[str] = []
@@ -149,7 +150,7 @@ class Nemesis:
         self._open = [(note, ends_at) for note, ends_at in self._open if now < ends_at]
         newest_gate = cluster.setup.timetable.interval_at(EPOCH + now) or 0
         for note, _ in self._open:  # while the market is down, gates close that have no record yet
-            note["until"] = cluster.interval if note["agents"] else max(cluster.interval, newest_gate)
+            note["until"] = max(note["until"], cluster.interval, 0 if note["agents"] else newest_gate)
         if peer.role == "host" and self._draw.random() < 0.01:
             self._snapshots[peer] = dict(cluster.disks[peer].entries)
         chance = (
@@ -199,14 +200,19 @@ class Nemesis:
         ]
 
     def _excuse(self, peers: list[Peer], kind: str, seconds: float) -> None:
-        cluster = self._cluster
+        cluster, until = self._cluster, self._cluster.interval
+        if kind in _STOP_A_HOST and any(peer.role == "host" for peer in peers):
+            # One that is down at a gate has no bid for it, even if the ledger is still at an earlier one.
+            until = max(
+                until, cluster.setup.timetable.interval_at(EPOCH + cluster.network.now + seconds) or 0
+            )
         if any(peer.role == "concentrator" for peer in peers):
             self._excuse([], kind, seconds)
             peers = [host for host in cluster.hosts if cluster.setup.fleet.cell_of(host.number)]
         agents = [
             a for p in peers if p.role == "host" for a in cluster.setup.fleet.agents_of(p.number).tolist()
         ]
-        note: dict[str, object] = {"interval": cluster.interval, "kind": kind, "agents": agents}
+        note: dict[str, Any] = {"interval": cluster.interval, "until": until, "kind": kind, "agents": agents}
         cluster.notes.append(note)
         self._open.append((note, cluster.network.now + seconds + _AFTERMATH_S))
 

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from hushgrid.consensus import cover
 from hushgrid.fleet.graph import draw_edges
 from hushgrid.protocol import messages as m
 from hushgrid_testbed.faults.injection import Faults
@@ -26,6 +27,14 @@ def test_a_home_whose_neighbours_have_all_crashed_on_live_hosts_takes_part(seed)
     assert (record.status, record.left_out.tolist()) == ("fresh", crashed.tolist())
 
 
+def test_a_roll_call_that_wrongly_finds_too_little_cover_does_not_excuse_itself(monkeypatch):
+    monkeypatch.setattr(cover, "_EDGES", 13)
+    cluster = cluster_for(steady(100, 1))
+    cluster.run()
+    assert cluster.ledger.records[0].reason == "too_little_cover"
+    assert any("no fault to explain it" in finding for finding in audit(cluster))
+
+
 @pytest.mark.parametrize("seed", range(3))
 def test_copies_of_secret_messages_keep_the_promises_when_most_are_lost(seed):
     cluster = cluster_for(steady(200, 1), hosts=40, seed=seed, faults=Faults(seed, loss=0.65))
@@ -43,6 +52,14 @@ def test_a_thin_pass_is_opened_if_the_hosts_that_came_back_spoil_the_next():
     cluster = cluster_for(steady(200, 1), hosts=4, wrap=sending_through(LEADER, send))
     cluster.run()
     assert (outcomes(cluster), cluster.ledger.records[0].passes) == ([("fresh", {1, 3})], 2)
+
+
+def test_the_last_home_of_a_cell_is_a_cause_for_a_stale_interval_although_it_still_has_an_excuse():
+    assert play(7001871, cells=True, grid=True)[2] == []
+
+
+def test_a_host_that_is_down_at_a_gate_is_excused_although_the_ledger_is_behind():
+    assert play(7001674, cells=True)[2] == []
 
 
 @pytest.mark.parametrize(("seed", "cells"), [(503534, False), (501832, True)])
