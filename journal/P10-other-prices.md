@@ -1,6 +1,6 @@
 # P10: an altered operator taught one home other prices
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** It sent the victim late records, or a chain of its own. The victim then responded at prices where nobody else did, and was read exactly.
 
@@ -8,6 +8,17 @@ Status: fixed
 
 **Fix.** All homes bid by one outlook that the auditor signs. A home whose bid came from another sits out. [outlook.md](outlook.md) has the measurements.
 
-**Test.** `test_a_home_bids_from_the_crowds_outlook_or_is_not_counted` in `tests/findings/test_p10_p12_p14_chosen_home.py`.
+**The first attacks, run again** on real processes at c96a34d, with only the changes that the new messages need.
+
+| attack | what it read |
+|---|---|
+| every record marked as not the newest, for 340 intervals, in a town of 120 homes that follow the outlook | nothing of the victim. At the end neither it nor its twin responded from 135 to 210, and the totals there showed 0 kW. Its status said that it had missed 12 prices |
+| countersigned records at 5,000 for the victim and stale ones for 120 homes on file gateways, for 32 intervals | 0 kW: the outlook follows prices late |
+| the same, for 50 intervals | **the victim's heat pump, 2.7 kW, exactly.** Neither the auditor nor any host warned |
+
+**What is left.** The auditor can't check a price (B15), so false ones widen the outlook's spread: to 4,978 in that run. Bids from a file gateway do not follow the outlook, so a home that does can be moved away from them.
+The operator needs a legal set in which the victim alone follows it. No fix was tried. Making gateways check the outlook would only make the operator show it to them too.
+
+**Test.** `test_a_home_bids_from_the_crowds_outlook_or_is_not_counted` in `tests/findings/test_p10_p12_p14_chosen_home.py`. Beside it, `test_a_home_among_file_gateways_is_not_read_after_four_hours_of_false_prices` is expected to fail.
 
 **Cost.** Announcements and records carry the outlook, and it follows prices an hour or two late.

@@ -46,7 +46,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [H12](H12-damage-that-spares-the-canaries.md) | damage that spared the canaries passed the certificate | partly fixed |
 | [L1](L1-one-member-sets-the-price.md) | one member that alters its software can set the price | open |
 | [P9](P9-chosen-crowd.md) | an altered operator reads a home by choosing the crowd | partly fixed |
-| [P10](P10-other-prices.md) | an altered operator taught one home other prices | fixed |
+| [P10](P10-other-prices.md) | an altered operator taught one home other prices | partly fixed |
 | [P11](P11-second-set.md) | an altered operator reads a home from a second set, again and again | partly fixed |
 | [P12](P12-timing-a-host.md) | an altered operator timed a home's host | fixed |
 | [P13](P13-alternate-intervals.md) | an altered operator reads a home by leaving it out of alternate intervals | open |
@@ -95,6 +95,9 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N56](N56-misread-envelopes.md) | a row of envelopes with decimal commas, or cut short, was signed | fixed |
 | [N15](N15-quota-without-warning.md) | nothing warned before etcd's quota stopped the ledger | fixed |
 | [N16](N16-stolen-auditor-key.md) | an operator could keep a host sealing for a stolen auditor's key, for ever | fixed |
+| [N45](N45-stall-costs-every-interval.md) | a host that keeps stalling costs its wait in every interval | open |
+| [N46](N46-longer-ladders.md) | the search needs longer ladders than it did, and two passes for a shortage | open |
+| [N47](N47-sealed-totals-lost.md) | a leader that dies after an exact opening, and whose sealed totals are lost, costs the interval | open |
 | [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
 | [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |
 | [T3](T3-fragile-tests.md) | other tests that failed now and then | fixed |
@@ -158,5 +161,6 @@ on direct links. Clearing took up to 1.2 s instead of 0.2. Every interval was fr
 - [How long to wait for a silent host](stalled-hosts.md)
 - [Phases in one table](state-machines.md)
 - [A stock machine](stock-machine.md)
+- [Tests that were replaced](tests-replaced.md)
 - [The published two-scalar method, and why hushgrid does not use it](two-scalar-method.md)
 - [Useless brokers, and idle traffic](useless-brokers.md)

@@ -4,6 +4,8 @@ import numpy as np
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
+from scipy.sparse import coo_array
+from scipy.sparse.csgraph import connected_components
 
 from hushgrid.consensus.certificate import Columns
 from hushgrid.consensus.cover import covered, home_edges_needed
@@ -84,7 +86,7 @@ def test_the_leader_and_the_devices_agree_on_who_has_cover(seed, generators, awa
     usual = Graph(fleet, draw_edges(fleet))
     roll = call_roll(graph, answered, heard, home_edges_needed(fleet, fleet.generator, usual.home_degree), 0)
     going_on = go_on_if_told_to(graph, standing_in_for, roll.counted)
-    assert np.array_equal(going_on[fleet.homes], roll.present[fleet.homes])
+    assert np.array_equal(going_on & (fleet.homes | answered), roll.present)
     assert np.array_equal(roll.present[fleet.generator], answered[fleet.generator])
 
     # Nor is the leader stricter: left to themselves, the devices would keep no more, but for islands.
@@ -93,6 +95,6 @@ def test_the_leader_and_the_devices_agree_on_who_has_cover(seed, generators, awa
     ):
         answered = going_on
         heard[~(answered[graph.src] & answered[graph.dst])] = False
-    may_be_on_an_island = fleet.generator & (roll.depth < 0)  # such a generator stays, and its homes do not
-    heard &= ~may_be_on_an_island[graph.src] & ~may_be_on_an_island[graph.dst]
-    assert not heard[roll.present[graph.src] != roll.present[graph.dst]].any()
+    joined = coo_array((heard[heard], (graph.src[heard], graph.dst[heard])), (fleet.agents,) * 2)
+    part = connected_components(joined, directed=False)[1]
+    assert np.array_equal(roll.present, answered & (fleet.generator | (part == part[roll.reader])))

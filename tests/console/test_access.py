@@ -52,6 +52,7 @@ def test_every_route_serves_its_roles_and_no_others(site: Site) -> None:
         "/openadr3/auth/token",
     }
     assert client.get("/healthz").json() == {"alive": True}
+    assert client.get("/openadr3/auth/server").json().keys() == {"tokenURL"}
     for template, roles in ALLOWED.items():
         path = template.format(interval=0, program_id="clearing-price", event_id="interval-0")
         for wrong in (

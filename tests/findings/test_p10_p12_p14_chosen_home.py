@@ -7,17 +7,30 @@ from unittest import mock
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from benchmarks.chosen_home import drift, other_prices, other_terms, timing
 from benchmarks.chosen_home.town import LIMITS
 from benchmarks.closed_loop.day import Day
 from hushgrid.devices.models.battery import Battery
 from hushgrid.devices.models.car import Car
+from hushgrid.devices.models.heat_pump import HeatPump
 from hushgrid.devices.models.model import Outlook, to_bids
 from hushgrid.market.bids import Bids
-from hushgrid.market.outlook import HOUR
+from hushgrid.market.outlook import FIRST_OUTLOOK, HOUR
 from hushgrid.market.price_grid import price_grid
+from hushgrid.market.units import to_units
 from hushgrid.protocol.messages import MAX_PASSES_JOINED
+from hushgrid.protocol.record import parse_record
+from tests.findings.test_p9_p11_p13_a_chosen_home import (
+    EVERYONE,
+    FLEET,
+    VICTIM,
+    check_not_read,
+    still_open,
+    total_kw,
+)
+from tests.protocol.auditor.support import GRID, TIMETABLE, Replica, record_of
 
 _UNTIL_THE_OUTLOOK_HAS_MOVED = 2 * HOUR
 
@@ -28,6 +41,30 @@ def test_a_home_bids_from_the_crowds_outlook_or_is_not_counted(tmp_path, trick):
     assert found["counted"] == found["same_outlook"] == (trick in ("late", "newcomer"))
     assert trick != "own_chain" or "another outlook" in found["it_says"]
     assert trick != "late" or found["missed_records"] == HOUR
+
+
+@still_open("P10: false prices move a home's outlook, and a crowd on file gateways does not move with it")
+def test_a_home_among_file_gateways_is_not_read_after_four_hours_of_false_prices():
+    auditor, outlook, signed = Replica(FLEET), FIRST_OUTLOOK, {}
+    for interval in range(4 * HOUR):
+        announce = replace(auditor.announce(1, GRID[-2:-1], interval), outlook=outlook.digest)
+        auditor.open(announce, EVERYONE)
+        reply = auditor.countersign(record_of(FLEET, announce, EVERYONE, (0, 0)))
+        signed |= {each.first_interval: each for each in parse_record(reply.record).outlooks}
+        outlook = signed.get(interval + 1, outlook)
+        auditor.clock.time += TIMETABLE.period_s
+
+    def power(outlook, price):
+        bid = HeatPump(3).bid({"indoor_c": 19.6, "outdoor_c": 4}, Outlook.of(outlook, 4 * HOUR, 1 / HOUR))
+        return to_units(to_bids([("heat_pump", np.zeros(1, np.int32), bid)]).power_kw(price).sum())
+
+    prices = [GRID[np.searchsorted(GRID, 250)], GRID[-2]]
+    announce = replace(auditor.announce(1, prices, 4 * HOUR), outlook=outlook.digest)
+    is_victim = np.arange(FLEET.agents) == VICTIM
+    low, high = (np.where(is_victim, power(outlook, at), power(FIRST_OUTLOOK, at)) for at in prices)
+    low_kw, high_kw = (total_kw(auditor, announce, EVERYONE, n, power=at) for n, at in enumerate((low, high)))
+    if (low - high)[VICTIM]:
+        check_not_read(low_kw - high_kw, low - high)
 
 
 def test_a_home_can_be_timed_only_on_the_grid_and_twenty_times_an_interval(tmp_path):

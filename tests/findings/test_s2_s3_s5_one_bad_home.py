@@ -37,15 +37,19 @@ def named(cluster) -> dict[int, str]:
     return {host.host: host.complaint for host in health(cluster).hosts if host.complaint}
 
 
-@pytest.mark.parametrize("withheld", [m.Present, m.Report])
-def test_a_home_that_keeps_talking_and_never_answers(withheld):
+def never_answering(withheld):
     def send(world, peer, message):
         if isinstance(message, withheld):
             message = m.Refusal(message.pass_id, "not_caught_up", 0)  # the leader expects that to pass
         world.send([peer], message)
 
     # Once it has sent its masked input it is recovered from that, and the interval needs no other pass.
-    cluster = play(sending_through(BAD, send), [], {BAD.number} if withheld is m.Present else set())
+    return play(sending_through(BAD, send), [], {BAD.number} if withheld is m.Present else set())
+
+
+@pytest.mark.parametrize("withheld", [m.Present, m.Report])
+def test_a_home_that_keeps_talking_and_never_answers(withheld):
+    cluster = never_answering(withheld)
     assert named(cluster) == {BAD.number: "refused"}
     assert max(clearing_s(cluster)) < ONE_STEP_S + ONE_HOME_EXTRA_S * (withheld is m.Present)
 
@@ -63,7 +67,7 @@ def test_a_home_that_spoils_a_canary():
     assert audit(cluster) == []
 
 
-def test_a_host_whose_bid_read_hangs():
+def hanging():
     class Hanging(Relay):
         hung = False
 
@@ -71,9 +75,21 @@ def test_a_host_whose_bid_read_hangs():
             self.hung |= isinstance(work.args[0], FreezeBids)
             return Future() if self.hung else super().submit(work)
 
-    cluster = play(lambda peer, world, build: build(Hanging(world) if peer == BAD else world), [])
+    return play(lambda peer, world, build: build(Hanging(world) if peer == BAD else world), [])
+
+
+def test_a_host_whose_bid_read_hangs():
+    cluster = hanging()
     assert max(clearing_s(cluster)) < ONE_STEP_S + ONE_HOME_EXTRA_S
     assert named(cluster) == {BAD.number: "silent"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N45: nothing remembers a stall")
+@pytest.mark.parametrize("withheld", [m.Present, m.Report, None], ids=["Present", "Report", "bids"])
+def test_such_a_home_costs_under_a_second_from_its_second_interval_on(withheld):
+    first_s, *later_s = clearing_s(never_answering(withheld) if withheld else hanging())
+    assert max(later_s) < 1
+    assert withheld or first_s < 3
 
 
 def test_a_host_with_a_thin_uplink():
@@ -87,5 +103,5 @@ def test_a_host_with_a_thin_uplink():
         playing[0].network.after(free_at[peer] - world.now(), lambda: world.send([peer], message))
 
     cluster = play(sending_through(BAD, send), playing, set())  # it has no route, and is asked for its mass
-    assert max(clearing_s(cluster)) < ONE_STEP_S
+    assert max(clearing_s(cluster)) < 1
     assert named(cluster) == {}

@@ -20,7 +20,11 @@ from hushgrid_testbed.scenario.recipe import Recipe, sample_bids
 LIMITS = (-1000.0, 17_500.0)
 GRID = price_grid(LIMITS)
 PRICES = (-1000.0, -900.0, -42.0, 0.0, 68.0, 11_000.0, 17_500.0)
-FLEETS = (200, 3_000, 10_000, 50_000, 400_000, 2_000_000)
+FLEETS = {
+    200: len(GRID), 3_000: 220, 5_000: 181, 10_000: 147, 50_000: 108, 100_000: 96, 150_000: 90, 400_000: 80,
+    2_000_000: 93,
+}  # fmt: skip
+"""By homes: the longest ladder after a jump."""
 
 at_the_blurs_extremes = pytest.mark.parametrize("blur", [-1, 0, 1])
 
@@ -55,7 +59,24 @@ def test_a_jump_is_found_in_two_short_passes(homes, shape, blur):
         found, lengths = find(homes, last_price, lambda at, price=price: 1e6 * shape(price - at), blur)
         assert abs(found.price - price) <= price_tolerance(price)
         assert len(lengths) <= 2
-        assert max(lengths) <= (len(GRID) if homes < 1000 else 220)
+        assert max(lengths) <= FLEETS[homes]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N46: a window must be wider than the blur")
+@pytest.mark.parametrize("homes", [10_000, 50_000, 100_000, 150_000, 400_000, 2_000_000])
+def test_a_jump_needs_no_longer_ladders_than_it_would_with_exact_totals(homes):
+    for shape, last_price, price in itertools.product((np.positive, np.sign), (None, *PRICES), PRICES):
+        _, lengths = find(homes, last_price, lambda at, s=shape, p=price: 1e6 * s(p - at), blur=0)
+        assert lengths[-1] <= (75 if homes == 100_000 else 64)
+        assert homes < 400_000 or sum(lengths) <= 50
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N46: the blur hides a small imbalance")
+@pytest.mark.parametrize("homes", [homes for homes in FLEETS if homes >= 1000])
+@pytest.mark.parametrize("expected", [Imbalance("shortage", 7.0), Imbalance("surplus", -7.0)])
+def test_an_imbalance_takes_one_pass(homes, expected):
+    found, lengths = find(homes, 50.0, lambda _: expected.imbalance_kw, blur=0)
+    assert (found, len(lengths)) == (expected, 1)
 
 
 @at_the_blurs_extremes

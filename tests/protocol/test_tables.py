@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from hushgrid.protocol import phases
+from hushgrid.protocol.cell.cell_summing import CellSumming
 from hushgrid.protocol.coordinator.clearing import Clearing
 from hushgrid.protocol.coordinator.leader import Leader
 
@@ -36,6 +37,7 @@ def test_a_move_that_is_not_in_the_table_is_a_bug():
 def test_every_phase_of_a_coordinator_has_its_method():
     assert set(Leader._WORK) == set(phases.LeaderPhase)
     assert set(Clearing._WORK) == set(phases.ClearingPhase) - {phases.ClearingPhase.DECIDED}
+    assert set(CellSumming._WORK) == set(phases.CellPhase) - {phases.CellPhase.SUMMED}
 
 
 def test_no_other_module_of_the_protocol_sets_a_timeout():

@@ -1,5 +1,7 @@
 """A host hears that its own neighbours are away, and nothing of the rest of a large fleet."""
 
+from collections import Counter
+
 import numpy as np
 
 from hushgrid.fleet.graph import draw_edges
@@ -66,7 +68,10 @@ def test_a_fleet_clears_though_each_host_hears_only_of_its_neighbours():
     assert record.status == "fresh"
     assert set(record.left_out.tolist()) == down | {stalled}
     first = [(host, announce) for host, announce in sent_of(m.Announce) if announce.number == 1]
-    assert {host for host, _ in first} == set(range(fleet.hosts)) - down
+    copies = {host: m.copies(fleet.host_sizes[host]) for host in set(range(fleet.hosts)) - down}
+    assert Counter(host for host, _ in first) == copies
     for host, announce in first:
         assert announce.off_roster == sorted(down & neighbours(fleet, host))
-    assert {host for host, _ in sent_of(m.Hurry)} <= {stalled} | neighbours(fleet, stalled) - down
+    assert (
+        {stalled} <= {host for host, _ in sent_of(m.Hurry)} <= {stalled} | neighbours(fleet, stalled) - down
+    )

@@ -10,6 +10,20 @@ from hushgrid_testbed.transcripts.cells import graph_of
 from tests.protocol.device.support import HOST, LEADER, MIN_HOMES, Stopped
 
 
+@pytest.mark.parametrize("at", [m.RollCall, m.Report])
+def test_a_second_roll_call(at: type[m.Message]) -> None:
+    """Two masked inputs that differed by some edges would give those edges' secrets away."""
+    host, twin = Stopped(at), Stopped(at)  # the same seed, so the same pass
+    first = host.all(m.RollCall)[-1]
+    turns = m.view(first.turns_in, np.int16).copy()
+    turns[np.argmax(turns == m.COUNTED)] = m.VOID
+    for call in (first, replace(first, turns_in=m.pack(turns))):
+        host.ignores(call)
+    passes = [each.cluster.network.processes[HOST].node.node.device.current for each in (host, twin)]
+    assert np.array_equal(*(each.open.masked_inputs for each in passes))
+    assert passes[0].open.roll == first
+
+
 def test_a_roll_call_of_too_few_homes() -> None:
     call = Stopped(at=m.RollCall).all(m.RollCall)[-1]
     host = Stopped(at=m.Present)  # the same seed, so the same pass

@@ -137,11 +137,7 @@ def test_with_no_auditor_intervals_are_stale_and_health_says_why():
     assert health(cluster).auditor.problem is None
 
 
-@pytest.mark.parametrize("crashes", [0, 1, 12])
-@pytest.mark.parametrize(
-    ("moment", "reason"), [("AskOpening", None), ("AskGeneratorSeals", "auditor_refused")]
-)
-def test_a_new_leader_without_the_sealed_totals_sums_again_unless_they_were_opened(moment, reason, crashes):
+def losing_the_leader_and_its_sealed_totals(moment, crashes):
     cluster = cluster_for(steady(200, 1), coordinators=3, fleet={"min_homes": 100})
 
     def strike(peer, name):
@@ -154,8 +150,22 @@ def test_a_new_leader_without_the_sealed_totals_sums_again_unless_they_were_open
 
     cluster.on_moment = strike
     cluster.run()
+    return cluster
+
+
+@pytest.mark.parametrize("crashes", [0, 1, 12])
+@pytest.mark.parametrize(
+    ("moment", "reason"), [("AskOpening", None), ("AskGeneratorSeals", "auditor_refused")]
+)
+def test_a_new_leader_without_the_sealed_totals_sums_again_unless_they_were_opened(moment, reason, crashes):
+    cluster = losing_the_leader_and_its_sealed_totals(moment, crashes)
     assert reasons(cluster) == [reason]
     assert sum(isinstance(entry, SetFixed) for entry in cluster.audit_log.entries) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N47: only one pass may be opened exactly")
+def test_a_new_leader_without_the_sealed_totals_clears_if_no_home_has_dropped_out_since_they_were_opened():
+    assert reasons(losing_the_leader_and_its_sealed_totals("AskGeneratorSeals", 0)) == [None]
 
 
 @pytest.mark.parametrize("down_s", [3, 25])

@@ -26,6 +26,9 @@ STALLED_HOST_S = 3.2
 """Virtual seconds, if it is a neighbour of every host: they wait a patience for it, which makes t 1.1."""
 
 
+known_stall = pytest.mark.xfail(strict=True, raises=AssertionError, reason="N45: nothing remembers a stall")
+
+
 def ordinary(homes: int, intervals: int) -> Market:
     return one_after_another([HARD_MARKETS["negative_price"](homes)] * intervals)
 
@@ -124,7 +127,7 @@ def test_without_recovery_churn_makes_a_phantom_imbalance_and_the_certificate_ca
     assert audit(fooled)
 
 
-def test_a_stalled_host_is_waited_for_once_an_interval_and_is_back_when_it_recovers():
+def with_a_host_that_stalls_for_three_intervals():
     faults = Faults(slow_hosts=1, slow_delay_ms=2000)
     cluster = cluster_for(
         ordinary(200, 4), hosts=8, faults=faults, timetable=Timetable(4.0, EPOCH + 1, 4.0, 4)
@@ -133,6 +136,17 @@ def test_a_stalled_host_is_waited_for_once_an_interval_and_is_back_when_it_recov
     cluster.network.run_until(lambda: cluster.interval == 3, 100)
     cluster.network.processes[Peer("host", slow)].node._slow = False
     cluster.run()
+    return cluster
+
+
+@known_stall
+def test_a_stalled_host_is_waited_for_only_once():
+    seconds = times_s(with_a_host_that_stalls_for_three_intervals())
+    assert seconds[0] > 1.0 > 2 * max(seconds[1:])
+
+
+def test_a_stalled_host_is_waited_for_once_an_interval_and_is_back_when_it_recovers():
+    cluster = with_a_host_that_stalls_for_three_intervals()
     assert audit(cluster) == []
     assert [len(record.left_out) > 0 for record in cluster.ledger.records] == [True, True, True, False]
     assert all(1.0 < seconds < STALLED_HOST_S for seconds in times_s(cluster)[:3])
@@ -194,8 +208,11 @@ def test_with_no_quorum_devices_mark_themselves_stale_then_expire_and_the_record
     assert [bool(setpoints.expired.all()) for setpoints in held] == [False] * 12 + [True] * 3
 
 
-def test_a_host_that_keeps_stalling_costs_no_more_as_time_goes_on():
-    timetable = Timetable(4.0, EPOCH + 1, 10.0, 16)
+@pytest.mark.parametrize(
+    ("period_s", "limit_s"), [(4.0, STALLED_HOST_S), pytest.param(2.5, 0.5, marks=known_stall)]
+)
+def test_a_host_that_keeps_stalling_costs_no_more_as_time_goes_on(period_s, limit_s):
+    timetable = Timetable(period_s, EPOCH + 1, 10.0, 16)
     cluster = cluster_for(
         ordinary(60, 16), 8, faults=Faults(slow_hosts=1, slow_delay_ms=2000), timetable=timetable
     )
@@ -204,11 +221,22 @@ def test_a_host_that_keeps_stalling_costs_no_more_as_time_goes_on():
         1.5, lambda: cluster.network.processes[slow].pause(1.503)
     )  # the first stall is the longest
     cluster.run()
-    assert max(times_s(cluster)[1:]) < STALLED_HOST_S
+    assert max(times_s(cluster)[1:]) < limit_s
 
 
-@pytest.mark.parametrize("name", ["inelastic_on_steep_supply", "range_of_prices"])
-def test_a_large_fleet_with_a_flat_curve_needs_few_passes_and_no_huge_ladder(name):
+@pytest.mark.parametrize(
+    ("name", "most_probes"),
+    [
+        ("range_of_prices", 700),
+        ("inelastic_on_steep_supply", 900),
+        pytest.param(
+            "inelastic_on_steep_supply",
+            700,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="N46: it takes 808"),
+        ),
+    ],
+)
+def test_a_large_fleet_with_a_flat_curve_needs_few_passes_and_no_huge_ladder(name, most_probes):
     market, widths = HARD_MARKETS[name](12_000), []
 
     def wrap(peer, world, build):
@@ -221,7 +249,7 @@ def test_a_large_fleet_with_a_flat_curve_needs_few_passes_and_no_huge_ladder(nam
     cluster.run()
     assert audit(cluster) == []
     assert reasons(cluster) == [None]
-    assert cluster.ledger.records[0].passes <= 2 and max(widths) <= 900
+    assert cluster.ledger.records[0].passes <= 2 and max(widths) <= most_probes
 
 
 def test_the_rest_clear_without_hosts_that_reach_only_the_coordinator():

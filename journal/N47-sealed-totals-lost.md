@@ -1,0 +1,11 @@
+# N47: a leader that dies after an exact opening, and whose sealed totals are lost, costs the interval
+
+Status: open
+
+**How it showed.** A test had been [changed](tests-replaced.md) to expect `auditor_refused`. At 567e67d the new leader summed again, and cleared if not one home had dropped out. If any had, it was stale then too.
+
+**Cause.** The auditor now opens [one pass exactly](one-exact-set.md), and not one set. It takes two faults: the leader dies between that opening and the countersignature, and the ledger has lost the sealed totals, or took over a second to save them.
+
+**Not tried.** The auditor could open a second pass of the very same set. But promise 6 is checked as one pass, and a fleet of any size loses some home between two passes, so it would seldom help.
+
+**Test.** `test_a_new_leader_without_the_sealed_totals_clears_if_no_home_has_dropped_out_since_they_were_opened`, in `tests/protocol/simulated/test_auditor.py`, is expected to fail.
