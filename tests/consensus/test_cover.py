@@ -71,7 +71,8 @@ def go_on_if_told_to(graph, standing_in_for, counted):
         call = m.RollCall(0, 0, m.pack(np.ones(len(wiring.agents), bool)), *sides, 0, 1.0, 0)
         rounds = OpenRounds(wiring, columns.open)
         due = home_edges_needed(fleet, wiring.generator, Wiring(fleet, usual, host).home_degree)
-        going_on[wiring.agents] = OpenPhase(wiring, columns, 1, secret, rounds, call, due).taking_part(fleet)
+        phase = OpenPhase(wiring, columns, 1, secret, rounds, call, due, receipts=None)
+        going_on[wiring.agents] = phase.taking_part(fleet)
     return going_on
 
 
