@@ -245,3 +245,14 @@ def test_a_full_disk_leaves_no_old_rows(tmp_path, monkeypatch, frees_room):
         with pytest.raises(OSError, match="No space"):
             gateway.act(setpoints_of(1))
     assert intervals_in(tmp_path) == ["1"] * frees_room
+
+
+def test_a_record_that_the_equipment_had_not_taken_at_the_stop_is_sent_again_after_a_boot(street):
+    street.before_acting, street.load_kw = failing(ERRORS[0]), 3.0
+    street.play_to(gate_s(1) + 3.1)
+    street.cluster.network.processes[street.host].node.host.mark_stale()
+    street.play_to(gate_s(1) + 3.11)
+    street.cluster.kill(street.host, down_s=1)
+    street.before_acting = lambda: None
+    street.play_to(gate_s(1) + 8)
+    assert (street.acts[-1].interval, street.stale_for(GENERATOR)) == (1, {0})

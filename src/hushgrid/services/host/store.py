@@ -242,7 +242,6 @@ class Store:
 
     def mark_stale(self) -> None:
         """The host is stopping, and will not be there to say when their time is over."""
-        self._stop_delivering()
         if (offered := self._offered) and not offered.setpoints.stale_for.all():
             if offered.fresh_until < math.inf:  # or they are only the equipment's word
                 self._last_told.keep(offered.setpoints, offered.fresh_until, taken=False)
