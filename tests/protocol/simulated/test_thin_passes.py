@@ -5,11 +5,13 @@ import pytest
 
 from hushgrid.consensus import cover
 from hushgrid.fleet.graph import draw_edges
+from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
 from hushgrid_testbed.faults.injection import Faults
 from hushgrid_testbed.simulator.audit import audit
-from hushgrid_testbed.simulator.campaign import play
-from tests.findings.simulated import LEADER, outcomes, sending_through, steady
+from hushgrid_testbed.simulator.campaign import Nemesis, play
+from hushgrid_testbed.simulator.machines import EPOCH
+from tests.findings.simulated import LEADER, outcomes, play_until, sending_through, steady
 from tests.protocol.simulated.support import cluster_for
 
 
@@ -59,7 +61,17 @@ def test_the_last_home_of_a_cell_is_a_cause_for_a_stale_interval_although_it_sti
 
 
 def test_a_host_that_is_down_at_a_gate_is_excused_although_the_ledger_is_behind():
-    assert play(7001674, cells=True)[2] == []
+    """As in seed 7001674, with cells, before the protocol changed its story."""
+    cluster = cluster_for(steady(40, 3), timetable=Timetable(40.0, EPOCH + 1, 39.0, 3))
+    nemesis = Nemesis(cluster, 0, plain=True)
+    nemesis._left = 0
+    play_until(cluster, 30)
+    cluster.notes.append({"interval": 1, "kind": "no_quorum"})
+    cluster.ledger.down_until = 100.0
+    play_until(cluster, 80)
+    nemesis._kill(cluster.hosts[3], 4.0)
+    cluster.run()
+    assert (outcomes(cluster)[2], audit(cluster)) == (("fresh", {3}), [])
 
 
 @pytest.mark.parametrize(("seed", "cells"), [(503534, False), (501832, True)])
