@@ -86,6 +86,11 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N12](N12-idle-charger-counts-as-cover.md) | a home with no meter and only an idle charger counts as cover | partly fixed |
 | [N13](N13-silent-hour-counts-as-cover.md) | a home that had been silent for an hour bid a known figure, and counted as cover | fixed |
 | [N14](N14-fresh-setpoints-taken-away.md) | a host on an old disk took away the fresh setpoints that it had given | partly fixed |
+| [N15](N15-quota-without-warning.md) | nothing warned before etcd's quota stopped the ledger | fixed |
+| [N16](N16-stolen-auditor-key.md) | an operator could keep a host sealing for a stolen auditor's key, for ever | fixed |
+| [N45](N45-stall-costs-every-interval.md) | a host that keeps stalling costs its wait in every interval | open |
+| [N46](N46-longer-ladders.md) | the search needs longer ladders than it did, and two passes for a shortage | open |
+| [N47](N47-sealed-totals-lost.md) | a leader that dies after an exact opening, and whose sealed totals are lost, costs the interval | open |
 | [N50](N50-charge-now-passes-the-fuse.md) | "Charge now" passed the envelope and the main fuse | fixed |
 | [N51](N51-lost-choices-for-a-car.md) | a charger's fault ended "Charge now", and a fast clock put a departure off by a day | fixed |
 | [N52](N52-broker-makes-a-home-delete-its-key.md) | a broker could have a home enrolled, and also get a final refusal to show it | fixed |
@@ -93,11 +98,8 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N54](N54-reading-after-an-outage.md) | after an outage, the residual came from a reading and a schedule that were hours apart | fixed |
 | [N55](N55-prices-that-keep-others-out.md) | prices that were replaced, or were ages ahead, kept new ones out | fixed |
 | [N56](N56-misread-envelopes.md) | a row of envelopes with decimal commas, or cut short, was signed | fixed |
-| [N15](N15-quota-without-warning.md) | nothing warned before etcd's quota stopped the ledger | fixed |
-| [N16](N16-stolen-auditor-key.md) | an operator could keep a host sealing for a stolen auditor's key, for ever | fixed |
-| [N45](N45-stall-costs-every-interval.md) | a host that keeps stalling costs its wait in every interval | open |
-| [N46](N46-longer-ladders.md) | the search needs longer ladders than it did, and two passes for a shortage | open |
-| [N47](N47-sealed-totals-lost.md) | a leader that dies after an exact opening, and whose sealed totals are lost, costs the interval | open |
+| [N57](N57-inverter-passes-its-envelope.md) | a SunSpec inverter got no limit, whatever its envelope | fixed |
+| [N58](N58-pump-scheduled-in-between.md) | a pump that is only on or off was scheduled for part of its power | fixed |
 | [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
 | [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |
 | [T3](T3-fragile-tests.md) | other tests that failed now and then | fixed |

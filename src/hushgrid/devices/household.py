@@ -33,11 +33,13 @@ from hushgrid.devices.adapters.port import Command, DeviceProblem, Port, SetBack
 from hushgrid.devices.models.base_load import BaseLoad
 from hushgrid.devices.models.car import Car
 from hushgrid.devices.models.generator import Generator
+from hushgrid.devices.models.heat_pump import SwitchedHeatPump
 from hushgrid.devices.models.model import Outlook, Segment, fixed, limits_kw, to_bids
+from hushgrid.devices.models.solar import Solar
 from hushgrid.devices.plans import plan_kw
 from hushgrid.market.bids import Bids
 from hushgrid.market.outlook import FIRST_OUTLOOK, SignedOutlook
-from hushgrid.market.rewriting import clipped, held_within
+from hushgrid.market.rewriting import ON_OR_OFF, clipped, held_within
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.terms import NO_TERMS, HomeTerms
 from hushgrid.market.units import MAX_PRICE, Index, Limits
@@ -317,17 +319,31 @@ class Household:
         rows = self._rows()
         held_kw = np.array([device.wanted_kw or 0.0 for device in self._devices.values()])
         powers_kw = held_within(rows, rows.device, held_kw).tolist()
+        spare_kw = self._spare_kw(powers_kw)
         for device, power_kw in zip(self._devices.values(), powers_kw, strict=True):
             if is_out and not host_is_silent:
                 device.port.command = Command(0.0, stale, ends_at, ends_at + GRACE_S)
             elif device.wanted_kw is None or host_is_silent:
                 device.port.command = None
             else:
+                device.port.spare_kw = spare_kw
                 device.port.command = Command(power_kw, stale, ends_at, ends_at + GRACE_S)
+
+    def _spare_kw(self, powers_kw: list[float]) -> float:
+        """Each solar device's share of what the home could give beyond those powers."""
+        models = [device.port.model for device in self._devices.values()]
+        net_kw = sum(
+            kw for model, kw in zip(models, powers_kw, strict=True) if not isinstance(model, BaseLoad)
+        )
+        return max(0.0, self._bid_room_kw[1] + net_kw) / max(
+            1, sum(isinstance(each, Solar) for each in models)
+        )
 
 
 def _label(name: str, device: _Device) -> str:
-    """Its name in a bid, from which the host can tell what an envelope does not count."""
+    """Its name in a bid, which tells the host what an envelope does not count, and what it can't cut."""
+    if isinstance(device.port.model, SwitchedHeatPump):
+        return name + ON_OR_OFF
     return f"base ({name})" if isinstance(device.port.model, BaseLoad) and name != "base" else name
 
 

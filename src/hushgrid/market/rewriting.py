@@ -13,6 +13,10 @@ from hushgrid.market.bids import Bids, share_given_up
 from hushgrid.market.terms import HomeTerms
 from hushgrid.market.units import Flags, Floats, Index, Ints, Limits, among
 
+ON_OR_OFF = " (on or off)"
+"""Ends the name of a device that can run only at either end of its row, a step that is never cut."""
+_NOISE_KW = 1e-9
+
 
 def under_terms(bids: Bids, terms: HomeTerms, generators: Index, limits: Limits) -> Bids:
     """Bids that make no sense stay as they are, and so stay refused."""
@@ -30,6 +34,10 @@ def is_base(bids: Bids) -> Flags:
     ]
 
 
+def _is_on_or_off(bids: Bids) -> Flags:
+    return np.array([name.endswith(ON_OR_OFF) for name in bids.names], np.bool_)[bids.device]
+
+
 def clipped(bids: Bids, import_kw: Floats, export_kw: Floats, limits: Limits) -> Bids:
     """Keeps the sum of each home's devices, other than `base`, within its limits. Those are given by row.
 
@@ -45,6 +53,9 @@ def clipped(bids: Bids, import_kw: Floats, export_kw: Floats, limits: Limits) ->
     least_kw = np.minimum(-export_kw[chosen][homes.first_row], homes.total(rows.power_kw(-np.inf, limits)))
     high_kw, low_price = homes.meeting(most_kw)
     low_kw, high_price = homes.meeting(least_kw)
+    is_whole = _is_on_or_off(rows)
+    high_kw = np.where(is_whole & (high_kw < rows.p_max_kw - _NOISE_KW), rows.p_min_kw, high_kw)
+    low_kw = np.where(is_whole & (low_kw > rows.p_min_kw + _NOISE_KW), rows.p_max_kw, low_kw)
     columns = np.stack([bids.p_max_kw, bids.p_min_kw, bids.price_lo, bids.price_hi])
     columns[:, chosen] = high_kw, np.minimum(low_kw, high_kw), low_price, np.maximum(low_price, high_price)
     return replace(Bids(bids.names, bids.agent, bids.device, *columns), physical_kw=bids.physical_limits_kw)
@@ -54,12 +65,17 @@ def with_fee(bids: Bids, fee: float, chosen: Flags) -> Bids:
     """The chosen rows are in their home's own price, which is the market's plus the fee while it imports.
 
     So each row is cut in two where the home's net power is zero, and the importing part moves down.
+    A step that can't be cut moves down whole, by the fee on its importing share.
     """
     chosen = chosen & ~among(bids.agent, bids.unsound_agents())
     rows = bids.select(chosen)
     homes = _Homes(rows)
     cut_kw, cut_price = homes.meeting(np.zeros(len(homes.first_row)))
-    importing = replace(rows, p_min_kw=cut_kw, price_lo=rows.price_lo - fee, price_hi=cut_price - fee)
+    is_whole = _is_on_or_off(rows)
+    importing_share = (rows.p_max_kw - cut_kw) / np.maximum(rows.p_max_kw - rows.p_min_kw, _NOISE_KW)
+    down = np.where(is_whole, fee * importing_share, fee)
+    cut_kw = np.where(is_whole, rows.p_min_kw, cut_kw)
+    importing = replace(rows, p_min_kw=cut_kw, price_lo=rows.price_lo - down, price_hi=cut_price - down)
     exporting = replace(rows, p_max_kw=0 * cut_kw, p_min_kw=rows.p_min_kw - cut_kw, price_lo=cut_price)
     if rows.physical_kw is not None:
         exporting = replace(exporting, physical_kw=0 * rows.physical_kw)

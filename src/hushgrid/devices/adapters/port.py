@@ -80,6 +80,8 @@ class Port:
         self.fault: str | None = None
         """Set by an adapter while the device won't do as it is told."""
         self.paused = False
+        self.spare_kw = math.inf
+        """Set before each command: how much more solar may give, within its home's envelope and fuse."""
         self.given: dict[str, float] = {}
         """Readings that its owner's choices stand in for."""
         self._silent_after_s, self._fallback_kw, self._now = silent_after_s, fallback_kw, now

@@ -4,8 +4,8 @@ Rules:
 - Every setpoint goes with the device's own timeout, so it ends without us. One that keeps no timeout is
   handed back and reported.
 - A device that has dropped its setpoint, as after a restart, is given it again.
-- Solar that is to give all it can gets no limit, because the sun may grow. While a limit binds, the panels
-  are taken to have what they last had: no register says so.
+- Solar that is to give all it can is limited only by its home's envelope and fuse, because the sun may grow.
+  While a limit binds, the panels are taken to have what they last had: no register says so.
 """
 
 import asyncio
@@ -61,7 +61,8 @@ class SunSpecLink:
         self._over_mqtt = {reading for reading, _ in device.sources}
         self._is_battery = isinstance(device.port.model, Battery)
         self._sent: Command | None = None
-        self._steers = False
+        self._told_kw = -math.inf
+        """What it was last steered to, which is infinite if it was let go."""
         self._available_kw = 0.0
 
     async def run(self, stop: asyncio.Event) -> None:
@@ -108,17 +109,21 @@ class SunSpecLink:
 
     def _follow(self, registers: Registers) -> None:
         command = self._command()
-        if command is not None and (self._is_battery or self._curtails(command)):
-            registers.steer(self._is_battery, command.setpoint_kw, command.valid_until - time.time())
-            self._steers = True
+        told_kw = -math.inf if command is None else self._power_to_tell_kw(command)
+        if command is not None and math.isfinite(told_kw):
+            registers.steer(self._is_battery, told_kw, command.valid_until - time.time())
         else:
             registers.release(self._is_battery)
-            self._steers = False
-        self._sent = command
+        self._sent, self._told_kw = command, told_kw
 
-    def _curtails(self, command: Command) -> bool:
+    def _power_to_tell_kw(self, command: Command) -> float:
+        if self._is_battery:
+            return command.setpoint_kw
         available_kw = self._port.latest("available_kw")
-        return available_kw is None or -command.setpoint_kw < _NEARLY * available_kw
+        if available_kw is None or -command.setpoint_kw < _NEARLY * available_kw:
+            return command.setpoint_kw
+        most_kw = self._port.spare_kw - command.setpoint_kw
+        return -most_kw if most_kw < -self._port.ranges["power_kw"][0] else -math.inf
 
     def _read(self, registers: Registers) -> None:
         asked_at = uptime()
@@ -128,11 +133,11 @@ class SunSpecLink:
         if self._is_battery:
             self._report("soc_percent", registers.soc_percent(), asked_at)
         else:
-            limit_kw = -self._sent.setpoint_kw if self._sent and is_steered else math.inf
+            limit_kw = -self._told_kw if is_steered else math.inf
             at_least_kw = self._available_kw if -power_kw >= _NEARLY * limit_kw - 0.05 else 0.0
             self._available_kw = max(-power_kw, at_least_kw)
             self._report("available_kw", self._available_kw, asked_at)
-        if self._steers and not is_steered:
+        if math.isfinite(self._told_kw) and not is_steered:
             self._follow(registers)
 
     def _report(self, reading: str, value: float, asked_at: float) -> None:

@@ -1,0 +1,79 @@
+"""N57, N58: a home's setpoints kept its envelope, but its devices could not or did not follow them."""
+
+import math
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from hushgrid.devices.adapters.settings import parse_device
+from hushgrid.devices.household import Household
+from hushgrid.market.bids import Bids, Row
+from hushgrid.market.outlook import FIRST_OUTLOOK
+from hushgrid.market.rewriting import under_terms
+from hushgrid.market.setpoints import Setpoints
+from hushgrid.market.terms import NO_TERMS
+from hushgrid_testbed.sunspec import SimulatedInverter
+from tests.devices.test_sunspec import connected, hurry, reads  # noqa: F401
+from tests.support import eventually
+
+AGENT = np.zeros(1, np.int32)
+LIMITS = -1000.0, 17500.0
+PUMP = {"max_kw": 3, "sg_ready": {"relays": ["one", "two"]}}
+READINGS = {"indoor_c": 20.5, "outdoor_c": 5, "held": 0, "soc_percent": 25}
+
+
+def envelope(import_kw=math.inf, export_kw=math.inf):
+    return NO_TERMS.with_envelopes(np.array([import_kw]), np.array([export_kw]))
+
+
+@pytest.mark.parametrize("series", [700, 100])
+@pytest.mark.parametrize("sun_kw", [1.0, 2.05])
+def test_an_inverter_keeps_its_envelope_when_the_sun_comes_out(series, sun_kw):
+    with SimulatedInverter(sun_kw=sun_kw, series=series) as inverter, connected(inverter.port) as device:
+        reads(device, "available_kw", sun_kw)
+        household = Household({"solar": device.port}, 300)
+        household.take_outlook(FIRST_OUTLOOK, envelope(export_kw=2.0))
+        columns = [0], [household.bids(0, AGENT).p_min_kw.sum()], [0], [False], [1.0]
+        household.act(Setpoints(0, "hash", 80.0, ("solar",), AGENT, *map(np.array, columns)))
+        inverter.sun_kw = 6
+        eventually(lambda: inverter.setpoint_kw is not None)
+        assert inverter.setpoint_kw == pytest.approx(-2, abs=0.001)
+        reads(device, "power_kw", -2)
+
+
+def pump_setpoints_kw(terms, base_kw=1.0, main_fuse_kw=math.inf, **others):
+    """At every whole price."""
+    tables = {"heat_pump": PUMP, "base": {}} | others
+    ports = {name: parse_device(name, table, "test").port for name, table in tables.items()}
+    for name, port in ports.items():
+        for reading in port.ranges:
+            port.report(reading, READINGS.get(reading, base_kw * (name == "base")))
+    household = Household(ports, 300, main_fuse_kw=main_fuse_kw, limits=LIMITS)
+    household.take_outlook(FIRST_OUTLOOK, terms)
+    bids = under_terms(household.bids(0, AGENT), terms, AGENT[:0], LIMITS)
+    powers_kw = np.array([np.bincount(bids.device, bids.power_kw(p, LIMITS)) for p in range(-300, 300)])
+    steered_kw = powers_kw.sum(axis=1) - powers_kw[:, 1]
+    import_kw, export_kw = terms.envelopes_of(AGENT)
+    assert steered_kw.max() <= import_kw + 1e-6 and steered_kw.min() >= -export_kw - 1e-6
+    return set(powers_kw[:, 0].round(6).tolist())
+
+
+def test_a_pump_that_is_only_on_or_off_bids_to_run_only_if_it_fits():
+    assert pump_setpoints_kw(envelope(3.0)) == {0, 3}
+    assert pump_setpoints_kw(envelope(2.0)) == {0}
+    assert pump_setpoints_kw(NO_TERMS, base_kw=9.0, main_fuse_kw=11.0) == {0}
+
+
+@pytest.mark.parametrize("fee", [0.0, 150.0])
+@pytest.mark.parametrize("base_kw", [-4.0, -1.5, 1.0])
+@pytest.mark.parametrize("limits_kw", [(math.inf, math.inf), (6.0, math.inf), (math.inf, 3.0), (2.0, 2.0)])
+@pytest.mark.parametrize("others", [{}, {"battery": {"capacity_kwh": 10, "max_kw": 5}}])
+def test_a_pump_that_is_only_on_or_off_is_never_scheduled_in_between(fee, base_kw, limits_kw, others):
+    assert pump_setpoints_kw(replace(envelope(*limits_kw), fee=fee), base_kw, **others) <= {0, 3}
+
+
+def test_it_pays_the_fee_on_the_share_that_it_imports():
+    rows = [Row(0, "base", -1, -1, 0, 0), Row(0, "pump (on or off)", 4, 0, 200, 200)]
+    bids = under_terms(Bids.from_rows(rows), replace(NO_TERMS, fee=100.0), AGENT[:0], LIMITS)
+    assert [bids.power_kw(price, LIMITS).sum() for price in (124, 126)] == [3, -1]
