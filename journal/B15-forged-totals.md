@@ -11,7 +11,7 @@ The auditor draws the key for each pass, and hosts get it under a seal. It sees 
 If those don't bear out the terms, it countersigns the record with the terms of no correction, and logs an error. Devices then raise the alarm, or in gossip perhaps say that they can't tell.
 It does not refuse, since a host could then stop the market with a false receipt.
 
-**Test.** `tests/findings/test_b15_forged_totals.py`: by tree and gossip, with and without a true correction.
+**Test.** `tests/findings/test_b15_forged_totals.py`: by tree and gossip, with and without a true correction, and in cells.
 
 **Failed attempt.** The auditor first only held the correction at the two prices against that of the canaries. An operator can bring about a true correction, by holding back one message, and hide a forgery in that.
 

@@ -26,6 +26,6 @@ The checksum fills 64 bits, so its masks do too. Each edge's is then uniform by 
 **What is left.**Damage to a bid while the host reads it can't be told from another bid. That and a liar are [L1](L1-one-member-sets-the-price.md).
 Two flips of a lower bit can cancel by chance: at bit 53 one time in 1,024, and half as often with each bit below. In a large fleet without ratings, only bits 62 and 63 are ruled out.
 
-**Cost.** One more column in each row, so 8 bytes. The protocol's version rose. Records are as before. Hosts work out their inputs twice, and the auditor its seals.
+**Cost.** One more column in each row, so 8 bytes. The protocol's version rose. Records are as before. Hosts work out their inputs twice, and the auditor its seals: 21 µs for each small host against 13, at 62 probes, in one run on a busy machine.
 
 **Afterwards.** An independent attack, which knew all seals and two possible bids of each of 4,000 homes, read every edge's checksum and mismatch. It did no better than chance, and won with smaller masks. It is now a test.

@@ -88,6 +88,26 @@ def test_nor_can_a_forgery_hide_in_a_true_correction(consensus, caplog):
     assert agreeing == 0 and (alarmed == 1 or consensus == "gossip") and "may be forged" in caplog.text
 
 
+@pytest.mark.parametrize("repair", [False, True])
+def test_nor_in_the_correction_of_one_of_several_cells(repair, caplog):
+    def send(world, peer, said):
+        if not (isinstance(said, m.Shares) and said.phase == "open"):
+            world.send([peer], said)
+        elif repair:
+            world.send([peer], replace(said, totals=m.pack(m.view(said.totals, np.int64) + 1)))
+
+    cells = np.where(np.array(MARKET.roles) == "generator", 0, 1 + np.arange(HOSTS) % 2).astype(np.int32)
+    setup = {
+        "fleet": {"host_cell": cells, "cell_versions": (1, 1, 1)},
+        "concentrators": 1,
+        "wrap": sending_through(A_HOME, send),
+    }
+    honest = played(**setup)
+    assert honest.ledger.records[0].consensus == ("sum" if repair else "tree")
+    assert shares(honest) == (1, 0) and "may be forged" not in caplog.text
+    assert shares(forged(**setup)) == (0, 1)
+
+
 @pytest.mark.parametrize("names", [None, b"", b"not compressed"])
 def test_nor_does_it_help_to_spoil_the_receipts(names):
     def spoiled(sealed):

@@ -25,7 +25,7 @@ _SAFELY = os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK  # others may write to the
 
 def note_of(config_file: Path) -> Path:
     """systemd gives a service a `RUNTIME_DIRECTORY`."""
-    folder = Path(os.environ.get("RUNTIME_DIRECTORY") or tempfile.gettempdir())
+    folder = Path(os.environ.get("RUNTIME_DIRECTORY", "").partition(":")[0] or tempfile.gettempdir())
     return folder / f"hushgrid-auditor-{hashlib.sha256(bytes(config_file.resolve())).hexdigest()[:32]}"
 
 
