@@ -2,6 +2,19 @@
 
 [The outside check](../tools/outside-check/README.md) holds a real deployment against [the promises](../docs/promise-list.md).
 
+## 2027-01-05, seed 4177
+
+Commit c96a34d, on an idle machine, with whole storms. Of 39 lanes, 34 were kept and both controls were caught. That includes every lane that seed 29 had put down to load.
+
+| lane | verdict | cause |
+|---|---|---|
+| `storm_commit` | BROKEN B1 | N14: after a host's disk was rolled back, the setpoints of interval 20 were 8.8 kW out, of 58 |
+| `storm_grid` | ERROR, and BROKEN B1 | N14 again: 61 kW out, of 428. The error was the check's: its meter gave up at a 424, which means "send it again" |
+| `shortage` | BROKEN D2 | The lane was wrong: with this seed, batteries covered the gap in all three intervals. Its market is now short with any seed |
+
+Comparing the check's rules with those of 567e67d showed two that had been eased. `shortage` asked for one shortage in place of three, and a set that grew was only noted. Both are as strict as at first again.
+The second had hidden a broken promise, [N37](N37-auditor-allows-more-than-promised.md).
+
 ## 2027-01-05, seed 29
 
 Commit: "Give up the lead sooner when the auditor is silent, and plant the missing certificate in both its places".

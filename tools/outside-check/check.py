@@ -14,6 +14,7 @@ import zlib
 from pathlib import Path
 
 import numpy as np
+import records
 from market import CAP, DEVICES, FLOOR, bids, connection, due, meter, per_device, power, solve, unscheduled
 
 NOTICE_S = 12  # fault-testing.md: a host that was hit is excused for so long after
@@ -108,6 +109,9 @@ class Judge:
     def committed(self, n, digest):
         return 0 <= n < len(self.ledger) and self.ledger[n]["hash"] == digest
 
+    def agent(self, i):
+        return (self.hosts[i]["homes"] + self.hosts[i]["gens"])[0]
+
     def rows(self, i, n):
         host = self.hosts[i]
         return self.home_bids.get((i, n)) if host["feed"] == "mqtt" else bids(self.h["seed"], i, host, n)
@@ -147,6 +151,9 @@ class Judge:
                 self.gate(n),
                 f"record {n}",
             )
+            rebuilt = records.record_hash(r) == r["hash"]
+            rebuilt &= not r["lists_root"] or r["lists_root"] == records.lists_root(r)
+            self.hold("D16", rebuilt, "the hash is of the documented bytes", self.gate(n), f"record {n}")
             if r["status"] != "fresh":
                 repeats = r["reason"] and all(r[k] == before[k] for k in ("price", "homes_kw", "generators"))
                 self.hold(
@@ -312,8 +319,8 @@ class Judge:
                 fewest = max(self.h["min_homes"], len(set(s["left_out"]) - self.generators))
                 self.hold("D17", s["homes"] >= fewest, "a set has enough homes", t, which)
             for a, b in itertools.pairwise(sets):
-                if not set(a["left_out"]) - self.generators <= set(b["left_out"]):
-                    self.note("a set grew, after or before a blurred opening", t, which)
+                shrinks = set(a["left_out"]) - self.generators <= set(b["left_out"])
+                self.hold("D17", shrinks, "sets only shrink", t, which)
             if page["countersigned"] and r and r["status"] == "fresh":
                 named = [(s["homes"], {r["price_lo"], r["price_hi"]} <= set(s["prices"])) for s in exact]
                 self.hold("D17", named == [(r["homes"], True)], "the record is of what was opened", t, which)
@@ -338,10 +345,17 @@ class Judge:
         for r in self.ledger:
             self.hold(
                 "D17",
-                r["status"] != "fresh" or r["countersignature"],
+                r["status"] != "fresh" or records.is_countersigned(r, self.h["directory"]),
                 "fresh means countersigned",
                 self.gate(r["interval"]),
             )
+        logged = {page["interval"]: page for page in self.h["last_audit"]}
+        lost_until = max((f["over"] for f in self.faults if f["lost_log"]), default=0)
+        for n, r in enumerate(self.ledger):
+            if r["status"] == "fresh" and lost_until < self.gate(n) < self.end - self.deadline - 3:
+                prices = {p for s in logged.get(n, {"sets": []})["sets"] for p in s["prices"]}
+                in_the_log = {r["price_lo"], r["price_hi"]} <= prices
+                self.hold("D18", in_the_log, "what was opened is in the log at the end", self.gate(n))
 
     # Devices.
 
@@ -470,6 +484,11 @@ class Judge:
                     if a == 1
                     else np.maximum(kw[these] - np.maximum(cut, 0), np.minimum(cut, 0) - kw[these])
                 )
+                if t > self.gate(n + 1) - 0.1:  # the next gate's limits are the present ones by now
+                    b = self.rows(i, n + 1)
+                    later = [per_device(b, b[:, column])[1] for column in (3, 2)]
+                    at = np.searchsorted(keys, key[these])
+                    off = np.minimum(off, np.abs(np.clip(cut, later[0][at], later[1][at]) - kw[these]))
                 self.hold(
                     "D5",
                     (off <= 1e-4).all() or feed != "window",
@@ -497,13 +516,13 @@ class Judge:
             if topic[-1] == "status":
                 i, n, home = int(topic[1][1:]), self.interval_at(t + 0.05), json.loads(payload)["household"]
                 devices = home["devices"]
-                if (
-                    devices["base"]["bid"]
-                    and devices["base"]["bid"][0][0] == meter(i, n)
-                    and t < self.gate(n) + 6
-                ):
+                if "base" in devices:
+                    is_of_this_gate = devices["base"]["bid"] and devices["base"]["bid"][0][0] == meter(i, n)
+                else:
+                    is_of_this_gate = home["interval"] == n and not self.hit(i, t, t)
+                if is_of_this_gate and t < self.gate(n) + 6:
                     rows = [
-                        [self.hosts[i]["homes"][0], DEVICES.index(k), *segment]
+                        [self.agent(i), DEVICES.index(k), *segment]
                         for k, v in devices.items()
                         for segment in v["bid"]
                     ]
@@ -553,7 +572,7 @@ class Judge:
                 r = self.ledger[n]
                 if not self.hold(
                     "B5",
-                    known and self.hosts[i]["homes"][0] not in r["left_out"],
+                    known and self.agent(i) not in r["left_out"],
                     "a fresh command is scheduled",
                     t,
                     f"{who} {n}",
@@ -594,10 +613,10 @@ class Judge:
                     told[n, i].setdefault(device, (t, m["setpoint_kw"]))
                 last = n, m["valid_until"]
         for (n, i), commands in told.items():
-            if len(commands) == 3:
+            if len(commands) == self.hosts[i]["devices"]:
                 self.acted[n][i] = (
                     max(t for t, _ in commands.values()),
-                    np.full(3, -1),
+                    np.full(len(commands), 8 * self.agent(i)),
                     np.array([kw for _, kw in commands.values()]),
                 )
 

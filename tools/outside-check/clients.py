@@ -31,6 +31,7 @@ def b64(text):
 class Clients:
     def __init__(self, rig):
         self.rig, self.history, self.records, self.done, self.mqtt = rig, rig.history, {}, False, None
+        self.newest = {}
         if any(host.real for host in rig.H):
             self._start_mqtt()
         for work in (self._feed_bids, self._watch_setpoints, self._read_audit, self._watch_load):
@@ -75,9 +76,13 @@ class Clients:
         self.mqtt = paho.Client(paho.CallbackAPIVersion.VERSION2)
         topics = [(f"hushgrid/+/{topic}", 1) for topic in ("+/setpoint", "status", "availability")]
         self.mqtt.on_connect = lambda *_: self.mqtt.subscribe(topics)
-        self.mqtt.on_message = lambda _, __, m: self.history["mqtt"].append((now(), m.topic, m.payload))
+        self.mqtt.on_message = self._hear
         self.mqtt.connect("10.99.0.1", MQTT)
         self.mqtt.loop_start()
+
+    def _hear(self, _, __, message):
+        self.newest[message.topic] = message.payload
+        self.history["mqtt"].append((now(), message.topic, message.payload))
 
     def _feed_bids(self):
         """A `window` file holds the intervals around this one, `next` only the coming gate's, and
@@ -91,7 +96,9 @@ class Clients:
             repeat, readings_at = (True, now()) if now() > readings_at + 1 else (False, readings_at)
             for host in list(rig.H):
                 n = max(0, int((now() - rig.t0) / rig.period + (0.6 if host.feed == "next" else 0.15)))
-                if host.real and (fed.get(host) != n or repeat):
+                if any(house.host is host for house in rig.equipment):
+                    pass  # it sends its own readings
+                elif host.real and (fed.get(host) != n or repeat):
                     readings = {
                         "base/power_kw": meter(host.i, n),
                         "solar/power_kw": -1,
@@ -124,7 +131,7 @@ class Clients:
                 scheduled = record["homes_kw"] + record["generators_kw"]
                 reading = json.dumps({"interval": n, "import_kw": scheduled + unscheduled(n)})
                 status, text = self.get(random.choice(self.rig.C), "/api/meter", body=reading)
-                assert not 400 <= status < 429, text
+                assert status == 424 or not 400 <= status < 429, text  # 424 says to send it again
             time.sleep(2)
 
     def _watch_setpoints(self):
@@ -193,7 +200,7 @@ class Clients:
 
     def _confirm(self, interval, digest):
         """A linearizable read that begins after a device has acted must find the record."""
-        for member in random.sample(self.rig.M, 3):
+        for member in (m for m in random.sample(self.rig.M, 3) if not m.is_rotten):
             with contextlib.suppress(*UNREACHABLE):
                 found = self.hashes(self.dial(member), interval, limit=1).get(interval)
                 return self.history["confirms"].append((now(), interval, digest, found))
@@ -205,7 +212,7 @@ class Clients:
                 link, began = link or self.dial(member), now()
                 found = self.hashes(link, first) or self.hashes(link)
                 member.serving_at, first = now(), max(found, default=0)
-                if member.role == "m":
+                if member.role == "m" and not member.is_rotten:  # no client of hushgrid reads it unchecked
                     self.history["reads"].append((began, now(), member.name, max(found, default=-1)))
                     for each in found.items():
                         self.history["seen"].setdefault(each, now())

@@ -35,6 +35,7 @@ def begin(rig, name, nodes=(), kind="", free=None, **more):
         "tainted": hosts * (kind in ("wipe", "rollback", "damage", "full")),
         "nodes_lost_power": hosts * (kind == "power cut"),
         "may_exit": [n.name for n in nodes] * (kind == "full"),
+        "lost_log": kind in ("wipe", "rollback", "full") and bool({*nodes} & {*(rig.E or rig.A)}),
         "lost_ledger": kind in ("wipe", "rollback")
         and 2 * len(set(nodes) & set(rig.M or rig.C)) > len(rig.M),
     }
@@ -89,6 +90,9 @@ def start(nodes):
 def wipe(node):
     time.sleep(0.2)
     shutil.rmtree(node.data, ignore_errors=True)
+    node.disks_lost += 1
+    if node.disks_lost % 2:  # A disk may be swapped with the machine off, or on.
+        node.reboot()
 
 
 def snapshot(node):
@@ -136,6 +140,8 @@ def strike(rig, kind, nodes, size=None, peers=None):
         freeze(nodes)
         undo = [rig.net.drop(nodes, rig.everyone)]
         kill(nodes)
+        for node in nodes:
+            node.reboot()
         disks = [n.disk for n in nodes if n.disk]
         undo += [disk.mount for disk in disks if not disk.lose_power()] + [n.start for n in nodes]
     else:

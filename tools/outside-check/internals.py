@@ -113,3 +113,31 @@ for server in servers:
         threading.Thread(target=deaf, args=(server, to)).start()
     threading.Thread(target=talk, args=(server,)).start()
 """
+
+OPENS_ALL_EXACT_PRICES = """
+from hushgrid.market.crossing import Crossing
+real = Crossing.next_price
+def greedy(s, left):
+    spare = (float(price) for rung, price in enumerate(s.probes) if rung not in s.totals_kw)
+    return real(s, left) or (next(spare) if left > 0 else None)
+Crossing.next_price = greedy
+"""
+
+OPENS_ALL_BLURRED_PRICES = """
+from hushgrid.market.search import Search
+Search.is_proven = property(lambda s: len(s._blurred_kw) >= 16)
+Search.next_blurred = lambda s, left: float(s._grid[-1 - left]) if left > 0 else None
+"""
+
+
+def rot_record(data_dir, stored):
+    """Flips a bit of the price, in each copy in etcd's database. Returns how many there were."""
+    count = 0
+    for path in data_dir.glob("life-*/**/snap/db"):
+        with path.open("r+b") as file:
+            for found in re.finditer(re.escape(stored), file.read()):
+                at = stored.index(b"\xcb") + 3
+                file.seek(found.start() + at)
+                file.write(bytes([stored[at] ^ 16]))
+                count += 1
+    return count

@@ -18,7 +18,7 @@ from faults import blow, case, kill, start, strike
 from rig import NATS, now, sh
 
 LANES = {}
-ALWAYS = "B1 B2 B3 B4 B5 B7 D1 D2 D3 D4 D6 D7 D12 D17 D19 D20"
+ALWAYS = "B1 B2 B3 B4 B5 B7 D1 D2 D3 D4 D6 D7 D12 D16 D17 D19 D20"
 DEFAULTS = {"etcd": False, "auditors": 1, "brokers": 1}  # what `init` gives: one of each, on SQLite
 SMALL = DEFAULTS | {"fleet": ((40, 1),) * 4 + ((0, 1),), "real": 1}
 
@@ -162,8 +162,8 @@ def power_cuts(rig):
             )
 
 
-lane("B6 D5 D10", name="power_cut", disks=True)(lambda rig: power_cuts(rig))
-lane("B6 D5 D10", name="power_cut_sqlite", disks=True, **DEFAULTS)(lambda rig: power_cuts(rig))
+lane("B6 D5 D10 D18", name="power_cut", disks=True)(lambda rig: power_cuts(rig))
+lane("B6 D5 D10 D18", name="power_cut_sqlite", disks=True, **DEFAULTS)(lambda rig: power_cuts(rig))
 
 
 HOLDS = SMALL | {
@@ -457,9 +457,8 @@ def shortage(rig):
         for i in range(5):
             hosts[i]["short"] = range(first, first + 3)
         rig.until(rig.gate(first + 2) + 4)
-    # With some seeds the batteries can just cover it. check.py holds a fresh record to B1 and B2.
-    reasons = {rig.clients.records[n]["reason"] for n in range(first, first + 3)}
-    rig.expect("D2", reasons - {None} == {"shortage"}, "a shortage is called one")
+    for n in range(first, first + 3):
+        rig.expect("D2", rig.clients.records[n]["reason"] == "shortage", f"a shortage is called one: {n}")
 
 
 # One fault at a time.

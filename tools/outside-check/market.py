@@ -5,7 +5,7 @@ A row is (agent, device, p_max, p_min, price_lo, price_hi).
 
 import numpy as np
 
-DEVICES = ["base", "solar", "battery", "car", "unit"]
+DEVICES = ["base", "solar", "battery", "car", "unit", "heat_pump"]
 HEADER = "interval,agent,device,p_max_kw,p_min_kw,price_lo,price_hi\n"
 FLOOR, CAP = -1000.0, 17500.0
 
@@ -40,15 +40,11 @@ def bids(seed, number, host, interval):
     price = draw.choice([60.0, 90, 120, 200], len(who))
     add(who, 3, draw.choice([7, 7, 0], len(who)), 0, price, price)
     price = draw.uniform(30, 70, len(generators)) * level
-    add(
-        generators,
-        4,
-        0,
-        -host["cap"] * (0.01 if interval in host.get("short", ()) else 1),
-        price,
-        price + 120 * level,
-    )
+    is_short = interval in host.get("short", ())
+    add(generators, 4, 0, -host["cap"] * (0.01 if is_short else 1), price, price + 120 * level)
     rows = np.round(np.concatenate(rows), 3)
+    if is_short:  # Each home draws 0.3 kW or more, and the generators have 0.065 kW for each.
+        rows[np.isin(rows[:, 1], (1, 2)), 3] = 0
     return rows[np.argsort(rows[:, 0], kind="stable")]
 
 

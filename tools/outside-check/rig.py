@@ -106,7 +106,7 @@ class Node:
         self.config, self.data = self.dir / config, self.dir / "data"
         self.args, self.cmd = [*command, self.config], None
         self.process, self.wanted, self.broker, self.serving_at = None, False, None, 0.0
-        self.busy = threading.Lock()
+        self.busy, self.is_rotten = threading.Lock(), False
         if rig.deadline > rig.period:  # `init` refuses that, but a config may say it
             self.config.write_text(
                 re.sub(r"deadline_s = .*", f"deadline_s = {rig.deadline:.1f}", self.config.read_text())
@@ -116,6 +116,9 @@ class Node:
         self.env = (
             {"SHIM": str(self.knob), "LD_PRELOAD": str(rig.out / "shim.so")} if self.role in "ckah" else {}
         )
+        self.memory, self.disks_lost = rig.out / "feeds" / f"{name}.run", 0
+        self.memory.mkdir(0o700)
+        self.env["RUNTIME_DIRECTORY"] = str(self.memory)
         sh(
             "sh",
             "-ec",
@@ -123,6 +126,11 @@ class Node:
             ip link set v{name} master br0 up; ip -n {name} addr add {ip}/24 dev eth0
             ip -n {name} link set eth0 up; ip -n {name} link set lo up""",
         )
+
+    def reboot(self):
+        """Its folder in memory is lost."""
+        shutil.rmtree(self.memory)
+        self.memory.mkdir(0o700)
 
     def _turn(self, at, seconds):
         with self.knob.open("r+b") as file:
@@ -292,12 +300,14 @@ class Rig:
         old=False,
         connection=None,
         cell_hosts=0,
+        equipment=(),
     ):
         """`fleet`: (homes, generators) of each host.
 
         `real`: one-home hosts on MQTT. `standing`: hosts whose bids name no interval.
         `connection`: the grid's terms, or else it is an island. `cell_hosts`: a cell's usual size. With it
-        come a second pair of brokers and two concentrators.
+        come a second pair of brokers and two concentrators. `equipment`: a class of equipment.py for each
+        further real home.
         """
         self.repo, self.out, self.seed, self.period, self.deadline = repo, out, seed, period, deadline
         self.disks, self.levels, self.direct, self.grid = disks, levels, not brokers, out / "grid"
@@ -321,6 +331,7 @@ class Rig:
             "altered_host": False,
             "min_homes": min_homes,
             "connection": connection,
+            "ranges": collections.defaultdict(list),
         }
         self.history |= {k: [] for k in LISTS.split()}
         for name in ("logs", "feeds", "disks"):
@@ -381,6 +392,10 @@ class Rig:
             self.enroll(homes, generators, feed="standing" if i in standing else "window")
         for _ in range(real):
             self.enroll(1, feed="mqtt")
+        self.equipment = [kind() for kind in equipment]
+        for house in self.equipment:
+            house.install(self, self.enroll(1 - house.is_generator, int(house.is_generator), feed="mqtt"))
+            self.history["hosts"][house.host.i]["devices"] = house.devices.count("[devices.")
         self.C, self.A, self.K = (
             nodes("coordinator", c),
             nodes("auditor", a),
@@ -396,6 +411,8 @@ class Rig:
         self.push()
         self.leader = self.C[0]
         self.clients = Clients(self)
+        for house in self.equipment:
+            self.spawn(house.run)
         for node in self.everyone:
             if node.disk:
                 node.disk.sync()
@@ -443,6 +460,7 @@ class Rig:
             "at": now(),
             "cap": self.cap,
             "feed": feed,
+            "devices": 3,
             "levels": self.levels,
         }
         self.H.append(host)
@@ -549,6 +567,9 @@ class Rig:
             else []
         )
         history["ledger"] = [json.loads(line) for line in lines]
+        log = self.hushgrid("auditor-log", self.A[0].config, "--first", 0, "--json").stdout
+        history["last_audit"] = [json.loads(line) for line in log.splitlines()]
+        history["directory"] = (self.grid / "directory.signed").read_bytes()
         history["verify"] = self.hushgrid("ledger", "verify", config, check=False).returncode
         history["stored"] = self.clients.stored_hashes()
         for node in self.everyone:

@@ -22,8 +22,17 @@ def play(repo, out, name, seed):
     """One lane, inside its own network, mount and pid namespaces."""
     import check
     import lanes
+    import misuse_lanes  # noqa: F401 (it and home_lanes add theirs to lanes.LANES)
+    import played_lanes
     import rig
 
+    if name in played_lanes.LANES:
+        signal.alarm(int(LIMIT_S))
+        played_lanes.LANES[name](played := played_lanes.Play(repo, out, seed))
+        print("tests by promise:", dict(played.evidence))
+        verdict = {"broken": sorted(played.broken), "errors": [], "tests": played.evidence}
+        (out / "verdict.json").write_text(json.dumps(verdict))
+        return
     errors, lane = [], lanes.LANES[name]
     threading.excepthook = lambda hook: errors.append("".join(traceback.format_exception(hook.exc_value)))
     signal.signal(signal.SIGALRM, signal.default_int_handler)

@@ -291,3 +291,20 @@ def test_the_record_names_the_exact_set_and_lies_between_prices_opened_exactly(c
 def test_no_record_is_countersigned_before_an_exact_opening():
     auditor, announce = opened_once(exact=False)
     assert refused(auditor.countersign(record_of(FLEET, announce, EVERYONE, (0, 0)))) == "not_the_exact_pass"
+
+
+# What docs/promise-list.md promises, and the rules no longer keep.
+
+
+@pytest.mark.xfail(strict=True, reason="N37: 16 blurred and 16 exact openings make 32 prices")
+def test_an_interval_is_opened_at_24_prices_at_most():
+    auditor = Replica(FLEET)
+    announce = auditor.announce()
+    replies = [auditor.open(announce, EVERYONE, column, exact=column >= 16) for column in range(25)]
+    assert "too_many_openings" in map(refused, replies)
+
+
+@pytest.mark.xfail(strict=True, reason="N37: a later set may have a home that an earlier one lacked")
+def test_no_home_joins_the_sets_of_an_interval_once_one_is_opened():
+    auditor, _ = opened_once(LESS_VICTIM, exact=False)
+    assert refused(auditor.open(auditor.announce(2), EVERYONE))

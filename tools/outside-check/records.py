@@ -1,0 +1,91 @@
+"""A record's hash and countersignature, written from docs/ledger.md alone."""
+
+import hashlib
+import struct
+import zlib
+
+import msgspec
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+
+FIELDS = """version interval status reason price homes_kw generators left_out imbalance_kw passes rounds
+gate_closed_at committed_at prev_hash price_lo price_hi fill pass_id homes homes_enrolled total_lo_kw
+total_hi_kw bound_kw not_acted consensus ratio_terms countersignature outlooks lists_root wholesale_price
+residual_kw import_kw over_limit_kw meter_stale grid_terms controls"""
+LAST_FIELD = {2: "ratio_terms", 3: "countersignature", 4: "lists_root", 5: "controls"}
+
+
+def head(size, *forms):
+    """The shortest of `forms`, each a first byte and a `struct` code, that holds `size`."""
+    for byte, code in forms:
+        try:
+            return bytes([byte]) + struct.pack(f">{code}", size)
+        except struct.error:
+            continue
+    raise ValueError(size)
+
+
+def pack(item):
+    if item is None or isinstance(item, bool):
+        return {None: b"\xc0", False: b"\xc2", True: b"\xc3"}[item]
+    if isinstance(item, float):
+        return head(item, (0xCB, "d"))
+    if isinstance(item, int):
+        if -32 <= item < 128:
+            return struct.pack("b", item)
+        return head(item, *enumerate("BHIQ", 0xCC), *enumerate("bhiq", 0xD0))
+    if isinstance(item, bytes):
+        return head(len(item), *enumerate("BHI", 0xC4)) + item
+    if isinstance(item, str):
+        size = len(data := item.encode())
+        return (bytes([0xA0 + size]) if size < 32 else head(size, *enumerate("BHI", 0xD9))) + data
+    short, long = (0x80, 0xDE) if isinstance(item, dict) else (0x90, 0xDC)
+    parts = [x for pair in item.items() for x in pair] if isinstance(item, dict) else item
+    first = bytes([short + len(item)]) if len(item) < 16 else head(len(item), *enumerate("HI", long))
+    return first + b"".join(map(pack, parts))
+
+
+def bitmap(agents, size):
+    bits = bytearray(size)
+    for agent in agents:
+        bits[agent // 8] |= 0x80 >> agent % 8
+    return bytes(bits)
+
+
+def hashed_bytes(record):
+    fields = record | {"generators": {int(k): kw for k, kw in record["generators"].items()}}
+    for name in ("left_out", "not_acted"):
+        agents = [] if record.get("lists_root") else record[name]
+        fields[name] = zlib.compress(bitmap(agents, max(agents) // 8 + 1), 6) if agents else b""
+    names = FIELDS.split()
+    return pack([fields[name] for name in names[: names.index(LAST_FIELD[min(record["version"], 5)]) + 1]])
+
+
+def record_hash(record):
+    return hashlib.sha256(hashed_bytes(record)).hexdigest()
+
+
+def lists_root(record):
+    """Only the first leaf has anybody in it, in a fleet of up to 4,096."""
+
+    def digest(kind, data):
+        return hashlib.sha256(kind + data).digest() if any(data) else bytes(32)
+
+    root = digest(b"\0", bitmap(record["left_out"], 512) + bitmap(record["not_acted"], 512))
+    for _ in range(13):
+        root = digest(b"\1", root + bytes(32))
+    return root.hex()
+
+
+def is_countersigned(record, directory):
+    unsigned = hashed_bytes(record | {"committed_at": 0.0, "countersignature": None})
+    for key, last_interval in msgspec.msgpack.decode(directory[64:])[20][1]:
+        try:
+            signature = bytes.fromhex(record["countersignature"] or "")
+            Ed25519PublicKey.from_public_bytes(key).verify(
+                signature, b"hushgrid countersignature 1\0" + unsigned
+            )
+        except InvalidSignature:
+            continue
+        return last_interval is None or record["interval"] <= last_interval
+    return False
