@@ -141,3 +141,12 @@ def rot_record(data_dir, stored):
                 file.write(bytes([stored[at] ^ 16]))
                 count += 1
     return count
+
+
+def append_to_sqlite(path, interval, stored):
+    db = sqlite3.connect(path)
+    with db:
+        db.execute(
+            "insert into records values (?, ?, ?)", (interval, stored, hashlib.sha256(stored).hexdigest())
+        )
+    db.close()

@@ -257,6 +257,10 @@ def rot(rig):
                     "D15", is_refused, f"another history is not restored: {shared}+{count} {target.name}"
                 )
         start(rig.C)
-    said = rig.hushgrid("ledger", "verify", forge(rig.out / "later.jsonl", ours, 1, version=99), check=False)
-    text = said.stdout + said.stderr
-    rig.expect("D25", "upgrade" in text and "damage" not in text, f"a later format is not damage: {text}")
+    later = forge(rig.out / "later.jsonl", ours, 1, version=99)
+    stored = records.hashed_bytes(json.loads(later.read_text().splitlines()[-1]))
+    internals.append_to_sqlite(backup, len(ours), stored[:2] + bytes([stored[2] + 1]) + stored[3:] + b"\xc0")
+    for source, words in ((later, "version"), (backup, "upgrade")):
+        said = rig.hushgrid("ledger", "verify", source, check=False)
+        text = said.stdout + said.stderr
+        rig.expect("D25", words in text and "damage" not in text, f"a later format is not damage: {text}")
