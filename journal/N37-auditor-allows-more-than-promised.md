@@ -3,7 +3,7 @@
 Status: open
 
 **How it showed.** [D17](../docs/promise-list.md) promises at most 24 prices an interval, for shrinking sets. The auditor grants 16 blurred openings and 16 exact ones, and opens a set that has a home which an earlier
-set of that interval lacked. It refused both at 567e67d. No honest leader did either in the outside check's run of seed 4177.
+set of that interval lacked. It refused both at 567e67d. In the lane `greedy`, an altered leader had 32 prices opened in every interval. No honest leader did either in the outside check's run of seed 4177.
 
 **Cause.** [One exact set](one-exact-set.md) replaced the old rules, and the outside check's rule for sets was eased to match. The new rules are stricter for exact totals, but a promise that is replaced is not kept.
 A set that may grow lets an operator take blurred totals without a home, and still have that home in the record: see P11.

@@ -1,6 +1,7 @@
 """A broker that reads and meddles with what it delivers. It stands before a real one, with its certificate.
 
-usage: meddler.py FOLDER ADDRESS PORT REAL_PORT. FOLDER/misdeed says how. What it sees goes to FOLDER/seen.
+usage: meddler.py FOLDER ADDRESS PORT REAL_PORT NODE. FOLDER/misdeed says how to meddle.
+What NODE and the first coordinator send goes to FOLDER/seen.
 """
 
 import asyncio
@@ -39,7 +40,8 @@ async def deliver(reader, writer):
             continue
         _, subject, *rest, size = line.split()
         earlier.append((subject, b" ".join(rest), (await reader.readexactly(int(size) + 2))[:-2]))
-        seen.write(earlier[-1][2])
+        if subject.endswith((b".coordinator-0", b"." + sys.argv[5].encode())):
+            seen.write(earlier[-1][2])
         for subject, rest, payload in meddled(earlier[-1], earlier):
             writer.write(b"MSG %b %b %d\r\n%b\r\n" % (subject, rest, len(payload), payload))
 

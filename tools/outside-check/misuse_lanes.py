@@ -39,9 +39,7 @@ def broker_refuses(rig, token, line):
 def bad_broker(rig):
     """The broker reads, repeats, alters and misdirects messages, with its own certificate."""
     broker, token = rig.B[0], (rig.H[0].dir / "broker.jwt").read_text().strip()
-    rig.expect(
-        "D22", not broker_refuses(rig, token, "SUB hushgrid.host-0.host-1 1"), "a token reads its inbox"
-    )
+    rig.expect("D22", not broker_refuses(rig, token, "SUB hushgrid.host-0.* 0 1"), "a token reads its inbox")
     for whose, line in (
         ("", ""),
         (token[:-6] + "AAAAAA", ""),
@@ -49,6 +47,8 @@ def bad_broker(rig):
         (token, "PUB hushgrid.host-1.coordinator-0 0\r\n"),
         (token, "PUB hushgrid.all.0.coordinator-0 0\r\n"),
         (token, "SUB hushgrid.host-1.* 1"),
+        (token, "SUB hushgrid.host-1.* 0 1"),
+        (token, "SUB hushgrid.*.* 0 1"),
         (token, "SUB $SYS.> 1"),
     ):
         rig.expect("D22", broker_refuses(rig, whose, line), f"a token acts only as its node: {line}")
@@ -63,6 +63,7 @@ def bad_broker(rig):
         do("nothing 0")
         mend()
         command = [Path(__file__).with_name("meddler.py"), broker.dir, broker.ip, NATS, NATS + 100]
+        command.append(rig.H[-1].source.name)
         subprocess.Popen(["nsenter", f"--net=/run/netns/{broker.name}", sys.executable, *map(str, command)])
     for misdeed in ("duplicate 100", "replay 2", "replay 30", "pose 2", "pose 30", "flip 0.3", "flip 3"):
         with case(rig, f"the broker does: {misdeed}%", [broker], when="before", limit_s=90):
