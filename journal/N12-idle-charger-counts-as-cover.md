@@ -1,17 +1,16 @@
 # N12: a home with no meter and only an idle charger counts as cover
 
-Status: partly fixed
+Status: open
 
 **How it showed.** Such a home bids exactly 0 kW whenever its car is away. Anyone can guess that, and yet it counts towards `min_share`.
 
 **Cause.** The zero is a true reading, so the rule for a silent home does not apply.
 
-**Fix.** `hushgrid home` refuses a file whose only devices are chargers, and says to add a meter. That does not depend on the car, so it tells nobody when the car is at home.
+**Failed attempt.** `hushgrid home` refused a file whose only devices were chargers. That shut out for good a home that worked, which is worse than the bug. And solar at night, or a heat pump in summer, bids the same zero.
+It was undone.
 
-**Test.** `tests/services/test_home.py`: `only_chargers`.
+**Not chosen.** Sitting out while the bid is zero would tell the operator, in every interval, whether the car is at home. And a quarter of the homes, with only solar, would make every night stale.
 
-**Cost.** Such a home takes no part until it has a meter.
+**Left to try.** The directory could say which homes have meters, so that the auditor counts only those towards `min_share`.
 
-**Open.** With no meter, solar at night or a heat pump in summer bids the same zero (`tests/devices/test_household.py`: `an_inverter_at_night`, expected to fail). Refusing those would shut out every home that joins with just an inverter.
-If they sat out while their bid is zero, a quarter of the homes could make every night stale, and one that also has a car would show when that is at home.
-A cure needs the directory to say which homes have meters, so that the auditor can count only those.
+**Test.** `tests/devices/test_household.py`: `only_device_is_an_idle_charger`, expected to fail.

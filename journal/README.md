@@ -83,7 +83,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N9](N9-no-hold-after-a-restart.md) | a host that restarts in an outage may not hold | partly fixed |
 | [N10](N10-shortage-of-ramp.md) | a shortage that comes of a generator's ramp limit never ends | fixed |
 | [N11](N11-subscriptions.md) | one small message to each home swamps the brokers with subscriptions | partly fixed |
-| [N12](N12-idle-charger-counts-as-cover.md) | a home with no meter and only an idle charger counts as cover | partly fixed |
+| [N12](N12-idle-charger-counts-as-cover.md) | a home with no meter and only an idle charger counts as cover | open |
 | [N13](N13-silent-hour-counts-as-cover.md) | a home that had been silent for an hour bid a known figure, and counted as cover | fixed |
 | [N14](N14-fresh-setpoints-taken-away.md) | a host on an old disk took away the fresh setpoints that it had given | partly fixed |
 | [N15](N15-quota-without-warning.md) | nothing warned before etcd's quota stopped the ledger | fixed |

@@ -9,7 +9,6 @@ from hushgrid.devices.models.base_load import BaseLoad
 from hushgrid.devices.models.battery import Battery
 from hushgrid.devices.models.car import Car
 from hushgrid.devices.models.model import Segment
-from hushgrid.devices.models.solar import Solar
 from hushgrid.market.outlook import FIRST_OUTLOOK
 from hushgrid.market.rewriting import is_base
 from hushgrid.market.setpoints import Setpoints
@@ -255,10 +254,10 @@ def test_an_idle_device_does_not_stand_in_for_a_meter_that_has_been_silent_for_a
     assert household.bids(0, AGENT).unsound_agents().tolist() == [7]
 
 
-@pytest.mark.xfail(strict=True, reason="N12: with no meter, an idle inverter's zero counts as cover")
-def test_a_home_whose_only_device_is_an_inverter_at_night_does_not_count_as_cover():
-    port = Port(Solar(6), 600)
+@pytest.mark.xfail(strict=True, reason="N12: with no meter, an idle charger's zero counts as cover")
+def test_a_home_whose_only_device_is_an_idle_charger_does_not_count_as_cover():
+    port = Port(Car(), 600)
     for name in port.ranges:
         port.report(name, 0.0)
-    bids = Household({"solar": port}, 300).bids(0, AGENT)
-    assert len(bids.unsound_agents()) or bids.p_max_kw.any() or bids.p_min_kw.any()
+    bids = Household({"car": port}, 300).bids(0, AGENT)
+    assert len(bids.unsound_agents()) or bids.p_max_kw.any()

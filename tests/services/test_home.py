@@ -87,14 +87,6 @@ def test_a_mistake_is_refused_by_file_and_key(load, text, old, new, said):
         load(text.replace(old, new))
 
 
-def test_a_home_with_only_chargers_is_refused_until_it_has_a_meter(load):
-    """Its zero would count as cover. Sitting out only while the car is away would say when that is."""
-    chargers = 'host = "node.toml"\n[mqtt]\n[devices.car]\n[devices.van]\nkind = "car"\n'
-    with pytest.raises(BadInput, match=r"home.toml: add a meter, as \[devices.base\]"):
-        load(chargers)
-    assert len(load(chargers + "[devices.base]\n").devices) == 3
-
-
 def test_the_owner_and_home_assistant_see_problems_and_what_left(load):
     class Outside:
         def __init__(self):

@@ -9,7 +9,6 @@ import msgspec
 
 from hushgrid.devices.adapters.settings import Device, MqttConfig, OcppConfig, parse_device
 from hushgrid.devices.models.base_load import BaseLoad
-from hushgrid.devices.models.car import Car
 from hushgrid.devices.models.model import METER_SLACK
 from hushgrid.services.host.config import HostConfig
 from hushgrid.system.addresses import parse_address
@@ -71,10 +70,5 @@ def load_home(path: Path) -> HomeConfig:
             addresses.add(address)
         if isinstance(device.port.model, BaseLoad):
             device.port.believe_at_most(METER_SLACK * file.main_fuse_kw)
-    if devices and all(isinstance(device.port.model, Car) for device in devices):
-        raise BadInput(
-            f"{path}: add a meter, as [devices.base]. With only a charger, your home's bid is a zero that "
-            "anyone can guess whenever the car is away, so it would hide no other home"
-        )
     host = load_config(file.host, HostConfig)
     return HomeConfig(path, host, devices, file.mqtt, file.ocpp, file.main_fuse_kw, file.page)
