@@ -18,13 +18,19 @@ Status: partly fixed
 - With `min_share` under a half, a silent host with most of the agents stopped a new leader for good if any other host was gone too.
 - So it did alone, if the old leader died between the countersignature and the append. `LogEnd` now says who was left out.
 
-**What is left.** The witnesses can all be wrong. If the ledger loses exactly one stale record, which only a few absent hosts hold, the auditor and every host that answers say just what they would after
-a crash before that record was written, with those hosts gone for good. That must clear unaided, so no rule can do both. A test that is expected to fail shows it.
-Nor is there a witness to a record that reached no host, or to records that the auditor's log and most hosts have lost too, or that every host has lost while the auditor is away.
-And if one host has most of the agents, its given-up records are still restored after an override and a second restore, while the others are away. A review found that; a test that is expected to fail shows it, and no mend has been tried.
+**The auditor now knows of every record,** since each is [claimed](F3-another-ledger.md) before it is appended. That mended four more cases, tested in the same file:
+- One lost stale record, which only a few absent hosts held, was written again. A successor now writes the claimed record, so it need not know whether that was ever appended. A fresh one that every host has lost comes back too.
+- Several lost stale records, of which the auditor had never been asked, left no trace in its log.
+- After an override and a second restore, a host with most of the agents put the given-up records back. The auditor now keeps the hash of the record that replaced them.
+- A ledger and hosts that were all put back vouched for each other while the auditor was away. Without the auditor, most hosts must now have run since their newest record.
+
+**What is left.** The witnesses can all be wrong. If the auditor's log is put back with the ledger, and only a few absent hosts hold the lost records, everybody in reach says just what they would
+if those records had never been written, and those hosts were gone for good. That must clear unaided, so no rule can do both. A test that is expected to fail shows it.
+A ledger and hosts that have lost everything, while the auditor is away, likewise look like a first start.
 
 **Cost.**
 - Availability: after a start or a failover, no record is written while hosts with half of the agents are away, or the auditor and any host. Before, those intervals got stale records on time; now they get them afterwards.
   A market whose `min_share` is under a half could have cleared some of them. So could one that has just been started with most of its hosts not yet installed.
-- A lost record is restored only once most hosts have answered. A large host is still waited for if a third of the other agents are away too.
-- Protocol: `AskLogEnd` and `LogEnd` are new, and a cell's state has other fields. All nodes but hosts must upgrade together.
+- A new leader also waits for the auditor if most hosts have restarted since the last record, as after a power cut. An empty log will do.
+- A lost record is restored only once most hosts have answered, and the auditor unless all have. A large host is still waited for if a third of the other agents are away too.
+- Protocol: `AskLogEnd` and `LogEnd` are new, and `Hello` and a cell's state have other fields. All nodes must upgrade together.

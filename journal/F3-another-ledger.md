@@ -1,6 +1,6 @@
 # F3: a standby on another ledger leads beside the true leader
 
-Status: partly fixed. Two stores that configs spell alike still fork the ledger.
+Status: partly fixed. Two leaders with no witness in common still fork the ledger.
 
 **How it showed.** A standby's `prefix` lacked its last slash. It found an empty ledger with no leader, healed it from the hosts, and led. Devices followed records that the true ledger lacks.
 A move to a new etcd cluster did the same, since `enroll coordinator` went on writing the old endpoints.
@@ -15,10 +15,22 @@ So a coordinator that was forgotten, with the old directory and the old cluster,
 
 **Not done, and why.** A name kept in the store can't do this. A lost ledger must be healed unaided, so an empty store has to be given the name, and a mistyped one is empty too.
 
-**What is left.** An independent attack forked the ledger twice on real processes. A SQLite coordinator's address was moved to a live copy of it and back: the two
-ledgers differed from that interval on, and hosts were refused as on another chain. And before the chain was listed, a standby with another prefix healed its store and led beside the leader; devices followed the standby.
-One name that leads to two clusters is the same case, and `another_store` shows it in the simulator, expected to fail. A copy that hosts could not reach wrote nothing.
-An auditor replica with a mistyped `[log]` prefix forked nothing, through three failovers and a lost ledger.
-Still to try: a leader that has just healed its store could sit out one interval, and stand down if the hosts get a record from another. That would not help two stores that start empty together.
+**Two stores that configs spell alike.** An independent attack still forked the ledger twice on real processes: with a live copy of a SQLite coordinator, and with a mistyped prefix before the chain was listed.
+No store can know of its copy, but the auditor and the hosts are the same for both. So a leader now *claims* each interval before it appends, for stale records too
+([the rules](../docs/protocol.md#one-record-for-each-interval)). The auditor grants one claim, or hosts with most of the agents do if it is away. The leader that loses stands aside, and says so.
 
-**Cost.** Every coordinator must spell the endpoints alike, and a change of them takes the authority. A SQLite ledger's path is not signed: it has one coordinator, for which a wrong path is a lost ledger.
+The auditor keeps the whole record, and a successor writes that same one. So it need not tell a leader that crashed before its append from one that appended to another store.
+Claims are signed, so a false auditor can't make one up, and a leader that it refuses goes to the hosts.
+
+**Test.** `tests/protocol/simulated/test_two_stores.py`, and on real processes `mistyped_prefix_before_the_chain_is_listed`.
+
+**What is left.** One leader reaches only the auditor, and the other only the hosts. To the first that is an outage of the hosts, and to the second an outage of the auditor, and in each of those stale records must go on.
+Ending it means that either the auditor alone, or one host with most of the agents, could stop them. Neither can clear, so both write stale records with the same schedule. A test that is expected to fail shows it.
+By reading, there are also two races. A leader with the auditor's grant does not ask the hosts, so one without it relies on that record reaching them within a second of the deadline.
+And a fresh record whose leader dies between its append and telling anybody gives way, after the deadline, to a stale one in the other store.
+
+**Cost.**
+- Every coordinator must spell the endpoints alike, and a change of them takes the authority. A SQLite ledger's path is not signed: it has one coordinator, for which a wrong path is a lost ledger.
+- Speed: one more exchange with the auditor, and one synced write of its log, before each append. A second follows it, and is not waited for.
+- Availability: without the auditor a record is a second later, and needs hosts with most of the agents. A failover in that moment waits up to 10 s for their grants to lapse. The first clearing after a store is healed begins up to 5 s late, so that a stray that began empty loses. A stray that is a whole copy may be the one that goes on.
+- Protocol: version 6. All nodes upgrade together. The head of the auditor's log has one more field, and older logs are read as they are.

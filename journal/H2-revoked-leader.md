@@ -20,6 +20,8 @@ directory. The others can't be set up on the older code. With the members' resta
 
 **Still open.** A key that is shared, by `init --etcd-cert` or from an earlier release, can't be revoked by the authority. One test is marked as expected to
 fail, and [the ledger's page](../docs/ledger.md#who-may-write) says how to move on. What a thief wrote before the revocation stays.
+No member can tell the thief from an honest coordinator while both hold the same key, and that is all that such members trust. Any new key or authority that was announced to them through etcd could be the thief's own.
+So somebody must carry `coordinators.crt` to each member, and a new key to each coordinator, which is what that page says.
 
 **Not tried.** etcd's users and roles, which would need a root password on every member.
 

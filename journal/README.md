@@ -55,7 +55,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [B15](B15-forged-totals.md) | devices agree with a price that the operator has forged | partly fixed |
 | [S8](S8-stock-python.md) | no node started on Debian 12's own Python | fixed |
 | [S9](S9-huge-messages.md) | one member stops the leader with a huge message, or fills a generator's memory | fixed |
-| [S10](S10-wrong-clocks-use-up-the-future.md) | two fast clocks used up intervals still to come | partly fixed |
+| [S10](S10-wrong-clocks-use-up-the-future.md) | two fast clocks used up intervals still to come | fixed |
 | [S11](S11-brokers-apart.md) | two brokers are up, and can't reach each other | fixed |
 | [S12](S12-leader-without-auditor.md) | a leader that could not reach the auditor kept the lead | fixed |
 | [S13](S13-broker-memory.md) | one home takes each broker to 1.5 GB | fixed |
@@ -88,6 +88,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N14](N14-fresh-setpoints-taken-away.md) | a host on an old disk took away the fresh setpoints that it had given | partly fixed |
 | [N15](N15-quota-without-warning.md) | nothing warned before etcd's quota stopped the ledger | fixed |
 | [N16](N16-stolen-auditor-key.md) | an operator could keep a host sealing for a stolen auditor's key, for ever | fixed |
+| [N20](N20-small-cells-run-out-of-passes.md) | a very small cell under heavy faults runs out of time for its passes | open |
 | [N37](N37-auditor-allows-more-than-promised.md) | the auditor opens 32 prices, and for sets that grow, where 24 and shrinking sets were promised | open |
 | [N45](N45-stall-costs-every-interval.md) | a host that keeps stalling costs its wait in every interval | open |
 | [N46](N46-longer-ladders.md) | the search needs longer ladders than it did, and two passes for a shortage | open |

@@ -1,6 +1,6 @@
 # S10: two fast clocks used up intervals still to come
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** After a power cut, two homes with fast clocks were back first, and outvoted a correct leader and auditor. It wrote stale records for intervals still to come.
 
@@ -11,8 +11,10 @@ A record that a host offers for a lost interval must also be of a gate that has 
 
 **Tests.** `tests/findings/test_s10_the_markets_time.py`, and `test_w9_s10_real_clocks.py` on real processes.
 
-**Cost.** One clock alone writes no record. Two of the three that are both ahead are still believed.
+**Afterwards.** The outside check's lane `storm_clocks` set the auditor and one standby 45 s ahead, with every host right. The standby took the lead, and wrote four stale records early.
+By wall clocks alone that looks just like hosts that are all behind, where the market is meant to go on. The monotonic clock tells them apart.
+The market's time may now be ahead of the fleet's only by running on from a moment at which the fleet agreed. The fleet's time is that of hosts with most of the agents, or of half of the hosts if that is later,
+so that no one host can hold it back. `both_ahead_write_no_record_early` and the tests after it show that.
 
-**What is left.** The outside check's lane `storm_clocks` set the auditor and one standby 45 s ahead, with every host right. The standby took the lead, and wrote four stale records early.
-To a leader that looks just like hosts that are all behind, where the market is now meant to go on. Letting the hosts of most agents hold back every record would end it, but they could then stop the market by their clocks.
-That is not tried. `test_a_leader_and_an_auditor_that_are_both_ahead_write_no_record_early` is expected to fail.
+**Cost.** One clock alone writes no record. A coordinator that takes the lead while most hosts have started with clocks that are behind has no such moment, and goes by theirs until they are set.
+Those hosts sit out, so the records that are late would have been stale. The hosts' clock is still believed if the leader's or the auditor's is ahead with it, and one host with most of the agents can be that clock.

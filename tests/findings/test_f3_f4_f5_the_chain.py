@@ -253,7 +253,6 @@ def test_a_move_that_leaves_the_newest_records_behind_gets_them_back(tmp_path, c
         assert not any("aside" in log_of(enrolled, host) for host in HOSTS)
 
 
-@pytest.mark.xfail(strict=True, reason="F3: nothing tells apart two stores that configs spell alike")
 def test_a_standby_whose_endpoints_lead_to_another_store_writes_no_second_record():
     story, other = Story(coordinators=2), SharedLedger()
     story.play_to(1.5)
@@ -263,6 +262,21 @@ def test_a_standby_whose_endpoints_lead_to_another_store_writes_no_second_record
     story.cluster.ledger = other
     story.play_to(5.9)
     assert {each.hash for each in other.confirmed} <= {each.hash for each in story.ledger.confirmed}
+
+
+def test_nor_does_one_with_a_mistyped_prefix_before_the_chain_is_listed(tmp_path, cluster):
+    options = "--ledger", "etcd", *etcd_options(cluster.ledger), "--coordinator", f"127.0.0.1:{free_port()}"
+    with deployed(tmp_path, *options) as enrolled:
+        enrolled.sign_chain(None)
+        edit(enrolled, STANDBY, "ledger", prefix=cluster.ledger.prefix[:-1] + "-typo/")
+        enrolled.start(*NODES)
+        enrolled.await_fresh(DEMAND_KW)
+        enrolled.start(STANDBY)
+        eventually(lambda: "to another store" in log_of(enrolled, COORDINATOR) + log_of(enrolled, STANDBY))
+        enrolled.await_fresh(DEMAND_KW)
+        one, other = (contents(enrolled.config(name).ledger) for name in (COORDINATOR, STANDBY))
+        assert one[: len(other)] == other[: len(one)]
+        assert "other_chain" not in log_of(enrolled, COORDINATOR) + log_of(enrolled, STANDBY)
 
 
 # A new chain.

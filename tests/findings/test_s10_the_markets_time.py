@@ -6,9 +6,11 @@ import numpy as np
 import pytest
 
 from hushgrid.protocol import messages as m
+from hushgrid.protocol.coordinator.market_time import MarketTime
 from hushgrid_testbed.transcripts.recorder import Recorder
 from tests.findings.simulated import LEADER, health, outcomes, steady
 from tests.findings.wrong_clocks import PERIOD_S, YEAR_S, Clocks, gate_s
+from tests.protocol.simulated.test_new_directories import leader_of
 
 EVERYONE = "fresh", set()
 
@@ -81,10 +83,11 @@ def test_one_clock_alone_writes_no_record(monkeypatch, ahead_s):
 
 
 def test_a_host_follows_no_record_whose_gate_is_still_to_come(monkeypatch):
-    """It takes both the leader and the auditor to write one."""
+    """It takes the auditor and an altered leader to write one."""
     clocks = Clocks(monkeypatch, 20)
     cluster = clocks.cluster
     clocks.play_to(gate_s(0.2))
+    monkeypatch.setattr(MarketTime, "_hold_back", lambda _: False)
     clocks.step(cluster.coordinators + cluster.auditors, 10 * PERIOD_S)
     clocks.play_to(gate_s(1.2))
     assert cluster.interval > 5
@@ -113,10 +116,70 @@ def test_the_time_costs_hosts_no_summons_and_a_slow_one_few_records(monkeypatch,
     )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="S10: leader and auditor outvote all the hosts")
 def test_a_leader_and_an_auditor_that_are_both_ahead_write_no_record_early(monkeypatch):
     clocks = Clocks(monkeypatch, 5)
     clocks.play_to(gate_s(0.2))
     clocks.step(clocks.cluster.coordinators + clocks.cluster.auditors, 3.5 * PERIOD_S)
     clocks.play_to(gate_s(0.9))
     assert clocks.cluster.interval == 1
+
+
+@pytest.mark.parametrize("ahead_s", [12.0, 45.0, YEAR_S])
+@pytest.mark.parametrize("how", ["step", "restart", "power cut", "hosts away", "standby"])
+def test_nor_however_they_come_to_be_ahead(monkeypatch, how, ahead_s):
+    """Every interval still gets its record, and the market clears once they are set."""
+    clocks = Clocks(monkeypatch, 6, coordinators=2)
+    cluster = clocks.cluster
+    clocks.play_to(gate_s(0.2))
+    leader, wrong = leader_of(cluster), cluster.coordinators + cluster.auditors
+    if how == "standby":
+        wrong.remove(leader)
+        clocks.restart([leader], down_s=1000)
+    if how in ("power cut", "hosts away"):
+        clocks.restart(cluster.hosts, down_s=1.5 * PERIOD_S if how == "hosts away" else 1)
+    (clocks.restart if how in ("restart", "power cut") else clocks.step)(wrong, ahead_s)
+    clocks.play_to(gate_s(2.9))
+    assert cluster.interval == 3
+    assert "ahead of the hosts'" in cluster.network.processes[leader_of(cluster)].node.node.health().problem
+    clocks.step(wrong, 0)
+    assert clocks.finish() == []
+    assert outcomes(cluster)[4:] == [EVERYONE] * 2
+
+
+def test_nor_if_the_hosts_go_away_after_holding_a_new_leader_back(monkeypatch):
+    clocks = Clocks(monkeypatch, 5)
+    clocks.play_to(gate_s(0.2))
+    clocks.restart(clocks.cluster.coordinators + clocks.cluster.auditors, YEAR_S)
+    clocks.play_to(gate_s(0.7))
+    clocks.restart(clocks.cluster.hosts, down_s=1000)
+    clocks.play_to(gate_s(1.9))
+    assert clocks.cluster.interval == 2
+
+
+def test_nor_if_they_get_there_in_small_steps(monkeypatch):
+    clocks = Clocks(monkeypatch, 5)
+    for step in range(1, 100):
+        clocks.play_to(gate_s(0.2) + step / 10)
+        clocks.step(clocks.cluster.coordinators + clocks.cluster.auditors, step * 0.9)
+    clocks.play_to(gate_s(1.4))
+    assert clocks.cluster.interval <= 2
+
+
+@pytest.mark.parametrize("leader_restarts", [False, True])
+def test_one_host_with_most_of_the_agents_cannot_hold_the_time_back(monkeypatch, leader_restarts):
+    agents = len(steady(12, 1).roles)
+    clocks = Clocks(monkeypatch, 3, host=np.arange(agents).clip(max=6), fleet={"min_share": 0.25})
+    clocks.play_to(gate_s(0.2))
+    clocks.restart(clocks.cluster.hosts[-1:], ahead_s=-YEAR_S)
+    clocks.restart([LEADER] * leader_restarts)
+    clocks.play_to(gate_s(2.9))
+    assert clocks.cluster.interval == 3
+
+
+def test_a_new_leader_goes_on_if_the_hosts_have_kept_the_time_while_their_clocks_were_set_back(monkeypatch):
+    clocks = Clocks(monkeypatch, 3)
+    clocks.play_to(gate_s(0.2))
+    clocks.step(clocks.cluster.hosts, -YEAR_S)
+    clocks.restart([LEADER], down_s=2)
+    clocks.play_to(gate_s(2.9))
+    assert outcomes(clocks.cluster) == [EVERYONE] * 3

@@ -74,14 +74,24 @@ def test_so_does_its_successor_and_it_names_none_that_came_since(monkeypatch, mo
     assert second.not_acted.tolist() == [agent for agent in range(3, 103, 4) if founders[agent]]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W22: a record does not name its directory")
-def test_so_does_a_successor_that_finds_no_sealed_totals():
+_NOR_THE_AUDITORS = pytest.param(
+    True,
+    marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="W22: a record does not name its directory"
+    ),
+)
+
+
+@pytest.mark.parametrize("log_is_lost_too", [False, _NOR_THE_AUDITORS])
+def test_so_does_a_successor_that_finds_no_sealed_totals(log_is_lost_too):
     fleet = {"active": ~np.isin(AGENTS, range(40, 60))}
     cluster = cluster_for(steady(HOMES, 2), timetable=TIMETABLE, coordinators=2, fleet=fleet)
     once_at(cluster, "before appending", 0, lambda: cluster.kill(cluster.hosts[3], down_s=100))
     play_until(cluster, 20)
     cluster.kill(leader_of(cluster), down_s=100)
     del cluster.ledger.notices["sealed_totals"]
+    if log_is_lost_too:
+        cluster.audit_log.put_back(0)
     play_until(cluster, 58)
     assert cluster.ledger.records[1].not_acted.tolist() == cluster.setup.fleet.agents_of(3).tolist()
 

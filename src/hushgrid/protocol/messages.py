@@ -38,6 +38,7 @@ VOID, COUNTED = -2, -1
 """In a roll call: an edge that has no turn in a tree."""
 HELLO_RECORDS_BYTES = 1 << 18
 """A `Hello` takes no further record once it holds this much."""
+OVERRIDES_KEPT = 64
 _OTHER_COLUMNS = 64  # the canaries, the checksum, the weight, and what names the row
 
 Count = Annotated[int, msgspec.Meta(ge=0, lt=2**31)]
@@ -53,6 +54,7 @@ Hosts = Annotated[list[Count], msgspec.Meta(max_length=1 << 20)]
 Arrays = Annotated[list[memoryview], msgspec.Meta(max_length=64)]
 Short = Annotated[bytes, msgspec.Meta(max_length=64)]
 """A digest, a signature or a token."""
+Hash = Annotated[str, msgspec.Meta(max_length=64)]
 # These grow with the fleet, so it is `transport.sizes` that holds them to what the directory allows.
 ByAgent = Annotated[bytes, msgspec.Meta(max_length=8 * MAX_AGENTS)]
 RecordBody = Annotated[bytes, msgspec.Meta(max_length=MAX_AGENTS // 2)]
@@ -140,6 +142,8 @@ class Hello(_Message, frozen=True):
     pass_number: Annotated[int, msgspec.Meta(ge=0, le=MAX_PASSES)]
     """The newest pass that the host has seen, or zero."""
     gate_closed_at: Seconds
+    has_run_since: bool = False
+    """It followed its newest record in this life. Otherwise its journal may be an old copy."""
 
 
 class NewDirectory(_Message, frozen=True):
@@ -396,6 +400,21 @@ class Commit(_Message, frozen=True):
     """The ledger has lost the records between the host's newest and these, so it is to pass over them."""
 
 
+class AskGrant(_Message, frozen=True):
+    """From a leader that is about to write this interval's record, and has no answer from the auditor."""
+
+    interval: Count
+    term: int
+    """Drawn afresh by each leader."""
+
+
+class Grant(_Message, frozen=True):
+    interval: Count
+    term: int
+    is_given: bool
+    """Unless the host has a record of that interval, or has just granted it to another leader."""
+
+
 class Ping(_Message, frozen=True):
     """Any coordinator may send one at any time. A host or an auditor sends it back."""
 
@@ -539,8 +558,21 @@ class Delivered(_Message, frozen=True):
     """The market's time, when the last host said that it had acted."""
 
 
-CellRequest = AwaitHosts | Muster | Sum | Deliver
-CellReply = Begun | Mustered | Summed | Delivered
+class PollHosts(_Message, frozen=True):
+    request: AskGrant
+    waits_for_all: bool
+    """Or else only until hosts with most of the cell's agents have granted it."""
+
+
+class Polled(_Message, frozen=True):
+    """The counts are of agents."""
+
+    granting: Count
+    refusing: Count
+
+
+CellRequest = AwaitHosts | Muster | Sum | PollHosts | Deliver
+CellReply = Begun | Mustered | Summed | Polled | Delivered
 
 
 class CellSettings(msgspec.Struct, frozen=True, array_like=True):
@@ -650,6 +682,8 @@ class Witnesses(msgspec.Struct, frozen=True, array_like=True):
     """Those that are silent, ahead or forked."""
     missing: Hosts = []
     """The largest few of them."""
+    have_run_since: Count = 0
+    """Of the agents in `nothing_newer`, those whose hosts have not restarted since their newest record."""
 
 
 class ShownRecord(msgspec.Struct, frozen=True, array_like=True):
@@ -678,6 +712,8 @@ class CellState(msgspec.Struct, frozen=True, array_like=True):
     reply: CellReply | None
     health: HostsHealth | None
     """Now and then."""
+    fleets_offset_s: float | None = None
+    """Like `clock_offset_s`, but no one host can hold it back."""
 
 
 class CellStates(_Message, frozen=True):
@@ -711,6 +747,41 @@ class _AuditRequest(_Message, frozen=True):
     interval: Count
 
 
+class Claim(msgspec.Struct, frozen=True, array_like=True):
+    """The record that a leader is about to append: see `coordinator.claims`."""
+
+    term: int
+    """Drawn afresh by each leader."""
+    attempt: Count
+    """It rises through the term."""
+    interval: Count
+    record: RecordBody
+    took_part: ByAgent
+    """The participants of a fresh record, which names only the absent."""
+    is_appended: bool = False
+    """A store has confirmed it, so nothing may take its place."""
+    signer: Count = 0
+    signature: Short = b""
+    overrides: Annotated[dict[Count, Hash], msgspec.Meta(max_length=OVERRIDES_KEPT)] = {}
+    """By interval, the first record after the operator gave up others. The auditor adds the earlier ones."""
+
+    @property
+    def name(self) -> tuple[int, int]:
+        return self.term, self.attempt
+
+
+class AskToWrite(_AuditRequest, frozen=True):
+    claim: Claim
+    replaces: tuple[int, int] | None
+    """The name of another leader's claim."""
+
+
+class MayWrite(_Message, frozen=True):
+    nonce: int
+    unless: Claim | None
+    """The claim that stands in the way."""
+
+
 class AskLogEnd(_AuditRequest, frozen=True):
     """From a new leader, whose ledger may have lost records. It begins nothing."""
 
@@ -723,6 +794,8 @@ class LogEnd(_Message, frozen=True):
     """In the countersigned record of the one before that. 0 if there is none."""
     packed_left_out: ByAgent = b""
     """Of that record."""
+    claim: Claim | None = None
+    """The newest that it has granted."""
 
 
 class AskStanding(_AuditRequest, frozen=True):
@@ -818,8 +891,11 @@ class AuditRefusal(_Message, frozen=True):
 
 
 AskAboutSeals = AskCanarySeals | AskOpening | AskGeneratorSeals
-AuditRequest = AskLogEnd | AskStanding | AskAboutSeals | AskCountersignature
-AuditReply = LogEnd | AuditStanding | CanarySeals | Opening | GeneratorSeals | Countersignature | AuditRefusal
+AuditRequest = AskLogEnd | AskStanding | AskAboutSeals | AskCountersignature | AskToWrite
+AuditReply = (
+    LogEnd | AuditStanding | CanarySeals | Opening | GeneratorSeals | Countersignature | MayWrite
+    | AuditRefusal
+)  # fmt: skip
 AUDIT_REPLIES: dict[type[AuditRequest], type[AuditReply]] = {
     AskLogEnd: LogEnd,
     AskStanding: AuditStanding,
@@ -827,6 +903,7 @@ AUDIT_REPLIES: dict[type[AuditRequest], type[AuditReply]] = {
     AskOpening: Opening,
     AskGeneratorSeals: GeneratorSeals,
     AskCountersignature: Countersignature,
+    AskToWrite: MayWrite,
 }
 Request = Announce | RollCall | RecoveryRequest | RepairRequest
 Reply = Present | Report | RecoveryReply | RepairReply
@@ -838,10 +915,10 @@ REPLIES: dict[type[Request], type[Reply]] = {
 }
 Message = (
     Request | Reply | Hurry | Refusal | Shares | Ratio | CellRatios | Orders | CellStates
-    | Summon | Hello | NewDirectory | Commit | Acted | Ping
+    | Summon | Hello | NewDirectory | Commit | Acted | AskGrant | Grant | Ping
     | AskTime | Time | AuditRequest | AuditReply
 )  # fmt: skip
-SentByHosts = Reply | Refusal | Shares | Ratio | Hello | Acted | Ping | NewDirectory
+SentByHosts = Reply | Refusal | Shares | Ratio | Hello | Acted | Grant | Ping | NewDirectory
 """None of these takes much more memory than its bytes. Some of the operator's do."""
 
 _PREFIX = msgspec.msgpack.encode((VERSION, None))[:-1]

@@ -6,7 +6,7 @@ import msgspec
 
 from hushgrid.fleet.directory import END_OF_TIME, MAX_AGENTS
 from hushgrid.market.outlook import FIRST_OUTLOOK, HOUR, SignedOutlook
-from hushgrid.protocol.messages import SignedRatio, SignedRecord
+from hushgrid.protocol.messages import Claim, SignedRatio, SignedRecord
 from hushgrid.protocol.record import BadRecord, Record, header_of, parse_record
 from hushgrid.protocol.world import Membership
 from hushgrid.system.errors import Rejected
@@ -58,6 +58,22 @@ def by_key_that_had_ended(signed: SignedRecord, membership: Membership) -> bool:
     return not _is_signed(signed, _parsed(signed, membership).interval, membership)
 
 
+def sign_claim(claim: Claim, coordinator: int, membership: Membership) -> Claim:
+    signature = membership.sign(_claim_statement(claim))
+    return msgspec.structs.replace(claim, signer=coordinator, signature=signature)
+
+
+def claimed_record(claim: Claim, membership: Membership) -> Record | None:
+    """None unless a key that is in use has signed the claim."""
+    if not membership.verify(claim.signer, END_OF_TIME, _claim_statement(claim), claim.signature, True):
+        return None
+    try:
+        record = parse_record(claim.record)
+    except BadRecord:
+        return None
+    return record if record.interval == claim.interval else None
+
+
 def sign_ratio(pass_id: int, columns: list[int], membership: Membership) -> SignedRatio:
     return SignedRatio(columns, membership.sign(_ratio_statement(pass_id, columns)), membership.certificate)
 
@@ -65,6 +81,11 @@ def sign_ratio(pass_id: int, columns: list[int], membership: Membership) -> Sign
 def is_ratio_of(host: int, pass_id: int, ratio: SignedRatio, membership: Membership) -> bool:
     statement = _ratio_statement(pass_id, ratio.columns)
     return membership.verify_host(host, ratio.certificate, statement, ratio.signature)
+
+
+def _claim_statement(claim: Claim) -> bytes:
+    signed = [claim.term, claim.attempt, claim.interval, claim.record, claim.took_part, claim.is_appended]
+    return b"hushgrid claimed " + hashlib.sha256(msgspec.msgpack.encode(signed)).hexdigest().encode()
 
 
 def _ratio_statement(pass_id: int, columns: list[int]) -> bytes:

@@ -76,6 +76,14 @@ HELLO_EVERY_S = 1.0  # no host dials more often than this ...
 HELLOS_AHEAD_S = 20.0  # ... so one that is so far ahead of that rate only claims to restart
 ACTS_WITHIN_S = 2.0  # or a generator raises the alarm
 
+# Claiming an interval.
+
+GRANT_STANDS_S = 10.0  # a host's, from when it was last asked; longer than a poll and an append take
+HEAD_START_S = 5.0  # that a leader with a healed store gives any other, after its first gate ...
+HEAD_START_SHARE = 0.25  # ... but at most this much of the deadline
+POLL_S = 3.0  # of the hosts, at most
+CLAIM_OVERDUE_S = 5.0  # after a deadline; then a leader that stood aside takes the other to be gone
+
 # Between the leader and the concentrators.
 
 ORDERS_EVERY_S = 0.25  # and the cells' states

@@ -18,7 +18,6 @@ from hushgrid.consensus.certificate import is_exact
 from hushgrid.consensus.open_rounds import USUAL_FANOUT
 from hushgrid.fleet.names import Peer
 from hushgrid.market.timetable import Timetable
-from hushgrid.protocol.auditor.log import Entry
 from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid_testbed.faults.damage import damaged
 from hushgrid_testbed.faults.injection import Faults
@@ -285,17 +284,17 @@ class Nemesis:
         self._cluster.audit_log.down_until = EPOCH + self._cluster.network.now + seconds
 
     def _wipe_log(self, peer: Peer, seconds: float) -> None:
-        self._replace_log([], seconds)
+        self._put_log_back(0, seconds)
         self._cluster.audit_log.created_at = EPOCH + self._cluster.network.now + seconds
 
     def _roll_back_log(self, peer: Peer, seconds: float) -> None:
         """To a backup from before this interval."""
         kept = self._draw.randint(0, self._cluster.interval)
-        self._replace_log([each for each in self._cluster.audit_log.entries if each.interval < kept], seconds)
+        self._put_log_back(kept, seconds)
 
-    def _replace_log(self, entries: list[Entry], seconds: float) -> None:
+    def _put_log_back(self, intervals: int, seconds: float) -> None:
         self._excuse([], "log_lost", seconds)
-        self._cluster.audit_log.entries = entries
+        self._cluster.audit_log.put_back(intervals)
         for auditor in self._cluster.auditors:
             self._cluster.kill(auditor, seconds)
 

@@ -25,12 +25,12 @@ from hushgrid.services.host.store import Store
 def _sign_before_commit() -> AbstractContextManager[object]:
     append = Leader._append
 
-    def hasty(leader: Leader, record: Callable[[], Record]) -> Work[Record]:
+    def hasty(leader: Leader, record: Callable[[], Record], needs_a_claim: bool = False) -> Work[Record]:
         chosen = record()
         signed = [sign_record(chosen, leader._resources.number, leader._resources.membership)]
         for cell in leader._resources.concentrator.cells.values():
             cell.delivery.broadcast(Deliver(signed, newest=True, greeted=2**62))
-        return append(leader, lambda: chosen)
+        return append(leader, lambda: chosen, needs_a_claim)
 
     return patch.object(Leader, "_append", hasty)
 
@@ -58,10 +58,10 @@ def _ignore_the_fencing() -> AbstractContextManager[object]:
     """A leader whose append the ledger has refused carries on as if it had been accepted."""
     append = Leader._append
 
-    def deaf(leader: Leader, record: Callable[[], Record]) -> Work[Record]:
+    def deaf(leader: Leader, record: Callable[[], Record], needs_a_claim: bool = False) -> Work[Record]:
         chosen = record()
         try:
-            return (yield from append(leader, record))
+            return (yield from append(leader, record, needs_a_claim))
         except StartOver:
             leader._cells.head = chosen
             return chosen

@@ -15,6 +15,7 @@ from hushgrid.market.units import Index
 from hushgrid.protocol.auditor.auditor import Secrets
 from hushgrid.protocol.auditor.log import Entry, IntervalLog, Newest
 from hushgrid.protocol.ledger import Conflict, Topic, Unavailable
+from hushgrid.protocol.messages import Claim
 from hushgrid.protocol.record import Record
 from hushgrid.services.host.journal import Kind
 from hushgrid.services.host.journal_entry import Damaged, unwrap, wrap
@@ -214,18 +215,30 @@ class SharedAuditLog:
     confirmed: list[Entry] = field(default_factory=list)
     """Every append that ever succeeded, whatever became of it."""
     down_until: float = 0.0
+    claims: list[Claim] = field(default_factory=list)
+
+    def put_back(self, intervals: int) -> None:
+        """To when it knew of so many."""
+        self.entries = [entry for entry in self.entries if entry.interval < intervals]
+        self.claims = [claim for claim in self.claims if claim.interval < intervals]
 
     def newest(self) -> Newest:
         if self.now() < self.down_until:
             raise Unavailable("no quorum")
         entries = [entry for entry in self.entries if entry.interval == self.entries[-1].interval]
-        return Newest(self.created_at, IntervalLog(tuple(entries)) if entries else None)
+        log = IntervalLog(tuple(entries)) if entries else None
+        return Newest(self.created_at, log, self.claims[-1] if self.claims else None)
 
     def append(self, after: Newest, entries: list[Entry]) -> None:
         if after != self.newest():
             raise Conflict
         self.entries += entries
         self.confirmed += entries
+
+    def grant(self, after: Newest, claim: Claim) -> None:
+        if after != self.newest():
+            raise Conflict
+        self.claims.append(claim)
 
 
 @dataclass(frozen=True)
@@ -242,6 +255,11 @@ class VirtualAuditLog:
         self.moment("before logging")
         self.shared.append(after, entries)
         self.moment("after logging")
+
+    def grant(self, after: Newest, claim: Claim) -> None:
+        self.moment("before granting")
+        self.shared.grant(after, claim)
+        self.moment("after granting")
 
 
 def _stamp(signer: int, data: bytes) -> bytes:

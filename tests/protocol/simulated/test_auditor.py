@@ -89,7 +89,7 @@ def test_a_lone_auditor_that_restarts_costs_no_interval():
 @pytest.mark.parametrize("timetable", [PERIODIC, BACK_TO_BACK], ids=["periodic", "back to back"])
 def test_an_auditor_that_has_lost_its_log_opens_no_second_set_and_serves_the_next_gate(timetable):
     def wipe(cluster, peer):
-        cluster.audit_log.entries = []
+        cluster.audit_log.put_back(0)
         cluster.audit_log.created_at = EPOCH + cluster.network.now + 1
         cluster.notes.append({"interval": 0, "kind": "log_lost"})
         cluster.kill(peer, down_s=1)

@@ -94,11 +94,14 @@ def test_later_seeds_that_once_failed(seed):
     assert play(seed)[2] == []
 
 
-def test_a_leader_that_wakes_up_deposed_tries_to_append_and_commits_nothing():
+@pytest.mark.parametrize(
+    ("asking", "tries"), [("AskCountersignature", []), ("AskToWrite", ["before appending"])]
+)
+def test_a_leader_that_wakes_up_deposed_commits_nothing_and_tries_to_only_with_a_claim(asking, tries):
     cluster, paused, appended_at = cluster_for(MARKET, hosts=3, coordinators=3), [], []
 
     def pause_once(peer, name):
-        if name == "sending AskCountersignature" and not paused:
+        if name == f"sending {asking}" and not paused:
             paused.append(peer)
             cluster.network.processes[peer].pause(8.0)
         if name.endswith("appending") and peer in paused:
@@ -107,7 +110,7 @@ def test_a_leader_that_wakes_up_deposed_tries_to_append_and_commits_nothing():
     cluster.on_moment = pause_once
     cluster.run()
     cluster.network.run_until(lambda: False, 20.0)
-    assert appended_at == ["before appending"]
+    assert appended_at == tries
     assert audit(cluster) == []
 
 

@@ -80,8 +80,7 @@ class Story:
         self.restart_the_leader()
         del self.ledger.records[records:]
         if auditor_too:
-            log = self.cluster.audit_log
-            log.entries = [entry for entry in log.entries if entry.interval < records]
+            self.cluster.audit_log.put_back(records)
 
     def wipe(self, hosts) -> None:
         for host in hosts:
@@ -192,7 +191,7 @@ def test_nor_by_hosts_that_have_lost_their_disks_along_with_the_auditor():
     story.stop(story.hosts[:3], until=5.5)
     story.wipe(story.hosts[3:])
     story.put_back(2)
-    story.cluster.audit_log.entries = []
+    story.cluster.audit_log.put_back(0)
     story.assert_one_chain_that_clears()
 
 
@@ -209,10 +208,47 @@ def test_nor_by_hosts_that_have_all_lost_their_disks_while_the_auditor_is_late()
     assert "has lost record 2" in story.problem
 
 
-_ONE_HAS_MOST = pytest.param(
-    [0, 0, 0, *range(1, 8), *[8] * 12],
-    marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="F2: it is most of the witnesses"),
-)
+@in_any_layout
+def test_nor_by_hosts_that_were_all_put_back_while_the_auditor_is_away(layout):
+    story = Story(layout)
+    story.play_to(1.5)
+    copies = {host: dict(disk.entries) for host, disk in story.cluster.disks.items()}
+    story.play_to(3.5)
+    story.stop(story.auditors, until=5)
+    story.stop(story.hosts, until=3.6)
+    for host, entries in copies.items():
+        story.cluster.disks[host].become(entries)
+    story.put_back(2)
+    story.play_to(4.9)
+    assert len(story.ledger.records) == 2
+    assert story.problem.endswith("it waits for the auditor")
+    story.play_to(5.9)
+    assert "has lost record 2" in story.problem
+
+
+def test_but_a_failover_with_no_auditor_goes_on_if_the_hosts_have_kept_running():
+    story = Story()
+    story.play_to(1.5)
+    story.stop(story.auditors)
+    story.restart_the_leader()
+    story.play_to(INTERVALS - 0.1)
+    assert [record.reason for record in story.ledger.records[2:]] == ["no_auditor"] * 6
+
+
+def test_nor_by_every_host_if_the_auditor_knows_of_stale_records_that_they_have_lost():
+    story = Story()
+    story.play_to(1.5)
+    story.stop([LEADER], until=3.85)
+    story.play_to(3.95)
+    assert [record.status for record in story.ledger.records[2:]] == ["stale"] * 2
+    story.wipe(story.hosts)
+    story.put_back(2)
+    story.play_to(5.9)
+    assert len(story.ledger.records) == 2
+    assert "has lost record 2" in story.problem
+
+
+_ONE_HAS_MOST = [0, 0, 0, *range(1, 8), *[8] * 12]
 
 
 @pytest.mark.parametrize("host", [None, _ONE_HAS_MOST], ids=["of one home", "with most of the agents"])
@@ -236,6 +272,24 @@ def test_nor_by_one_host_that_still_holds_records_which_were_given_up(host):
     assert story.ledger.records[: len(acted_on)] == acted_on
 
 
+@pytest.mark.parametrize("away", ["nobody", "the auditor", "the auditor and the other hosts"])
+def test_nor_do_its_records_win_because_it_has_most_of_the_agents(away):
+    story = Story(host=_ONE_HAS_MOST)
+    story.play_to(2.5)
+    story.stop(story.hosts[-1:], until=4.6)
+    story.wipe(story.hosts[:-1])
+    story.put_back(1)
+    story.play_to(3.2)
+    story.override(1, "meant")
+    story.play_to(4.7)
+    acted_on = list(story.ledger.records)
+    story.stop(story.auditors * ("auditor" in away) + story.hosts[:-1] * ("hosts" in away), until=5.8)
+    story.put_back(1)
+    story.play_to(7.5)
+    assert story.ledger.records[: len(acted_on)] == acted_on
+    assert (len(acted_on), story.ledger.records[7].status) == (5, "fresh")
+
+
 @in_any_layout
 def test_hosts_whose_records_it_cannot_verify_do_not_vouch_for_the_ledger(layout, monkeypatch):
     story = Story(layout)
@@ -250,18 +304,32 @@ def test_hosts_whose_records_it_cannot_verify_do_not_vouch_for_the_ledger(layout
     story.assert_one_chain_that_clears()
 
 
-@pytest.mark.xfail(strict=True, reason="F2: it looks just like a failover with a few hosts gone for good")
-def test_one_stale_record_that_only_a_few_absent_hosts_hold_is_not_written_again():
+def test_one_fresh_record_that_every_host_has_lost_too_comes_back_from_the_auditor():
+    story = Story()
+    story.play_to(2.95)
+    story.wipe(story.hosts)
+    story.put_back(2)
+    story.assert_one_chain_that_clears()
+
+
+_NO_WITNESS = pytest.param(
+    True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="F2: no witness knows of it")
+)
+
+
+@pytest.mark.parametrize("auditor_too", [False, _NO_WITNESS])
+def test_one_stale_record_that_only_a_few_absent_hosts_hold_is_not_written_again(auditor_too):
     story = Story()
     story.play_to(1.5)
     story.stop(story.hosts[2:], until=3)
     story.play_to(2.95)
     story.stop(story.hosts[:2], until=5.5)
-    story.put_back(2)
+    story.put_back(2, auditor_too)
     story.play_to(5.4)
     assert {each.hash for each in story.ledger.confirmed if each.interval == 2} == {
         each.hash for each in story.ledger.confirmed[2:3]
     }
+    story.assert_one_chain_that_clears()
 
 
 # The operator.

@@ -24,7 +24,7 @@ from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import Flags
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.auditor import rules
-from hushgrid.protocol.auditor.jobs import AppendToLog, ReadLog
+from hushgrid.protocol.auditor.jobs import AppendToLog, GrantClaim, ReadLog
 from hushgrid.protocol.auditor.log import Countersigned, Entry, IntervalLog, Newest, Restarted
 from hushgrid.protocol.auditor.recall import Recall
 from hushgrid.protocol.ledger import Conflict
@@ -132,7 +132,9 @@ class AuditorMachine:
                 self._decide(newest)
             case Done(AppendToLog(after, entries)):
                 # Again, since the directory may have changed meanwhile. It is now a repeated request.
-                self._decide(Newest(after.created_at, _extended(after.log, entries)))
+                self._decide(replace(after, log=_extended(after.log, entries)))
+            case Done(GrantClaim(after, claim)):
+                self._decide(replace(after, claim=claim))
             case Tick():
                 self._note_directory()
                 if self._granted:
@@ -152,7 +154,9 @@ class AuditorMachine:
         peer, request = self._waiting[0]
         self._note_directory()
         if isinstance(request, m.AskLogEnd):
-            return self._finish(_log_end(request.nonce, newest.log))
+            return self._finish(_log_end(request.nonce, newest))
+        if isinstance(request, m.AskToWrite):
+            return self._decide_claim(request, newest)
         is_whole = newest.log is None or self._recall.vouches_for(newest.log)
         try:
             entries = self._entries_for(request, newest)
@@ -170,6 +174,13 @@ class AuditorMachine:
         else:
             assert newest.log
             self._answer(newest.log)
+
+    def _decide_claim(self, request: m.AskToWrite, newest: Newest) -> None:
+        claim = rules.claim_to_keep(newest.claim, request)
+        if claim is newest.claim:
+            self._finish(m.MayWrite(request.nonce, None if claim.name == request.claim.name else claim))
+        else:
+            self._context.save(GrantClaim(newest, claim))
 
     def _restart(self, audit: IntervalLog | None, interval: int) -> list[Entry]:
         restart = Restarted(interval, self._started_at)
@@ -371,11 +382,12 @@ def _extended(audit: IntervalLog | None, entries: list[Entry]) -> IntervalLog:
     return IntervalLog((*(audit.entries if audit and same_interval else ()), *entries))
 
 
-def _log_end(nonce: int, audit: IntervalLog | None) -> m.LogEnd:
+def _log_end(nonce: int, newest: Newest) -> m.LogEnd:
+    audit = newest.log
     record = parse_record(audit.record) if audit and audit.record else None
     participants = record.homes + len(record.generators) if record else 0
     left_out = record.packed_left_out if record else b""
-    return m.LogEnd(nonce, audit.interval + 1 if audit else 0, participants, left_out)
+    return m.LogEnd(nonce, audit.interval + 1 if audit else 0, participants, left_out, newest.claim)
 
 
 def _standing(nonce: int, audit: IntervalLog) -> m.AuditStanding:

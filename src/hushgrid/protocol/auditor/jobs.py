@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 from hushgrid.protocol.auditor.log import Entry, Newest
+from hushgrid.protocol.messages import Claim
 from hushgrid.protocol.step import Job
 
 
@@ -17,3 +18,11 @@ class AppendToLog(Job[None]):
 
     after: Newest
     entries: list[Entry]
+
+
+@dataclass(eq=False)
+class GrantClaim(Job[None]):
+    """Fails likewise."""
+
+    after: Newest
+    claim: Claim

@@ -13,7 +13,7 @@ import numpy as np
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.outlook import DAY, NO_DAYS, SignedOutlook, UsualDay, with_price
 from hushgrid.market.units import Flags, Index
-from hushgrid.protocol.messages import Announce
+from hushgrid.protocol.messages import Announce, Claim
 from hushgrid.protocol.record import pack_flags, parse_record
 
 OUTLOOKS_KEPT = 3
@@ -182,6 +182,8 @@ class Newest(msgspec.Struct, frozen=True):
     """Unix seconds at which the store was first used. A log that has been lost starts anew."""
     log: IntervalLog | None
     """Of the newest interval."""
+    claim: Claim | None = None
+    """The newest that was granted. It is of a stale record too, for which no interval may have been begun."""
 
 
 class AuditLog(Protocol):
@@ -195,3 +197,6 @@ class AuditLog(Protocol):
 
         Raises `ledger.Conflict` if the log is no longer as `after` found it.
         """
+
+    def grant(self, after: Newest, claim: Claim) -> None:
+        """Durably put this in place of the newest claim. Raises `ledger.Conflict` likewise."""

@@ -23,6 +23,7 @@ import math
 from collections.abc import Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.outlook import HOUR, DayAhead, SignedOutlook, first_interval_of, outlook_from
@@ -40,7 +41,7 @@ from hushgrid.protocol.auditor.log import (
     Opened,
     SetFixed,
 )
-from hushgrid.protocol.messages import Announce, AuditRefusalReason
+from hushgrid.protocol.messages import OVERRIDES_KEPT, Announce, AskToWrite, AuditRefusalReason, Claim
 from hushgrid.protocol.record import Record, unpack_flags
 
 MAX_EXACT = 16
@@ -213,6 +214,21 @@ def check_record(log: IntervalLog, record: Record) -> None:
     hair = price_tolerance(0.0)  # the grid's ends lie just outside the floor and the cap
     if record.price is None or not ends[0] - hair <= record.price <= ends[1] + hair:
         raise Refused("prices_not_opened")  # homes that were left out can't check it
+
+
+def claim_to_keep(held: Claim | None, request: AskToWrite) -> Claim:
+    """One leader at a time may write an interval, even after its deadline: see `coordinator.claims`."""
+    claim = request.claim
+    if held is None:
+        return claim
+    if held.term == claim.term:
+        is_granted = held.attempt < claim.attempt
+    else:
+        is_granted = held.interval < claim.interval or held.name == request.replaces
+    given_up_from = min(claim.overrides, default=math.inf)
+    overrides = {first: held.overrides[first] for first in held.overrides if first < given_up_from}
+    newest = sorted((overrides | claim.overrides).items())[-OVERRIDES_KEPT:]
+    return replace(claim, overrides=dict(newest)) if is_granted else held
 
 
 def next_outlook(log: IntervalLog, day_ahead: DayAhead) -> SignedOutlook | None:

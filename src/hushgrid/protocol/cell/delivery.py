@@ -82,6 +82,7 @@ class Delivery:
         self._may_lack_records: set[int] = set()
         self._version = self._next_interval = -1
         self._clock_offset_s: float | None = None
+        self._fleets_offset_s: float | None = None
         self._clocks_counted = False
 
     def greet(self, host: int, hello: m.Hello, greeted: int) -> None:
@@ -114,12 +115,24 @@ class Delivery:
 
     def clock_offset_s(self) -> float | None:
         """Of the time that hosts with most of the cell's agents have reached."""
-        if not self._clocks_counted:
-            sizes = self._membership.fleet.host_sizes[list(self.hosts)]
-            offsets_s = [standing.offset_s for standing in self.hosts.values()]
-            self._clock_offset_s = majority_offset_s(offsets_s, sizes, self.cell.agent_count)
-            self._clocks_counted = True
+        self._count_clocks()
         return self._clock_offset_s
+
+    def fleets_offset_s(self) -> float | None:
+        """Of the time that those have reached, or else half of its hosts, by either of their clocks."""
+        self._count_clocks()
+        return self._fleets_offset_s
+
+    def _count_clocks(self) -> None:
+        if self._clocks_counted:
+            return
+        sizes, agents = self._membership.fleet.host_sizes[list(self.hosts)], self.cell.agent_count
+        self._clock_offset_s = majority_offset_s([at.offset_s for at in self.hosts.values()], sizes, agents)
+        later_s = [max(at.offset_s, at.gate_offset_s) for at in self.hosts.values()]
+        by_agents_s = majority_offset_s(later_s, sizes, agents)
+        by_hosts_s = majority_offset_s(later_s, sizes > 0, max(0, len(self.cell.carrying) - 1))
+        self._fleets_offset_s = max((s for s in (by_agents_s, by_hosts_s) if s is not None), default=None)
+        self._clocks_counted = True
 
     def acted(self, host: int, said: m.Acted) -> None:
         """From a host that is in `hosts`, in the same life."""

@@ -33,12 +33,20 @@ class _Shown:
     by_key_in_use: bool = False
     hosts: set[int] = field(default_factory=set)
 
+    @property
+    def place(self) -> tuple[int, bool, float]:
+        return self.record.interval, self.by_key_in_use, self.record.committed_at
+
+    def shown_by(self, agents: int) -> m.ShownRecord:
+        return m.ShownRecord(self.record.interval, self.signed, len(self.hosts), agents)
+
 
 class LostRecords:
     def __init__(self, membership: Membership) -> None:
         self._membership = membership
         self._answers: dict[int, Answer] = {}
         """By host, also of those that have gone since."""
+        self._have_run_since: set[int] = set()
         self._offers: dict[int, list[m.SignedRecord]] = {}
         """Only each host's latest, so that none can fill the memory."""
         self._shown: dict[str, _Shown] = {}
@@ -55,6 +63,9 @@ class LostRecords:
                 shown.hosts.discard(host)
             self._shown = {name: shown for name, shown in self._shown.items() if shown.hosts}
         answer = self._answers[host] = self._answer(hello, orders)
+        self._have_run_since.discard(host)
+        if hello.has_run_since and answer == "nothing_newer":
+            self._have_run_since.add(host)
         if hello.records and answer != "forked":
             self._offers[host] = hello.records[:BATCH]
             self._open(host)
@@ -70,11 +81,15 @@ class LostRecords:
                     missing[host] = size
             named = heapq.nlargest(_MISSING_NAMED, missing, key=missing.__getitem__)
             counts = agents["nothing_newer"], agents["empty"], agents["ahead"], agents["forked"]
-            self._witnesses = cell, m.Witnesses(*counts, len(missing), named)
+            have_run = int(self._membership.fleet.host_sizes[list(self._have_run_since)].sum())
+            self._witnesses = cell, m.Witnesses(*counts, len(missing), named, have_run)
         return self._witnesses[1]
 
     def from_interval(self, first: int) -> list[m.ShownRecord]:
-        """For each interval, the one that most agents' hosts show: of keys in use, and of other keys."""
+        """For each interval, the one that most agents' hosts show: of keys in use, and of other keys.
+
+        Also the last to be written under a key in use, since the operator may have given up the others.
+        """
         if self._version != self._membership.fleet.version:
             self._version, self._shown, self._listed = self._membership.fleet.version, {}, None
             for host in self._offers:
@@ -82,14 +97,13 @@ class LostRecords:
         if self._listed is None or self._listed[0] != first:
             sizes = self._membership.fleet.host_sizes
             counted = [(int(sizes[list(each.hosts)].sum()), each) for each in self._shown.values()]
-            best = {
-                (each.record.interval, each.by_key_in_use): m.ShownRecord(
-                    each.record.interval, each.signed, len(each.hosts), agents
-                )
-                for agents, each in sorted(counted, key=lambda pair: pair[0])
-                if each.record.interval >= first
-            }
-            self._listed = first, [best[key] for key in sorted(best)[:BATCH]]
+            counted = [pair for pair in counted if pair[1].record.interval >= first]
+            counted.sort(key=lambda pair: pair[0])
+            best = {(each.record.interval, each.by_key_in_use): (agents, each) for agents, each in counted}
+            counted.sort(key=lambda pair: pair[1].record.committed_at)
+            last = {each.record.interval: (agents, each) for agents, each in counted if each.by_key_in_use}
+            listed = sorted({*best.values(), *last.values()}, key=lambda pair: pair[1].place)
+            self._listed = first, [each.shown_by(agents) for agents, each in listed[:BATCH]]
         return self._listed[1]
 
     def _answer(self, hello: m.Hello, orders: m.Orders) -> Answer:

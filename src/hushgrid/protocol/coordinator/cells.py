@@ -8,7 +8,7 @@ the others at once, and their homes miss the pass. It gets them back between two
 import logging
 import math
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from typing import TypeVar
 
@@ -144,13 +144,13 @@ class Cells:
                     tuning.takeover_s if 2 * most > fleet.agent_count else tuning.rejoin_s
                 )
 
-    def hosts_offset_s(self) -> float | None:
+    def offset_s(self, of_cell: Callable[[m.CellState], float | None]) -> float | None:
         """Of the time that cells with most of the agents have reached, from the leader's monotonic clock."""
         now, fleet = self._context.now(), self._membership.fleet
         offsets_s = {
-            cell: state.clock_offset_s + self._links[self.runners[cell]].clock.at(now) - now
+            cell: offset_s + self._links[self.runners[cell]].clock.at(now) - now
             for cell, state in self.states.items()
-            if state.clock_offset_s is not None
+            if (offset_s := of_cell(state)) is not None
         }
         agents = [fleet.cell(cell).agent_count for cell in offsets_s]
         return majority_offset_s(list(offsets_s.values()), agents, fleet.agent_count)

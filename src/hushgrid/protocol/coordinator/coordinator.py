@@ -1,7 +1,8 @@
 """A coordinator's state machine: it leads while the `election` says so, and otherwise keeps its links warm.
 
 Leading is for efficiency. Safety rests on the ledger's compare-and-swap: a leader that has been deposed and
-does not know it can disturb a pass, but can't commit, and so has nothing to sign.
+does not know it can disturb a pass, but can't commit, and so has nothing to sign. Against a leader on another
+store it rests on `claims`.
 """
 
 import logging
@@ -13,10 +14,12 @@ from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.concentrator import Concentrator
 from hushgrid.protocol.coordinator.auditor_link import AuditorLink
+from hushgrid.protocol.coordinator.claims import Overtaken
 from hushgrid.protocol.coordinator.election import Election
 from hushgrid.protocol.coordinator.health import Health, added_up
 from hushgrid.protocol.coordinator.jobs import Resign, Work, sleep
 from hushgrid.protocol.coordinator.leader import Leader
+from hushgrid.protocol.coordinator.market_time import MarketTime
 from hushgrid.protocol.coordinator.resources import Resources, StartOver
 from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid.protocol.ledger import Unavailable
@@ -43,6 +46,7 @@ class CoordinatorMachine:
         self._membership = membership
         self.concentrator = Concentrator(context, membership)
         self._auditor = AuditorLink(context, membership)
+        self._auditor_for_claims = AuditorLink(context, membership)
         self._election = Election(context, number, membership)
         self._resources = Resources(
             context,
@@ -53,10 +57,14 @@ class CoordinatorMachine:
             self.concentrator,
             self._election,
             self._auditor,
+            self._auditor_for_claims,
+            MarketTime(context, membership),
             senses.now(),
             may_close_gate,
         )
         self.leader: Leader | None = None
+        self._overtaken: Overtaken | None = None
+        """If that ended its last term."""
         self._problem: str | None = None
         """With the ledger, or with this coordinator's key."""
         self._revoked_keys = membership.revoked_keys
@@ -80,6 +88,7 @@ class CoordinatorMachine:
             self._context.step.rejected = rejection
         except StartOver as reason:
             self._step_down(str(reason))
+            self._overtaken = reason if isinstance(reason, Overtaken) else None
         return self._context.end_step()
 
     def health(self) -> Health:
@@ -126,7 +135,8 @@ class CoordinatorMachine:
         if role == "host":
             self.concentrator.step(event)
         elif role == "auditor":
-            self._auditor.note_link(number, is_up=isinstance(event, Connected))
+            for link in (self._auditor, self._auditor_for_claims):
+                link.note_link(number, is_up=isinstance(event, Connected))
 
     def _receive(self, peer: Peer, message: m.Message) -> None:
         match peer.role, message:
@@ -144,6 +154,7 @@ class CoordinatorMachine:
                     self.leader.time.hear_auditor(peer.number, message)
             case "auditor", _ if isinstance(message, m.AuditReply):
                 self._auditor.receive(peer.number, message)
+                self._auditor_for_claims.receive(peer.number, message)
             case _:
                 raise Rejected("unexpected_message")
 
@@ -216,11 +227,12 @@ class CoordinatorMachine:
             self._step_down(why_not_lead)
         elif self.leader is None:
             log.info("leading")
-            self.leader = Leader(self._resources)
+            self.leader, self._overtaken = Leader(self._resources, self._overtaken), None
 
     def _step_down(self, why: str) -> None:
         if self.leader:
             log.warning("no longer leading: %s", why)
             self.leader = None
             self._auditor.stand_down()
+            self._auditor_for_claims.drop()
             self.concentrator.stand_down()

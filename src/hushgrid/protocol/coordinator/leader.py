@@ -2,7 +2,7 @@
 
 `phases.LEADER_MOVES` is its outline. Each phase has one method, which returns the next phase.
 - A fresh record is countersigned by the auditor before anything else.
-- A record goes into the ledger first. Only then is it signed and sent.
+- A record is claimed, and then goes into the ledger: see `claims`. Only then is it signed and sent.
 - Nothing is added to the ledger until it is known to be whole: see `ledger_check`. Hosts hold signed
   records, so one that has lost some is first healed from them.
 - Every interval gets a record. One whose deadline has passed, for whatever reason, gets a stale one.
@@ -20,6 +20,7 @@ from hushgrid.market.controls import AtGate
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.coordinator.cells import Cells
+from hushgrid.protocol.coordinator.claims import Claims, Overtaken
 from hushgrid.protocol.coordinator.clearing import Clearing
 from hushgrid.protocol.coordinator.jobs import (
     Append,
@@ -33,14 +34,12 @@ from hushgrid.protocol.coordinator.jobs import (
     until,
 )
 from hushgrid.protocol.coordinator.ledger_check import LedgerCheck
-from hushgrid.protocol.coordinator.market_time import MarketTime
 from hushgrid.protocol.coordinator.resources import Resources, StartOver
 from hushgrid.protocol.coordinator.sealed_totals import SealedTotals
 from hushgrid.protocol.coordinator.verdict import Gate, Verdict, record_of
 from hushgrid.protocol.ledger import Unavailable
 from hushgrid.protocol.phases import LEADER_MOVES, LeaderPhase, Phases
 from hushgrid.protocol.record import Record
-from hushgrid.protocol.step import Job
 
 log = logging.getLogger(__name__)
 
@@ -53,23 +52,34 @@ class Leader:
     _clearing: Clearing
     """Each is there from the phase that makes it."""
 
-    def __init__(self, resources: Resources) -> None:
+    def __init__(self, resources: Resources, overtaken: Overtaken | None = None) -> None:
+        """`overtaken` is how this coordinator's last term ended, if so."""
         self.phase = Phases(LEADER_MOVES)
         self._resources = resources
         self._context = resources.context
         self._timetable = resources.timetable
-        self.time = MarketTime(resources.context, resources.membership)
+        self.time = resources.time
+        self.time.begin_term()
+        self._claims = Claims(resources)
+        self._overtaken = overtaken
+        self._claimed: Record | None = None
+        """By an earlier leader, for the first interval of this term."""
         self.cells: Cells | None = None
         self.clearing_s: dict[int, float] = {}
         self._ledger_problem: str | None = None
         self._has_cleared = False
         """Until it has, an earlier leader may have begun the next interval."""
+        self._head_start_s = 0.0
+        """A store that lacked records may be a stray one, and then the leader that wrote them should win."""
+        self._took_over_at = math.inf
+        """By the market's time."""
         self._tended_at = self._committed_at = self._context.now()
         self._work = self._run()
 
     def problem(self) -> str | None:
         clock_problem = self.time.problem if self._timetable.period_s else None
-        return self._ledger_problem or (self._check.problem if self.cells else None) or clock_problem
+        check_problem = self._check.problem if self.cells else None
+        return self._ledger_problem or self._claims.problem or check_problem or clock_problem
 
     def idle_generators(self, healths: dict[int, m.HostsHealth]) -> list[int]:
         """Those in the newest schedule that have had time to say that they acted on it, and have not."""
@@ -100,16 +110,21 @@ class Leader:
         if self.phase.now is not LeaderPhase.CLEARING:
             self._resources.auditor.spread_directory()
         self._cells.tend(between_intervals=self.phase.before(LeaderPhase.CLEARING))
-        self.time.hosts_offset_s = self._cells.hosts_offset_s()
+        self.time.hosts_offset_s = self._cells.offset_s(lambda state: state.clock_offset_s)
+        self.time.fleets_offset_s = self._cells.offset_s(lambda state: state.fleets_offset_s)
         self.time.tick()
         is_appending = self.phase.now in (LeaderPhase.RECOVERING, LeaderPhase.COMMITTING)
         if not is_appending and self._check.finds_a_loss():
+            if (lost := self._check.next_lost()) and lost.committed_at > self._took_over_at:
+                raise Overtaken(lost.interval, 0.0)
             raise StartOver("a host holds records that the ledger has lost")
 
     # The phases.
 
     def _recover(self) -> Work[LeaderPhase]:
-        head = yield from self._use_ledger(lambda: self._context.do(ReadHead()))
+        overtaken, self._overtaken = self._overtaken, None
+        yield from sleep(self._context, overtaken.pause_s if overtaken else 0.0)
+        head = yield from self._use_ledger(lambda: result_of(self._context.do(ReadHead())))
         reading = self._context.do(ReadSealedTotals())
         yield from until(lambda: reading.done)
         if sealed := None if reading.error else SealedTotals.from_bytes(reading.result()):
@@ -117,36 +132,62 @@ class Leader:
         self.cells = self._cells = cells = Cells(self._resources, self.time, head)
         self._check = LedgerCheck(self._resources, cells, self.time)
         yield from self._check.run()
+        self._tend()  # the clocks of the hosts that have just answered count
+        if overtaken and overtaken.interval == cells.next_interval and self._check.next_lost():
+            self.cells = None
+            self._resources.concentrator.stand_down()
+            yield from self._claims.stand_aside()
+            return LeaderPhase.RECOVERING
         while lost := self._check.next_lost():
             log.warning("the ledger had lost interval %d; restoring it from a host", lost.interval)
             yield from self._append(lambda: lost)
         if cells.head is not head:
+            self._head_start_s = min(
+                timeouts.HEAD_START_S, timeouts.HEAD_START_SHARE * self._timetable.deadline_s
+            )
             return LeaderPhase.RECOVERING  # the hosts may hold more
+        claim, claimed = self._check.claim, self._check.claimed
+        self._claims.take_over(claim, self._check.is_overridden)
+        known, self._claimed = self._claimed, claimed if claimed and claimed.follows(head) else None
+        if (
+            self._check.claim_came_late
+            and self._claimed not in (None, known)
+            and not self._check.is_overridden
+        ):
+            return LeaderPhase.RECOVERING
+        if claim and claimed and claimed.pass_id is not None and claim.took_part:
+            self._resources.took_part[claimed.pass_id] = claim.took_part
         self._committed_at = self._context.now()
-        cells.is_serving = True
+        self._took_over_at, cells.is_serving = self.time.read(), True
         return LeaderPhase.WAITING
 
     def _wait(self) -> Work[LeaderPhase]:
-        while not self._gate_is_due():
+        while not self._gate_is_due() or self._until_gate_s(-math.inf) > -self._head_start_s:
             self._resources.concentrator.draw_graphs()
             yield
         self._cells.assign(between_intervals=True)
         self._cells.ask(dict.fromkeys(self._cells.numbers, m.AwaitHosts(not self._has_cleared)))
-        operator = yield from self._use_ledger(lambda: self._context.do(ReadControls(self._cells.head)))
+        operator = yield from self._use_ledger(
+            lambda: result_of(self._context.do(ReadControls(self._cells.head)))
+        )
         yield from until(self._cells.have_replied)
         self._tend()
         self._clearing = Clearing(self._resources, self._cells, self._gate(operator), self._record_of)
         return LeaderPhase.CLEARING
 
     def _clear(self) -> Work[LeaderPhase]:
-        if not self._is_better_skipped(self._clearing.gate):
+        if not self._claimed and not self._is_better_skipped(self._clearing.gate):
             yield from until(self._clearing.advance)
-        self._has_cleared = True
+        self._has_cleared, self._head_start_s = True, 0.0
         return LeaderPhase.COMMITTING
 
     def _commit(self) -> Work[LeaderPhase]:
+        countersigned = self._clearing.verdict.countersigned
+        ratios = self._clearing.summing.cell_ratios(countersigned.pass_id if countersigned else None)
         audience = self._cells.audience()
-        record = yield from self._append(self._record_to_try)
+        record = yield from self._append(self._record_to_try, needs_a_claim=True)
+        self._claims.note_appended(record)
+        self._claimed = None
         self._committed_at = self._context.now()
         until_gate_s = self._until_gate_s()
         self._cells.deliver(
@@ -154,7 +195,7 @@ class Leader:
             audience,
             newest=until_gate_s >= -self._timetable.deadline_s,
             wait_s=min(self._resources.tuning.delivery_s, until_gate_s),
-            ratios=self._clearing.summing.cell_ratios(record.pass_id),
+            ratios=ratios if record.status == "fresh" else {},
         )
         fields = {name: getattr(record, name) for name in ("interval", "status", "reason", "price", "passes")}
         log.info("committed", extra={"fields": fields})
@@ -227,9 +268,14 @@ class Leader:
         With no period, an earlier leader's record may know of an earlier gate than this leader does.
         """
         gate, verdict = self._clearing.gate, self._clearing.verdict
-        if record := verdict.countersigned:
+        if self._claimed and (self._claimed.status == "stale" or self._claims.was_appended(self._claimed)):
+            return self._claimed
+        if record := self._claimed or verdict.countersigned:
             age_s = max(self._context.now() - gate.began_at, self.time.read() - record.gate_closed_at)
-            verdict = verdict if age_s < gate.deadline_s else Verdict("deadline")
+            if age_s >= gate.deadline_s:
+                verdict = Verdict("deadline")
+            elif self._claimed:
+                return self._claimed
         return self._record_of(verdict)
 
     def _record_of(self, verdict: Verdict) -> Record:
@@ -244,25 +290,35 @@ class Leader:
             self.time.read(),
         )
 
-    def _append(self, record_now: Callable[[], Record]) -> Work[Record]:
+    def _append(self, record_now: Callable[[], Record], needs_a_claim: bool = False) -> Work[Record]:
         """A refusal may be because of our own earlier try, whose answer was lost."""
         tried: dict[str | None, Record] = {}
 
-        def start() -> Append:
+        def to_try() -> Record:
             record = record_now()
-            return self._context.save(Append(tried.setdefault(record.reason, record)))
+            return tried.setdefault(record.reason, record)
 
-        head = yield from self._use_ledger(start)
+        def append() -> Work[Record | None]:
+            record = to_try()
+            while needs_a_claim:
+                overdue_s = self._context.now() - self._clearing.gate.deadline_at
+                is_granted = yield from self._claims.make(record, self._cells, overdue_s)
+                claimed, record = record, to_try()
+                if is_granted and record is claimed:
+                    break
+            return (yield from result_of(self._context.save(Append(record))))
+
+        head = yield from self._use_ledger(append)
         if head is None or head not in tried.values():
             raise StartOver("the ledger is not as this leader left it")
         self._cells.head = head
         return head
 
-    def _use_ledger(self, start: Callable[[], Job[T]]) -> Work[T]:
+    def _use_ledger(self, start: Callable[[], Work[T]]) -> Work[T]:
         """The job is started again for as long as the ledger is unavailable."""
         while True:
             try:
-                result = yield from result_of(start())
+                result = yield from start()
             except Unavailable as error:
                 self._ledger_problem = f"the ledger is unavailable: {error}"
                 yield from sleep(self._context, timeouts.LEDGER_RETRY_S)

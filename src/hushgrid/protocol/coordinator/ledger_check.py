@@ -4,8 +4,8 @@ A ledger that was put back to an old copy looks like any other, and a second rec
 undone. So silence proves nothing: a new leader writes no record until witnesses vouch for the ledger's end.
 
 1. No host shows a genuine record beyond it.
-2. The auditor's log is at no later interval. It is waited for, unless every host has answered, and most
-   of them have a journal.
+2. The auditor's log is at no later interval, and nor is its newest claim. It is waited for, unless every host
+   has answered, and most have run since their newest record: any other's journal may have been put back too.
 3. Hosts with most of the agents hold nothing newer. A host that says it does, and can't show it, counts as
    silent. So does one on another chain.
 4. If the auditor has countersigned the next record, some of its participants are among those hosts.
@@ -14,6 +14,7 @@ A key that has been replaced or has expired may have been stolen, and its thief 
 So one host's word for a record is enough only under a key that is in use. Under any other it takes several
 hosts, with half of the agents. A fresh one must also be countersigned, and a stale one must repeat the
 schedule before it. None is restored until most hosts have answered, since it may be one that was given up.
+The auditor knows which record took the place of such a one, so it is waited for too, unless all hosts agree.
 """
 
 import logging
@@ -34,7 +35,7 @@ from hushgrid.protocol.coordinator.market_time import MarketTime
 from hushgrid.protocol.coordinator.resources import Resources, StartOver
 from hushgrid.protocol.ledger import Override
 from hushgrid.protocol.record import Record, parse_record, unpack_agents
-from hushgrid.protocol.signing import by_key_in_use, is_countersigned
+from hushgrid.protocol.signing import by_key_in_use, claimed_record, is_countersigned
 from hushgrid.system.errors import Rejected
 
 log = logging.getLogger(__name__)
@@ -56,7 +57,13 @@ class LedgerCheck:
         self._began_at = self._context.now()
         self._logged_at = -math.inf
         self._log_end: m.LogEnd | None = None
-        self._is_overridden = False
+        self.claim: m.Claim | None = None
+        """The auditor's newest."""
+        self.claimed: Record | None = None
+        """Its record, if it is genuine."""
+        self.claim_came_late = False
+        """Its record may have reached hosts since they answered."""
+        self.is_overridden = False
 
     def run(self) -> Work[None]:
         """Until the ledger is known to be whole, or there is a `next_lost` record. Raises `StartOver`."""
@@ -64,7 +71,7 @@ class LedgerCheck:
         while True:
             next(asking)
             next(watching)
-            has_heard_enough = next(hearing, True) or self._is_overridden
+            has_heard_enough = next(hearing, True) or self.is_overridden
             knows_the_time = self._time.is_known or self._resources.timetable.period_s is None
             objection = self._objection()
             if has_heard_enough and knows_the_time and objection is None:
@@ -77,24 +84,32 @@ class LedgerCheck:
 
     def next_lost(self) -> Record | None:
         """The genuine record that follows the ledger's head, if a host has it whole."""
-        head = self._cells.head
-        for record in self._genuine(self._shown().get(self._cells.next_interval, [])):
-            if not record.excerpt and record.follows(head) and _repeats_if_stale(record, head):
-                return record
-        return None
+        whole = (record for record in self._successors() if not record.excerpt)
+        return next((record for record in whole if not self._was_given_up(record)), None)
 
     def finds_a_loss(self) -> bool:
         """Also later, since a host may be late. The operator may give up only what can't be restored."""
         if self.next_lost():
             return True
-        return not self._is_overridden and any(
+        return not self.is_overridden and any(
             record.interval > self._cells.next_interval
-            or (record.follows(self._cells.head) and _repeats_if_stale(record, self._cells.head))
+            or (self._succeeds(record) and not self._was_given_up(record))
             for shown in self._shown().values()
             for record in self._genuine(shown)
         )
 
     # The records that hosts show.
+
+    def _successors(self) -> list[Record]:
+        return list(filter(self._succeeds, self._genuine(self._shown().get(self._cells.next_interval, []))))
+
+    def _succeeds(self, record: Record) -> bool:
+        return record.follows(self._cells.head) and _repeats_if_stale(record, self._cells.head)
+
+    def _was_given_up(self, record: Record) -> bool:
+        return (
+            self.claim is not None and self.claim.overrides.get(record.interval, record.hash) != record.hash
+        )
 
     def _shown(self) -> dict[int, list[m.ShownRecord]]:
         by_interval = defaultdict(list)
@@ -137,29 +152,40 @@ class LedgerCheck:
         first, log_end = self._cells.next_interval, self._log_end
         cells = [self._witnesses_in(cell) for cell in self._cells.numbers]
         if self.next_lost():
-            answered = sum(cell.nothing_newer + cell.empty + cell.ahead for cell in cells)
-            if self._is_overridden or self._are_most(answered, self._agents() - answered, cells):
-                return None
-            return f"a host holds a record {first}, but others may hold another; {self._awaited(cells)}"
+            return None if self.is_overridden else self._objection_to_restoring(cells)
+        if not self.is_overridden and any(map(self._was_given_up, self._successors())):
+            return f"a host holds a record {first} that was given up for another; {self._awaited(cells)}"
         if self.finds_a_loss():
             return f"hosts hold newer records than the ledger, but not {first}; restore a backup"
-        if self._is_overridden:
+        if self.is_overridden:
             return None
         missing_hosts = sum(cell.missing_hosts for cell in cells)
-        if log_end and log_end.next_interval > first + 1:
+        claimed = self.claimed
+        reached = max(log_end.next_interval - 1 if log_end else 0, claimed.interval if claimed else 0)
+        if reached > first:
             return (
-                f"the auditor's log has reached interval {log_end.next_interval - 1}, so the ledger has lost "
+                f"the auditor's log has reached interval {reached}, so the ledger has lost "
                 f"record {first}; {self._awaited(cells) if missing_hosts else 'no host can give it back'}"
             )
+        if claimed and claimed.interval == first and not self._succeeds(claimed):
+            return f"the auditor's record {first} is on another chain: is this the right ledger?"
         has_had_a_moment = self._context.now() > self._began_at + timeouts.AUDITOR_ANSWERS_WITHIN_S
-        have_chains = self._has_never_cleared() or 2 * sum(cell.empty for cell in cells) < self._agents()
-        if not missing_hosts and (log_end or (has_had_a_moment and have_chains)):
+        have_run = self._has_never_cleared() or 2 * sum(c.have_run_since for c in cells) > self._agents()
+        if not missing_hosts and (log_end or (has_had_a_moment and have_run)):
             return None
         unknown = f"it can't tell whether interval {first} has a record already"
         if log_end is None:
             hosts = f", and {self._awaited(cells)}" if missing_hosts else ""
             return f"{unknown}; it waits for the auditor{hosts}"
         return None if self._are_enough(cells, log_end) else f"{unknown}; {self._awaited(cells)}"
+
+    def _objection_to_restoring(self, cells: list[m.Witnesses]) -> str | None:
+        doubt = f"a host holds a record {self._cells.next_interval}, but others may hold another"
+        answered = sum(cell.nothing_newer + cell.empty + cell.ahead for cell in cells)
+        if not self._are_most(answered, self._agents() - answered, cells):
+            return f"{doubt}; {self._awaited(cells)}"
+        all_agree = answered == self._agents() and len(self._successors()) == 1
+        return None if self._log_end or all_agree else f"{doubt}; it waits for the auditor"
 
     def _are_enough(self, cells: list[m.Witnesses], log_end: m.LogEnd) -> bool:
         """A host with an empty journal may have lost records too, so it counts only beside the auditor."""
@@ -227,7 +253,17 @@ class LedgerCheck:
                 yield
             with suppress(Refused):
                 self._log_end = auditor.take(m.LogEnd)
+                self._note_claim(self._log_end.claim)
             yield from sleep(self._context, timeouts.LOOK_AGAIN_S)
+
+    def _note_claim(self, claim: m.Claim | None) -> None:
+        if claim == self.claim:
+            return
+        self.claim, self.claimed = claim, None
+        self.claim_came_late = self._context.now() > self._began_at + timeouts.LOOK_AGAIN_S
+        record = claimed_record(claim, self._membership) if claim else None
+        if record and (record.status == "stale" or is_countersigned(record, self._membership)):
+            self.claimed = record
 
     # The operator.
 
@@ -245,7 +281,7 @@ class LedgerCheck:
             is_new, before = before not in (None, posted.result()), posted.result()
             if is_new and Override.interval_in(before) == self._cells.next_interval:
                 log.warning("by the operator's order, going on from interval %d", self._cells.next_interval)
-                self._is_overridden = True
+                self.is_overridden = True
 
     def _report(self, objection: str | None) -> None:
         now = self._context.now()

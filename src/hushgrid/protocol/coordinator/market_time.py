@@ -3,6 +3,10 @@
 A record for an interval that is still to come can't be undone. So of two clocks the earlier counts, and one
 alone closes no gate. The hosts' clock is the time that hosts with most of the enrolled agents have reached.
 
+The leader and the auditor are only two machines, and may share a wrong source of time. So they never take the
+market ahead of the fleet on their word alone. It gets there only by running on, on the leader's monotonic
+clock, from a moment at which the fleet agreed: then it is the hosts' clocks that have gone back.
+
 Each other clock is kept as an *offset* from the leader's monotonic clock. A reading may have been slow on its
 way but never early, so it errs towards the past. Hosts give theirs with each `Hello` and `Acted`.
 The auditor is asked only when the leader and the hosts differ, so the time costs no message in peace.
@@ -23,12 +27,19 @@ class MarketTime:
     def __init__(self, context: Context, membership: Membership) -> None:
         self._context = context
         self._membership = membership
+        self._agreed_offset_s = -math.inf
+        """The market's, when the fleet last agreed with it. It outlasts a term as leader."""
+        self.begin_term()
+
+    def begin_term(self) -> None:
         self.hosts_offset_s: float | None = None
-        self._began_at = context.now()
+        self.fleets_offset_s: float | None = None
+        """Of the latest time that the fleet bears out: see `Delivery.fleets_offset_s`."""
+        self._began_at = self._context.now()
         self._ask_at = -math.inf
         self._replicas: dict[int, tuple[float, float]] = {}
         """When each was asked, and its offset."""
-        self._offset_s = context.wall() - context.now()
+        self._offset_s = self._context.wall() - self._context.now()
         self.is_known = False
         """There are at least two clocks. While there are not, the time runs on from when there were."""
         self.is_agreed = False
@@ -68,12 +79,27 @@ class MarketTime:
             return
         middle_s = statistics.median_low(offsets_s)
         self._offset_s = own_s if abs(own_s - middle_s) <= timeouts.READING_LAG_S else middle_s
-        if not self.is_agreed:
+        if self._hold_back():
+            self.is_agreed = False
+            self.problem = "its clock and the auditor's are ahead of the hosts'; using the earlier; set them"
+        elif not self.is_agreed:
             self.problem = "its clock, the auditor's and the hosts' all disagree, or one is missing; set them"
         elif abs(own_s - middle_s) > timeouts.CLOCK_SLACK_S:
             self.problem = "this machine's clock disagrees with the hosts' and the auditor's; using theirs"
         else:
             self.problem = None
+
+    def _hold_back(self) -> bool:
+        """Returns whether the time had to be."""
+        fleets_s = -math.inf if self.fleets_offset_s is None else self.fleets_offset_s
+        if self._offset_s <= fleets_s + timeouts.CLOCK_SLACK_S:
+            self._agreed_offset_s = self._offset_s
+            return False
+        known_s = max(fleets_s, self._agreed_offset_s)
+        if known_s == -math.inf or self._offset_s <= self._agreed_offset_s + timeouts.LEAST_CLOCK_SLACK_S:
+            return False
+        self._offset_s = self._agreed_offset_s = known_s
+        return True
 
     def _auditors_offset_s(self) -> float | None:
         oldest_at = self._context.now() - timeouts.TIME_STANDS_S

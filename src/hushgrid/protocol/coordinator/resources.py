@@ -8,6 +8,7 @@ from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.cell.concentrator import Concentrator
 from hushgrid.protocol.coordinator.auditor_link import AuditorLink
 from hushgrid.protocol.coordinator.election import Election
+from hushgrid.protocol.coordinator.market_time import MarketTime
 from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid.protocol.step import Context
 from hushgrid.protocol.world import Membership
@@ -28,6 +29,9 @@ class Resources:
     """Its own."""
     election: Election
     auditor: AuditorLink
+    auditor_for_claims: AuditorLink
+    """So that a claim that is granted does not hide why the auditor has refused to clear."""
+    time: MarketTime
     started_at: float
     may_close_gate: Callable[[int], bool]
     """Of an interval. With no period, whoever runs the market may hold a gate open."""

@@ -12,7 +12,7 @@ from hushgrid.market.units import Index
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.device.jobs import FollowRecord, Hold
 from hushgrid.protocol.device.market_clock import MarketClock
-from hushgrid.protocol.messages import Commit, SignedRecord
+from hushgrid.protocol.messages import AskGrant, Commit, SignedRecord
 from hushgrid.protocol.record import Record, parse_record
 from hushgrid.protocol.signing import open_held_record, open_record
 from hushgrid.protocol.step import Context
@@ -32,6 +32,10 @@ class Chain:
         self._clock = clock
         self.head: Record | None = None
         self._signed_head: SignedRecord | None = None
+        self.has_followed = False
+        """Its head came from a leader, and not from its journal."""
+        self._grant: tuple[AskGrant, float] | None = None
+        """Its last, and until when that stands."""
         self._held_through = -1
         self._told_through = -1
         """The interval of the newest record that was given to the devices. One that is only saved is not."""
@@ -42,7 +46,7 @@ class Chain:
         return self.head.interval + 1 if self.head else 0
 
     def start_from(self, signed: SignedRecord | None) -> None:
-        self._signed_head = signed
+        self._signed_head, self.has_followed = signed, False
         self.head = parse_record(signed.body) if signed else None
         self._told_through = self.next_interval - 1
 
@@ -77,7 +81,7 @@ class Chain:
                 FollowRecord(record, signed, newest, self._fresh_until(record), superseded, agents, down)
             )
             self.head = record
-            self._signed_head = signed
+            self._signed_head, self.has_followed = signed, True
             if newest and not superseded:
                 self._told_through = record.interval
             if newest or self._timetable.period_s is None:
@@ -85,6 +89,15 @@ class Chain:
                 self._waiting_since = self._context.now()
             new.append(record)
         return new
+
+    def grants(self, asked: AskGrant) -> bool:
+        """To one leader at a time, so that two on different stores can't both have most of the hosts."""
+        granted, until = self._grant or (asked, 0.0)
+        is_taken = granted.term != asked.term and granted.interval >= asked.interval
+        if asked.interval < self.next_interval or (is_taken and self._context.now() < until):
+            return False
+        self._grant = asked, self._context.now() + timeouts.GRANT_STANDS_S
+        return True
 
     def gate_closed(self) -> None:
         """With no period, that is when the wait for a record begins."""

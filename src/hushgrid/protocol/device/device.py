@@ -135,6 +135,8 @@ class Device:
                 self._follow(peer, message)
             case "leader", m.Summon():
                 self._context.do(GiveAccount(peer, self.next_interval, message))
+            case "leader", m.AskGrant(interval, term):
+                self._context.send([peer], m.Grant(interval, term, self._chain.grants(message)))
             case "leader", m.Ping():
                 self._context.send([peer], message)
             case "leader", m.NewDirectory():  # the membership has it already
@@ -249,6 +251,7 @@ class Device:
             pass_interval=last.interval if last else 0,
             pass_number=last.number if last else 0,
             gate_closed_at=last.gate_closed_at if last else 0.0,
+            has_run_since=self._chain.has_followed,
         )
         self._context.send([job.leader], hello)
 

@@ -52,4 +52,6 @@ class Auditor(Driver):
                 return self._log.newest()
             case jobs.AppendToLog(after, entries):
                 return self._log.append(after, entries)
+            case jobs.GrantClaim(after, claim):
+                return self._log.grant(after, claim)
         raise AssertionError(f"{job} is not an auditor's job")

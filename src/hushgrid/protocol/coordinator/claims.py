@@ -1,0 +1,180 @@
+"""A leader *claims* an interval for its record before it appends that.
+
+A store's lease and compare-and-swap keep out other leaders on that store, and know nothing of a copy of it.
+The auditor and the hosts are the same for all.
+
+1. The auditor keeps the newest claim, and grants one in each interval.
+2. A new leader reads that claim as it takes over, and may replace it. It then claims the same record, since
+   some store may hold it. A fresh one that has missed its deadline gives way to a stale one, unless its
+   leader went on to say that it was appended.
+3. If the auditor does not grant it in time, hosts with most of the agents may. So stale records go on.
+4. A leader that meets any other claim has been overtaken, and starts over. If it then finds that hosts have
+   followed a record which its store lacks, the other leader has another store. It stands aside for that one.
+
+Claims are signed, so the auditor can neither make up a record nor stop a leader with a false rival.
+"""
+
+import logging
+import math
+from collections.abc import Generator
+from contextlib import suppress
+
+from hushgrid.protocol import messages as m
+from hushgrid.protocol import timeouts
+from hushgrid.protocol.coordinator.auditor_link import Refused
+from hushgrid.protocol.coordinator.cells import Cells
+from hushgrid.protocol.coordinator.jobs import Work, sleep, until
+from hushgrid.protocol.coordinator.resources import Resources, StartOver
+from hushgrid.protocol.record import Record
+from hushgrid.protocol.signing import claimed_record, sign_claim
+
+log = logging.getLogger(__name__)
+
+_ANOTHER_STORE = (
+    "hosts follow records that another coordinator has written to another store. Stop whichever of the two "
+    "is not meant to run; see the runbook, under 'Two stores'"
+)
+
+
+class Overtaken(StartOver):
+    def __init__(self, interval: int, pause_s: float) -> None:
+        """`pause_s` is for the other leader's record to reach the hosts."""
+        super().__init__(f"another leader has claimed interval {interval}")
+        self.interval, self.pause_s = interval, pause_s
+
+
+class Claims:
+    """Of one term as leader."""
+
+    def __init__(self, resources: Resources) -> None:
+        self._resources = resources
+        self._context = resources.context
+        self._membership = resources.membership
+        self._auditor = resources.auditor_for_claims
+        self._term = self._context.nonce()
+        self._attempts = 0
+        self._replaces: m.Claim | None = None
+        self._granted: Record | None = None
+        """By the auditor. The hosts' grant does not last."""
+        self._appended: Record | None = None
+        self._has_gone_without = False
+        """The hosts granted the last claim, so the auditor may not be worth a wait."""
+        self._is_overridden = False
+        self._overrides: dict[int, str] = {}
+        self.problem: str | None = None
+
+    def take_over(self, claim: m.Claim | None, is_overridden: bool) -> None:
+        """`claim` is the auditor's newest, as it was while the witnesses vouched for the ledger."""
+        self._replaces, self._is_overridden = claim, is_overridden
+        self._appended = claimed_record(claim, self._membership) if claim and claim.is_appended else None
+
+    def was_appended(self, record: Record) -> bool:
+        """To some store, by this leader or the last."""
+        return record == self._appended
+
+    def make(self, record: Record, cells: Cells, overdue_s: float) -> Work[bool]:
+        """One attempt, so long after the deadline. Whether it may be appended. Raises `Overtaken`."""
+        if record is self._granted:
+            return True
+        claim = self._claim_for(record)
+        of_auditor, of_hosts = self._ask_the_auditor(claim), self._ask_the_hosts(record, cells, overdue_s)
+        while next(of_auditor, True) is None:
+            if (are_granting := next(of_hosts)) is not None:
+                return are_granting
+            yield
+        self._granted, self.problem, self._has_gone_without = record, None, False
+        return True
+
+    def note_appended(self, record: Record) -> None:
+        """The auditor is told once, and not waited for."""
+        if self._is_overridden and not self._overrides:
+            self._overrides = {record.interval: record.hash}
+        self._appended = record
+        self._ask_to_write(self._claim_for(record))
+
+    def stand_aside(self) -> Work[None]:
+        """Until the other leader has claimed nothing for longer than an interval can take."""
+        timetable, newest, quiet_since = self._resources.timetable, None, self._context.now()
+        quiet_s = (timetable.period_s or 0.0) + timetable.deadline_s + timeouts.CLAIM_OVERDUE_S
+        self.problem, logged_at = _ANOTHER_STORE, -math.inf
+        while (now := self._context.now()) < quiet_since + quiet_s:
+            if now >= logged_at + timeouts.SAYS_WHOM_EVERY_S:
+                logged_at = now
+                log.error("writing no record: %s", self.problem)
+            self._auditor.ask(m.AskLogEnd(self._context.nonce(), 0))
+            yield from sleep(self._context, timeouts.LOOK_AGAIN_S)
+            with suppress(Refused):
+                claim = self._auditor.take(m.LogEnd).claim
+                if claim and claimed_record(claim, self._membership) and claim.interval != newest:
+                    newest, quiet_since = claim.interval, self._context.now()
+        self._auditor.drop()
+        self.problem = None
+
+    def _claim_for(self, record: Record) -> m.Claim:
+        self._attempts += 1
+        took_part = self._resources.took_part.get(record.pass_id, b"") if record.pass_id is not None else b""
+        first = {record.interval: record.hash} if self._is_overridden else {}
+        claim = m.Claim(
+            self._term,
+            self._attempts,
+            record.interval,
+            record.body,
+            took_part,
+            is_appended=self.was_appended(record),
+            overrides=self._overrides or first,
+        )
+        return sign_claim(claim, self._resources.number, self._membership)
+
+    def _ask_to_write(self, claim: m.Claim) -> None:
+        replaces = self._replaces.name if self._replaces else None
+        self._auditor.ask(m.AskToWrite(self._context.nonce(), claim.interval, claim, replaces))
+
+    def _ask_the_auditor(self, claim: m.Claim) -> Work[None]:
+        """Until it grants the claim."""
+        while True:
+            self._ask_to_write(claim)
+            while self._auditor.waiting:
+                self._auditor.tick()
+                yield
+            with suppress(Refused):
+                if (other := self._auditor.take(m.MayWrite).unless) is None:
+                    return
+                if self._is_a_rival(other, claim):
+                    raise Overtaken(claim.interval, timeouts.LOOK_AGAIN_S)
+                self._replaces = other
+            yield from sleep(self._context, timeouts.LEDGER_RETRY_S)
+
+    def _is_a_rival(self, other: m.Claim, own: m.Claim) -> bool:
+        """The operator's order also gives up what an auditor that was away then has kept."""
+        is_known = other.term == own.term or (self._replaces and other.name == self._replaces.name)
+        if is_known or other.interval < own.interval or (self._is_overridden and self._granted is None):
+            return False
+        return claimed_record(other, self._membership) is not None
+
+    def _ask_the_hosts(
+        self, record: Record, cells: Cells, overdue_s: float
+    ) -> Generator[bool | None, None, None]:
+        """Yields None until they have answered.
+
+        A leader that does reach the auditor decides by the deadline, and its record gets a moment to arrive.
+        """
+        is_late = not self._auditor.replicas or self._has_gone_without
+        wait_s = timeouts.AUDITOR_ANSWERS_WITHIN_S - (max(0.0, overdue_s) if is_late else 0.0)
+        yield from sleep(self._context, wait_s)
+        request = m.PollHosts(m.AskGrant(record.interval, self._term), waits_for_all=self.problem is not None)
+        cells.ask(dict.fromkeys(cells.numbers, request))
+        yield from until(cells.have_replied)
+        replies, agents = cells.replies(m.Polled).values(), self._membership.fleet.agent_count
+        granting, refusing = sum(each.granting for each in replies), sum(each.refusing for each in replies)
+        if 2 * granting > agents:
+            self.problem, self._has_gone_without = None, True
+            yield True
+        if 2 * (granting + refusing) > agents and refusing:  # two that share the hosts must not meet again
+            spread_s = self._context.nonce() % (2 * int(timeouts.GRANT_STANDS_S))
+            raise Overtaken(record.interval, timeouts.LOOK_AGAIN_S + spread_s)
+        self.problem = (
+            f"another store may have a record {record.interval}; it waits for the auditor, or for hosts with "
+            f"most of the agents. Those of {granting} of the {agents} have answered"
+        )
+        yield from sleep(self._context, timeouts.LEDGER_RETRY_S)
+        yield False
