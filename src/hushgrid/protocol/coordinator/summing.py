@@ -35,7 +35,7 @@ Outcome = m.CellFailure | Literal["decided", "price_missed", "window_proven", "h
 Ready = dict[int, m.Mustered]
 """By cell."""
 
-_TRIES_FOR_STALLED_HOSTS = 3
+_RETRY_STALLED_HOSTS_AFTER_S = (0.0, 0.0, 4.0, 8.0, 16.0)
 _HELD_BELOW_SHARE = 0.6  # of the agents
 
 
@@ -88,7 +88,7 @@ class Summing:
                 self.reason = "deadline"
                 hosts_are_back = yield from self._hold_if_thin()
                 return (yield from self._repeat(standing, result)) if hosts_are_back else result
-            may_answer = self._more_may_answer(ready)
+            retry_in_s = self._retry_in_s(ready)
             self.end_pass(result)
             thin_passes = self._ended["too_little_cover"]
             forgive = result == "too_few_answered"
@@ -97,7 +97,7 @@ class Summing:
                 return None
             if result == "too_few_answered":
                 self._lack("too_few_homes")
-                if not (may_answer or (yield from self._await_newcomers(ready))):
+                if retry_in_s and not (yield from self._await_newcomers(ready, retry_in_s)):
                     return None
             if result == "too_little_cover":
                 self.reason = result
@@ -152,15 +152,17 @@ class Summing:
             forgive = True
             yield from sleep(self._context, timeouts.MUSTER_EVERY_S)
 
-    def _await_newcomers(self, before: Ready) -> Work[bool]:
-        """False if none can come."""
-        while True:
+    def _await_newcomers(self, before: Ready, retry_in_s: float) -> Work[bool]:
+        """Or the time to try stalled hosts again. False if neither can come."""
+        retry_at = self._context.now() + retry_in_s
+        while self._context.now() < retry_at:
             ready = yield from self._ask_who_is_ready(forgive=True)
             if any(_has_newcomers(before.get(cell), now) for cell, now in ready.items()):
                 return True
-            if not self._any_are_absent(ready):
+            if retry_at >= self._gate.deadline_at and not self._any_are_absent(ready):
                 return False
             yield from sleep(self._context, timeouts.MUSTER_EVERY_S)
+        return True
 
     def _ask_who_is_ready(self, forgive: bool) -> Work[Ready]:
         terms = forgive, self._search.may_find_imbalance
@@ -301,11 +303,12 @@ class Summing:
             "too_little_cover" if self._count("sitting_out") > MAY_SIT_OUT * self._count("answered") else None
         )
 
-    def _more_may_answer(self, ready: Ready) -> bool:
-        """Stalled hosts get two more tries, and the hosts of a cell that was lost will come back."""
+    def _retry_in_s(self, ready: Ready) -> float:
+        """After too few answered. Stalled hosts get more tries, and a lost cell's hosts will come back."""
         any_stalled = any(each.any_stalled for each in self._summed.values())
         lost_a_cell = any(each.hosts and cell not in self._cells.asked for cell, each in ready.items())
-        return lost_a_cell or (any_stalled and self._ended["too_few_answered"] + 1 < _TRIES_FOR_STALLED_HOSTS)
+        pauses_s = _RETRY_STALLED_HOSTS_AFTER_S[self._ended["too_few_answered"] :] if any_stalled else ()
+        return 0.0 if lost_a_cell else next(iter(pauses_s), math.inf)
 
     def _hold_if_thin(self) -> Work[bool]:
         """If a pass lacks much of the fleet, another coordinator gets a moment to take over and do better.

@@ -1,0 +1,14 @@
+# N17: hosts that stalled for half a minute cost the interval, though minutes were left
+
+Status: fixed
+
+**How it showed.** On overloaded cores, a flood left the one process that plays all of a test's homes far behind. Three passes heard too few, and the leader then waited 224 s for its deadline without trying again.
+In the simulator, half of the hosts paused for 30 s, and the interval was stale with `too_few_homes`.
+
+**Cause.** Stalled hosts got three tries in a row. After that the leader waited only for a host to connect anew, which one that has merely stalled never does.
+
+**Fix.** Three more tries, after 4, 8 and 16 s, so far as the deadline allows.
+
+**Test.** `tests/findings/test_n17_a_short_stall.py`. Pauses of 30 and 45 s failed before.
+
+**Cost.** If the hosts stay stalled, the stale record comes up to a minute later. A longer stall still costs the interval, since its end can't be awaited for ever without holding up the next.

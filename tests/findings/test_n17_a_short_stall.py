@@ -1,0 +1,32 @@
+"""N17: hosts that stalled for some seconds cost the interval, though minutes were left."""
+
+import pytest
+
+from tests.protocol.simulated.support import cluster_for
+from tests.protocol.simulated.test_clearing import ordinary
+
+
+def stalled_for(seconds: float):
+    """Half of the hosts stall at the first announcement, and the rest are too few."""
+    cluster = cluster_for(ordinary(200, 1), hosts=8, deadline_s=240.0, fleet={"min_share": 0.75})
+    running = set(cluster.hosts[4:])
+
+    def stall(_peer, name):
+        while name == "sending Announce" and running:
+            cluster.network.processes[running.pop()].pause(seconds)
+
+    cluster.on_moment = stall
+    cluster.run()
+    return cluster.ledger.records[0]
+
+
+@pytest.mark.parametrize("seconds", [5, 15, 30, 45])
+def test_the_interval_clears_once_they_answer_again(seconds):
+    record = stalled_for(seconds)
+    assert (record.status, len(record.left_out)) == ("fresh", 0)
+
+
+def test_hosts_that_stay_stalled_are_given_up_on_long_before_the_deadline():
+    record = stalled_for(300)
+    assert record.reason == "too_few_homes"
+    assert record.committed_at - record.gate_closed_at < 90
