@@ -10,5 +10,6 @@ In the simulator, half of the hosts paused for 30 s, and the interval was stale 
 **Fix.** Three more tries, after 4, 8 and 16 s, so far as the deadline allows.
 
 **Test.** `tests/findings/test_n17_a_short_stall.py`. Pauses of 30 and 45 s failed before.
+Two older tests had a host that is 2 s slow make the fleet too small. A later try now clears with that host, so they assert that nobody is then left out, and show the refusal with one that is 8 s slow.
 
 **Cost.** If the hosts stay stalled, the stale record comes up to a minute later. A longer stall still costs the interval, since its end can't be awaited for ever without holding up the next.

@@ -187,12 +187,15 @@ def test_when_all_other_hosts_are_cut_off_the_last_clears_on_backup_neighbours()
     assert np.array_equal(record.left_out, np.flatnonzero(cluster.setup.fleet.host > 0))
 
 
-def test_too_few_homes_are_refused():
+@pytest.mark.parametrize(("delay_ms", "reason"), [(2000, None), (8000, "too_few_homes")])
+def test_too_few_homes_are_refused(delay_ms, reason):
+    """Unless a later try has patience enough for the rest."""
     cluster = cluster_for(
-        ordinary(20, 2), faults=Faults(slow_hosts=1, slow_delay_ms=2000), fleet={"min_homes": 19}
+        ordinary(20, 2), faults=Faults(slow_hosts=1, slow_delay_ms=delay_ms), fleet={"min_homes": 19}
     )
     cluster.run()
-    assert reasons(cluster) == ["too_few_homes"] * 2
+    assert reasons(cluster) == [reason] * 2
+    assert not any(len(record.left_out) for record in cluster.ledger.records)
 
 
 def test_with_no_quorum_devices_mark_themselves_stale_then_expire_and_the_records_follow():

@@ -37,8 +37,12 @@ def test_the_interval_is_fresh_and_a_liar_that_is_left_out_is_named(misdeed, hom
 
 
 def test_a_fraction_of_the_fleet_gets_no_fresh_record():
-    for min_share, outcome in [(0.7, "fresh"), (0.8, "too_few_homes")]:
-        faults = Faults(seed=3, slow_hosts=1, slow_delay_ms=2000)
+    def outcome(min_share, delay_ms):
+        faults = Faults(seed=3, slow_hosts=1, slow_delay_ms=delay_ms)
         cluster = cluster_for(steady(40, 1), faults=faults, fleet={"min_share": min_share})
         cluster.run()
-        assert outcomes(cluster)[0][0] == outcome
+        return outcomes(cluster)[0]
+
+    assert outcome(0.7, 2000)[0] == outcome(0.7, 8000)[0] == "fresh"
+    assert outcome(0.8, 8000)[0] == "too_few_homes"
+    assert outcome(0.8, 2000) == ("fresh", set())  # a later try has patience enough for the slow host
