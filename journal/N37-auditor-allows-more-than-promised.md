@@ -1,13 +1,17 @@
-# N37: the auditor allows more than was promised
+# N37: the auditor allowed more openings than promised, and sets that grow
 
-Status: open
+Status: partly fixed
 
-**How it showed.** [D17](../docs/promise-list.md) promises at most 24 prices an interval, for shrinking sets. The auditor grants 16 blurred openings and 16 exact ones, and opens a set that has a home which an earlier
-set of that interval lacked. It refused both at 567e67d. In the lane `greedy`, an altered leader had 32 prices opened in every interval. No honest leader did either in the outside check's run of seed 4177.
+**How it showed.** By reading the rules beside promise D17, which says at most 24 prices an interval, for shrinking sets. The auditor granted 16 blurred openings and 16 exact ones, and let a later pass hold homes that an earlier one lacked.
 
-**Cause.** [One exact set](one-exact-set.md) replaced the old rules, and the outside check's rule for sets was eased to match. The new rules are stricter for exact totals, but a promise that is replaced is not kept.
-A set that may grow lets an operator take blurred totals without a home, and still have that home in the record: see P11.
+**Cause.** Both rules went when [one exact set](one-exact-set.md) replaced the benches.
 
-**Not tried.** A cap of 24 over both kinds would cut the longest searches short. Sets that only shrink would keep a home that misses the first pass out of the whole interval.
+**Fix.** An interval has 24 openings at most. No more than 13 are blurred, so 11 exact ones are always left, which can bisect the whole grid. Wider price limits give a longer grid, and so fewer blurred ones. `hushgrid check` and the simulator hold a run to that.
 
-**Test.** `tests/protocol/auditor/test_rules.py`: `24_prices_at_most` and `no_home_joins_the_sets`, expected to fail. The outside check holds every lane to both limits, and its lane `greedy` breaks the first.
+**Test.** `tests/findings/test_n37_openings.py`. Four tests of the old limits now hold the new ones.
+
+**What is left.** Sets can still grow, and a test in `test_rules.py` that is expected to fail shows it. That has had no attempt. The auditor's standing would have to carry the last set, and each cell keep the others out.
+A host that comes back between two passes would then lose the interval, as it did before.
+
+**Cost.** By `python -m benchmarks.clearing.ladder 3000 50000 --markets jumps inelastic stairs --intervals 48`, no interval became stale, and none took another pass. But a third pass now more often sums the whole grid.
+In the inelastic market at 50,000 homes, the mean columns an interval rose from 1,554 to 1,774 at 10% churn, and from 1,231 to 2,199 when a tenth of the generators is lost. Elsewhere they rose by under 1%.

@@ -14,7 +14,7 @@ Each old limit is back, in a test that is expected to fail. The eased one stays 
 | `test_search`: few and short passes; an imbalance takes one pass | 220 probes for 64, and two passes | [N46](N46-longer-ladders.md) |
 | `test_clearing`: no huge ladder on a flat curve | 900 probes for 700 | N46. The other market is back at 700, and passes |
 | `simulated/test_auditor`: a new leader without the sealed totals, and no home lost | stale for fresh | [N47](N47-sealed-totals-lost.md) |
-| `test_rules`: 24 openings; a later set gains no home; an earlier pass gets nothing new. Likewise `test_openings` | 16 blurred and 16 exact, of any sets | the rules themselves changed: N37 |
+| `test_rules`: 24 openings; a later set gains no home; an earlier pass gets nothing new. Likewise `test_openings` | 24 openings again, but of any sets | the rest is N37 |
 
 ## Eased or dropped, and restored
 

@@ -12,7 +12,7 @@ from hushgrid.market.crossing import Imbalance
 from hushgrid.market.price_grid import price_grid
 from hushgrid.market.search import Search, blur_kw
 from hushgrid.market.units import Floats, price_tolerance
-from hushgrid.protocol.auditor.rules import MAX_BLURRED, MAX_EXACT
+from hushgrid.protocol.auditor.rules import MAX_BLURRED, MAX_EXACT, openings_left
 from hushgrid_testbed.scenario.markets import GENERATORS, HARD_MARKETS, nasty_market
 from hushgrid_testbed.scenario.plain_sums import Cleared, Outage, curve_kw, plain_fleet, play
 from hushgrid_testbed.scenario.recipe import Recipe, sample_bids
@@ -45,7 +45,8 @@ def find(homes, last_price, total_kw: Callable[[float], float], blur, left=MAX_B
             break
         search.move_window()
     crossing = search.crossing(homes)
-    while (price := crossing.next_price(MAX_EXACT - len(crossing.totals_kw))) is not None:
+    exact_left = openings_left([False] * (MAX_BLURRED - left), LIMITS, exact=True)
+    while (price := crossing.next_price(exact_left - len(crossing.totals_kw))) is not None:
         assert price in probes
         crossing.opened(price, total_kw(price))
     return crossing.finding(), lengths

@@ -11,8 +11,7 @@ from hushgrid_testbed.check.evidence import Fault, Opening, Terms
 from hushgrid_testbed.check.records import Entry
 from hushgrid_testbed.check.verdict import Findings
 
-_MOST_OPENINGS = 16
-"""Exact ones, and as many blurred."""
+_MOST_OPENINGS = (("exactly", {True}, 16), ("blurred", {False}, 13), ("in all", {True, False}, 24))
 
 
 def judge_openings(
@@ -46,9 +45,9 @@ def _log_lost_until(fault: Fault) -> int:
 
 
 def _passes(terms: Terms, opened: Sequence[Opening]) -> Iterator[str]:
-    for how, exact in (("exactly", True), ("blurred", False)):
-        if (count := sum(opening.exact == exact for opening in opened)) > _MOST_OPENINGS:
-            yield f"{count} columns were opened {how}, and {_MOST_OPENINGS} may be"
+    for how, kinds, most in _MOST_OPENINGS:
+        if (count := sum(opening.exact in kinds for opening in opened)) > most:
+            yield f"{count} columns were opened {how}, and {most} may be"
     if (fewest := min(opening.homes for opening in opened)) < terms.fewest_homes:
         yield f"a total of {fewest} homes was opened, which is too few"
     if len(exact_passes := {opening.pass_number for opening in opened if opening.exact}) > 1:

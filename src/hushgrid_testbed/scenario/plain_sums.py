@@ -209,8 +209,7 @@ class PlainAuditor:
         return float(self._totals_kw[column]) + blur_kw
 
     def left(self, *, exact: bool) -> int:
-        used = sum(each.exact == exact for each in self.log.openings)
-        return (rules.MAX_EXACT if exact else rules.MAX_BLURRED) - used
+        return rules.openings_left([each.exact for each in self.log.openings], self._fleet.limits, exact)
 
 
 def _open_pass(

@@ -9,7 +9,7 @@ import numpy as np
 
 from hushgrid.market.units import Flags
 from hushgrid.protocol.auditor.log import Begun, Countersigned, Entry, IntervalLog, SetFixed
-from hushgrid.protocol.auditor.rules import MAX_BLURRED, MAX_EXACT
+from hushgrid.protocol.auditor.rules import MAX_BLURRED, MAX_EXACT, MAX_OPENINGS
 from hushgrid.protocol.record import parse_record, unpack_flags
 from hushgrid_testbed.check.cover import lacks_cover
 from hushgrid_testbed.check.envelopes import Envelopes
@@ -83,7 +83,7 @@ def _audit_history(cluster: Cluster) -> Iterator[str]:
         exact = [each.pass_number for each in log.openings if each.exact]
         if len(set(exact)) > 1:
             yield f"interval {log.interval}: two passes were opened exactly"
-        if len(exact) > MAX_EXACT or len(log.openings) - len(exact) > MAX_BLURRED:
+        if len(exact) > MAX_EXACT or len(log.openings) > min(MAX_OPENINGS, len(exact) + MAX_BLURRED):
             yield f"interval {log.interval}: too many columns were opened"
         if log.sets:
             homes = np.any([unpack_flags(each.participants, fleet.agents) for each in log.sets], axis=0)

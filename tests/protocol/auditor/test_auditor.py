@@ -169,7 +169,7 @@ def test_racing_replicas_open_one_set(order):
 @pytest.mark.parametrize("exact", [True, False])
 def test_racing_replicas_give_one_last_opening(order, exact):
     auditor, announce = begun()
-    for column in range(15):
+    for column in range(15 if exact else 12):
         auditor.open(announce, EVERYONE, column, exact)
     replies = race(auditor, order, *(opening(announce, EVERYONE, column, exact) for column in (15, 16)))
     assert set(map(refused, replies)) == {None, "too_many_openings"}

@@ -182,10 +182,10 @@ def test_generators_are_opened_only_in_the_exact_pass():
 
 
 @pytest.mark.parametrize("a_pass", [16, 5, 1])
-def test_an_interval_has_16_blurred_openings_however_many_passes_share_them(a_pass):
+def test_an_interval_has_13_blurred_openings_however_many_passes_share_them(a_pass):
     auditor = Replica(FLEET)
     replies = [auditor.open(auditor.announce(1 + n // a_pass), EVERYONE, n, exact=False) for n in range(17)]
-    assert list(map(refused, replies)) == [None] * 16 + ["too_many_openings"]
+    assert list(map(refused, replies)) == [None] * 13 + ["too_many_openings"] * 4
     assert auditor.open(auditor.announce(1), EVERYONE, 0, exact=False) == replies[0]
     assert not refused(auditor.open(auditor.announce(20), LESS_VICTIM))
     auditor.clock.time += 300
@@ -293,10 +293,9 @@ def test_no_record_is_countersigned_before_an_exact_opening():
     assert refused(auditor.countersign(record_of(FLEET, announce, EVERYONE, (0, 0)))) == "not_the_exact_pass"
 
 
-# What docs/promise-list.md promises, and the rules no longer keep.
+# What docs/promise-list.md promises.
 
 
-@pytest.mark.xfail(strict=True, reason="N37: 16 blurred and 16 exact openings make 32 prices")
 def test_an_interval_is_opened_at_24_prices_at_most():
     auditor = Replica(FLEET)
     announce = auditor.announce()

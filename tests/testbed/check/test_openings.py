@@ -31,7 +31,8 @@ def findings(opened, faults=(), countersigned=True, **changes):
 
 def test_openings_up_to_every_limit_pass():
     assert findings(RIGHT) == []
-    assert findings(RIGHT[:2] * 8 + EXACT_PASS * 8) == []
+    assert findings(RIGHT[:2] * 4 + EXACT_PASS * 8) == []
+    assert findings(RIGHT[:2] * 5 + RIGHT + EXACT_PASS * 4 + EXACT_PASS[:1]) == []
     assert findings([(0, 40.0, HOMES // 2, True)], status="stale", countersignature=None) == []
 
 
@@ -39,7 +40,8 @@ def test_openings_up_to_every_limit_pass():
     ("opened", "changes", "words"),
     [
         (EXACT_PASS * 8 + EXACT_PASS[:1], {}, "17 columns were opened exactly"),
-        (RIGHT[:2] * 7 + RIGHT, {}, "17 columns were opened blurred"),
+        (RIGHT[:2] * 7 + EXACT_PASS, {}, "14 columns were opened blurred"),
+        (RIGHT[:2] * 4 + RIGHT + EXACT_PASS * 6, {}, "25 columns were opened in all"),
         ([(0, 40.0, HOMES // 2 - 1, True)], {"status": "stale"}, "too few"),
         ([(0, 40.0, HOMES // 2 - 1, False), *EXACT_PASS], {}, "too few"),
         ([(3, 39.0, 9_990, False), *EXACT_PASS], {}, "two sets"),

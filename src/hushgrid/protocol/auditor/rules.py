@@ -6,7 +6,7 @@ would show the difference. These rules keep that from happening.
 
 1. A pass has one set, of enough homes, one ladder on the public grid, and one directory.
 2. One pass an interval is opened exactly, at 16 prices at most. At two of them, so is each generator.
-3. Any pass may be opened *blurred*, 16 times an interval in all.
+3. Any pass may be opened *blurred*, 13 times an interval at most. Both kinds together come to 24 at most.
 4. A blur follows from the auditor's own secret, the pass, the set and the column. Asking again gains nothing.
 5. One record an interval is countersigned. It names the exact set, and nothing is opened after it.
 6. One outlook an hour is signed, an hour before it applies. No pass may name one older than the last three.
@@ -30,7 +30,7 @@ from hushgrid.market.outlook import HOUR, DayAhead, SignedOutlook, first_interva
 from hushgrid.market.price_grid import price_grid
 from hushgrid.market.search import blur_kw
 from hushgrid.market.timetable import Timetable
-from hushgrid.market.units import UNITS_PER_KW, Flags, price_tolerance
+from hushgrid.market.units import UNITS_PER_KW, Flags, Limits, price_tolerance
 from hushgrid.protocol.auditor.log import (
     OUTLOOKS_KEPT,
     Begun,
@@ -44,8 +44,9 @@ from hushgrid.protocol.auditor.log import (
 from hushgrid.protocol.messages import OVERRIDES_KEPT, Announce, AskToWrite, AuditRefusalReason, Claim
 from hushgrid.protocol.record import Record, unpack_flags
 
+MAX_OPENINGS = 24
 MAX_EXACT = 16
-MAX_BLURRED = 16
+MAX_BLURRED = 13
 _DRAWS = 3  # one uniform draw would give a home away at its edges
 _BYTES_A_DRAW = 16
 
@@ -117,7 +118,7 @@ def open_column(
             return []
     check_not_countersigned(log)
     check_on_the_grid(fleet, opened.price)
-    check_count(log, exact)
+    check_count(log, fleet.limits, exact)
     if exact:
         check_one_exact_pass(log, announce)
     if fixed:
@@ -154,9 +155,18 @@ def check_one_exact_pass(log: IntervalLog, announce: Announce) -> None:
         raise Refused("second_exact_pass")
 
 
-def check_count(log: IntervalLog, exact: bool) -> None:
+def openings_left(so_far: Sequence[bool], limits: Limits, exact: bool) -> int:
+    """Of that kind. `so_far` says of each opening of the interval whether it was exact.
+
+    Blurred ones always leave enough exact ones to bisect the whole grid: 11, with the usual limits.
+    """
+    most = MAX_EXACT if exact else min(MAX_BLURRED, MAX_OPENINGS - len(price_grid(limits)).bit_length())
+    return max(0, min(most - so_far.count(exact), MAX_OPENINGS - len(so_far)))
+
+
+def check_count(log: IntervalLog, limits: Limits, exact: bool) -> None:
     """Rules 2 and 3."""
-    if sum(each.exact == exact for each in log.openings) >= (MAX_EXACT if exact else MAX_BLURRED):
+    if openings_left([each.exact for each in log.openings], limits, exact) == 0:
         raise Refused("too_many_openings")
 
 

@@ -218,7 +218,8 @@ class Summing:
     def _announcement(self, standing: m.AuditStanding, ready: Ready) -> m.Announce:
         """After passes that heard too little, it has backup neighbours, more patience and more copies."""
         is_whole = len(self._fleet.cells) == 1
-        blurred_left = rules.MAX_BLURRED - sum(not each.exact for each in standing.openings)
+        so_far = [each.exact for each in standing.openings]
+        blurred_left = rules.openings_left(so_far, self._fleet.limits, exact=False)
         probes = self._search.ladder(blurred_left).tolist()
         gossips = self.may_gossip and self._search.is_placed  # its ninety rounds are too dear for a guess
         readers = (each.reader for _, each in sorted(ready.items()) if each.reader is not None)

@@ -5,7 +5,7 @@ After gossip it reads one device's ratio, and turns to the exact sum only if tha
 """
 
 import logging
-from collections import Counter, deque
+from collections import deque
 
 import numpy as np
 
@@ -56,7 +56,7 @@ class Unsealing:
         self._most_kw = min(MAX_FLEET_KW, max(_DAMAGE_BEYOND_KW, ratings_kw.sum()))
         self._seals: dict[int, int] = {}
         """By column, of the exact openings."""
-        self._used = Counter(each.exact for each in standing.openings)
+        self._used = [each.exact for each in standing.openings]
         self._repeats = deque(
             each
             for each in standing.openings
@@ -173,12 +173,12 @@ class Unsealing:
     def _new_opening(self) -> m.OpenedPrice | None:
         is_due = self._search.is_proven and not self._only_blurred
         exact = bool(self._seals) or is_due  # a successor's directory may mean another blur
-        if exact:
-            price = self._crossing.next_price(rules.MAX_EXACT - self._used[exact])
-        else:
-            price = self._search.next_blurred(rules.MAX_BLURRED - self._used[exact])
-        self._used[exact] += 1
-        return None if price is None else m.OpenedPrice(self.sealed.announce.number, price, exact)
+        left = rules.openings_left(self._used, self._fleet.limits, exact)
+        price = self._crossing.next_price(left) if exact else self._search.next_blurred(left)
+        if price is None:
+            return None
+        self._used.append(exact)
+        return m.OpenedPrice(self.sealed.announce.number, price, exact)
 
     def _columns(self, bracket: Bracket) -> tuple[int, int]:
         probes = self.sealed.announce.probes
