@@ -202,7 +202,7 @@ def blurs_kw(homes: int, intervals: int = 200) -> Floats:
     for interval in range(intervals):
         auditor = plain_sums.PlainAuditor(fleet, interval, b"secret")
         auditor.begin_pass(PRICES, fleet.active, np.zeros(len(GRID)))
-        blurs += [auditor.open(price, exact=False) for price in PRICES]
+        blurs += [auditor.open(price, exact=False) for price in PRICES[: rules.MAX_BLURRED]]
     return np.array(blurs)
 
 
