@@ -3,6 +3,7 @@
 Status: partly fixed
 
 **How it showed.** By reading the rules beside promise D17, which says at most 24 prices an interval, for shrinking sets. The auditor granted 16 blurred openings and 16 exact ones, and let a later pass hold homes that an earlier one lacked.
+In the outside check's lane `greedy`, an altered leader then had 32 prices opened in every interval.
 
 **Cause.** Both rules went when [one exact set](one-exact-set.md) replaced the benches.
 
