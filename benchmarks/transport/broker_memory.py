@@ -19,7 +19,7 @@ from hushgrid_testbed.cluster.brokers import broker_argv
 from tests.support import eventually
 from tests.transport.support import HOST_0, HOST_1, free_addresses, provision_small
 
-KINDS = ["itself", "no_responders", "pings", "refusals", "nonsense", "accomplice"]
+KINDS = ["itself", "no_responders", "pings", "refusals", "nonsense", "redials", "accomplice"]
 
 
 def peak_mb(pid: int) -> int:

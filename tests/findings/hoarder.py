@@ -55,6 +55,8 @@ def next_bytes(kind: str, me: str, draw: random.Random) -> bytes:
         return publish("x", b"") * 1500
     if kind == "no_responders":  # the server itself would answer each, to every subscription
         return publish(subject(me, "nobody"), b"", subject(me, me)) * 300
+    if kind == "redials":
+        return b"NONSENSE\r\n"
     assert kind == "nonsense"
     return nonsense(me, draw)
 
@@ -69,6 +71,8 @@ def hoard(
         options |= {"headers": True, "no_responders": kind == "no_responders"}
     groups = ["", *map(str, range(9))]
     subscriptions = "".join(f"SUB {subject('*', me)} {groups[n % 10]} {n}\r\n" for n in range(2040))
+    if kind == "redials":  # a server may remember what a closed connection had subscribed to
+        subscriptions = "".join(f"SUB {subject('*', me)} 0 {n:03000}\r\n" for n in range(2040))
     host, port = parse_address(address)
     while time.monotonic() < until:
         with contextlib.suppress(OSError), socket.create_connection((host, port), timeout=5) as plain:

@@ -83,6 +83,7 @@ def _config(servers: Sequence[Server], own: Server, number: int) -> dict[str, An
         "max_pending": 256 << 20,
         "write_deadline": "20s",
         "no_sublist_cache": True,
+        "max_closed_clients": 1,  # it keeps all their subscriptions, up to 8 MB of each. 0 would mean 10,000
     }
     cluster = {
         "name": "hushgrid",
