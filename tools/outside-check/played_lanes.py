@@ -132,3 +132,6 @@ def diameter(play):
     """B12: a one-way ring of hosts, which also loses, repeats and reorders messages."""
     faults = "--loss 0.01 --duplicate 0.01 --reorder 0.01"
     play.play("B12", f"--homes 1000 --generators 10 --intervals 3 --hosts 80 --diameter 40 {faults}", "")
+    links, step = pq.read_table(play.scenario / "links.parquet").to_pydict(), np.eye(80)
+    step[links["src"], links["dst"]] = 1
+    assert not np.linalg.matrix_power(step, 39).all(), "the diameter is under 40"
