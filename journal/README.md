@@ -24,7 +24,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [W14](W14-new-car-held-at-zero.md) | a newly plugged-in car was held at 0 A | fixed |
 | [W15](W15-missing-bids-taken-as-zero.md) | bids that were missing were taken as zero | partly fixed |
 | [W16](W16-old-and-lost-disks.md) | an old disk sent a generator back, and a lost one took its setpoint away | partly fixed |
-| [W17](W17-slow-charger-clock.md) | a charger whose clock was wrong ran flat out | fixed |
+| [W17](W17-slow-charger-clock.md) | a charger whose clock was wrong ran flat out | partly fixed |
 | [W18](W18-old-readings-after-a-pause.md) | after a pause, old readings were dated as new | fixed |
 | [W19](W19-chargers-that-were-never-steered.md) | some lawful chargers were let go, or never steered | fixed |
 | [W20](W20-rounding-called-a-surplus.md) | rounding was called a surplus, and gossip gave a small shortage the wrong size | fixed |

@@ -1,6 +1,6 @@
 # W17: a charger whose clock was wrong ran flat out
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** At a setpoint of 0 kW, a charger whose clock was 2 s slow drew 32 A for 45% of each 4 s interval. One that is fast did so at the interval's end.
 
@@ -19,6 +19,9 @@ because its `meter` command moved it into the future, which now earns a new prof
 meter values and with `GetCompositeSchedule` (`limited_by_its_first_profile`). A charger that answers neither looks the same with a right clock and a fast one, and no profile both holds the one and lapses on the other.
 So while it is in a transaction and has told no time, it is bid as fixed load and reported (`until_the_charger_has_told_its_time`). A timestamp with no zone counts if UTC or local time makes it right, or if both mean the same.
 That costs two more calls at each connection, and 10 s if one of them goes unanswered. A charger with a wrong clock and no time zone may not be steered until it is set.
+
+**Open.** A charger that has just booted, and says that it is suspended, is steered though it has told no time: it has had ours, and a boot as a rule ends its transaction. Not steering it lost chargers whose clocks were right.
+If it kept both its transaction and a fast clock, it charges until its first timestamp, and is bid as fixed load from the next gate (`through_a_boot`, expected to fail).
 
 An independent attack, with `ocpp-rpc` against real processes, found that slow clocks held, but a charger an hour fast ran flat out again after each reconnection and each message from its queue.
 Its clock is now remembered (`fast_clock_is_not_forgotten`). A charge for part of an interval also ran on with a slow clock, and began again whenever its profile was sent again.

@@ -320,6 +320,27 @@ def test_a_charge_is_not_bid_as_steerable_until_the_charger_has_told_its_time(bo
     eventually(lambda: box.amps(sent.ends_at) == 0)
 
 
+def test_a_charger_that_has_just_booted_is_steered_until_it_charges_with_no_time_told(box, device):
+    box.boot()
+    box.say("SuspendedEVSE")
+    eventually(lambda: reading(device))
+    box.say("Charging")
+    eventually(lambda: "has not told its time" in (device.port.fault or ""))
+
+
+@pytest.mark.xfail(strict=True, reason="W17: a charger that boots and tells no time is taken to have ours")
+def test_a_fast_charger_that_keeps_its_transaction_through_a_boot_and_tells_no_time_is_held(box, device):
+    box.ahead_s = 3600
+    device.port.command = sent = command(0.0)
+    box.boot()
+    box.say("SuspendedEVSE")
+    eventually(lambda: box.profiles and device.port.latest("needed_kwh") is not None)
+    assert (
+        box.amps(sent.ends_at) == 0
+        or eventually(lambda: device.port.fault or reading(device)) == device.port.fault
+    )
+
+
 @pytest.fixture
 def zone(request):
     with mock.patch.dict(os.environ, TZ=request.param):

@@ -96,7 +96,7 @@ class Charger(ChargePoint):
         self._start_tag = config.start_tag
         self._may_start_at = 0.0
         self._stack_levels = list(_STACK_LEVELS)
-        self._has_spoken = False
+        self._has_spoken = self._has_booted = False
         self._awaited: str | None = None
         """The id of the call that has yet to be answered."""
         self._needs_setting_up = True
@@ -195,7 +195,8 @@ class Charger(ChargePoint):
             return "the charger refuses charging profiles; turn on its smart charging"
         if self._session.status in OUT_OF_ORDER:
             return f"the charger says that it is {self._session.status.lower()}"
-        if self._session.status in _IN_A_TRANSACTION and not self._session.knows_clock:
+        may_draw = {"Charging"} if self._has_booted else _IN_A_TRANSACTION  # a boot ends any transaction
+        if self._session.status in may_draw and not self._session.knows_clock:
             return "the charger has not told its time, so may ignore a profile; set its clock and time zone"
         if self._session.status == "SuspendedEV" and not self._holding_back:
             return "the car takes no charge: it is full, or on a timer of its own"
@@ -243,7 +244,7 @@ class Charger(ChargePoint):
     @after("BootNotification")
     def _after_boot(self, **_: object) -> None:
         """It may have forgotten its profile."""
-        self._needs_setting_up = True
+        self._needs_setting_up = self._has_booted = True
 
     @on("Heartbeat")
     def _on_heartbeat(self) -> object:
