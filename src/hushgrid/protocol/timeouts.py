@@ -62,6 +62,7 @@ SEALED_TOTALS_SAVED_WITHIN_S = 1.0  # or they are opened all the same
 LEADER_TICK_S = 0.05
 MUSTER_EVERY_S = 0.25
 LONGEST_MUSTER_PAUSE = 4  # times that, after passes that were too thin
+RETRY_STALLED_AFTER_S = (0.0, 0.0, 4.0, 8.0, 16.0)  # before each new pass, while too few answer
 GOSSIP_SHARE = 0.25  # of the deadline; then gossip is hurried to its end, and later passes use the tree
 REDIAL_S = 10.0  # after a power loss, hosts take up to this long to notice that their link is dead
 PAUSE_S = 3.0  # away for longer than this, it may have missed hosts that dialled

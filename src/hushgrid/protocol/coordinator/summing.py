@@ -35,7 +35,6 @@ Outcome = m.CellFailure | Literal["decided", "price_missed", "window_proven", "h
 Ready = dict[int, m.Mustered]
 """By cell."""
 
-_RETRY_STALLED_HOSTS_AFTER_S = (0.0, 0.0, 4.0, 8.0, 16.0)
 _HELD_BELOW_SHARE = 0.6  # of the agents
 
 
@@ -308,7 +307,7 @@ class Summing:
         """After too few answered. Stalled hosts get more tries, and a lost cell's hosts will come back."""
         any_stalled = any(each.any_stalled for each in self._summed.values())
         lost_a_cell = any(each.hosts and cell not in self._cells.asked for cell, each in ready.items())
-        pauses_s = _RETRY_STALLED_HOSTS_AFTER_S[self._ended["too_few_answered"] :] if any_stalled else ()
+        pauses_s = timeouts.RETRY_STALLED_AFTER_S[self._ended["too_few_answered"] :] if any_stalled else ()
         return 0.0 if lost_a_cell else next(iter(pauses_s), math.inf)
 
     def _hold_if_thin(self) -> Work[bool]:
