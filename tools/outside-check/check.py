@@ -484,8 +484,8 @@ class Judge:
                     if a == 1
                     else np.maximum(kw[these] - np.maximum(cut, 0), np.minimum(cut, 0) - kw[these])
                 )
-                if t > self.gate(n + 1) - 0.1:  # the next gate's limits are the present ones by now
-                    b = self.rows(i, n + 1)
+                for since in range(n + 1, self.interval_at(t + 0.1) + 1):  # a later gate's limits are present
+                    b = self.rows(i, since)
                     later = [per_device(b, b[:, column])[1] for column in (3, 2)]
                     at = np.searchsorted(keys, key[these])
                     off = np.minimum(off, np.abs(np.clip(cut, later[0][at], later[1][at]) - kw[these]))
