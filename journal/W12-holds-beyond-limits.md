@@ -18,3 +18,5 @@ interval that has rows. A household counts a bid's life from its gate.
 An independent attack had the equipment refuse a setpoint until the next gate had shown a full car. It was then told 7 kW, marked stale.
 Now every stale row is cut, as it is handed over, to the limits of any later gate too. The journal keeps it as its own interval's limits leave it. A fresh setpoint keeps to the bid that was cleared.
 The judge of `hushgrid chaos` had demanded the uncut value, and now takes either.
+
+That cut had a fault, which `test_blackout.py` showed: it worked an expired row out afresh from zero, so the row could leave its own interval's limits with no need. It now moves only as far as the later limits demand.

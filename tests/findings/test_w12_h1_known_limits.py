@@ -160,3 +160,22 @@ def test_so_does_a_hold_that_is_delivered_then(monkeypatch):
     street.before_acting = lambda: None
     street.play_to(gate_s(2) + 3)
     assert (street.acts[-1].interval, street.told_kw(HOME), street.stale_for(HOME)) == (1, IDLE, {1})
+
+
+@pytest.mark.parametrize(("least_kw", "told_kw"), [(1, 3), (4, 4)])
+def test_a_default_that_is_delivered_then_moves_only_as_far_as_those_limits_demand(
+    monkeypatch, least_kw, told_kw
+):
+    street = Street(monkeypatch)
+    street.rows = [UNIT, BASE, CAR._replace(p_min_kw=3)]
+    street.play_through(0)
+    street.lose_the_ledger()
+    street.play_through(12)
+    street.before_acting = failing(OSError("no answer"))
+    street.play_through(13)
+    street.rows = [UNIT, BASE, CAR._replace(p_min_kw=least_kw)]
+    street.play_to(gate_s(14) + 1)
+    street.before_acting = lambda: None
+    street.play_to(gate_s(14) + 3)
+    assert street.acts[-1].interval == 13 and street.acts[-1].expired.all()
+    assert street.told_kw(HOME)["car"] == told_kw

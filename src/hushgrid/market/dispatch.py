@@ -66,7 +66,8 @@ def dispatch(
 def cut_to(bids: Bids, setpoints: Setpoints, limits: Limits) -> Setpoints:
     """The stale rows, within the limits of `bids` too. A device that has no bid there keeps its setpoint."""
     schedule = Schedule(setpoints.interval, None, None, switched_off=setpoints.switched_off)
-    held = dispatch(bids, schedule, bids.agent, setpoints, limits, int(setpoints.stale_for.max(initial=1)))
+    as_they_are = replace(setpoints, expired=np.zeros_like(setpoints.expired))  # or defaults start from zero
+    held = dispatch(bids, schedule, bids.agent, as_they_are, limits, int(setpoints.stale_for.max(initial=1)))
     found, was = _find(held.agent.astype(np.int64) * len(held.names) + held.device, held.names, setpoints)
     setpoint_kw = setpoints.setpoint_kw.copy()
     setpoint_kw[was] = np.where(setpoints.stale_for[was] > 0, held.setpoint_kw[found], setpoint_kw[was])
