@@ -30,10 +30,35 @@ def test_they_bear_out_the_sum_of_their_rows_and_no_other():
     named = receipts.unpack_names(receipts.pack_names(named))
     total, columns = sum(given(*each).sum(axis=0, dtype=np.uint32) for each in handed_in), [1, 3]
     correction = (ROWS[0] - ROWS[1])[columns]
-    assert receipts.bear_out(total[columns].tobytes(), correction, columns, named, KEY, seals_of)
+    sums = total[columns].tobytes()
+    tops = sum((receipts.as_counted(kind, rows) >> 32).sum(axis=0) for _, kind, _, rows in handed_in)[columns]
+    assert receipts.bear_out(sums, tops.tobytes(), correction, columns, named, KEY, seals_of)
     for bit in range(64):
         other = correction ^ np.left_shift(np.array([0, 1]), bit)
-        assert not receipts.bear_out(total[columns].tobytes(), other, columns, named, KEY, seals_of)
+        for claimed in (tops, tops + (other - correction >> 32)):
+            assert not receipts.bear_out(sums, claimed.tobytes(), other, columns, named, KEY, seals_of)
+
+
+def test_under_no_two_keys_does_the_same_guess_serve_for_any_bit():
+    """With one factor for the whole number, a few guesses served all keys for its top bits."""
+    changed = np.left_shift(1, np.arange(64))[:, None]
+    zero = np.zeros((1, COLUMNS), np.int64)
+    moves = [
+        [given(1, Fact.MASS, [0], zero + each, by)[0, 0].item() for each in changed]
+        - given(1, Fact.MASS, [0], zero, by)[0, :1]
+        for by in range(20)
+    ]
+    assert all(len(set(by_key)) == 20 for by_key in (np.array(moves) % 2**32).T.tolist())
+
+
+def test_halves_that_no_rows_could_have_are_refused():
+    """A large enough multiple of a power of two would pass under every key."""
+    named, row = receipts.names(1, Fact.MASS, [0]), ROWS[:1]
+    sums, true = given(1, Fact.MASS, [0], row)[0, :1], row[0, :1]
+    for guess in (sums, sums + np.uint32(1 << 31)):
+        for tops in (true >> 32, (true >> 32) + -(2**63)):
+            other = true + -(2**63)
+            assert not receipts.bear_out(guess.tobytes(), tops.tobytes(), other, [0], named, KEY, seals_of)
 
 
 def test_no_pad_is_used_twice_even_under_a_key_that_the_operator_has_altered():

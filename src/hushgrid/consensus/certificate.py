@@ -18,13 +18,14 @@ from dataclasses import dataclass
 import numpy as np
 
 from hushgrid.consensus.checksum import mismatches
-from hushgrid.market.units import UNITS_PER_KW, Index, Ints
+from hushgrid.market.units import UNITS_PER_KW, Index, Ints, balance_tolerance_kw
 
 _CANARY_BITS = 52
 _TREE_WEIGHT_UNIT = 1 << 35
 TREE_CANARIES, GOSSIP_CANARIES = 2, 8
 BOUND_FACTORS = {TREE_CANARIES: 1e5, GOSSIP_CANARIES: 50.0}
 """By how many canaries there are: a column's error is at most so many times their root mean square error."""
+_AMPLE_KW_AN_AGENT = 10.0
 
 
 @dataclass(frozen=True)
@@ -114,6 +115,11 @@ def certify(columns: Columns, pass_id: int, participants: Index, read: Ints, cor
     errors = total[columns.first_canary : columns.checksum]
     bound = BOUND_FACTORS[columns.canaries] * math.sqrt(sum(error**2 for error in errors) / len(errors))
     return Totals(total[: columns.probes], bound / UNITS_PER_KW)
+
+
+def widest_bound_kw(agents: int) -> float:
+    """Gossip that is coarser is not used. Demand is not known before the first opening, so this is ample."""
+    return balance_tolerance_kw(_AMPLE_KW_AN_AGENT * agents) / 2
 
 
 def signed(value: int) -> int:

@@ -2,13 +2,16 @@
 
 With each row that it hands in, a host gives a *receipt* of as many columns:
 
-    receipt = top 32 bits of (key x row + PRF(its seal key; the pass, the key, the row's name, column))
+    receipt = top 32 bits of (a x the number's low half + b x its top half + pad)
+    pad = PRF(its seal key; the pass, the key, the row's name, column)
 
-The key is the same for all hosts in a pass, so receipts add up as the rows do. The auditor draws it, and each
-host gets it under a seal, so the operator can't make a receipt for another row. The auditor is shown only the
-rows' names and the sum of their receipts, and no row.
+The factors a and b follow from a key that is the same for all hosts in a pass, so receipts add up as the rows
+do. The auditor draws it, and each host gets it under a seal, so the operator can't make a receipt for another
+row. Each half has a factor of its own, since a whole number's top bits would meet only a factor's last few.
+The auditor is shown the rows' names, the sums of their receipts and of their top halves, and no row.
 """
 
+import hashlib
 import hmac
 import zlib
 from collections.abc import Callable, Sequence
@@ -56,16 +59,21 @@ class Receipts:
         self._columns = np.arange(columns)
 
     def of(self, hidden_key: int, kind: int, positions: Index | Sequence[int], rows: Ints) -> Halves:
-        """Rows that were heard count against the total."""
         key = (hidden_key - self._seal) % _KEYS
-        sign = -1 if kind in (Fact.OPEN_HEARD, Fact.SECRET_HEARD) else 1
         blocks = _blocks(key, names(0, kind, positions), self._columns)
         pads = _pads(self._seals.encrypt(blocks.tobytes()), len(self._columns))
-        return _top_half(sign * (key | 1) * rows[:, : len(self._columns)] + pads)
+        counted = as_counted(kind, rows[:, : len(self._columns)])
+        return _receipt(key, counted & 0xFFFF_FFFF, counted >> 32, pads)
+
+
+def as_counted(kind: int, rows: Ints) -> Ints:
+    """Rows that were heard count against the total."""
+    return -rows if kind in (Fact.OPEN_HEARD, Fact.SECRET_HEARD) else rows
 
 
 def bear_out(
     sums: bytes,
+    tops: bytes,
     correction: Ints,
     columns: Sequence[int],
     named: Ints,
@@ -74,14 +82,21 @@ def bear_out(
 ) -> bool:
     """Whether receipts with these `sums` are for rows that add up to `correction`, on some columns.
 
-    Each receipt has lost less than one to rounding. So a guess passes once in 2**32 / rows times.
+    `tops` are the sums of those rows' top halves, so the rest of the correction is that of their low halves.
+    Each receipt has lost less than one to rounding. So a guess passes about once in 2**31 / rows times.
     """
+    if not len(tops) == 2 * len(sums) == correction.nbytes:
+        return False
+    top = np.frombuffer(tops, np.int64)
+    low, most = correction - (top << 32), len(named) << 32
+    if ((low < 0) | (low > most) | (top < -most // 2) | (top > most // 2)).any():
+        return False
     blocks = _blocks(key, named, np.array(columns))
     hosts, firsts = np.unique(hosts_of(named), return_index=True)
     spans = zip(hosts.tolist(), firsts.tolist(), [*firsts[1:].tolist(), len(named)], strict=False)
     encrypted = b"".join(seals_of(host).encrypt(blocks[first:end].tobytes()) for host, first, end in spans)
-    due = _top_half((key | 1) * correction + _pads(encrypted, len(columns)).sum(axis=0))
-    return len(sums) == due.nbytes and bool((due - np.frombuffer(sums, np.uint32) <= len(named)).all())
+    due = _receipt(key, low, top, _pads(encrypted, len(columns)).sum(axis=0))
+    return bool((due - np.frombuffer(sums, np.uint32) <= len(named)).all())
 
 
 def hosts_of(named: Ints) -> Ints:
@@ -93,12 +108,16 @@ def pack_names(named: Ints) -> bytes:
 
 
 def unpack_names(packed: bytes) -> Ints | None:
-    """Ascending. None if any comes twice, since multiples of a few rows can make up any sum."""
+    """Ascending. None if any comes twice, since multiples of a few rows can make up any sum.
+
+    Nor may a host have two rows in a repair, where each step would give the same row another name.
+    """
     try:
         named = np.frombuffer(zlib.decompressobj().decompress(packed, 8 * _MOST_NAMES), np.int64).cumsum()
     except (zlib.error, ValueError):
         return None
-    return named if (named >= 0).all() and (np.diff(named) > 0).all() else None
+    in_repair = hosts_of(named[named % (1 << _KIND_BITS) == REPAIRED])
+    return named if (named >= 0).all() and (np.diff(named) > 0).all() and np.diff(in_repair).all() else None
 
 
 def _blocks(key: int, named: Ints, columns: Ints) -> Ints:
@@ -108,8 +127,10 @@ def _blocks(key: int, named: Ints, columns: Ints) -> Ints:
     return blocks
 
 
-def _top_half(numbers: Ints) -> Halves:
-    return (numbers >> 32).astype(np.uint32)
+def _receipt(key: int, low: Ints, top: Ints, pads: Ints) -> Halves:
+    factors = np.frombuffer(hashlib.sha256(key.to_bytes(8)).digest(), "<i8")
+    receipt: Halves = (factors[0] * low + factors[1] * top + pads >> 32).astype(np.uint32)
+    return receipt
 
 
 def _pads(encrypted: bytes, columns: int) -> Ints:

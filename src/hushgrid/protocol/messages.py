@@ -493,6 +493,8 @@ class SummedReceipts(msgspec.Struct, frozen=True, array_like=True):
     names: ByAgent
     sums: ByAgent
     """uint32 by column."""
+    tops: ByAgent
+    """int64 by column: the sums of the rows' top halves."""
 
 
 class CellTotal(msgspec.Struct, frozen=True, array_like=True):

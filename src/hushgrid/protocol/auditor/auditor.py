@@ -39,6 +39,7 @@ log = logging.getLogger(__name__)
 _TOKEN_BYTES = 16
 OLDER_DIRECTORIES = 3
 _KEYS_AT_ONCE = 100
+_MOST_HOSTS_LISTED = 1000
 _MOST_WAITING = 64
 """From each coordinator, so that one can't shut out another."""
 
@@ -268,9 +269,15 @@ class AuditorMachine:
         ):
             key = receipts.draw_key(secrets.blur_key, announce.digest)
             correction = np.array(terms[:-1], np.int64) - np.array(bare[:-1], np.int64)
-            if receipts.bear_out(request.receipts.sums, correction, needed, named, key, seals.of_host):
+            sums, tops = request.receipts.sums, request.receipts.tops
+            if receipts.bear_out(sums, tops, correction, needed, named, key, seals.of_host):
                 return terms
-        log.error("no receipts bear out the totals of interval %d, which may be forged", record.interval)
+        hosts = [] if named is None else np.unique(receipts.hosts_of(named))[:_MOST_HOSTS_LISTED].tolist()
+        log.error(
+            "the totals of interval %d may be forged, unless one of these hosts gave a false receipt",
+            record.interval,
+            extra={"fields": {"hosts": hosts}},
+        )
         return bare
 
     def _answer(self, audit: IntervalLog) -> None:

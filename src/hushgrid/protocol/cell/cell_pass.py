@@ -8,7 +8,7 @@ from collections import defaultdict
 import numpy as np
 from msgspec.structs import replace
 
-from hushgrid.consensus.certificate import Columns, Totals, certify, is_exact
+from hushgrid.consensus.certificate import Columns, Totals, certify, is_exact, widest_bound_kw
 from hushgrid.consensus.checksum import checksums
 from hushgrid.consensus.cover import home_edges_needed
 from hushgrid.consensus.masks import SECRET_ROUNDS
@@ -18,7 +18,7 @@ from hushgrid.consensus.recovery import Fact, Recovery, Reports
 from hushgrid.consensus.repair import Repair
 from hushgrid.consensus.roll_call import Roll, call_roll
 from hushgrid.fleet.wiring import Graph, Groups
-from hushgrid.market.units import UNITS_PER_KW, Flags, Index, Ints, balance_tolerance_kw
+from hushgrid.market.units import UNITS_PER_KW, Flags, Index, Ints
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.cell.exchange import Exchange
 from hushgrid.protocol.cell.neighbourhood import by_neighbour
@@ -28,8 +28,6 @@ from hushgrid.system.errors import Rejected
 
 _OFF_ROSTER_FOR_ALL = 32  # a list this short costs less to send to all than to divide
 _MOST_STEPS_WITHHELD = 12  # or a host could extend a recovery for ever, one silent agent at a time
-_AMPLE_KW_AN_AGENT = 10.0
-"""Demand is not known before the first opening. Gossip that is too coarse even for this much is not used."""
 
 
 class CellPass:
@@ -248,7 +246,7 @@ class CellPass:
             self.recovery.hand_in(fact, about, rows)
             if len(reply.receipts) == len(Fact):
                 named = names(self._fleet.host_numbers[host], fact, self._positions(fact)[about])
-                self._receipts.enter(fact, host, self._steps, about, named, reply.receipts[fact])
+                self._receipts.enter(fact, host, self._steps, about, named, rows, reply.receipts[fact])
         if host == self._fleet.host[self._roll.reader]:
             self._readers_word = reply.ratio
 
@@ -275,7 +273,8 @@ class CellPass:
         self._count_step(host, bool((self.repair.live[agents] & ~alive).any()))
         self.repair.hand_in(host, alive, row.copy(), sent, heard)
         named = names(self._fleet.host_numbers[host], REPAIRED, [self._steps])
-        self._receipts.enter(REPAIRED, host, self._steps, np.array([host], np.int32), named, reply.receipt)
+        about = np.array([host], np.int32)
+        self._receipts.enter(REPAIRED, host, self._steps, about, named, row[None], reply.receipt)
 
     def _key_for(self, host: int) -> int | None:
         return None if self.keys is None else int(self.keys[self._fleet.agents_of(host)[0]])
@@ -343,7 +342,7 @@ class CellPass:
             return None
         totals = certify(self._columns, self.announce.pass_id, agents, mass, correction)
         errors_kw = (np.array(totals.at_probes) - total[: self._columns.probes]) / UNITS_PER_KW
-        is_fine = 2 * totals.bound_kw <= balance_tolerance_kw(_AMPLE_KW_AN_AGENT * len(agents))
+        is_fine = totals.bound_kw <= widest_bound_kw(len(agents))
         return totals if is_fine and np.abs(errors_kw).max() <= totals.bound_kw else None
 
     def _silence_the_gone(self, agents: Flags) -> None:

@@ -127,8 +127,9 @@ class SealedTotals(msgspec.Struct, frozen=True):
     def receipts_for(self, bracket: Bracket, agents: int) -> SummedReceipts | None:
         if self.receipts is None:
             return None
-        sums = view(self.receipts.sums, np.uint32)[self._needed(bracket, agents)[:-1]]
-        return SummedReceipts(self.receipts.names, sums.tobytes())
+        needed = self._needed(bracket, agents)[:-1]
+        sums, tops = view(self.receipts.sums, np.uint32), view(self.receipts.tops, np.int64)
+        return SummedReceipts(self.receipts.names, sums[needed].tobytes(), tops[needed].tobytes())
 
     def _needed(self, bracket: Bracket, agents: int) -> list[int]:
         columns = Columns.of(len(self.at_probes), self.announce.fanout, agents)
@@ -137,10 +138,12 @@ class SealedTotals(msgspec.Struct, frozen=True):
 
 
 def _together(cells: list[SummedReceipts | None]) -> SummedReceipts | None:
-    names, sums = [], []
+    names, sums, tops = [], [], []
     for each in cells:
         if each is None or (named := unpack_names(each.names)) is None:
             return None
         names.append(named)
         sums.append(view(each.sums, np.uint32))
-    return SummedReceipts(pack_names(np.concatenate(names)), np.sum(sums, axis=0, dtype=np.uint32).tobytes())
+        tops.append(view(each.tops, np.int64))
+    together = np.sum(sums, axis=0, dtype=np.uint32).tobytes(), np.sum(tops, axis=0).tobytes()
+    return SummedReceipts(pack_names(np.concatenate(names)), *together)

@@ -10,6 +10,7 @@ These catch bugs, and show forged totals. They don't stop an operator from movin
 
 import numpy as np
 
+from hushgrid.consensus.certificate import widest_bound_kw
 from hushgrid.consensus.ratio import OwnTotals
 from hushgrid.market.bracket import prices_between
 from hushgrid.market.connection import ends_kw
@@ -26,7 +27,8 @@ def own_prices(record: Record, own: OwnTotals, exact: bool, limits: Limits) -> t
     assert claimed
     claimed_kw = np.array([claimed.total_lo_kw, claimed.total_hi_kw])
     own_doubt_kw = np.zeros_like(own.bound_kw) if exact else _ALARM_MARGIN * own.bound_kw
-    doubt_kw = own_doubt_kw + (record.bound_kw or 0.0) + 1 / UNITS_PER_KW
+    excused_kw = min(record.bound_kw or 0.0, widest_bound_kw(record.homes + len(record.generators)))
+    doubt_kw = own_doubt_kw + excused_kw + 1 / UNITS_PER_KW
     differs = (np.abs(own.at_prices_kw - claimed_kw) > doubt_kw[:, None]).any(axis=1)
     if exact:
         differs |= own.bound_kw > 0

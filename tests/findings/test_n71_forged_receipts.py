@@ -1,0 +1,97 @@
+"""N71 and N72: ways around the receipts, for the operator and for one host."""
+
+from unittest import mock
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from hushgrid.consensus import receipts
+from hushgrid.consensus.certificate import signed
+from hushgrid.market.bracket import bracket_between
+from hushgrid.protocol import messages as m
+from hushgrid.protocol.coordinator.sealed_totals import SealedTotals
+from hushgrid.protocol.coordinator.unsealing import Unsealing
+from tests.findings.simulated import sending_through
+from tests.findings.test_b15_forged_totals import A_HOME, cut_off, played, shares
+from tests.findings.test_h7_h8_one_member import named
+
+
+@pytest.mark.parametrize("setup", [{}, {"wrap": cut_off}], ids=["no correction", "a true correction"])
+@pytest.mark.parametrize(("added", "in_the_tops"), [(1 << 31, 0), (1 << 31, 1 << 31), (0, -(1 << 31))])
+def test_the_top_bit_of_a_total_cannot_be_forged_without_the_key(setup, added, in_the_tops):
+    """Any odd key times 2**63 is 2**63. That makes a surplus a huge shortfall, so the price lies above it."""
+    honest = SealedTotals.of
+
+    def of(*given):
+        sealed = honest(*given)
+        probes = np.array(sealed.announce.probes)
+        raised = np.flatnonzero((probes > true_price) & (probes < probes[-2]))
+        at_probes, terms = list(sealed.at_probes), list(sealed.ratio_terms)
+        for column in raised:
+            at_probes[column], terms[column] = (signed(each[column] + 2**63) for each in (at_probes, terms))
+        sums = m.view(sealed.receipts.sums, np.uint32).copy()
+        sums[raised] += np.uint32(added)
+        tops = m.view(sealed.receipts.tops, np.int64).copy()
+        tops[raised] += in_the_tops
+        forged = replace(sealed.receipts, sums=sums.tobytes(), tops=tops.tobytes())
+        return replace(sealed, at_probes=at_probes, ratio_terms=terms, receipts=forged)
+
+    true_price = played(**setup).ledger.records[0].price
+    with (
+        mock.patch.object(SealedTotals, "of", of),
+        mock.patch.object(SealedTotals, "is_damaged", lambda _: False),
+        mock.patch.object(Unsealing, "is_damaged", lambda _: False),
+    ):
+        cluster = played(**setup)
+    (record,) = cluster.ledger.records
+    assert record.status == "fresh" and record.price > 2 * true_price
+    assert shares(cluster) == (0, 1)
+
+
+def test_a_host_has_one_row_in_a_repair_however_many_steps_it_is_asked_at():
+    """Each step gives the same row another name, and multiples of a few rows can make up any sum."""
+    two_hosts = receipts.names(np.array([1, 2]), receipts.REPAIRED, [4, 5])
+    assert receipts.unpack_names(receipts.pack_names(two_hosts)) is not None
+    assert receipts.unpack_names(receipts.pack_names(receipts.names(1, receipts.REPAIRED, [4, 5]))) is None
+
+
+def test_a_wide_bound_in_a_gossiped_record_does_not_excuse_false_totals():
+    """The terms are true. The record claims an error that is nearly as large as its false totals."""
+    honest = Unsealing.verdict
+
+    def verdict(self, generator_seals=b""):
+        true = honest(self, generator_seals)
+        was = true.bracket
+        large_kw = 1000 * (was.total_lo_kw - was.total_hi_kw)
+        false = bracket_between(was.price_lo, was.price_hi, large_kw, -large_kw, self._fleet.limits)
+        return true._replace(bracket=false, bound_kw=large_kw - 1e-9 * large_kw)
+
+    with mock.patch.object(Unsealing, "verdict", verdict):
+        cluster = played("gossip")
+    (record,), (true,) = cluster.ledger.records, played("gossip").ledger.records
+    assert record.status == "fresh" and record.price != pytest.approx(true.price, abs=1e-3)
+    assert shares(cluster) == (0, 1)
+
+
+def with_false_receipts():
+    def send(world, peer, said):
+        if isinstance(said, m.RecoveryReply):
+            said = replace(said, receipts=[memoryview(bytes(len(each))) for each in said.receipts])
+        if not (isinstance(said, m.Shares) and said.phase == "open"):  # so that it has a row to hand in
+            world.send([peer], said)
+
+    return played(wrap=sending_through(A_HOME, send))
+
+
+def test_the_auditor_lists_the_hosts_whose_receipts_may_be_false(caplog):
+    cluster = with_false_receipts()
+    assert not any(each.stale_for.any() for each in cluster.setpoints(0))
+    (error,) = (each for each in caplog.records if "may be forged" in each.message)
+    assert A_HOME.number in error.fields["hosts"] and len(error.fields["hosts"]) <= 3
+
+
+@pytest.mark.xfail(strict=True, reason="N72: only the auditor can check receipts, and it sees only their sum")
+def test_a_host_whose_false_receipt_alarms_the_fleet_is_named():
+    cluster = with_false_receipts()
+    assert shares(cluster)[1] == 0 or A_HOME.number in named(cluster)
