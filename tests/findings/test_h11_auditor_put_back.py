@@ -1,8 +1,11 @@
 """H11: an auditor whose log was put back to a copy from the same interval opened a second exact set."""
 
+import os
+from pathlib import Path
+
 import pytest
 
-from hushgrid.protocol.auditor.log import IntervalLog
+from hushgrid.protocol.auditor.log import IntervalLog, Opened
 from hushgrid.protocol.auditor.rules import MAX_EXACT
 from hushgrid.services.auditor import note
 from tests.findings.simulated import once_at
@@ -71,6 +74,38 @@ def test_a_copy_that_has_grown_as_long_in_another_way_is_noticed(machine):
     assert refused(machine.auditor.open(second, LESS_ONE)) == "log_in_doubt"
 
 
+def test_other_copies_that_are_put_back_first_do_not_push_the_interval_out_of_the_note(machine):
+    """On a log without the interval, the auditor begins it anew with another token."""
+    first, second = machine.auditor.announce(1), machine.auditor.announce(2)
+    copy = list(machine.log.entries)
+    assert not refused(machine.auditor.open(first, EVERYONE))
+    for _ in range(100):
+        machine.log.entries = []
+        machine.auditor.standing()
+    machine.log.entries = copy
+    assert refused(machine.auditor.open(second, LESS_ONE)) == "log_in_doubt"
+
+
+def test_the_note_does_not_grow_with_the_intervals(machine):
+    sizes = []
+    for interval in range(60):
+        machine.auditor.standing(interval)
+        machine.clock.time += TIMETABLE.period_s
+        sizes.append(machine.path.stat().st_size)
+    assert sizes[-1] == sizes[30]
+
+
+def test_the_note_is_kept_in_memory_and_where_no_other_user_can_reach_it(tmp_path, monkeypatch):
+    """A container's temporary folder is put back with its disk, and its boot is that of the machine."""
+    monkeypatch.delenv("RUNTIME_DIRECTORY", raising=False)
+    one, another = (note.note_of(tmp_path / name / "node.toml") for name in ("one", "another"))
+    assert one != another and one.parent == Path(f"/dev/shm/hushgrid-{os.geteuid()}")
+    monkeypatch.setenv("RUNTIME_DIRECTORY", str(tmp_path))
+    assert note.note_of(tmp_path / "node.toml").parent == tmp_path
+    tmp_path.chmod(0o1777)
+    assert note.note_of(tmp_path / "node.toml") is None
+
+
 def test_a_note_that_could_not_be_kept_up_vouches_for_nothing(machine, monkeypatch):
     def full(*_, **__):
         raise OSError("no space left")
@@ -100,6 +135,34 @@ def test_a_lone_auditors_reboot_costs_that_interval_at_most():
 
     for cluster in struck_at_every_step(small_fleet, "auditor", reboot):
         assert reasons(cluster) in ([None, None], ["auditor_refused", None])
+
+
+def test_no_disk_can_tell_a_power_cut_before_the_exact_opening_from_a_restore_after_it():
+    """So a lone auditor that went on after the first would open two sets in the second: N70."""
+
+    def disks_and_whether_opened(moment):
+        cluster, copy, left = small_fleet(), [], []
+
+        def on_moment(peer, name):
+            opened = any(isinstance(each, Opened) and each.exact for each in cluster.audit_log.entries)
+            if name == "before logging" and not opened:
+                copy[:] = cluster.audit_log.entries
+                hosts = {host: dict(disk.entries) for host, disk in cluster.disks.items()}
+                left[:] = [] if moment == "after" else [list(copy), hosts, False]
+            if moment == "after" and name.startswith("sending Ask") and opened and not left:
+                left[:] = [
+                    list(copy),
+                    {host: dict(disk.entries) for host, disk in cluster.disks.items()},
+                    True,
+                ]
+
+        cluster.on_moment = on_moment
+        cluster.network.run_until(lambda: cluster.interval == 1, 600)
+        return left
+
+    *cut, was_opened_before = disks_and_whether_opened("before")
+    *restored, was_opened_after = disks_and_whether_opened("after")
+    assert cut == restored and all(cut[1].values()) and (was_opened_before, was_opened_after) == (False, True)
 
 
 def test_the_reboot_of_the_replica_in_use_costs_nothing_even_if_it_answers_first():

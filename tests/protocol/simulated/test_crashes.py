@@ -15,13 +15,23 @@ ONE_GENERATOR = replace(MARKET, rows=HARD_MARKETS["zero_price"](9).rows[1:] * 2)
 FANOUTS = (0, 0, 0, 0, 0, 4)
 
 
-def steps_from_certificate_to_acting(market, coordinators: int) -> list[tuple[int, str]]:
+Step = tuple[int, str]
+
+
+def steps_from_certificate_to_acting(market, coordinators: int, role: str | None = None) -> list[Step]:
     """Every step that any node takes from the first certificate to the next gate, by its place in the run."""
-    cluster, names = cluster_for(market, hosts=3, coordinators=coordinators), []
-    cluster.on_moment = lambda peer, name: names.append(name)
+    cluster, taken = cluster_for(market, hosts=3, coordinators=coordinators), []
+    cluster.on_moment = lambda peer, name: taken.append((peer.role, name))
     cluster.run()
+    roles, names = zip(*taken, strict=True)
     first = names.index("sending CanarySeals")
-    return list(enumerate(names))[first : names.index("sending AskStanding", first)]
+    steps = list(enumerate(names))[first : names.index("sending AskStanding", first)]
+    return [step for step in steps if role in (None, roles[step[0]])]
+
+
+def steps_before_the_auditor_logs_the_record(market, coordinators: int) -> list[Step]:
+    steps = steps_from_certificate_to_acting(market, coordinators, "auditor")
+    return steps[: [name for _, name in steps].index("sending Countersignature") - 1]
 
 
 @pytest.mark.parametrize("coordinators", [1, 3])
@@ -30,13 +40,35 @@ def steps_from_certificate_to_acting(market, coordinators: int) -> list[tuple[in
 def test_a_crash_at_every_step_between_the_certificate_and_the_devices_acting(market, blow, coordinators):
     steps = steps_from_certificate_to_acting(market, coordinators)
     assert {"before appending", "after appending", "sending Commit", "after acting"} <= {n for _, n in steps}
+    in_the_next_two = steps_before_the_auditor_logs_the_record(market, coordinators) * (blow == "power_loss")
+    check_a_crash_at([step for step in steps if step not in in_the_next_two], market, blow, coordinators)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N70: its disk may as well have been put back")
+@pytest.mark.parametrize("coordinators", [1, 3])
+@pytest.mark.parametrize("market", [MARKET, ONE_GENERATOR], ids=["solar", "one generator"])
+def test_a_lone_auditors_power_loss_before_it_has_logged_the_record(market, coordinators):
+    steps = steps_before_the_auditor_logs_the_record(market, coordinators)
+    check_a_crash_at(steps, market, "power_loss", coordinators)
+
+
+@pytest.mark.parametrize("coordinators", [1, 3])
+@pytest.mark.parametrize("market", [MARKET, ONE_GENERATOR], ids=["solar", "one generator"])
+def test_such_a_power_loss_costs_nothing_but_that_interval(market, coordinators):
+    for place, name in steps_before_the_auditor_logs_the_record(market, coordinators):
+        cluster = cluster_for(market, hosts=3, coordinators=coordinators)
+        cluster.on_moment = strike_at(place, "power_loss", cluster)
+        cluster.run()
+        cluster.notes.append({"interval": 0, "kind": "log_lost"})
+        assert audit(cluster) == [], name
+        assert [record.reason for record in cluster.ledger.records] == ["auditor_refused", None], name
+
+
+def check_a_crash_at(steps: list[Step], market, blow: str, coordinators: int) -> None:
     for place, name in steps:
         cluster = cluster_for(market, hosts=3, coordinators=coordinators)
-        cluster.on_moment = strike_at(place, blow, cluster, struck := [])
+        cluster.on_moment = strike_at(place, blow, cluster)
         cluster.run()
-        if cluster.ledger.records[0].reason == "auditor_refused" and struck == ["auditor"]:
-            assert blow == "power_loss"  # to the auditor that is the same as a disk that was put back
-            cluster.notes.append({"interval": 0, "kind": "log_lost"})
         assert audit(cluster) == [], name
         assert [record.interval for record in cluster.ledger.records] == [0, 1]
         after = cluster.ledger.records[1]
@@ -44,7 +76,7 @@ def test_a_crash_at_every_step_between_the_certificate_and_the_devices_acting(ma
         assert after.reason == ("shortage" if still_paused else None), name
 
 
-def strike_at(place, blow, cluster, struck):
+def strike_at(place, blow, cluster):
     steps = iter(range(10**9))
 
     def moment(peer, _name):
@@ -52,7 +84,6 @@ def strike_at(place, blow, cluster, struck):
             return
         victims = cluster.nodes if blow == "blackout" else [peer]
         for victim in victims:
-            struck.append(victim.role)
             if blow == "pause":
                 cluster.network.processes[victim].pause(5.0)
             else:

@@ -12,8 +12,8 @@ import msgspec
 from hushgrid.protocol.auditor.log import Countersigned, IntervalLog
 from hushgrid.protocol.step import Senses
 
-Seen = dict[bytes, tuple[int, bytes]]
-"""By an interval's token: how many entries its log had, and their digest."""
+Seen = dict[bytes, tuple[int, int, bytes]]
+"""By an interval's token: its number, how many entries its log had, and their digest."""
 
 _INTERVALS_KEPT = 16
 
@@ -36,16 +36,18 @@ class Recall:
         """Whether the log has all that this replica has ever allowed in its interval. If so it is noted."""
         token, entries = log.begun.token, len(log.entries)
         if noted := self._seen.get(token):
-            if noted[0] > entries or noted != _mark(log, noted[0]):
+            if noted[1] > entries or noted != _mark(log, noted[1]):
                 return False
         elif self._senses.wall() - log.begun.at > self._senses.now() - self._since:
             return False  # it began before the note did
-        if not noted or noted[0] < entries:
-            self._seen = dict([*(self._seen | {token: _mark(log, entries)}).items()][-_INTERVALS_KEPT:])
+        if not noted or noted[1] < entries:
+            oldest = log.interval - _INTERVALS_KEPT  # not by count, or other tokens could push this one out
+            recent = {each: mark for each, mark in self._seen.items() if mark[0] > oldest}
+            self._seen = recent | {token: _mark(log, entries)}
             self._keep(self._seen)
         return True
 
 
-def _mark(log: IntervalLog, entries: int) -> tuple[int, bytes]:
+def _mark(log: IntervalLog, entries: int) -> tuple[int, int, bytes]:
     allowed = [each.record if isinstance(each, Countersigned) else each for each in log.entries[1:entries]]
-    return entries, hashlib.sha256(msgspec.msgpack.encode(allowed)).digest()
+    return log.interval, entries, hashlib.sha256(msgspec.msgpack.encode(allowed)).digest()

@@ -1,12 +1,10 @@
-"""The file behind `protocol.auditor.recall`. It is outside the auditor's folder, and counts for one boot.
+"""The file behind `protocol.auditor.recall`. It is held in memory, and counts for one boot.
 
-So a restore of the folder does not touch it, and a restore of the whole disk, which takes a boot, voids it.
+So a restore of the log does not touch it, and a restore of the whole disk, which takes a boot, voids it.
 """
 
 import hashlib
 import logging
-import os
-import tempfile
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -15,17 +13,18 @@ import msgspec
 
 from hushgrid.protocol.auditor.recall import Recall, Seen
 from hushgrid.protocol.step import Senses
-from hushgrid.system.boot import boot_id
+from hushgrid.system.boot import boot_id, memory_folder
 from hushgrid.system.files import replace_file
 
 log = logging.getLogger(__name__)
 
-_SAFELY = os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK  # others may write to the same folder
 
-
-def note_of(config_file: Path) -> Path:
-    """systemd gives a service a `RUNTIME_DIRECTORY`."""
-    folder = Path(os.environ.get("RUNTIME_DIRECTORY", "").partition(":")[0] or tempfile.gettempdir())
+def note_of(config_file: Path) -> Path | None:
+    try:
+        folder = memory_folder()
+    except OSError as error:
+        log.warning("a restart would cost the interval in progress; set RUNTIME_DIRECTORY: %s", error)
+        return None
     return folder / f"hushgrid-auditor-{hashlib.sha256(bytes(config_file.resolve())).hexdigest()[:32]}"
 
 
@@ -45,8 +44,8 @@ def recall_from(path: Path, senses: Senses) -> Recall:
 
 
 def _read(path: Path) -> tuple[float, Seen] | None:
-    with suppress(OSError, msgspec.DecodeError), os.fdopen(os.open(path, _SAFELY), "rb") as file:
-        if os.fstat(file.fileno()).st_uid == os.geteuid():
-            boot, since, seen = msgspec.msgpack.decode(file.read(), type=tuple[str, float, Seen])
-            return (since, seen) if boot == boot_id() else None
-    return None
+    try:
+        boot, since, seen = msgspec.msgpack.decode(path.read_bytes(), type=tuple[str, float, Seen])
+    except (OSError, msgspec.DecodeError):
+        return None
+    return (since, seen) if boot == boot_id() else None

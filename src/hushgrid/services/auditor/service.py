@@ -35,7 +35,8 @@ def serve(config: AuditorConfig) -> None:
         if config.http is not None and config.source is not None:
             stack.enter_context(console_beside(runtime, config.source))
         day_ahead = DayAheadFile(config.day_ahead, config.timetable).prices
-        recall = recall_from(note_of(config.source), runtime) if config.source else None
+        note = note_of(config.source) if config.source else None
+        recall = recall_from(note, runtime) if note else None
         membership, timetable = runtime.membership, config.timetable
         runtime.run(Auditor(runtime, membership, keys, timetable, audit_log, keys.problem, day_ahead, recall))
 

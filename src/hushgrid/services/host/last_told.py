@@ -7,8 +7,6 @@ disk has it. The other is the equipment, if it can say. A gateway's file may be 
 import hashlib
 import logging
 import math
-import os
-import stat
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
@@ -18,6 +16,7 @@ import msgspec
 
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.timetable import Timetable
+from hushgrid.system.boot import memory_folder
 from hushgrid.system.files import replace_file
 
 log = logging.getLogger(__name__)
@@ -70,14 +69,8 @@ class LastTold:
 
 
 def note_for(journal_folder: Path, timetable: Timetable) -> Path | None:
-    """In the folder that systemd gives a service, or else in one of this user's own in `/dev/shm`."""
-    given = os.environ.get("RUNTIME_DIRECTORY", "").partition(":")[0]
-    folder = Path(given or f"/dev/shm/hushgrid-{os.geteuid()}")
     try:
-        folder.mkdir(mode=0o700, exist_ok=True)
-        found = folder.lstat()
-        if not stat.S_ISDIR(found.st_mode) or found.st_uid != os.geteuid() or found.st_mode & 0o022:
-            raise PermissionError(f"{folder} is not this user's alone")
+        folder = memory_folder()
     except OSError as error:
         log.warning("there is no place for a note of the last setpoints; set RUNTIME_DIRECTORY: %s", error)
         return None
