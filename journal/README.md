@@ -103,6 +103,10 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N56](N56-misread-envelopes.md) | a row of envelopes with decimal commas, or cut short, was signed | fixed |
 | [N57](N57-inverter-passes-its-envelope.md) | a SunSpec inverter got no limit, whatever its envelope | fixed |
 | [N58](N58-pump-scheduled-in-between.md) | a pump that is only on or off was scheduled for part of its power | fixed |
+| [N70](N70-lone-auditors-power-cut.md) | a lone auditor's power cut in mid-clearing costs the interval | open |
+| [N71](N71-forged-without-the-key.md) | devices agreed with totals that were forged without the key | fixed |
+| [N72](N72-a-false-receipt.md) | one host's false receipt raises the alarm on every device | open |
+| [N73](N73-a-false-choice-of-rows.md) | an operator can choose rows with true receipts so that they forge a total | open |
 | [N83](N83-closed-connections.md) | one home could fill a broker's memory by dialling again and again | fixed |
 | [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
 | [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |
