@@ -6,7 +6,25 @@ Status: open
 
 **Cause.** Only a home's own host holds its bid to its rating. Everyone else sees the input under masks and a seal. The liar's canaries are true, and it makes [a checksum](H12-damage-that-spares-the-canaries.md) to match.
 
-**Fix.** None has been built. It needs a proof, or an opening, that bounds each home's input. An opening tells the operator something of each home, so it needs a limit from the auditor, and must be attacked before it ships.
+**Fix.** None ships. It needs a proof, or an opening, that bounds each home's input. An opening was built and tested, but it did not stand up to attack.
+
+**What was built.** An inspection before every countersignature, after tree or gossip. Each host showed the sum of its sealed inputs at the record's two prices, under 400 kW of noise a link, which cancels over the cell.
+The auditor showed each host's seals under up to 5,000 kW of its own, once an interval and only for the exact set. A host beyond its ratings and the most that the noise can be was named, and kept out for a day.
+If the sums did not add up to the total, nobody was named, and for a day that cell made its total of such sums, at every probe. Either way the interval was stale.
+
+**What it caught.** On real processes, and at 50,000 simulated homes, a liar of 5 GW cost one stale interval and was named. The next were fresh and right. In the simulator, lies as a relay, in the inspection or by silence cost one or two.
+3,344 inspections under mixed faults accused nobody. In a model, a year of them gained 0.47 points on a usual home's usage, and 0.03 on its response.
+
+**Why it is not in.** An independent attack found the first three, and the last of them was mended.
+- **It shows a large home to the operator.** Of 2,000 homes at the default rating, half drew 60 kW and half 1 kW. The mean of a week's readings, under the auditor's noise, told which was which for 86%. An operator that only listens has the links' noise too, which adds about a tenth.
+- **One home with a true bid could make an interval stale,** every day and unnamed, by adding a watt to its sum. Its cell's hosts were then shown at all 258 probes, which only the links' noise hides from an operator that has the auditor's key.
+- One flipped bit in the auditor's answer kept an honest host out for a day. A checksum cured that.
+- At prices of its own choosing, with every record stale or false, an operator gained 1.9 points on usage and 8.8 on response in the modelled year. The aim was 1.
+- A cell that lost its concentrator or its pass could not be inspected, and a price that had moved 10% was then stale. That befell 7 of 500 simulated stories of faults.
+- By the noise's size, a lie of 5 MW nearly always escapes, which still sets the price at 10,000 homes or fewer. So does any lie within a shared host's summed ratings, or by a generator with no rating.
+
+**Left to try.** Inspect far less often, at moments that a member can't foresee, under a yearly limit that the auditor keeps. When the sums don't add up, make the same pass's total of them and go on opening it, so that no interval is lost.
+Give the testbed's fleets ratings first: they have none, so its runs would skip an inspection.
 
 **Test.** `test_an_altered_home_moves_the_price_no_further_than_its_rating_allows`, in `tests/findings/test_h12_damaged_columns.py`, is expected to fail.
 
