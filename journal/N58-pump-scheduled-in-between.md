@@ -14,4 +14,7 @@ A pump whose step is at the very clearing price can still get part of it, as any
 
 **Test.** `tests/findings/test_n57_n58_real_devices_and_envelopes.py`.
 
-**Cost.** The room that such a pump can't use goes unused. Its new name means that it holds no setpoint across the upgrade.
+**Cost.** A host with such a pump cuts its rows twice. The pump's new name means that it holds no setpoint across the upgrade.
+
+An independent attack drew 2,500 homes with such pumps, and found that the fix broke the export envelope in 43. If both limits fell within the step, the pump was turned off, and the other devices went on giving what it would have used:
+6.5 kW in an envelope of 2, in the test. And a held setpoint could still be part of the step. Now such steps are settled first, and the other devices are cut to fit (`wholly_on_or_off`, which failed before).

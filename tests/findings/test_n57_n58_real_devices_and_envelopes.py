@@ -1,6 +1,7 @@
 """N57, N58: a home's setpoints kept its envelope, but its devices could not or did not follow them."""
 
 import math
+import random
 from dataclasses import replace
 
 import numpy as np
@@ -10,7 +11,7 @@ from hushgrid.devices.adapters.settings import parse_device
 from hushgrid.devices.household import Household
 from hushgrid.market.bids import Bids, Row
 from hushgrid.market.outlook import FIRST_OUTLOOK
-from hushgrid.market.rewriting import under_terms
+from hushgrid.market.rewriting import held_within, under_terms
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.terms import NO_TERMS
 from hushgrid_testbed.sunspec import SimulatedInverter
@@ -77,3 +78,30 @@ def test_it_pays_the_fee_on_the_share_that_it_imports():
     rows = [Row(0, "base", -1, -1, 0, 0), Row(0, "pump (on or off)", 4, 0, 200, 200)]
     bids = under_terms(Bids.from_rows(rows), replace(NO_TERMS, fee=100.0), AGENT[:0], LIMITS)
     assert [bids.power_kw(price, LIMITS).sum() for price in (124, 126)] == [3, -1]
+
+
+def drawn_home(draw):
+    """Its pumps come first. They can be larger than the whole envelope, from export to import."""
+    rows = []
+    for name in ("a", "b")[: draw.randint(1, 2)]:
+        worth = draw.choice([50, 100, 150])
+        rows.append(Row(0, f"{name} (on or off)", draw.choice([2, 3, 6]), 0, worth, worth))
+    worth, battery_kw = draw.uniform(20, 160), draw.choice([0, 2, 5])
+    rows.append(Row(0, "battery", battery_kw, -battery_kw, worth - 20, worth + 20))
+    rows.append(Row(0, "solar", 0, -draw.uniform(0, 8), 0, 0))
+    return Bids.from_rows(rows)
+
+
+@pytest.mark.parametrize("held", [False, True])
+def test_a_home_keeps_its_envelope_with_each_such_pump_wholly_on_or_off(held):
+    draw = random.Random(0)
+    for _ in range(200):
+        home, (import_kw, export_kw) = drawn_home(draw), draw.choices([2.0, 3.0, 5.0, math.inf], k=2)
+        terms = replace(envelope(import_kw, export_kw), fee=draw.choice([0.0, 60.0]))
+        bids = under_terms(home, terms, AGENT[:0], LIMITS)
+        for price in (-500, -30, 20, 70, 120, 5000):
+            powers_kw = np.bincount(bids.device, bids.power_kw(price + 0.123, LIMITS))
+            if held:  # from an interval without an envelope
+                powers_kw = held_within(bids, bids.device, home.power_kw(price, LIMITS))
+            assert -export_kw - 1e-6 <= powers_kw.sum() <= import_kw + 1e-6
+            assert np.minimum(powers_kw, home.p_max_kw - powers_kw)[:-2] == pytest.approx(0, abs=1e-6)

@@ -48,17 +48,27 @@ def clipped(bids: Bids, import_kw: Floats, export_kw: Floats, limits: Limits) ->
         return bids
     chosen &= ~is_base(bids) & ~among(bids.agent, bids.unsound_agents())
     rows = bids.select(chosen)
+    cut = _cut(rows, import_kw[chosen], export_kw[chosen], limits)
+    if (is_whole := _is_on_or_off(rows)).any():
+        # A step that a limit touches is settled first, off if in doubt. The other devices make up for that.
+        is_off = is_whole & (cut[0] < rows.p_max_kw - _NOISE_KW)
+        is_on = is_whole & ~is_off & (cut[1] > rows.p_min_kw + _NOISE_KW)
+        high_kw = np.where(is_off, rows.p_min_kw, rows.p_max_kw)
+        rows = replace(rows, p_max_kw=high_kw, p_min_kw=np.where(is_on, high_kw, rows.p_min_kw))
+        cut = _cut(rows, import_kw[chosen], export_kw[chosen], limits)
+    columns = np.stack([bids.p_max_kw, bids.p_min_kw, bids.price_lo, bids.price_hi])
+    columns[:, chosen] = cut
+    return replace(Bids(bids.names, bids.agent, bids.device, *columns), physical_kw=bids.physical_limits_kw)
+
+
+def _cut(rows: Bids, import_kw: Floats, export_kw: Floats, limits: Limits) -> tuple[Floats, ...]:
+    """What is left of each row between the limits: `p_max_kw`, `p_min_kw`, `price_lo` and `price_hi`."""
     homes = _Homes(rows)
-    most_kw = np.maximum(import_kw[chosen][homes.first_row], homes.total(rows.power_kw(np.inf, limits)))
-    least_kw = np.minimum(-export_kw[chosen][homes.first_row], homes.total(rows.power_kw(-np.inf, limits)))
+    most_kw = np.maximum(import_kw[homes.first_row], homes.total(rows.power_kw(np.inf, limits)))
+    least_kw = np.minimum(-export_kw[homes.first_row], homes.total(rows.power_kw(-np.inf, limits)))
     high_kw, low_price = homes.meeting(most_kw)
     low_kw, high_price = homes.meeting(least_kw)
-    is_whole = _is_on_or_off(rows)
-    high_kw = np.where(is_whole & (high_kw < rows.p_max_kw - _NOISE_KW), rows.p_min_kw, high_kw)
-    low_kw = np.where(is_whole & (low_kw > rows.p_min_kw + _NOISE_KW), rows.p_max_kw, low_kw)
-    columns = np.stack([bids.p_max_kw, bids.p_min_kw, bids.price_lo, bids.price_hi])
-    columns[:, chosen] = high_kw, np.minimum(low_kw, high_kw), low_price, np.maximum(low_price, high_price)
-    return replace(Bids(bids.names, bids.agent, bids.device, *columns), physical_kw=bids.physical_limits_kw)
+    return high_kw, np.minimum(low_kw, high_kw), low_price, np.maximum(low_price, high_price)
 
 
 def with_fee(bids: Bids, fee: float, chosen: Flags) -> Bids:
@@ -86,6 +96,7 @@ def held_within(bids: Bids, seat: Ints | Index, wanted_kw: Floats) -> Floats:
     """Each device's `wanted_kw`, cut to its own limits and then to its home's. `seat` is each row's device.
 
     Where a home's sum is too large, the devices above their power at its own price give way pro rata.
+    One that is only on or off can't, so it keeps within its own row, and the others make up for it.
     """
 
     def by_device(row_kw: Floats) -> Floats:
@@ -95,6 +106,8 @@ def held_within(bids: Bids, seat: Ints | Index, wanted_kw: Floats) -> Floats:
     if bids.physical_kw is None:
         return np.clip(wanted_kw, least_kw, most_kw)
     power_kw = np.clip(wanted_kw, by_device(bids.physical_kw[:, 0]), by_device(bids.physical_kw[:, 1]))
+    whole = seat[_is_on_or_off(bids)]
+    power_kw[whole] = np.clip(wanted_kw, least_kw, most_kw)[whole]
     home, counted = np.zeros(len(wanted_kw), np.int64), np.zeros(len(wanted_kw))
     home[seat] = np.unique(bids.agent, return_inverse=True)[1]
     counted[seat] = ~is_base(bids)
