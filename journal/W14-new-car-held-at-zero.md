@@ -19,4 +19,4 @@ The count starts from the first register above zero, or from `meterStart` if tha
 A swap of cars can't be seen if the charger sends no transactions and is offline only between two departures.
 
 An independent attack swapped cars in seven ways with `ocpp-rpc` against real processes, and each new car was charged. But a charger that went offline after a departure, and lost its messages,
-kept the old count even days later. Any reconnection after the departure now counts afresh (`went_away_after_the_departure`). So a car that is still short then waits for the next departure, as after a restart.
+kept the old count even days later. Any reconnection after the departure now counts afresh (`went_away_after_the_departure`). A car that is still short [keeps its departure](N76-restart-puts-off-a-departure.md).

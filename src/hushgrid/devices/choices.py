@@ -2,10 +2,12 @@
 
 A choice is on disk before it counts, and changes only what the next bid is made from. So a device never
 leaves a setpoint that the market has balanced, and everything that keeps a bid safe still holds.
+Beside the choices, it saves what each device's port keeps, such as the departure that a car is late for.
 """
 
 import datetime
 import logging
+import math
 import threading
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
@@ -25,6 +27,8 @@ from hushgrid.system.kept_file import KeptFile
 
 Value = bool | float | str
 """Of a switch, a number, or a time of day such as "07:30"."""
+
+_KEPT_FILE = "devices.json"
 
 log = logging.getLogger(__name__)
 
@@ -64,8 +68,6 @@ class Choices:
         self._configured = {device.name: device.port.model for device in devices}
         self._path = path
         self._lock = threading.Lock()
-        self._leaves_at: dict[str, tuple[Value, float]] = {}
-        """By car: the departure that was chosen, and the Unix time that it stands for in this stay."""
         self.controls = {PAUSE.key: PAUSE}
         for name, model in self._configured.items():
             offered = next((each for kind, each in _CONTROLS.items() if isinstance(model, kind)), ())
@@ -73,6 +75,9 @@ class Choices:
             self.controls |= {control.key: control for control in own}
         self._chosen: dict[str, Value] = {}
         KeptFile(path).load(self._restore)
+        self._kept_file = KeptFile(path.with_name(_KEPT_FILE), private=True)
+        self._kept_file.load(self._restore_kept)
+        self._saved = self._kept()
 
     def values(self) -> dict[str, Value]:
         """Of every control. A car that tells its own departure has an empty one."""
@@ -101,6 +106,22 @@ class Choices:
                 self._count_down(control, wall_s)
             if control.name == "charge_now" and control.key in self._chosen:
                 self._end_if_charged(control)
+        if (kept := self._kept()) != self._saved:
+            self._kept_file.save(kept)
+            self._saved = kept
+        self._kept_file.retry()
+
+    def _kept(self) -> bytes:
+        kept = {name: device.port.kept for name, device in self._devices.items()}
+        return msgspec.json.encode(kept, order="sorted")
+
+    def _restore_kept(self, path: Path) -> None:
+        try:
+            saved = msgspec.json.decode(path.read_bytes(), type=dict[str, dict[str, float]])
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            raise BadInput(str(error)) from error
+        for name, device in self._devices.items():
+            device.port.kept = saved.get(name, {})
 
     def _end_if_charged(self, control: Control) -> None:
         if self._needed_kwh(control.device) == 0:
@@ -111,15 +132,15 @@ class Choices:
         """A departure that passes while the car still needs charge stays passed, so the car hurries."""
         name, departure = control.device, self._chosen.get(control.key)
         port = self._devices[name].port
+        note = f"departure {departure}"
+        noted_at = port.kept.get(note, math.inf)
+        port.kept = {key: value for key, value in port.kept.items() if not key.startswith("departure ")}
         if departure is None:
             port.given = {}
-            self._leaves_at.pop(name, None)
             return
         leaves_at = next_time(datetime.time.fromisoformat(str(departure)), wall_s)
-        before, noted_at = self._leaves_at.get(name, (None, leaves_at))
-        if before == departure and self._needed_kwh(name) != 0:
-            leaves_at = min(leaves_at, noted_at)  # the clock may have been fast when that was noted
-        self._leaves_at[name] = departure, leaves_at
+        if self._needed_kwh(name) != 0:  # the clock may have been fast when it was noted
+            port.kept[note] = leaves_at = min(leaves_at, noted_at)
         port.given = {"leaves_in_h": max(0.0, leaves_at - wall_s) / 3600}
 
     def _needed_kwh(self, name: str) -> float | None:
@@ -173,7 +194,7 @@ class Choices:
         """The home's file may have changed since. A device's choices go if they no longer fit it."""
         try:
             saved = msgspec.json.decode(path.read_bytes(), type=dict[str, Value])
-        except msgspec.DecodeError as error:
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
             raise BadInput(str(error)) from error
         by_device: dict[str, dict[str, str]] = {}
         for key, value in saved.items():

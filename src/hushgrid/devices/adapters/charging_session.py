@@ -2,7 +2,8 @@
 
 A session is one car's stay, and lasts across reconnections. We may not hear that a car has left, so anything
 that could mean another car starts a new one, as does our own start. The car may get more than it asked for,
-never less.
+never less. But a reconnection or a restart does not put off the departure of a car that is still short,
+unless the charger then shows that it has another.
 """
 
 import math
@@ -38,11 +39,26 @@ class ChargingSession:
         self._average_kw = self._full_kw
         self._span_start: tuple[float, float] | None = None
         """The charger's time, and its register."""
-        self._start_afresh()
+        self._count_afresh()
 
     def _start_afresh(self) -> None:
+        self._keep_the_stay(is_short=False)
+        self._count_afresh()
+
+    def _keep_the_stay(self, is_short: bool) -> None:
+        kept = self._port.kept
+        if is_short:
+            kept["leaves_at"] = self._leaves_at
+        else:
+            kept.pop("leaves_at", None)
+        if is_short and self._transaction is not None:
+            kept["transaction"] = self._transaction
+        else:
+            kept.pop("transaction", None)
+
+    def _count_afresh(self) -> None:
         self._leaves_at = 0.0
-        self._transaction: int | None = None
+        self._transaction = self._port.kept.get("transaction")
         self._meter_start_kwh = 0.0
         self._first_kwh: float | None = None
         self._delivered_kwh = 0.0
@@ -51,7 +67,7 @@ class ChargingSession:
         """A charger does not repeat the statuses that we missed, and may have lost its other messages."""
         self._less_fast_since = math.inf  # its queue is still to come
         if 0 < self._leaves_at <= wall_s:
-            self._start_afresh()
+            self._count_afresh()
 
     def read_clock(self, fast_by_s: float, now_s: float) -> None:
         """A timestamp from the charger's queue shows too little, so less is not believed at once."""
@@ -117,7 +133,8 @@ class ChargingSession:
     def _set_departure(self, wall_s: float) -> None:
         """Never later than the next, since the clock may have been fast when the car came."""
         if self._has_car:
-            self._leaves_at = min(self._leaves_at or math.inf, next_time(self._config.departure, wall_s))
+            noted_at = self._leaves_at or self._port.kept.get("leaves_at", math.inf)
+            self._leaves_at = min(noted_at, next_time(self._config.departure, wall_s))
 
     def _average(self, register_kwh: float, at_s: float) -> None:
         """A register may count in coarse steps, so that a short span shows more than the charger can give."""
@@ -135,6 +152,8 @@ class ChargingSession:
             return
         self._set_departure(wall_s)
         needed_kwh = self._config.energy_kwh - self._delivered_kwh if self._has_car else 0.0
+        if self._has_car:
+            self._keep_the_stay(is_short=not needed_kwh <= 0)
         if self.status not in OUT_OF_ORDER:  # which does not say whether the car has left
             self._port.report("needed_kwh", 0.0 if needed_kwh < 0 else needed_kwh)
         self._port.report("leaves_in_h", max(0.0, self._leaves_at - wall_s) / 3600)

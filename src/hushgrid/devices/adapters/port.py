@@ -84,6 +84,8 @@ class Port:
         """Set before each command: how much more solar may give, within its home's envelope and fuse."""
         self.given: dict[str, float] = {}
         """Readings that its owner's choices stand in for."""
+        self.kept: dict[str, float] = {}
+        """What must outlast a restart. `Choices` saves it, and puts it back before the adapters are made."""
         self._silent_after_s, self._fallback_kw, self._now = silent_after_s, fallback_kw, now
         self._samples: dict[str, _Sample] = {}
         self._last_power: _Sample | None = None

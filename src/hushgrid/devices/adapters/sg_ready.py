@@ -4,6 +4,8 @@ Rules, after the label's own:
 - The pump stays on or off for `least_run_min`. Its model is told, so that it bids no other power meanwhile.
 - A block lasts two hours at most, and there are three a day at most. Otherwise "off" is normal operation.
 - Without a command, both relays are open, and the pump follows its own thermostat.
+- A restart opens them too, so a pump that was on or resting then rests. No clock can be trusted to say
+  how long ago the last block was, so our own start counts as one.
 """
 
 import math
@@ -28,11 +30,13 @@ class Relays:
         self._free_at = -math.inf
         self._state = _NORMAL
         self._blocked_at = -math.inf
+        self._has_started = False
 
     def messages(self, now_s: float, wall_s: float) -> dict[str, str]:
         """Call often. The payload for each relay's topic, in the order to send them: opening first."""
         config = self._config
         self._state = self._next_state(now_s, wall_s)
+        self._port.kept["must_rest"] = float(self._is_on or now_s < self._free_at)
         is_held = now_s + _NEARLY_OVER_S < self._free_at
         self._port.report("held", (1 if self._is_on else -1) * is_held)
         contacts = sorted(zip(_CONTACTS[self._state], config.relays, strict=True))
@@ -41,12 +45,16 @@ class Relays:
     def _next_state(self, now_s: float, wall_s: float) -> int:
         pump = self._port.model
         assert isinstance(pump, SwitchedHeatPump)
+        free_at = now_s + 60 * float(pump.least_run_min)
+        if not self._has_started:
+            self._has_started, self._blocked_at = True, now_s
+            self._free_at = free_at if self._port.kept.get("must_rest") else now_s
         command = self._port.command
         if command is None or wall_s >= command.valid_until:
-            self._switch(False, now_s + 60 * float(pump.least_run_min))
+            self._switch(False, free_at)
             return _NORMAL
         if now_s >= self._free_at:
-            self._switch(pump.runs_at(command.setpoint_kw), now_s + 60 * float(pump.least_run_min))
+            self._switch(pump.runs_at(command.setpoint_kw), free_at)
         if self._is_on:
             return self._config.on_state
         if self._config.off_state == _BLOCKED and now_s >= self._blocked_at + _BETWEEN_BLOCKS_S:
