@@ -107,6 +107,9 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N71](N71-forged-without-the-key.md) | devices agreed with totals that were forged without the key | fixed |
 | [N72](N72-a-false-receipt.md) | one host's false receipt raises the alarm on every device | open |
 | [N73](N73-a-false-choice-of-rows.md) | an operator can choose rows with true receipts so that they forge a total | open |
+| [N75](N75-restart-forgets-a-pumps-limits.md) | a restart forgot an SG-Ready pump's limits | fixed |
+| [N76](N76-restart-puts-off-a-departure.md) | a restart put off a car's departure by a day | fixed |
+| [N77](N77-posts-of-an-old-chain.md) | a new chain took the old one's prices and orders | fixed |
 | [N83](N83-closed-connections.md) | one home could fill a broker's memory by dialling again and again | fixed |
 | [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
 | [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |

@@ -64,7 +64,7 @@ class Board:
     def poll_notices(self) -> None:
         with suppress(Unavailable):  # `records` reports that
             self.orders.expect_the_accepted()
-            self.posted = posted = Posted.from_bytes(self.notices.notice("grid"))
+            self.posted = posted = Posted.for_chain(self.notices.notice("grid"), self.timetable)
             if (recent := self.records.recent).error is None:
                 self.orders.follow(posted, recent.records)
             self.alarms.shared = acknowledgements(self.notices.notice("acknowledged"))

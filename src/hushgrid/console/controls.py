@@ -133,7 +133,9 @@ class _Writer:
     def _post(self, edit: Edit) -> Posted:
         board = self._board
         head = board.reader.head()
-        changed = board.notices.change("grid", lambda data: edit(Posted.from_bytes(data), head).to_bytes())
+        changed = board.notices.change(
+            "grid", lambda data: edit(Posted.for_chain(data, board.timetable), head).to_bytes()
+        )
         board.posted = posted = Posted.from_bytes(changed)
         return posted
 

@@ -14,6 +14,7 @@ import msgspec
 
 from hushgrid.market.bracket import Bracket
 from hushgrid.market.connection import GridBid, Terms, next_bid
+from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import Limits
 
 MOST_CHANGES = 100
@@ -134,6 +135,15 @@ class Posted(msgspec.Struct, frozen=True):
     reading: Reading | None = None
     wholesale: tuple[Span, ...] = ()
     """The newest to be posted is last, and wins."""
+    first_gate_at: float | None = None
+    """Of the chain that all this is for. None if gates have no period, or if an earlier release posted it."""
+
+    @classmethod
+    def for_chain(cls, data: bytes, timetable: Timetable) -> Self:
+        """Nothing that was posted for another counts, since each chain numbers its intervals from 0."""
+        posted, first_gate_at = cls.from_bytes(data), timetable.gate_at(0)
+        own = posted if posted.first_gate_at in (None, first_gate_at) else cls()
+        return msgspec.structs.replace(own, first_gate_at=first_gate_at)
 
     @classmethod
     def from_bytes(cls, data: bytes) -> Self:

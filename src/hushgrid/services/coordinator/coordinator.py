@@ -81,7 +81,7 @@ class Coordinator(CellsDriver):
         return head, records
 
     def _read_controls(self, previous: Record | None) -> AtGate:
-        posted = Posted.from_bytes(self._ledger.notice("grid"))
+        posted = Posted.for_chain(self._ledger.notice("grid"), self._timetable)
         terms, tariff = (self._grid.terms, self._grid.wholesale_price) if self._grid else (None, 0.0)
         if previous is None:
             return posted.at_gate(0, terms, tariff, AtGate(), 0.0)

@@ -46,15 +46,14 @@ def interval_in_force(reader: LedgerReader) -> int:
     return head.interval if head else -1
 
 
-def replace_reading(notices: Notices, seen: Reading | None, reading: Reading) -> bool:
+def replace_reading(notices: Notices, timetable: Timetable, seen: Reading | None, reading: Reading) -> bool:
     """False if what is posted is no longer `seen`."""
     number = seen.number + 1 if seen else 1
 
     def change(data: bytes) -> bytes:
-        posted = Posted.from_bytes(data)
-        if not _same(posted.reading, seen):
+        if not _same(Posted.from_bytes(data).reading, seen):
             return data
-        return posted.with_reading(numbered).to_bytes()
+        return Posted.for_chain(data, timetable).with_reading(numbered).to_bytes()
 
     numbered = msgspec.structs.replace(reading, number=number)
     now_posted = Posted.from_bytes(notices.change("grid", change)).reading
@@ -163,7 +162,7 @@ class MqttMeter:
             return
         seen = Posted.from_bytes(self._notices.notice("grid")).reading
         await client.subscribe(self._config.topic)  # the round trip
-        if (reading := self._newest()) and replace_reading(self._notices, seen, reading):
+        if (reading := self._newest()) and replace_reading(self._notices, self._timetable, seen, reading):
             self._posted = reading.interval, time.monotonic()
             self._filed = None
 
