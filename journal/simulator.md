@@ -49,7 +49,10 @@ A host's excuse now covers every gate that closes while it is down.
 
 **7001871, with cells and a grid.** Four of a cell's five homes crashed, so the fifth could be neither hidden nor left out, and the interval was rightly refused.
 But that home's disk had been put back in the interval before. It had long been up again, and its excuse ran 0.1 s past that interval's record. So the judge did not count it as healthy, and saw no cause.
-The judge now also counts cover with the agents whose excuse began in an earlier interval. `tests/protocol/simulated/test_thin_passes.py` has both cases.
+The judge now also counts cover with the agents whose fault was over by the gate. `tests/protocol/simulated/test_thin_passes.py` has both cases.
+
+An independent review found the first sound: it adds only intervals whose gates closed before the host was back. The second at first counted every agent that was hit in an earlier interval, even one that was still down.
+Such a home, taken for the last of its cell, excused a planted bug that refused the interval (`still_down_cannot`).
 
 ## Planted bugs
 

@@ -69,6 +69,8 @@ class Fault(msgspec.Struct, frozen=True):
     agents: list[Number] = []
     until: Number | None = None
     """The last interval that it touched, if that is a later one."""
+    over_at: float | None = None
+    """Unix seconds at which the fault itself ended, if that is known. Its excuse may last longer."""
 
     @property
     def last(self) -> int:

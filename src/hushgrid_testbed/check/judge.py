@@ -128,7 +128,8 @@ class _Trial:
             if entry.reason in IMBALANCES:
                 clearing.judge_imbalance(terms, entry, taking_part, offers, blame)
             if not self._excuses.may_be_stale(interval):
-                at_most = self._excuses.may_have_stayed_up(interval) & terms.enrolled_in(interval) & ~out
+                at_most = self._excuses.may_have_stayed_up(interval, entry.gate_closed_at)
+                at_most &= terms.enrolled_in(interval) & ~out
                 clearing.judge_refusal(terms, entry, taking_part, healthy, at_most, offers, blame)
             if clearing.could_clear(terms, healthy, offers):
                 self._feasible_but_stale.append(interval)

@@ -28,7 +28,7 @@ class Excuses:
     def __init__(self, terms: Terms, faults: Iterable[Fault]) -> None:
         self._agents = len(terms.generator)
         self._hit: defaultdict[int, list[tuple[bool, Index]]] = defaultdict(list)
-        self._newly_hit: defaultdict[int, list[int]] = defaultdict(list)
+        self._over_at: defaultdict[int, list[tuple[float, Index]]] = defaultdict(list)
         self._always_slow = np.zeros(self._agents, np.bool_)
         self._disk_lost_in = np.full(self._agents, -1)
         self._market_hit = np.zeros(terms.intervals, np.bool_)
@@ -44,7 +44,7 @@ class Excuses:
                 continue
             for interval in range(fault.interval, min(fault.last + 1, terms.intervals)):
                 self._hit[interval].append((slow, agents))
-            self._newly_hit[fault.interval] += agents.tolist()
+                self._over_at[interval].append((fault.over_at or np.inf, agents))
             if fault.kind in _DISK_LOSSES:
                 self._disk_lost_in[agents] = np.maximum(self._disk_lost_in[agents], fault.last)
 
@@ -55,10 +55,11 @@ class Excuses:
             (quick if slow else up)[agents] = False
         return up, up & quick
 
-    def may_have_stayed_up(self, interval: int) -> Flags:
-        """An excuse can outlast its fault, so an agent that was hit in an earlier interval may be back."""
+    def may_have_stayed_up(self, interval: int, gate_at: float) -> Flags:
+        """An excuse can outlast its fault, so this adds the agents whose faults were over by the gate."""
         up = ~self._always_slow
-        up[self._newly_hit.get(interval, [])] = False
+        for over_at, agents in self._over_at.get(interval, ()):
+            up[agents] &= over_at <= gate_at
         return up
 
     def may_be_stale(self, interval: int) -> bool:

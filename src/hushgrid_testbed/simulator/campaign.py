@@ -200,11 +200,10 @@ class Nemesis:
 
     def _excuse(self, peers: list[Peer], kind: str, seconds: float) -> None:
         cluster, until = self._cluster, self._cluster.interval
+        over_at = EPOCH + cluster.network.now + seconds
         if kind in _STOP_A_HOST and any(peer.role == "host" for peer in peers):
             # One that is down at a gate has no bid for it, even if the ledger is still at an earlier one.
-            until = max(
-                until, cluster.setup.timetable.interval_at(EPOCH + cluster.network.now + seconds) or 0
-            )
+            until = max(until, cluster.setup.timetable.interval_at(over_at) or 0)
         if any(peer.role == "concentrator" for peer in peers):
             self._excuse([], kind, seconds)
             peers = [host for host in cluster.hosts if cluster.setup.fleet.cell_of(host.number)]
@@ -212,6 +211,7 @@ class Nemesis:
             a for p in peers if p.role == "host" for a in cluster.setup.fleet.agents_of(p.number).tolist()
         ]
         note: dict[str, Any] = {"interval": cluster.interval, "until": until, "kind": kind, "agents": agents}
+        note["over_at"] = over_at
         cluster.notes.append(note)
         self._open.append((note, cluster.network.now + seconds + _AFTERMATH_S))
 

@@ -107,3 +107,40 @@ def test_a_seed_that_once_failed_in_cells_of_five_homes(monkeypatch, timing):
 def test_and_it_clears_however_its_messages_are_timed(monkeypatch):
     for timing in range(80):
         assert findings_of_a_hard_story(monkeypatch, timing) == []
+
+
+def a_cell_loses_one_home_and_then_the_other_four(down_s, at_the_second=lambda: None):
+    """The first is hit just after gate 1, and has an excuse in interval 2 however soon it is back."""
+    market = steady(30, 3)
+    homes = np.array(market.roles) != "generator"
+    cluster = cluster_for(
+        market,
+        host=np.cumsum(homes) * homes,
+        fleet={"host_cell": np.array([0] + [1] * 5 + [2] * 25, np.int32), "cell_versions": (1, 1, 1)},
+        timetable=Timetable(40.0, EPOCH + 1, 39.0, 3),
+    )
+    nemesis = Nemesis(cluster, 0, plain=True)
+    nemesis._left = 0
+    play_until(cluster, 41.01)
+    nemesis._kill(cluster.hosts[1], down_s)
+    play_until(cluster, 75)
+    for host in cluster.hosts[2:6]:
+        nemesis._kill(host, 44.0)
+    at_the_second()
+    cluster.run()
+    assert [note["interval"] for note in cluster.notes] == [1, 2, 2, 2, 2] and cluster.notes[0]["until"] >= 2
+    return cluster
+
+
+def test_a_home_that_is_back_before_the_gate_can_be_the_cause_of_too_little_cover():
+    cluster = a_cell_loses_one_home_and_then_the_other_four(down_s=10.0)
+    assert (cluster.ledger.records[2].reason, audit(cluster)) == ("too_little_cover", [])
+
+
+def test_one_that_is_still_down_cannot(monkeypatch):
+    assert a_cell_loses_one_home_and_then_the_other_four(down_s=78.0).ledger.records[2].status == "fresh"
+    cluster = a_cell_loses_one_home_and_then_the_other_four(
+        78.0, lambda: monkeypatch.setattr(cover, "_EDGES", 13)
+    )
+    assert cluster.ledger.records[2].reason == "too_little_cover"
+    assert any("interval 2" in finding and "no fault to explain it" in finding for finding in audit(cluster))
