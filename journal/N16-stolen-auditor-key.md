@@ -14,3 +14,6 @@ So the board can end the theft at once by renewing, and it ends by itself within
 **Test.** `tests/findings/test_n16_stolen_auditor_key.py`, which failed before.
 
 **Cost.** One more extension in hosts' certificates, once a key has been revoked. Until its next certificate, a host that is kept from the directory can still be read.
+
+An independent attack kept the next certificate from a running host too. A cell's directory has no end, and the host still had its key for seals after its own certificate had expired. Now it has none then
+(`once_its_own_has_expired`, which failed before). Honest nodes refuse such a host anyway. New chains, cells and renewal through the service were only read, and looked sound.

@@ -1,5 +1,7 @@
 """N16: an operator that withheld the directory kept a host sealing for a stolen auditor's key, for ever."""
 
+from unittest import mock
+
 import pytest
 
 from tests.findings.enrolled import Enrolled
@@ -38,3 +40,12 @@ def test_the_directory_from_between_the_two_steps_is_new_enough(tmp_path):
     enrolled.copy("directory.signed", HOST)
     enrolled.enroll("revoke-auditor-keys")
     assert renewed(enrolled).seal_key is not None
+
+
+def test_a_host_that_is_kept_from_its_next_certificate_seals_nothing_once_its_own_has_expired(tmp_path):
+    enrolled = Enrolled(tmp_path, 2, broker=True)
+    running = enrolled.membership(HOST)
+    expires_at = running.identity.credential.expires_at
+    for after_s in (-1, 1):
+        with mock.patch("time.time", return_value=expires_at + after_s):
+            assert (running.seal_key is None) == (after_s > 0)

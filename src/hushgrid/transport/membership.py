@@ -199,6 +199,8 @@ class FileMembership:
     def seal_key(self) -> bytes | None:
         if self._listed is None or not self._is_current(self._listed) or self._lists_a_revoked_auditor_key:
             return None
+        if self.identity.credential.expires_at < time.time():
+            return None  # an altered operator would let it go on, and keep it from its next certificate
         exchange, auditors = self._listed.exchange_key, self.directory.auditor.exchange_key
         if self._agreed is None or self._agreed[:2] != (exchange, auditors):
             self._agreed = exchange, auditors, exchange.seal_key(auditors, self._config.number)
