@@ -13,3 +13,6 @@ In the simulator, half of the hosts paused for 30 s, and the interval was stale 
 Two older tests had a host that is 2 s slow make the fleet too small. A later try now clears with that host, so they assert that nobody is then left out, and show the refusal with one that is 8 s slow.
 
 **Cost.** If the hosts stay stalled, the stale record comes up to a minute later. A longer stall still costs the interval, since its end can't be awaited for ever without holding up the next.
+
+An independent attack swept stalls of 8 to 120 s in the simulator, with and without cells, a dead host and a short deadline. With a dead host, a stall of 120 s still left the leader idle until its deadline of 240 s.
+While it waits for such a host it now goes on trying, after pauses that double (`dead_host_anyway`, which failed before).

@@ -6,12 +6,14 @@ from tests.protocol.simulated.support import cluster_for
 from tests.protocol.simulated.test_clearing import ordinary
 
 
-def stalled_for(seconds: float):
+def stalled_for(seconds: float, one_dies: bool = False):
     """Half of the hosts stall at the first announcement, and the rest are too few."""
     cluster = cluster_for(ordinary(200, 1), hosts=8, deadline_s=240.0, fleet={"min_share": 0.75})
     running = set(cluster.hosts[4:])
 
     def stall(_peer, name):
+        if name == "sending Announce" and running and one_dies:
+            cluster.kill(cluster.hosts[3], 1000)
         while name == "sending Announce" and running:
             cluster.network.processes[running.pop()].pause(seconds)
 
@@ -24,6 +26,12 @@ def stalled_for(seconds: float):
 def test_the_interval_clears_once_they_answer_again(seconds):
     record = stalled_for(seconds)
     assert (record.status, len(record.left_out)) == ("fresh", 0)
+
+
+@pytest.mark.parametrize("seconds", [120, 180])
+def test_a_leader_that_waits_for_a_dead_host_anyway_goes_on_trying_them(seconds):
+    record = stalled_for(seconds, one_dies=True)
+    assert record.status == "fresh" and len(record.left_out) < 40
 
 
 def test_hosts_that_stay_stalled_are_given_up_on_long_before_the_deadline():

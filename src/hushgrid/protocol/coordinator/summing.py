@@ -307,8 +307,13 @@ class Summing:
         """After too few answered. Stalled hosts get more tries, and a lost cell's hosts will come back."""
         any_stalled = any(each.any_stalled for each in self._summed.values())
         lost_a_cell = any(each.hosts and cell not in self._cells.asked for cell, each in ready.items())
-        pauses_s = timeouts.RETRY_STALLED_AFTER_S[self._ended["too_few_answered"] :] if any_stalled else ()
-        return 0.0 if lost_a_cell else next(iter(pauses_s), math.inf)
+        if lost_a_cell or not any_stalled:
+            return 0.0 if lost_a_cell else math.inf
+        pauses_s, tries = timeouts.RETRY_STALLED_AFTER_S, self._ended["too_few_answered"]
+        if tries < len(pauses_s):
+            return pauses_s[tries]
+        # It waits for absent hosts until the deadline anyway, so then the pause goes on doubling.
+        return pauses_s[-1] * 2.0 ** (tries + 1 - len(pauses_s)) if self._any_are_absent(ready) else math.inf
 
     def _hold_if_thin(self) -> Work[bool]:
         """If a pass lacks much of the fleet, another coordinator gets a moment to take over and do better.
