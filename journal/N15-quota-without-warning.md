@@ -12,3 +12,5 @@ It ends once the quota is raised.
 **Test.** `tests/findings/test_n15_the_quota.py`, which failed before.
 
 **Cost.** One more request for each walk of the ledger. An etcd of your own, which these members do not run, needs its own alert.
+
+An independent review, by reading, found no way round it. A walk of a year's records takes about a quarter of an hour, so that is how late the warning can be.

@@ -16,3 +16,5 @@ A host that comes back between two passes would then lose the interval, as it di
 
 **Cost.** By `python -m benchmarks.clearing.ladder 3000 50000 --markets jumps inelastic stairs --intervals 48`, no interval became stale, and none took another pass. But a third pass now more often sums the whole grid.
 In the inelastic market at 50,000 homes, the mean columns an interval rose from 1,554 to 1,774 at 10% churn, and from 1,231 to 2,199 when a tenth of the generators is lost. Elsewhere they rose by under 1%.
+
+An independent review, by reading, tried successors that repeat openings, gossip and wider limits, and found none that leaves too few exact openings. The changed tests are as strict as before.

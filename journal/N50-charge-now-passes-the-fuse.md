@@ -14,3 +14,5 @@ Only metered load may be called `base`.
 **Test.** `tests/devices/test_choices.py`: `takes_only_the_room_that_is_left`, `only_metered_load`.
 
 **Cost.** Each car's bid is worked out twice, pressed or not, so that the home's timing does not show it. A home file with another kind of device called `base` is refused.
+
+An independent review, by reading, tried two cars, a restart and a paused home, and found nothing. A car below its least current keeps the limits on average over the interval, and not at each moment.

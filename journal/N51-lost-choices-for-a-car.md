@@ -12,3 +12,5 @@ A home whose clock was three hours fast at 20:00, and was then set, planned for 
 **Test.** `tests/devices/test_choices.py`: `outlasts_a_chargers_fault`, `not_put_off_by_a_clock`, `nor_is_the_departure`.
 
 **Cost.** If a car is swapped while its charger is out of order, the next one charges at once.
+
+An independent attack restarted the agent, and found [N76](N76-restart-puts-off-a-departure.md). A clock that is slow for a moment makes a car hurry, which is the safe side.

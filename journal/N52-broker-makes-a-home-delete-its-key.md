@@ -12,3 +12,5 @@ On such a refusal `join` deletes the key that it has just made. The invitation i
 **Test.** `tests/findings/test_n52_n53_the_boards_answers_stand.py`: `repeats_a_request_in_another_name`.
 
 **Cost.** None.
+
+An independent review read every other final refusal, and found none that a broker can get for a request that also enrols.

@@ -20,3 +20,5 @@ Withdrawals were in a file that no node had.
 
 **Cost.** The authority's enquiry has one more frame each way, so `enroll` takes a node of an earlier release for silent. Each batch of joins sends the auditor the whole directory, which it opens, perhaps in mid-clearing; that has not been timed at 400,000 homes.
 A withdrawn number stays in every directory and in the brokers' list. `recover` now keeps changes that only the auditor had been given.
+
+An independent review, by reading, tried backups that went on to the same or a later version, and found nothing. One replica of the auditor is enough both to tell and to ask, so `recover` should reach them all.

@@ -15,3 +15,5 @@ The residual is then held, and the record says `meter_stale`.
 **Not chosen.** Dropping such readings as they come: one console with a fast clock would then lose them all.
 
 **Cost.** A posted reading has one more field. After an outage the residual is one interval older than it might be, since the last good reading has been replaced.
+
+An independent review, by reading, tried catching up through stale records and a failover, and found nothing. A sender that names the interval is believed.

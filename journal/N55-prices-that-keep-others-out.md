@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `tests/console/test_controls.py`: `later_ones_cover`, `a_distant_time`.
 
 **Cost.** That limit.
+
+An independent review, by reading, tried posts inside and across others, and found nothing.

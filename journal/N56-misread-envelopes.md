@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `tests/cli/test_enroll.py`: `too_many_or_too_few_cells`.
 
 **Cost.** None.
+
+An independent review, by reading, found one thing that no row can show: a file that is cut within its very last cell.

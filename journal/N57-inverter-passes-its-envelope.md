@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `tests/findings/test_n57_n58_real_devices_and_envelopes.py`: `when_the_sun_comes_out`.
 
 **Cost.** Sun beyond the envelope or the fuse is lost at once. Two inverters get half of the spare room each.
+
+An independent review, by reading, tried several inverters and unsteered devices, and found nothing.
