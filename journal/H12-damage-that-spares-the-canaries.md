@@ -23,7 +23,9 @@ The checksum fills 64 bits, so its masks do too. Each edge's is then uniform by 
 - The sealed totals and the generators' rows keep their checksum at the leader. It checks that, and the two totals that it has unsealed, once it has made the record. It then goes back to the copy that it saved, or else the interval is stale.
 - Flips of top bits in two columns can cancel in the checksum. They leave a total beyond all that the fleet can bid, and no answer may rest on one. That interval is stale.
 
-**What is left.**Damage to a bid while the host reads it can't be told from another bid. That and a liar are [L1](L1-one-member-sets-the-price.md).
+An independent review took out four of these checks in turn, and tests failed each time.
+
+**What is left.** Damage to a bid while the host reads it can't be told from another bid. That and a liar are [L1](L1-one-member-sets-the-price.md).
 Two flips of a lower bit can cancel by chance: at bit 53 one time in 1,024, and half as often with each bit below. In a large fleet without ratings, only bits 62 and 63 are ruled out.
 
 **Cost.** One more column in each row, so 8 bytes. The protocol's version rose. Records are as before. Hosts work out their inputs twice, and the auditor its seals: 21 µs for each small host against 13, at 62 probes, in one run on a busy machine.

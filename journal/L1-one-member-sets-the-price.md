@@ -31,5 +31,6 @@ Give the testbed's fleets ratings first: they have none, so its runs would skip 
 **A generator's row.** A generator's host can also hand in a false row, with a checksum to match. The price stays right, but the record misstated that generator and `homes_kw` by any amount.
 The leader now holds each generator's line to its rating, and logs one that claims more (`test_a_false_row_for_a_generator_counts_only_up_to_its_rating_and_it_is_named`).
 The row is read only after the exact opening, so to refuse it would let one member stop the market. To count the row itself in the total would not do either: its host could take as much off what it passes on.
+An independent attack tried five sizes of lie, with a rating and without. The price stayed right, and the setpoints fell short only by that generator's, whose own host refused the line.
 Within the rating, or with none, the lie stays: the totals are the same as if the generator gave that much more, and the homes drew it.
 `test_a_false_row_for_a_generator_does_not_change_the_homes_total`, in `tests/findings/test_h7_h8_one_member.py`, is expected to fail.

@@ -1,5 +1,7 @@
 """H7 and H8: one altered host got its neighbours dropped, stopped the market, or kept a new host out."""
 
+import dataclasses
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -11,6 +13,7 @@ from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.cell.delivery import BATCH
 from hushgrid.protocol.coordinator.tuning import Tuning
+from hushgrid.protocol.device.device_pass import DevicePass
 from hushgrid_testbed.simulator import campaign
 from hushgrid_testbed.simulator.cluster import Cluster, Setup, make_fleet
 from hushgrid_testbed.simulator.machines import EPOCH
@@ -130,6 +133,18 @@ def test_a_false_row_for_a_generator_counts_only_up_to_its_rating_and_it_is_name
     for record in records:
         assert max(map(abs, record.generators.values())) < 48.002 and abs(record.homes_kw - 120) < 2 * 48
     assert "generator 124 has handed in a false row" in caplog.text
+
+
+def test_a_generator_whose_rating_falls_after_its_gate_sits_out_so_that_no_true_line_is_cut(monkeypatch):
+    join = DevicePass.__init__
+
+    def lowered(own, context, membership, leader, announce, fleet, *rest):
+        fleet = dataclasses.replace(fleet, rating_kw=np.where(fleet.agent_numbers == 124, 10.0, 48.0))
+        join(own, context, membership, leader, announce, fleet, *rest)
+
+    monkeypatch.setattr(DevicePass, "__init__", lowered)
+    records = with_a_false_row(0, rating_kw=48.0).ledger.records
+    assert [(record.status, record.left_out.tolist()) for record in records] == [("fresh", [124])] * 2
 
 
 @pytest.mark.xfail(strict=True, reason="L1: nothing holds a generator's row against what it put into the sum")
