@@ -17,3 +17,6 @@ Whatever is newer than the journal outranks it. Rows are fresh again only under 
 **What remains.** After a boot, with the gateway's folder lost too or equipment that can't say, the homes' bids and setpoints exist nowhere. The next record names them in `not_acted`. A test that is expected to fail shows it.
 
 **Cost.** Two writes to memory for each call of `act`, of 29 bytes a device. The note stays until the next boot. A home's unit has a `RuntimeDirectory`.
+
+An independent attack found [N92](N92-note-lost-or-too-old.md) and [N93](N93-setpoints-of-another-chain.md). By reading: another user can neither read nor plant a note, but can deny one by making the folder in `/dev/shm` first; a full folder only costs the note; emulated homes keep none.
+A `setpoints.csv` that is forged with care is believed, but only the gateway can write it, and that moves the devices anyway.

@@ -15,3 +15,5 @@ Status: partly fixed
 **Not chosen.** An empty `Commit` from a coordinator whose ledger is down, to say that the host is up to date. It can't know: if only it is cut off from the ledger, another has led since, and the host may have acted on those records.
 
 **Cost.** One fsync for a gate that no pass follows, while the clock is unconfirmed.
+
+An independent attack on the note found [N92](N92-note-lost-or-too-old.md), by which a host under systemd had none after a restart.

@@ -111,6 +111,9 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N76](N76-restart-puts-off-a-departure.md) | a restart put off a car's departure by a day | fixed |
 | [N77](N77-posts-of-an-old-chain.md) | a new chain took the old one's prices and orders | fixed |
 | [N83](N83-closed-connections.md) | one home could fill a broker's memory by dialling again and again | fixed |
+| [N92](N92-note-lost-or-too-old.md) | a host's unit lost its note at each restart, and a note from another boot was believed | fixed |
+| [N93](N93-setpoints-of-another-chain.md) | devices were told the setpoints of an old chain, or of a fork | fixed |
+| [N94](N94-ended-call-keeps-a-lock.md) | ending a call of `act` could leave the equipment's lock taken for ever | fixed |
 | [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
 | [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |
 | [T3](T3-fragile-tests.md) | other tests that failed now and then | fixed |

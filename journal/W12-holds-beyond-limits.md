@@ -20,3 +20,6 @@ Now every stale row is cut, as it is handed over, to the limits of any later gat
 The judge of `hushgrid chaos` had demanded the uncut value, and now takes either.
 
 That cut had a fault, which `test_blackout.py` showed: it worked an expired row out afresh from zero, so the row could leave its own interval's limits with no need. It now moves only as far as the later limits demand.
+
+A second attack let a pass come after the next gate, which takes a deadline longer than the period. The host then forgot that gate's limits, and told a full car 7 kW. It now keeps them.
+The judge now refuses the uncut value once a later gate is 10 s old, unless the host was hit (`test_a_late_hold_*` in `test_judge.py`).

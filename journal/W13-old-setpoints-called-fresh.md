@@ -31,3 +31,5 @@ A host that is stopped marks its setpoints stale, and tells them as fresh again 
 - A read of the bids that ended in `CancelledError` or `SystemExit` counted as hanging, and after 16 the host read no more.
 
 A charger built on `ocpp-rpc` that answered a profile with an error, with silence or by hanging up had it again after 21 to 32 s.
+
+An attack on the ending of a call found [N94](N94-ended-call-keeps-a-lock.md).

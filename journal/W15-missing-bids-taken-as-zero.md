@@ -23,3 +23,6 @@ Tests that are expected to fail show the first and the last. Demanding `end` of 
 
 An independent attack cut a file that was in order of device within a row. Only that row's agent was left out, and one whose later row was lost bid 2 kW for 6.9. Such a file now leaves out all,
 which also costs a gateway that merely omits the last line break all its homes, until it is mended.
+
+A second attack hid a cut in two ways, both now mended: in a file in order of device and then interval, and after a read for one newcomer, which made the host forget the others' rows.
+The same cut twice now has its test that is expected to fail. The rule also needs the rows to keep their order from one file to the next.

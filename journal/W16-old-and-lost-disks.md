@@ -21,3 +21,5 @@ No rule can serve both. A test that is expected to fail shows it.
 
 An independent attack gave the host a clock as old as its disk, and the generator went from 36 kW back to 14. Nothing on such a host shows that a gate was missed. A test that is expected to fail shows it.
 The cost above is wider than stated: see [N9](N9-no-hold-after-a-restart.md).
+
+An independent attack on the note found [N92](N92-note-lost-or-too-old.md), by which a host under systemd had none after a restart.

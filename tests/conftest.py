@@ -11,6 +11,14 @@ from tests.ledger.support import Cluster
 settings.load_profile("ci")  # the same examples and limits everywhere, whether or not CI is set
 
 
+@pytest.fixture(scope="session", autouse=True)
+def _notes_stay_with_the_tests(tmp_path_factory):
+    """Hosts and auditors would leave theirs in `/dev/shm` and `/tmp` until the next boot."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("RUNTIME_DIRECTORY", str(tmp_path_factory.mktemp("run")))
+        yield
+
+
 @pytest.fixture(scope="session")
 def _shared_cluster(tmp_path_factory):
     cluster = Cluster(tmp_path_factory.mktemp("etcd"))

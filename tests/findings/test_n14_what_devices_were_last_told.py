@@ -3,6 +3,7 @@
 import csv
 import shutil
 from dataclasses import replace
+from pathlib import Path
 
 import pytest
 
@@ -210,3 +211,61 @@ def test_a_real_host_marks_its_rows_as_it_stops_and_holds_them_without_its_journ
             is_held = row["setpoint_kw"] == at_the_stop[agent]["setpoint_kw"] and row["expired"] == "0"
             assert is_held or int(row["stale_for"]) > 12
         assert rows().keys() == at_the_stop.keys()
+
+
+def test_n93_a_new_chain_that_begins_in_an_outage_revives_no_setpoint_of_the_old_one(monkeypatch):
+    street = Street(monkeypatch)
+    street.play_to(gate_s(0) + 3)
+    street.ask_the_equipment = lambda: replace(street.acts[0], interval=5000, hash="ab")
+    street.cluster.kill(LEADER, down_s=1000)
+    before = restart_with(street, {})
+    street.play_through(2)
+    assert street.acts[before:] and all(each.expired.all() for each in street.acts[before:])
+
+
+@pytest.mark.parametrize("record_stands", [False, True])
+def test_n93_a_stopped_host_whose_journal_is_moved_away_needs_the_leader_to_call_its_rows_fresh(
+    monkeypatch, tmp_path, record_stands
+):
+    """That is how the runbook takes a host off a fork."""
+    street = Street(monkeypatch, note=tmp_path / "note")
+    street.play_to(gate_s(0) + 3)
+    street.cluster.network.processes[street.host].node.host.mark_stale()
+    street.play_to(gate_s(0) + 4)
+    if not record_stands:
+        last_told = LastTold(tmp_path / "note")
+        noted = last_told.recall()
+        last_told.keep(replace(noted.setpoints, hash="ab" * 32), *noted[1:3])
+    street.cluster.kill(LEADER, down_s=3)
+    before = restart_with(street, {})
+    street.play_to(gate_s(1) - 1)
+    fresh = {each.hash for each in street.acts[before:] if not each.stale_for.all()}
+    assert fresh <= {street.cluster.ledger.records[0].hash}
+    assert street.stale_for(HOME) == ({0} if record_stands else set())
+
+
+def test_n92_a_note_from_another_boot_is_not_believed(tmp_path, monkeypatch):
+    LastTold(tmp_path / "note").keep(setpoints_of(4), 1e9, "taken")
+    assert LastTold(tmp_path / "note").recall().is_newest
+    monkeypatch.setattr("hushgrid.services.host.last_told.boot_id", lambda: "another", raising=False)
+    assert LastTold(tmp_path / "note").recall() is None
+
+
+@pytest.mark.parametrize("name", ["home", "host@"])
+def test_n92_each_unit_keeps_its_note_through_a_restart(name):
+    """Its `RemoveIPC` would delete one in `/dev/shm`."""
+    unit = (Path(__file__).parents[2] / f"deploy/systemd/hushgrid-{name}.service").read_text()
+    own = f"RuntimeDirectory=hushgrid-{name.replace('@', '-%i')}"
+    assert {own, "RuntimeDirectoryMode=0700", "RuntimeDirectoryPreserve=yes"} <= set(unit.splitlines())
+
+
+def test_n93_nor_do_those_rows_go_back_an_interval_while_it_waits_for_the_leader(monkeypatch, tmp_path):
+    street = Street(monkeypatch, note=tmp_path / "note")
+    street.play_to(gate_s(1) + 3)
+    fresh = street.acts[-1]
+    street.cluster.network.processes[street.host].node.host.mark_stale()
+    street.play_to(gate_s(1) + 4)
+    street.cluster.kill(LEADER, down_s=8)
+    before = restart_with(street, {})
+    street.play_to(gate_s(2) - 1)
+    assert [(each.interval, rows_of(each)) for each in street.acts[before:]] == [(1, rows_of(fresh))]

@@ -179,3 +179,17 @@ def test_a_default_that_is_delivered_then_moves_only_as_far_as_those_limits_dema
     street.play_to(gate_s(14) + 3)
     assert street.acts[-1].interval == 13 and street.acts[-1].expired.all()
     assert street.told_kw(HOME)["car"] == told_kw
+
+
+def test_so_does_a_hold_on_a_record_whose_pass_came_after_the_next_gate(monkeypatch):
+    monkeypatch.setattr("tests.findings.one_street.DEADLINE_S", 38.0)
+    street = Street(monkeypatch)
+    street.play_to(gate_s(1) - 1)
+    street.rows = [UNIT, BAD_METER, CAR, BATTERY]
+    street.cluster.kill(LEADER, down_s=gate_s(2) + 1 - street.cluster.network.now)
+    street.play_to(gate_s(2) - 1)
+    street.rows = [UNIT, BASE, FULL_CAR, EMPTY_BATTERY]
+    street.play_to(gate_s(3) - 1)
+    (late,) = (each for each in street.acts if each.interval == 1)
+    assert street.cluster.ledger.records[1].left_out.tolist() == [HOME]
+    assert street.told_kw(HOME, late) == IDLE

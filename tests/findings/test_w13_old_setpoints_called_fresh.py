@@ -3,7 +3,9 @@
 import asyncio
 import csv
 import errno
+import inspect
 import os
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -256,3 +258,33 @@ def test_a_record_that_the_equipment_had_not_taken_at_the_stop_is_sent_again_aft
     street.before_acting = lambda: None
     street.play_to(gate_s(1) + 8)
     assert (street.acts[-1].interval, street.stale_for(GENERATOR)) == (1, {0})
+
+
+@pytest.mark.parametrize("guard", ["a lock", "a condition"])
+def test_n94_ending_a_call_that_waits_for_a_lock_leaves_no_lock_taken_for_ever(monkeypatch, guard):
+    monkeypatch.setattr(timed_equipment, "_LEAST_LIMIT_S", 0.0)
+    bus, callers, sent = threading.Lock(), [], []
+
+    def act(setpoints):
+        callers.append(threading.get_ident())
+        if guard == "a condition":
+            with threading.Condition(bus):
+                return sent.append(setpoints.interval)
+        bus.acquire()
+        try:
+            sent.append(setpoints.interval)
+        finally:
+            bus.release()
+
+    def is_waiting() -> bool:
+        frame = callers and sys._current_frames()[callers[0]]
+        return bool(frame) and any(call in inspect.getframeinfo(frame).code_context[0] for call in waits)
+
+    waits = "bus.acquire()", "self._lock.__enter__()"
+    equipment = TimedEquipment(mock.Mock(act=act), Timetable(0.05))
+    with bus:  # as a read of the bids that hangs would hold it
+        assert not takes(equipment, setpoints_of(0))
+        eventually(is_waiting)
+        assert not takes(equipment, setpoints_of(1))
+    eventually(lambda: sent.count(1) == 2)
+    assert sent[-1] == 1

@@ -96,6 +96,29 @@ def test_a_cut_shows_on_a_disk_that_is_too_full_to_keep_the_last_rows(tmp_path, 
         assert gateway.bids(3, AGENTS).unsound_agents().tolist() == left_out
 
 
+def test_a_file_in_order_of_device_and_then_interval_shows_the_loss_of_a_whole_device(tmp_path):
+    base = [f"{interval},{agent},base,1,1,0,0" for interval in (3, 4) for agent in AGENTS]
+    cars = [f"{interval},7,car,7,0,20,40" for interval in (3, 4)]
+    for rows, left_out in ((base + cars, []), (base, [7])):
+        assert read(tmp_path, "interval," + file_of(rows))[0] == left_out
+
+
+def test_a_read_for_a_newcomer_alone_does_not_hide_the_next_cut(tmp_path):
+    rows = [*ROWS, "4,car,7,0,20,40"]
+    read(tmp_path, file_of(rows))
+    FileGateway(tmp_path).bids(3, AGENTS[-1:])
+    assert read(tmp_path, file_of(ROWS))[0] == [4]
+
+
+@pytest.mark.xfail(strict=True, reason="W15: they are the very files of a gateway whose car has left")
+def test_a_file_with_no_end_line_shows_the_same_loss_a_second_time(tmp_path):
+    read(tmp_path, file_of([*ROWS, CAR]))
+    for written_at in (1, 2):
+        (tmp_path / "bids.csv").write_text(file_of(ROWS))
+        os.utime(tmp_path / "bids.csv", (written_at, written_at))
+        assert FileGateway(tmp_path).bids(3, AGENTS).unsound_agents().tolist() == [9]
+
+
 @pytest.mark.xfail(strict=True, reason="W15: it is the very file of a gateway whose home has no car")
 def test_a_file_with_no_end_line_shows_the_loss_of_rows_that_no_earlier_file_had(tmp_path):
     read(tmp_path, file_of(ROWS))

@@ -117,20 +117,26 @@ def right_setpoints(
             devices.confuse()
         last_at = at
         saved = not any(a <= at <= b for a, b in unsaved)
-        for what, wrong in devices.judge(setpoints, saved, _later_gates(at, setpoints.interval, history)):
+        gates = _present_gates(at, setpoints.interval, name, history)
+        for what, wrong in devices.judge(setpoints, saved, gates):
             if wrong.any():
                 first = f"first of agent {setpoints.agent[wrong.argmax()]}"
                 yield f"in interval {setpoints.interval}, {what} ({wrong.sum()} in all; {first})"
 
 
-def _later_gates(at: float, interval: int, history: History) -> range:
-    """Those after the interval's own that may have closed by then."""
+def _present_gates(at: float, interval: int, name: str, history: History) -> range:
+    """Those that may be the newest that the host has read. Unless it was hit, it keeps up with them."""
     timetable = history.timetable
     clocks_wrong = any(struck.blow.kind == "clock" for struck in history.during(at, at))
-    closed = timetable.interval_at(at + (CLOCK_SLACK_S if clocks_wrong else _ACTS_WITHIN_S))
-    if closed is None:
-        return range(0)
-    return range(interval + 1, min(closed + 1, timetable.intervals or closed + 1))
+    newest = timetable.interval_at(at + (CLOCK_SLACK_S if clocks_wrong else _ACTS_WITHIN_S))
+    oldest = timetable.interval_at(at - NOTICE_S)
+    if newest is None or oldest is None:
+        return range(interval, interval + 1)
+    blows = [struck.blow for struck in history.during((timetable.gate_at(interval) or 0.0) - NOTICE_S, at)]
+    if any(blow.kind == "clock" or name in blow.victims for blow in blows):
+        oldest = interval
+    last = (timetable.intervals or newest + 1) - 1
+    return range(max(interval, min(oldest, last)), max(interval, min(newest, last)) + 1)
 
 
 class _Devices:
@@ -145,7 +151,7 @@ class _Devices:
         """Until its next fresh setpoint, a device may hold any of its old ones, or none."""
         self._low_kw[:], self._high_kw[:], self._acted_fresh_in[:] = -np.inf, np.inf, -np.inf
 
-    def judge(self, told: Setpoints, saved: bool, later_gates: range) -> Iterator[tuple[str, Flags]]:
+    def judge(self, told: Setpoints, saved: bool, gates: range) -> Iterator[tuple[str, Flags]]:
         interval = told.interval
         heard_of = min(interval + (told.hash is not None), len(self._records))
         for missed in range(self._next_record, heard_of):
@@ -168,12 +174,13 @@ class _Devices:
             np.clip(np.where(told.expired, 0.0, end_kw[seat]), least_kw, most_kw)
             for end_kw in (self._low_kw, self._high_kw)
         )
-        held = (power_kw >= low_kw - rounding_kw) & (power_kw <= high_kw + rounding_kw)
-        for later in later_gates if (~fresh & ~held).any() else ():
-            least_kw, most_kw = self._limits_kw(later, told)
+        held, may_be_cut = np.zeros((2, len(seat)), np.bool_)
+        for gate in () if fresh.all() else gates:
+            least_kw, most_kw = self._limits_kw(gate, told) if gate > interval else (-np.inf, np.inf)
             held |= (power_kw >= np.clip(low_kw, least_kw, most_kw) - rounding_kw) & (
                 power_kw <= np.clip(high_kw, least_kw, most_kw) + rounding_kw
             )
+            may_be_cut |= np.minimum(abs(power_kw - least_kw), abs(power_kw - most_kw)) <= rounding_kw
         yield "a stale device neither holds its setpoint nor is at its default", ~fresh & ~held
         too_old_in = interval - Terms.expire_after
         yield "a setpoint expired too soon", told.expired & (self._acted_fresh_in[seat] >= too_old_in)
@@ -182,18 +189,18 @@ class _Devices:
         if told.hash is not None and saved:
             settled = np.isfinite(self._low_kw[seat]) | fresh
             # A later gate may have cut the row, but not what the device remembers.
-            is_exact = fresh | (not later_gates)
+            is_exact = fresh | ~may_be_cut
             self._low_kw[seat[settled]] = np.where(is_exact, power_kw, low_kw)[settled]
             self._high_kw[seat[settled]] = np.where(is_exact, power_kw, high_kw)[settled]
             self._acted_fresh_in[seat[fresh]] = interval
 
     def _limits_kw(self, interval: int, told: Setpoints) -> tuple[Floats, Floats]:
-        """For each row. NaN where its device made no bid."""
+        """For each row. Infinite where its device made no bid."""
         seating, bids = Seating(), self._bids_of(interval)
         offers = Offers(seating, bids, seating.admit(bids)[0])
         seat, known = seating.find(Acts.from_journals([told]))
-        least_kw, most_kw = (np.where(known, limit_kw[seat], np.nan) for limit_kw in offers.limits_kw)
-        return least_kw, most_kw
+        least_kw, most_kw = offers.limits_kw
+        return np.where(known, least_kw[seat], -np.inf), np.where(known, most_kw[seat], np.inf)
 
     def _may_have_heard(self, record: Record) -> None:
         offers = self._offers(record.interval)

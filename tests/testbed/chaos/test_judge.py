@@ -5,7 +5,7 @@ One home has one load, which draws 2 kW at a price of 0 and nothing at 100. Gate
 """
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 from functools import partial
 
 import msgspec
@@ -35,6 +35,7 @@ class Case:
     records: list[Record]
     acts: dict[int, Act]
     check: Verdict
+    bids: dict[int, Bids] = field(default_factory=dict)
 
     def act(self, at: float, interval: int, record: Record | None, kw: float, state: str = "fresh") -> None:
         flags = np.array([state != "fresh"], np.int32), np.array([state == "expired"]), np.array([at])
@@ -53,7 +54,8 @@ class Case:
         return msgspec.structs.replace(self.records[interval], price=51.0)
 
     def broken(self) -> set[str]:
-        host = HostHistory(lambda: sorted(self.acts.values(), key=lambda act: act.at), lambda _: _BIDS)
+        acts = sorted(self.acts.values(), key=lambda act: act.at)
+        host = HostHistory(lambda: acts, lambda interval: self.bids.get(interval, _BIDS))
         return set(judge(self.history, self.records, {"host-0": host}, self.check).broken)
 
 
@@ -162,6 +164,41 @@ def test_a_spoiled_history_breaks_its_rule(name: str) -> None:
     (rule, spoil), case = _SPOILERS[name], right()
     spoil(case)
     assert case.broken() == {rule}
+
+
+def _at_most(kw: float) -> Bids:
+    return replace(_BIDS, p_max_kw=np.array([kw]))
+
+
+@pytest.mark.parametrize(
+    ("at", "paused", "allowed_kw"),
+    [
+        pytest.param(1190, False, {1.0}, id="before the next gate"),
+        pytest.param(1205, False, {1.0, 0.5}, id="just after it"),
+        pytest.param(1215, False, {0.5}, id="well after it"),
+        pytest.param(1215, True, {1.0, 0.5}, id="by a host that may have missed it"),
+    ],
+)
+def test_a_late_hold_is_cut_to_a_later_gate_and_no_further(at, paused, allowed_kw) -> None:
+    for kw in (0.0, 0.25, 0.5, 0.75, 1.0):
+        case = right()
+        case.bids = {2: _at_most(0.5), 3: _at_most(0.25)}
+        case.history.struck += [Struck(Blow("pause", ("host-0",)), 1195.0, 1195.0, 1214.0)] * paused
+        case.acts = {0: case.acts[0]}
+        case.act(at, 1, None, kw, "held")
+        assert ("right_setpoints" not in case.broken()) == (kw in allowed_kw)
+
+
+@pytest.mark.parametrize(("most_kw", "allowed_kw"), [(1.5, {1.0}), (1.0, {1.0, 1.2})])
+def test_a_late_hold_shows_what_a_device_remembers_unless_it_may_have_been_cut(most_kw, allowed_kw) -> None:
+    """It may or may not have heard of interval 1, which gives it 1.2 kW."""
+    for kw in (0.8, 1.0, 1.2, 1.4):
+        case = right()
+        case.records[1] = msgspec.structs.replace(case.records[0], interval=1, price_lo=40.0, price_hi=40.0)
+        case.bids, case.acts = {3: _at_most(most_kw)}, {0: case.acts[0]}
+        case.act(1315, 2, case.records[2], 1.0, "held")
+        case.act(1462, 4, None, kw, "held")
+        assert ("right_setpoints" not in case.broken()) == (kw in allowed_kw)
 
 
 @pytest.mark.parametrize(

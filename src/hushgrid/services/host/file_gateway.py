@@ -182,12 +182,13 @@ class FileGateway:
         if table.version is None:
             return agents[:0]
         # Where intervals come one after another, only the last can lose rows.
-        is_followed = rows[-1] - rows[0] + 1 == len(rows) and rows[-1] + 1 < len(table.numbers)
+        is_scattered = bool(rows[-1] - rows[0] + 1 > len(rows))
+        is_followed = rows[-1] + 1 < len(table.numbers) and not is_scattered
         cut_off = agents[:0]
-        if not table.has_end and not is_followed:
+        if not table.has_end and (not is_followed or self._last_rows.were_scattered):
             cut_off = np.intersect1d(self._last_rows.cut_off(bids, table.version), agents)
         if not len(cut_off) and (bids.agent != _NO_NUMBER).all():
-            self._last_rows.keep(bids.select(np.isin(bids.agent, agents)), table.has_end)
+            self._last_rows.keep(bids, table.has_end, is_scattered)
         return cut_off
 
     def _bid_file(self) -> Path:

@@ -25,6 +25,8 @@ class _Kept(msgspec.Struct, frozen=True):
     lost: bytes = b""
     lost_by: tuple[int, int] = (0, 0)
     """The `BidTable.version` of the file that lacked those."""
+    is_scattered: bool = False
+    """Rows of other intervals came between them."""
 
 
 class LastRows:
@@ -34,6 +36,10 @@ class LastRows:
     @property
     def had_end(self) -> bool:
         return self._load().has_end
+
+    @property
+    def were_scattered(self) -> bool:
+        return self._load().is_scattered
 
     def cut_off(self, bids: Bids, version: tuple[int, int]) -> Index:
         """The agents whose rows came after all that are still there."""
@@ -54,8 +60,8 @@ class LastRows:
             lacking.setdefault(key & _NAMES, set()).add(key >> _AGENT_SHIFT)
         return [lacking.get(_code(name), set()) for name in bids.names]
 
-    def keep(self, bids: Bids, has_end: bool) -> None:
-        self._save(_Kept(_keys(bids).tobytes(), has_end))
+    def keep(self, bids: Bids, has_end: bool, is_scattered: bool) -> None:
+        self._save(_Kept(_keys(bids).tobytes(), has_end, is_scattered=is_scattered))
 
     def _load(self) -> _Kept:
         """From the folder, so that it outlasts a restart, and a gateway can clear it."""

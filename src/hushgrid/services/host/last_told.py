@@ -10,24 +10,26 @@ import math
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import msgspec
 
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.timetable import Timetable
-from hushgrid.system.boot import memory_folder
+from hushgrid.system.boot import boot_id, memory_folder
 from hushgrid.system.files import replace_file
 
 log = logging.getLogger(__name__)
+
+Progress = Literal["offered", "taken", "marked stale"]
+"""Only once they are taken does the equipment have them as they are. A host that stops marks them stale."""
 
 
 class Told(NamedTuple):
     setpoints: Setpoints
     fresh_until: float = math.inf
     """On the monotonic clock. Only the note has it."""
-    taken: bool = True
-    """The equipment has them as they are."""
+    progress: Progress = "taken"
     is_newest: bool = False
     """For certain: they are from the note."""
 
@@ -36,11 +38,11 @@ class LastTold:
     def __init__(self, note: Path | None = None, ask: Callable[[], Setpoints | None] = lambda: None) -> None:
         self._note, self._ask = note, ask
 
-    def keep(self, setpoints: Setpoints, fresh_until: float, taken: bool) -> None:
+    def keep(self, setpoints: Setpoints, fresh_until: float, progress: Progress) -> None:
         if self._note is None:
             return
-        data = msgspec.msgpack.encode((setpoints.to_bytes(), fresh_until, taken))
         try:
+            data = msgspec.msgpack.encode((boot_id(), setpoints.to_bytes(), fresh_until, progress))
             replace_file(self._note, data, durable=False, private=True)
         except OSError as error:
             log.warning("the note of the last setpoints can't be written: %s", error)
@@ -62,8 +64,11 @@ class LastTold:
     def _noted(self) -> Told | None:
         try:
             data = self._note.read_bytes() if self._note else b""
-            setpoints, fresh_until, taken = msgspec.msgpack.decode(data, type=tuple[bytes, float, bool])
-            return Told(Setpoints.from_bytes(setpoints), fresh_until, taken, is_newest=True)
+            noted = msgspec.msgpack.decode(data, type=tuple[str, bytes, float, Progress])
+            boot, setpoints, fresh_until, progress = noted
+            if boot != boot_id():  # so it is on a disk, and may be an old copy
+                return None
+            return Told(Setpoints.from_bytes(setpoints), fresh_until, progress, is_newest=True)
         except (OSError, ValueError, msgspec.DecodeError):
             return None
 

@@ -141,6 +141,8 @@ class Store:
         self._limits = membership.fleet.limits
         self._expire_after = expire_after
         self._frozen: Frozen | None = None
+        self._of_newest_gate: Frozen | None = None
+        """Where the deadline is longer than the period, a pass may come for an earlier one."""
         self._on_disk: Frozen | None = None
         self._unconfirmed: deque[Frozen] = deque(maxlen=_MAX_UNCONFIRMED)
         """Read by a clock that the market had not confirmed."""
@@ -160,6 +162,8 @@ class Store:
         self._told: Setpoints | None = None
         """Before this start, and newer than the journal's. Until the records have caught up with them."""
         self._told_is_newest = False
+        self._told_is_of_this_chain = False
+        """The note and the journal each belong to one chain, but equipment outlives it."""
         self._told_stands_until = -math.inf
         self._known = Bids.from_rows([])
         """The devices' limits, as of the newest read."""
@@ -230,21 +234,25 @@ class Store:
         if last and last.interval >= setpoints.interval and last.hash != setpoints.hash:
             return
         self._offered = Undelivered(setpoints, None, told.fresh_until)
-        if not told.taken and not setpoints.stale_for.all() and self._senses.now() <= told.fresh_until:
+        # A host is taken off a fork by a stop, and the removal of its journal.
+        has_the_record = self._head is not None and self._head.hash == setpoints.hash
+        is_due = told.progress == "offered" or (told.progress == "marked stale" and has_the_record)
+        if is_due and not setpoints.stale_for.all() and self._senses.now() <= told.fresh_until:
             self._undelivered = self._offered
         self._told_is_newest = told.is_newest
         if last and last.interval >= setpoints.interval:
             return
-        self._told = setpoints
+        self._told, self._told_is_of_this_chain = setpoints, told.is_newest or last is not None
         if setpoints.hash is not None:
             self._complete_through = max(self._complete_through, setpoints.interval)
-            self._told_stands_until = told.fresh_until if told.taken or self._undelivered else -math.inf
+            if told.progress != "offered" or self._undelivered:
+                self._told_stands_until = told.fresh_until
 
     def mark_stale(self) -> None:
         """The host is stopping, and will not be there to say when their time is over."""
         if (offered := self._offered) and not offered.setpoints.stale_for.all():
             if offered.fresh_until < math.inf:  # or they are only the equipment's word
-                self._last_told.keep(offered.setpoints, offered.fresh_until, taken=False)
+                self._last_told.keep(offered.setpoints, offered.fresh_until, "marked stale")
             self._equipment.act(self._as_of_now(offered.setpoints, in_time=False))
 
     def _read_on_from(self, newest: int) -> None:
@@ -267,6 +275,7 @@ class Store:
         if self.freeze(interval, agents, read_by) is None:
             return
         assert self._frozen
+        self._of_newest_gate = self._frozen
         if not confirmed:
             self._unconfirmed.append(self._frozen)
         if self._on_disk is not self._frozen:
@@ -274,7 +283,7 @@ class Store:
 
     def forget_bids(self, first_to_come: int) -> None:
         self._stop_awaiting_pass()
-        self._frozen = None
+        self._frozen = self._of_newest_gate = None
         self._unconfirmed.clear()
         for interval in self._journal.intervals("bids"):
             if interval >= first_to_come and not self._passes(interval):
@@ -298,6 +307,8 @@ class Store:
             frozen = Frozen.of(interval, bids, _past(agents), frozen.outlook, frozen.terms)
             self._known = self._limits_of(frozen)
         self._frozen = frozen
+        if not self._of_newest_gate or self._of_newest_gate.interval <= interval:
+            self._of_newest_gate = frozen
         enrolled = among(frozen.sound.agent, agents)
         sound = frozen.sound if enrolled.all() else frozen.sound.select(enrolled)
         return frozen.for_a_pass(sound)
@@ -356,7 +367,8 @@ class Store:
             if told.interval <= job.started_in < math.inf and self._senses.now() <= self._told_stands_until:
                 return  # the devices have had that record, which only the journal lacks
             if job.interval < told.interval:  # by a clock that is behind, or on another chain
-                self._told = replace(told, interval=job.interval, hash=None)
+                as_if_now = replace(told, interval=job.interval, hash=None)
+                self._told = as_if_now if self._told_is_of_this_chain else None
         self._stop_delivering()
         newest = self._told or self._last
         price = newest.price if newest else None
@@ -475,10 +487,10 @@ class Store:
         acting = ~among(setpoints.agent, source[0].down if source else _NOBODY)
         present = self._as_of_now(setpoints, in_time)
         told = present if acting.all() else present.select(acting)
-        self._last_told.keep(told, fresh_until, taken=False)
+        self._last_told.keep(told, fresh_until, "offered")
         self._equipment.act(told)
         self._undelivered = None
-        self._last_told.keep(told, fresh_until, taken=True)
+        self._last_told.keep(told, fresh_until, "taken")
         if source is None:
             return
         (job, judged), stale_for = source, present.stale_for
@@ -494,8 +506,8 @@ class Store:
         stale_for = setpoints.stale_for if in_time else np.maximum(setpoints.stale_for, 1)
         acted_at = np.full(len(stale_for), self._senses.wall())
         setpoints = replace(setpoints, stale_for=stale_for, acted_at=acted_at)
-        if self._frozen and self._frozen.interval > setpoints.interval and stale_for.any():
-            return cut_to(self._limits_of(self._frozen), setpoints, self._limits)
+        if (newest := self._of_newest_gate) and newest.interval > setpoints.interval and stale_for.any():
+            return cut_to(self._limits_of(newest), setpoints, self._limits)
         return setpoints
 
     def _remembered(self) -> Setpoints | None:

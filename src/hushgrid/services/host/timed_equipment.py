@@ -6,8 +6,11 @@ A host has one worker. If a call hung there, its devices would never be told tha
 import ctypes
 import logging
 import math
+import re
+import sys
 import threading
 import time
+import traceback
 from collections.abc import Callable
 from dataclasses import replace
 from typing import Generic, TypeVar
@@ -25,6 +28,7 @@ T = TypeVar("T")
 _MOST_HUNG = 16
 _LEAST_LIMIT_S = 2.0
 _AGAIN_S = 0.5
+_TAKES_A_LOCK = re.compile(r"\.(acquire|__enter__)\(")
 
 
 class _Call(threading.Thread, Generic[T]):
@@ -51,7 +55,17 @@ class _Call(threading.Thread, Generic[T]):
         return self._result
 
     def end(self) -> None:
-        """It gets `SystemExit` as soon as whatever it waits for returns."""
+        """It gets `SystemExit` as soon as whatever it waits for returns.
+
+        Not if that is a lock: it would end between taking it and the `try` that gives it back.
+        """
+        frame = sys._current_frames().get(self.ident or 0)
+        if frame is None:
+            return
+        (place,) = traceback.extract_stack(frame, limit=1)
+        is_an_event = frame.f_code is threading.Condition.wait.__code__  # whose lock is its own
+        if _TAKES_A_LOCK.search(place.line or "") and not is_an_event:
+            return
         ctypes.pythonapi.PyThreadState_SetAsyncExc(
             ctypes.c_ulong(self.ident or 0), ctypes.py_object(SystemExit)
         )
@@ -60,8 +74,8 @@ class _Call(threading.Thread, Generic[T]):
 class TimedEquipment:
     """A call that takes too long is left on its own thread, and the next one starts afresh.
 
-    An `act` must not land after a later one. So it is ended before that begins. The one step in which it
-    hangs may still take effect, so once it is over the newest setpoints are told again.
+    An `act` must not land after a later one. So it is ended before that begins, where that is safe. The step
+    in which it hangs may still take effect, so once it is over the newest setpoints are told again.
     """
 
     def __init__(self, equipment: Equipment, timetable: Timetable) -> None:
