@@ -23,3 +23,4 @@ An independent attack gave the host a clock as old as its disk, and the generato
 The cost above is wider than stated: see [N9](N9-no-hold-after-a-restart.md).
 
 An independent attack on the note found [N92](N92-note-lost-or-too-old.md), by which a host under systemd had none after a restart.
+It also had another machine stand in for the host. The first one's note is then as old as its disk, and is believed until it boots, as it must be after a plain restart. A test that is expected to fail shows it.

@@ -269,3 +269,16 @@ def test_n93_nor_do_those_rows_go_back_an_interval_while_it_waits_for_the_leader
     before = restart_with(street, {})
     street.play_to(gate_s(2) - 1)
     assert [(each.interval, rows_of(each)) for each in street.acts[before:]] == [(1, rows_of(fresh))]
+
+
+@pytest.mark.xfail(strict=True, reason="W16: its disk and its note are those of a host that was only down")
+def test_w16_a_machine_that_another_stood_in_for_sends_no_device_back(monkeypatch, tmp_path):
+    street = Street(monkeypatch, note=tmp_path / "note")
+    street.play_through(0)
+    copy, note, street.load_kw = dict(street.disk.entries), (tmp_path / "note").read_bytes(), 3.0
+    street.play_through(1)
+    street.cluster.kill(LEADER, down_s=1000)
+    restart_with(street, copy)
+    (tmp_path / "note").write_bytes(note)
+    street.play_through(2)
+    assert output_kw(street) != pytest.approx(14)

@@ -176,11 +176,12 @@ class _Devices:
         )
         held, may_be_cut = np.zeros((2, len(seat)), np.bool_)
         for gate in () if fresh.all() else gates:
-            least_kw, most_kw = self._limits_kw(gate, told) if gate > interval else (-np.inf, np.inf)
+            least_kw, most_kw = self._limits_kw(gate, told)
             held |= (power_kw >= np.clip(low_kw, least_kw, most_kw) - rounding_kw) & (
                 power_kw <= np.clip(high_kw, least_kw, most_kw) + rounding_kw
             )
-            may_be_cut |= np.minimum(abs(power_kw - least_kw), abs(power_kw - most_kw)) <= rounding_kw
+            if gate > interval:
+                may_be_cut |= np.minimum(abs(power_kw - least_kw), abs(power_kw - most_kw)) <= rounding_kw
         yield "a stale device neither holds its setpoint nor is at its default", ~fresh & ~held
         too_old_in = interval - Terms.expire_after
         yield "a setpoint expired too soon", told.expired & (self._acted_fresh_in[seat] >= too_old_in)
