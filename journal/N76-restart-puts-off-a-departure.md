@@ -9,7 +9,7 @@ The same happened when its charger only reconnected.
 
 **Fix.** While a car is short, that date is kept in `devices.json`, with its charger's transaction. It is dropped when the car has had its energy, or when a status or another transaction shows that the stay is over.
 
-**Test.** `tests/findings/test_n75_n76_what_a_restart_forgot.py`, which failed before. It drives the charger's session and the file, not a real process.
+**Test.** `tests/findings/test_n75_n76_what_a_restart_forgot.py`, which failed before. It drives the charger's session and the file. Once, by hand, a real agent was killed and given a departure that had passed, and it charged flat out.
 
 **Cost.** One small file. If the agent is down while a car that was short leaves and comes back, and nothing shows that, the car charges at once, at any price.
 A charger that begins a new transaction, as after a power cut, is still taken to have a new car.
