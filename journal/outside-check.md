@@ -2,6 +2,26 @@
 
 [The outside check](../tools/outside-check/README.md) holds a real deployment against [the promises](../docs/promise-list.md).
 
+## 2027-01-05, seed 90210
+
+Commit cf24141, "Let a late hold keep to the limits of any gate that has closed since". All 47 default lanes, 22 at once, with whole storms: 1,346 intervals and 836 faults in 13 minutes.
+No other heavy work ran, but the hypervisor took 10 to 28% of the cores for most of it. No breach was excused for load. 40 lanes were kept, and both controls were caught.
+
+| lane | verdict | cause |
+|---|---|---|
+| `storm`, `storm_sqlite` | BROKEN D1 D2 | [N38](N38-late-hold-bids-again.md), in three intervals. Real homes showed a bid that they had not made, and the check knows their bids only by what they show |
+| `storm_grid` | BROKEN B7 | The check was wrong. It took `"net_kw": 85.0`, of the committed record 24, for a leak of the price that the stale interval 29 would have had. That sum now counts as committed, and the same history is then kept |
+| `limits` | BROKEN D29 | The check was wrong. 7 ms after a gate, it held a generator's running command to the ramp from that gate. The agent cut it 84 ms later. A generator now gets the 1.5 s that a battery does. Run again, it was kept |
+| `greedy` | ERROR, and BROKEN D10 | The lane was wrong. Its altered leader waited for a 16th blurred opening, and N37's fix allows 13. It now takes what it can get. Run again, it had 24 prices opened in each interval, and was kept |
+
+`upgrade` (from 567e67d), `churn`, `churn_field` and `diameter` were run afterwards, one at a time, on the same code and seed, and were kept.
+
+No lane lost or forked a record, and no interval was out of balance. The worst price was 0.41% from the central solver's. What the run does not show:
+
+- N14 did not come back, but only chance had shown it before.
+- `storm_brief_sqlite` was kept, but it never cut the lone auditor's power before a record was countersigned. Since [H11's fix](H11-auditor-put-back.md) that costs the interval, which the lane would call BROKEN D9.
+- While an agent was frozen, a tiny battery in `limits` was charged well past full. [home.md](../docs/home.md#when-something-goes-wrong) leaves that time to the device's own protections, so the lane excuses it.
+
 ## 2027-01-05, seed 4177
 
 Commit c96a34d, on an idle machine, with whole storms. Of 39 lanes, 34 were kept and both controls were caught. That includes every lane that seed 29 had put down to load.

@@ -843,6 +843,7 @@ class Judge:
                     for v in (*map(r.get, fields), *r["generators"].values())
                     if v is not None
                 }
+                | {abs(r["homes_kw"] + sum(r["generators"].values())) for r in self.ledger}
                 | {0}
             )
         )

@@ -152,7 +152,7 @@ bands = [{ up_to_kw = 30, price = 60 }, { up_to_kw = 60, price = 140 }]
         self.kw, self.outputs = -20.0, collections.deque(maxlen=400)
 
     def step(self, hours):
-        told, gate = self.command("unit"), self.rig.gate(self.rig.interval())
+        told, gate = self.command("unit"), self.rig.gate((now() - LAG_S - self.rig.t0) // self.rig.period)
         self.outputs.append((now(), self.kw))
         if told is not None:
             self.kw += min(max(told - self.kw, -3600 * hours), 3600 * hours)

@@ -125,8 +125,10 @@ Crossing.next_price = greedy
 
 OPENS_ALL_BLURRED_PRICES = """
 from hushgrid.market.search import Search
-Search.is_proven = property(lambda s: len(s._blurred_kw) >= 16)
-Search.next_blurred = lambda s, left: float(s._grid[-1 - left]) if left > 0 else None
+def next_blurred(s, left):
+    s.has_had_all = left <= 1
+    return float(s._grid[-1 - left]) if left > 0 else None
+Search.next_blurred, Search.is_proven = next_blurred, property(lambda s: getattr(s, "has_had_all", False))
 """
 
 

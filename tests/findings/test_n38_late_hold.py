@@ -1,0 +1,29 @@
+"""N38: a hold that comes after the next gate must not send the equipment back an interval."""
+
+from unittest import mock
+
+import numpy as np
+import pytest
+
+from hushgrid.market.bids import Bids, Row
+from hushgrid.market.terms import NO_TERMS
+from hushgrid.protocol.device.jobs import Hold
+from hushgrid.services.host.journal import FileJournal
+from hushgrid.services.host.store import Store
+
+AGENTS = np.array([1], np.int32)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N38: it is asked to bid for interval 47 again")
+def test_equipment_that_has_bid_for_a_gate_is_not_asked_to_bid_for_the_one_before(tmp_path):
+    equipment = mock.Mock(**{"bids.return_value": Bids.from_rows([Row(1, "battery", 5, 0, 0, 10)])})
+    fleet = mock.Mock(limits=(-10, 100), rating_kw=None, generator_numbers=AGENTS[:0])
+    fleet.terms_at.return_value = NO_TERMS
+    store = Store(
+        FileJournal(tmp_path, None), equipment, mock.Mock(now=float, wall=float), mock.Mock(fleet=fleet), 12
+    )
+    store.freeze(47, AGENTS)
+    store.freeze(48, AGENTS)
+    store.hold(Hold(47, AGENTS, 0))
+    asked = [call.args[0] for call in equipment.bids.call_args_list]
+    assert asked == sorted(asked)
