@@ -19,3 +19,6 @@ A gateway's bid is its own, and its host knows no ramp. It gets the imbalance in
 
 **Cost.** A generator climbs at half its ramp, from the third interval. If demand falls back meanwhile, that costs one `surplus`. Stale records are not countersigned, so a leader that writes false shortages
 can move generators within their offers. `setpoints.csv` has one more column, at the end.
+
+An independent attack found [N87](N87-shortage-passes-the-envelope.md) and [N89](N89-price-after-a-shortage.md). It also found a swing with no end, in a shortage that full output could not meet: a generator with nothing to hold
+was let go on reaching 480 kW, fell to 460, and was driven up again. It is now commanded for as long as its bid is narrowed (`comes_to_rest`).

@@ -13,3 +13,6 @@ Each writes its list of revoked keys at once. etcd reads that for every new conn
 and `one_at_a_time` in `tests/etcd/test_rules.py`.
 
 **Cost.** A revoked key's open connection can write for some seconds longer, and for 45 s at most. While one member is down, the restart of another still stops the ledger for a moment.
+
+An independent attack kept a revoked key's connections open. They could write for 0.7 s with all members well, 3.4 s with the first member's etcd frozen, and 6.5 s with its supervisor frozen. New connections were refused almost at once.
+The limit of 45 s now has a test too (`45_s_at_most`).

@@ -112,6 +112,10 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N76](N76-restart-puts-off-a-departure.md) | a restart put off a car's departure by a day | fixed |
 | [N77](N77-posts-of-an-old-chain.md) | a new chain took the old one's prices and orders | fixed |
 | [N83](N83-closed-connections.md) | one home could fill a broker's memory by dialling again and again | fixed |
+| [N87](N87-shortage-passes-the-envelope.md) | a lasting shortage drove a generator past its envelope and its fuse | fixed |
+| [N88](N88-one-host-makes-links-seem-lossy.md) | one host could make its cell's links count as lossy for a day | fixed |
+| [N89](N89-price-after-a-shortage.md) | the price that ends a shortage can be far from that of the whole offers | open |
+| [N90](N90-unknown-error-code.md) | a charger that answered with an error code of its own was never steered | fixed |
 | [N92](N92-note-lost-or-too-old.md) | a host's unit lost its note at each restart, and a note from another boot was believed | fixed |
 | [N93](N93-setpoints-of-another-chain.md) | devices were told the setpoints of an old chain, or of a fork | fixed |
 | [N94](N94-ended-call-keeps-a-lock.md) | ending a call of `act` could leave the equipment's lock taken for ever | fixed |

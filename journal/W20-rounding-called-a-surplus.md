@@ -22,5 +22,8 @@ That market is flat, so it is gossiped over the whole grid: its five intervals t
 Rounding reached that because homes that bid alike rounded alike. Now each agent from number 4,000 on adds its own fixed fraction of a unit first, and these are spread evenly. The rounding of 400,000 equal bids
 is then within half a watt (`test_the_rounding_of_a_whole_fleet_that_bids_alike_is_within_half_the_least_margin`, `test_homes_that_balance_only_among_themselves_are_cleared`).
 
-**Cost.** One more row for each such agent to work out in a pass. One agent can be off by a whole unit, so half a unit each is now a bound on totals that only bids chosen for it could pass.
-A real imbalance of over half a watt, which is within that bound, is still `no_certificate`.
+**Cost.** One more row for each such agent to work out in a pass.
+A real imbalance of over half a watt, which rounding could explain, is still `no_certificate`.
+
+An independent attack chose the participants by their fractions, and their bids to match, and got a `shortage` in a market that balanced. The leader now adds the participants' fractions to its half a unit each,
+which makes that a hard bound again (`chosen_to_round_the_furthest`). The fractions are public and the same at every price, and go by numbers in the whole fleet, not in a cell.

@@ -64,6 +64,8 @@ class Box:
     def __init__(self, port, stack, ahead_s=0, dial=dial):
         self.ahead_s = ahead_s
         self.ignored = ()
+        self.errors = {}
+        """By action: the code that it answers with."""
         self.tells_time_in = None
         """The one message in which it does, when it is asked."""
         self.heard = []
@@ -133,6 +135,9 @@ class Box:
                     self._answer(link, *frame[1:])
 
     def _answer(self, link, key, action, payload):
+        if action in self.errors:
+            link.send(json.dumps([4, key, self.errors[action], "", {}]))
+            return
         answer = {"status": "Accepted"}
         if action == self.tells_time_in == "GetCompositeSchedule":
             answer["scheduleStart"] = self.stamp()
@@ -368,6 +373,20 @@ def test_a_timestamp_with_no_zone_counts_only_if_it_leaves_no_doubt(zone, box, d
     assert box.amps(sent.ends_at) == 0 and box.amps(sent.valid_until + 2) == FLAT_OUT
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="W17: it looks like a right clock in local time"
+)
+@pytest.mark.parametrize(("zone", "box"), [("EET-2", dial)], indirect=True, ids=["plain"])
+def test_a_charger_that_was_set_to_local_time_and_takes_that_for_utc_is_held(zone, box, device):
+    box.ahead_s = 7200
+    box.stamp = lambda _: datetime.datetime.fromtimestamp(time.time()).isoformat()
+    box.meter(50_000)
+    box.say("SuspendedEVSE")
+    device.port.command = sent = command(0.0)
+    eventually(lambda: box.profiles and (device.port.fault or reading(device)))
+    assert device.port.fault or box.amps(sent.ends_at) == 0
+
+
 @pytest.mark.parametrize("ahead_s", [-600, 0])
 def test_a_charge_for_part_of_an_interval_ends_on_time_and_is_not_begun_again(box, device, ahead_s):
     box.ahead_s = ahead_s
@@ -395,6 +414,15 @@ def test_a_charger_that_speaks_before_it_boots_and_ignores_calls_until_then_is_s
 def test_a_charger_that_never_answers_what_it_does_not_know_is_steered(box, device):
     device.port.command = command(2.3)
     box.ignored = ("TriggerMessage",)
+    box.boot()
+    eventually(lambda: box.amps(time.time()) == 10)
+
+
+@pytest.mark.parametrize("code", ["NotImplemented", "RpcFrameworkError"])
+def test_a_charger_that_has_any_error_for_a_composite_schedule_is_steered(box, device, code):
+    """N90. The second code is not among those of OCPP 1.6."""
+    device.port.command = command(2.3)
+    box.errors = {"GetCompositeSchedule": code}
     box.boot()
     eventually(lambda: box.amps(time.time()) == 10)
 

@@ -1,13 +1,16 @@
 """H2: a revoked leader led on unless it took the new directory itself, and could write the ledger."""
 
+import os
 import shutil
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import httpx
 import psutil
 import pytest
+from cryptography import x509
 from msgspec.structs import replace
 
 from hushgrid.fleet.identity import read_certificate
@@ -16,8 +19,10 @@ from hushgrid.ledger.etcd_store import connect
 from hushgrid.ledger.gateway import Gateway, encoded
 from hushgrid.system.config import load_table
 from hushgrid.transport.membership import KEPT_FILE
+from hushgrid_etcd import supervisor
 from hushgrid_etcd.clients import Clients
 from hushgrid_etcd.config import MemberConfig
+from hushgrid_etcd.rules import Status
 from tests.findings.enrolled import AUDITOR, COORDINATOR, Enrolled
 from tests.ledger.support import ALL, Cluster, contents
 from tests.support import eventually, free_port
@@ -208,3 +213,20 @@ def test_a_member_that_awaits_its_turn_refuses_new_connections(tmp_path, cluster
         member.learn([f"{read_certificate(stolen.cert_file).serial_number:x}"])
         member.refuse_new_connections()
         assert let_in_by(cluster, stolen) == [1, 2] and let_in_by(cluster, honest) == [*ALL]
+
+
+def test_the_last_member_lists_a_revoked_key_at_once_and_waits_for_the_others_45_s_at_most(tmp_path, cluster):
+    """No etcd runs. The others say for ever that they are restarting."""
+    etcd = f"--etcd={cluster.ledger.endpoints[0]}", f"--etcd-ca={cluster.ledger.ca_file}"
+    enrolled = Enrolled(tmp_path, 1, "--ledger=etcd", *etcd)
+    config = load_table(cluster.etcd.member_files[2], MemberConfig)
+    shutil.copy(enrolled.grid / "coordinators.crt", config.ca_file.parent)
+    member = supervisor.Supervisor(config)
+    with member._client:
+        member._others = lambda: [Status(number=at, peer_urls=(), state="running") for at in (0, 1)]
+        files = member._clients.write_files()
+        member._clients.learn(["ab"])
+        assert not member._may_restart(no_news_at=time.monotonic())
+        assert [each.serial_number for each in x509.load_pem_x509_crl(files.revoked.read_bytes())] == [0xAB]
+        assert member._may_restart(no_news_at=time.monotonic() - 45.0)
+    os.close(member._lock)

@@ -7,7 +7,7 @@ import pytest
 
 from hushgrid.fleet.names import Peer
 from hushgrid.market.timetable import Timetable
-from hushgrid.protocol.messages import Present
+from hushgrid.protocol.messages import Present, Report, Shares
 from hushgrid_testbed.faults.injection import Relay
 from hushgrid_testbed.simulator.machines import EPOCH
 from tests.findings.simulated import clearing_s, outcomes, steady
@@ -87,6 +87,34 @@ def test_on_lossy_links_a_host_that_stays_silent_has_the_extra_time_only_once():
     cluster = stalling(*({host: resending_s(2)} for host in (4, 5, 6)), {7: 30.0}, {7: 30.0})
     assert outcomes(cluster)[-2:] == [("fresh", {7})] * 2
     assert clearing_s(cluster)[-2] < 4.0 and clearing_s(cluster)[-1] < 1.5
+
+
+def test_one_host_cant_make_links_with_long_round_trips_count_as_lossy():
+    """N88. Neighbours that wait for it reply a round trip after they are hurried. Then it falls silent."""
+
+    def last_clearing_s(victims):
+        class Far(Relay):
+            def send(self, peers, message):
+                for peer in peers:
+                    if self.world.peer != Peer("host", 5) or not withholds(peer, message):
+                        cluster.network.after(0.3, lambda peer=peer: self.world.send([peer], message))
+
+        def withholds(peer, message):
+            if cluster.interval:
+                return isinstance(message, Shares | Present | Report)
+            return isinstance(message, Shares) and peer.number in victims
+
+        cluster = cluster_for(
+            steady(200, 2),
+            hosts=HOSTS,
+            timetable=Timetable(60.0, EPOCH + 11, 59.0, 2),
+            wrap=lambda _, world, build: build(Far(world)),
+        )
+        cluster.run()
+        assert outcomes(cluster) == [("fresh", set()), ("fresh", {5})]
+        return clearing_s(cluster)[-1]
+
+    assert last_clearing_s(victims=(0, 1, 2)) < last_clearing_s(victims=()) + 0.5
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="S26: a first stall looks like a dead host")

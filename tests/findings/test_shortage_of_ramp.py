@@ -2,6 +2,7 @@
 
 import functools
 import itertools
+import math
 
 import numpy as np
 import pytest
@@ -10,6 +11,9 @@ from hushgrid.devices.adapters.port import Port
 from hushgrid.devices.household import Household
 from hushgrid.devices.models.generator import Band, CostCurve, Generator
 from hushgrid.market.bids import Bids, Row
+from hushgrid.market.outlook import FIRST_OUTLOOK
+from hushgrid.market.setpoints import Setpoints
+from hushgrid.market.terms import HomeTerms
 from hushgrid.market.timetable import Timetable
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.cluster import Cluster, Setup, make_fleet
@@ -76,3 +80,58 @@ def test_demand_that_falls_back_costs_one_surplus_and_no_swing():
 def test_a_generator_is_not_driven_into_power_that_it_offers_only_above_the_cap():
     unit = Generator(max_kw=500.0, ramp_kw_per_min=4.0, bands=(Band(150.0, 40.0), Band(500.0, 20_000.0)))
     assert max(played(100.0, [100.0] + [300.0] * 11, unit)[1]) == pytest.approx(130.0)
+
+
+def through_shortages(output_kw, intervals, export_kw=math.inf, **home):
+    """The output in each. With nothing to hold and no command, it goes as near to zero as it can ramp."""
+    outputs_kw, now = [output_kw], [0.0]
+    port = Port(UNIT, 600, now=lambda: now[0])
+    household = Household({"unit": port}, PERIOD_S, lambda: now[0], limits=LIMITS, **home)
+    household.take_outlook(
+        FIRST_OUTLOOK, HomeTerms().with_envelopes(np.full(1, np.inf), np.full(1, export_kw))
+    )
+    for interval in range(intervals):
+        now[0] += PERIOD_S
+        port.report("power_kw", -outputs_kw[-1])
+        default_kw = np.full(1, household.bids(interval, AGENTS[:1]).p_max_kw.sum())
+        row = AGENTS[:1], AGENTS[:1], default_kw, np.full(1, 13, np.int32), np.ones(1, np.bool_), np.zeros(1)
+        household.act(Setpoints(interval, "ab", None, ("unit",), *row, imbalance_kw=900.0))
+        outputs_kw.append(-port.command.setpoint_kw if port.command else max(0.0, outputs_kw[-1] - REACH_KW))
+    return outputs_kw[1:]
+
+
+@pytest.mark.parametrize("limit", ["export_kw", "main_fuse_kw"])
+def test_a_shortage_drives_no_generator_past_its_envelope_or_its_fuse(limit):
+    """N87. All of what the limit allows still comes within reach."""
+    assert 135.0 - REACH_KW <= max(through_shortages(100.0, 30, **{limit: 135.0})) <= 135.0
+
+
+def test_a_generator_with_nothing_to_hold_comes_to_rest_in_a_shortage_that_it_cant_end():
+    assert through_shortages(400.0, 30)[-10:] == pytest.approx([UNIT.max_kw - REACH_KW] * 10)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N89: a narrowed bid can end a shortage")
+def test_the_price_that_ends_a_shortage_is_that_of_the_whole_offers():
+    """Demand is steady. The peaker is needed, so its 10,000 is the price."""
+    peaker = Generator(max_kw=1000.0, ramp_kw_per_min=40.0, bands=(Band(1000.0, 10_000.0),))
+    ports = [Port(unit, 600) for unit in (UNIT, peaker)]
+    households = [Household({"unit": port}, PERIOD_S, limits=LIMITS) for port in ports]
+    outputs_kw = [100.0, 0.0]
+
+    @functools.cache
+    def bids_of(interval):
+        bids = Bids.from_rows([Row(home, "base", *[325.0 / 9] * 2, 0.0, 0.0) for home in AGENTS[2:].tolist()])
+        for at, (port, household) in enumerate(zip(ports, households, strict=True)):
+            acts = (act.setpoints for act in cluster.acts if act.host == at)
+            if told := [each for each in acts if each.interval < interval]:
+                household.act(told[-1].select(told[-1].agent == at))
+                outputs_kw[at] = -port.command.setpoint_kw if port.command else outputs_kw[at]
+            port.report("power_kw", -outputs_kw[at])
+            bids = bids.joined(household.bids(interval, AGENTS[at : at + 1]))
+        return bids
+
+    fleet = make_fleet(AGENTS < 2, AGENTS % 3, *LIMITS)
+    cluster = Cluster(Setup(fleet, bids_of, Timetable(None, intervals=6)), 0)
+    cluster.run()
+    prices = [record.price for record in cluster.ledger.records if record.status == "fresh"]
+    assert prices[0] == pytest.approx(10_000.0, rel=0.005)

@@ -6,7 +6,7 @@ import pytest
 from hushgrid.consensus.inputs import responses
 from hushgrid.market.bids import Bids, Row
 from hushgrid.market.price_grid import price_grid
-from hushgrid.market.units import UNITS_PER_KW, balance_tolerance_kw
+from hushgrid.market.units import UNITS_PER_KW, balance_tolerance_kw, dither_kw
 from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid_testbed.faults.injection import Faults
 from hushgrid_testbed.scenario.markets import Market
@@ -78,3 +78,15 @@ def test_the_rounding_of_a_whole_fleet_that_bids_alike_is_within_half_the_least_
     units = responses(bids, agents, probes, LIMITS, 1)
     assert np.array_equal(units, bids.responses(agents, probes, LIMITS))
     assert abs(units.sum() / UNITS_PER_KW - len(agents) * load_kw) < balance_tolerance_kw(0.0) / 2
+
+
+def test_bids_that_are_chosen_to_round_the_furthest_show_no_imbalance():
+    """Each home is just over half a unit up. Only those take part whose own fractions add to that."""
+    homes = np.arange(1, 12_001)
+    homes = homes[dither_kw(homes) >= 0]
+    loads_kw = 0.25 + 0.5001 / UNITS_PER_KW - dither_kw(homes)
+    rows = [Row(home, "base", kw, kw, 0.0, 0.0) for home, kw in zip(homes.tolist(), loads_kw, strict=True)]
+    market = Market(("generator",) + ("home",) * 12_000, [[*rows, must_run(loads_kw.sum())]], *LIMITS)
+    cluster = cluster_for(market, fleet={"active": np.isin(np.arange(12_001), [0, *homes])})
+    cluster.run()
+    assert (cluster.ledger.records[0].status, audit(cluster)) == ("fresh", [])

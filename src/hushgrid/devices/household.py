@@ -12,8 +12,8 @@ Rules:
 - A fresh setpoint turns stale when its period ends. If the next gate has closed on time, it first runs on
   into its grace for a moment, since its successor is probably about to come.
 - Bids and held setpoints alike are clipped to the main fuse and to the home's envelope.
-- After two shortages running, or two surpluses, models are told so: see `generator`. One alone may come of a
-  generator's own last move. A generator that must then move is commanded, even if it has nothing to hold.
+- After two shortages running, or two surpluses, generators narrow their bids: see `generator`. One alone may
+  come of a generator's own last move. One whose bid is narrowed is commanded, even with nothing to hold.
 - A generator that the operator has taken out is commanded zero, whatever its limits and its readings.
 - Renewal stops when the host stops speaking. If this whole process dies, the last command runs out by itself.
 """
@@ -39,7 +39,7 @@ from hushgrid.devices.models.solar import Solar
 from hushgrid.devices.plans import plan_kw
 from hushgrid.market.bids import Bids
 from hushgrid.market.outlook import FIRST_OUTLOOK, SignedOutlook
-from hushgrid.market.rewriting import ON_OR_OFF, clipped, held_within
+from hushgrid.market.rewriting import ON_OR_OFF, clipped, held_within, is_base
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.terms import NO_TERMS, HomeTerms
 from hushgrid.market.units import MAX_PRICE, Index, Limits
@@ -82,7 +82,7 @@ class _Device:
     held_kw: float | None = None
     paused: bool = False
     must_reach_kw: float | None = None
-    """Of a generator whose bid has left its present power behind, to end a shortage or a surplus."""
+    """Of a generator whose bid is narrowed, or has left its power behind, in a shortage or a surplus."""
 
     @property
     def wanted_kw(self) -> float | None:
@@ -246,12 +246,6 @@ class Household:
         self._bid_at = self._now() - self._since_gate_s(self._interval)
         self._bid_room_kw = self._room_kw()
         outlook = self._outlook_over(self._period_s)._replace(room_kw=0.0)
-        imbalance_kw = (self._latest.imbalance_kw or 0.0) if self._latest else 0.0
-        lasts = imbalance_kw * self._imbalance_before_kw > 0
-        if lasts and imbalance_kw > 0:
-            outlook = outlook._replace(shortage_at=self._limits[1])
-        elif lasts:
-            outlook = outlook._replace(surplus_at=self._limits[0])
         for name, device in self._devices.items():
             try:
                 device.bid, device.problem = _checked_bid(device.port, outlook), None
@@ -262,8 +256,29 @@ class Household:
             device.paused = device.port.paused and not isinstance(device.port.model, BaseLoad)
             if device.is_unsteered:
                 device.bid, device.held_kw = [fixed(device.port.fixed_kw())], None
-            device.must_reach_kw = _must_reach_kw(device) if lasts else None
+            device.must_reach_kw = None
+        imbalance_kw = (self._latest.imbalance_kw or 0.0) if self._latest else 0.0
+        if imbalance_kw * self._imbalance_before_kw > 0:
+            self._move_generators(outlook, is_short=imbalance_kw > 0)
         self._give_cars_the_room(outlook)
+
+    def _move_generators(self, outlook: Outlook, is_short: bool) -> None:
+        """Only into the room that is left, since what a home bids at any price passes fuse and envelope."""
+        floor, cap = self._limits
+        outlook = outlook._replace(shortage_at=cap) if is_short else outlook._replace(surplus_at=floor)
+        import_kw, export_kw = self._bid_room_kw
+        for device in self._devices.values():
+            if not isinstance(device.port.model, Generator) or device.is_unsteered:
+                continue
+            whole, rows = device.bid, self._rows()
+            duty_kw = rows.power_kw(-np.inf if is_short else np.inf, self._limits)[~is_base(rows)].sum()
+            room_kw = max(0.0, export_kw + duty_kw if is_short else import_kw - duty_kw)
+            with suppress(DeviceProblem):  # it fell silent a moment ago
+                device.bid = _checked_bid(device.port, outlook._replace(room_kw=room_kw))
+            power_kw = min(0.0, device.port.fixed_kw())
+            nearest_kw = float(np.clip(power_kw, *limits_kw(device.bid)))
+            if device.bid != whole or not math.isclose(nearest_kw, power_kw):
+                device.must_reach_kw = nearest_kw
 
     def _give_cars_the_room(self, outlook: Outlook) -> None:
         """For "charge now", which is no duty. Every car bids again, or timing would show who chose it."""
@@ -345,14 +360,6 @@ def _label(name: str, device: _Device) -> str:
     if isinstance(device.port.model, SwitchedHeatPump):
         return name + ON_OR_OFF
     return f"base ({name})" if isinstance(device.port.model, BaseLoad) and name != "base" else name
-
-
-def _must_reach_kw(device: _Device) -> float | None:
-    if not isinstance(device.port.model, Generator):
-        return None
-    power_kw = min(0.0, device.port.fixed_kw())
-    nearest_kw = float(np.clip(power_kw, *limits_kw(device.bid)))
-    return None if device.is_unsteered or math.isclose(nearest_kw, power_kw) else nearest_kw
 
 
 def _is_commanded_afresh(device: _Device) -> bool:

@@ -166,7 +166,7 @@ class Search:
             self._kw_a_cell = (short_kw - long_kw) / (long - short)
             self._likeliest = round(likeliest_cell(short, short_kw, self._kw_a_cell, self._connection_kw))
 
-    def crossing(self, agents: int) -> Crossing:
+    def crossing(self, agents: int, dithers_kw: float = 0.0) -> Crossing:
         """For opening the window exactly."""
         probes = self._grid[self.window.low : self.window.high + 1]
         return Crossing(
@@ -175,7 +175,7 @@ class Search:
             self._likeliest,
             self._kw_a_cell,
             self._bound_kw,
-            most_rounding_kw(agents),
+            most_rounding_kw(agents, dithers_kw),
             _NEAR_CELLS,
             self._connection,
         )

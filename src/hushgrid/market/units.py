@@ -36,9 +36,9 @@ def dither_kw(agents: Index) -> Floats:
     return np.where(agents < _FIRST_DITHERED, 0.0, spread / UNITS_PER_KW)
 
 
-def most_rounding_kw(agents: int) -> float:
-    """How far a total of so many agents may be from the truth, since each is rounded to a whole unit."""
-    return 0.5 * agents / UNITS_PER_KW
+def most_rounding_kw(agents: int, dithers_kw: float = 0.0) -> float:
+    """How far a total of so many agents can be from the truth: half a unit each, and their dithers' sum."""
+    return 0.5 * agents / UNITS_PER_KW + abs(dithers_kw)
 
 
 def among(agents: Index, others: Index) -> Flags:

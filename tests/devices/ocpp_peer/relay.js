@@ -5,7 +5,7 @@
 // It takes and prints OCPP frames, one a line, after a first line that says it is connected.
 
 const readline = require("node:readline");
-const { RPCClient } = require("ocpp-rpc");
+const { RPCClient, createRPCError } = require("ocpp-rpc");
 
 const [endpoint, identity, password] = process.argv.slice(2);
 const options = { protocols: ["ocpp1.6"], strictMode: true, reconnect: false };
@@ -21,6 +21,7 @@ client.handle(({ messageId, method, params }) => {
 function take(line) {
   const [kind, id, ...rest] = JSON.parse(line);
   if (kind === 3) return unanswered.get(id)(rest[0]);
+  if (kind === 4) return unanswered.get(id)(Promise.reject(createRPCError(rest[0])));
   client.call(...rest).then(
     (answer) => say(3, id, answer),
     (error) => say(4, id, error.message),

@@ -26,7 +26,7 @@ import uuid
 from contextlib import suppress
 from typing import Any
 
-from ocpp.exceptions import OCPPError
+from ocpp.exceptions import OCPPError, UnknownCallErrorCodeError
 from ocpp.messages import Call, unpack
 from ocpp.routing import after, on
 from ocpp.v16 import ChargePoint, call, call_result
@@ -234,7 +234,7 @@ class Charger(ChargePoint):
         self._awaited = str(uuid.uuid4())
         try:
             return await self.call(request, suppress=False, unique_id=self._awaited)
-        except OCPPError:
+        except (OCPPError, UnknownCallErrorCodeError):
             return None
 
     @on("BootNotification")

@@ -72,10 +72,12 @@ class Generator(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         high_kw = np.clip(self.max_kw, output_kw - reach_kw, output_kw + reach_kw)
         if outlook.shortage_at is not None:
             far_kw = self._output_kw(np.nextafter(outlook.shortage_at, np.inf))
-            low_kw = np.maximum(low_kw, np.minimum(output_kw + reach_kw / 2, far_kw - reach_kw))
+            wanted_kw = np.minimum(output_kw + reach_kw / 2, far_kw - reach_kw)
+            low_kw = np.clip(wanted_kw, low_kw, low_kw + outlook.room_kw)
         if outlook.surplus_at is not None:
             far_kw = self._output_kw(outlook.surplus_at)
-            high_kw = np.minimum(high_kw, np.maximum(output_kw - reach_kw / 2, far_kw + reach_kw))
+            wanted_kw = np.maximum(output_kw - reach_kw / 2, far_kw + reach_kw)
+            high_kw = np.clip(wanted_kw, high_kw - outlook.room_kw, high_kw)
         return self._offer(low_kw, high_kw)
 
     def _output_kw(self, price: float) -> Numbers:

@@ -65,7 +65,7 @@ class Outlook(NamedTuple):
     import_kw: Numbers = math.inf
     """The most that the home's devices may draw together."""
     room_kw: Numbers = math.inf
-    """The most that this device may insist on beyond its duties, after what the others must draw."""
+    """The most that this device may insist on beyond its duties, after what the others must draw or give."""
     shortage_at: float | None = None
     """The price cap, while a shortage lasts."""
     surplus_at: float | None = None

@@ -160,7 +160,9 @@ class Exchange:
                 if self._fleet.host_sizes[host] > self._fleet.host_homes[host]:
                     self._known.reported.add(number)
             step.wait.heard(host, now := self._now())
-            if now - step.late_since > timeouts.STALL_SHARE * self._least_s and not had_refused:
+            # One that waited for a neighbour replies a round trip after it is hurried, and that is within t.
+            stall_s = max(timeouts.STALL_SHARE * self._least_s, step.wait.third_s or 0.0)
+            if now - step.late_since > stall_s and not had_refused:
                 self._known.stalled_in[number] = self.announce.interval
             self._overdue_s[host] += max(0.0, self._extra_s(step, now))
 

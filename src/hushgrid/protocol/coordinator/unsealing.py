@@ -19,6 +19,7 @@ from hushgrid.market.units import (
     MAX_FLEET_KW,
     UNITS_PER_KW,
     balance_tolerance_kw,
+    dither_kw,
     most_rounding_kw,
 )
 from hushgrid.protocol import messages as m
@@ -49,10 +50,11 @@ class Unsealing:
         self._gossiped = sealed.gossiped
         self._search = search
         search.begin(sealed.window, sealed.announce.ladder, self.bound_kw, sealed.operator.bid)
-        agents = int(self._participants.sum())
-        self._crossing = search.crossing(agents)
-        self._rounding_kw = most_rounding_kw(agents)
-        ratings_kw = np.minimum(fleet.rating_of(fleet.agent_numbers[self._participants]), MAX_AGENT_KW)
+        agents = fleet.agent_numbers[self._participants]
+        dithers_kw = float(dither_kw(agents).sum())
+        self._crossing = search.crossing(len(agents), dithers_kw)
+        self._rounding_kw = most_rounding_kw(len(agents), dithers_kw)
+        ratings_kw = np.minimum(fleet.rating_of(agents), MAX_AGENT_KW)
         self._most_kw = min(MAX_FLEET_KW, max(_DAMAGE_BEYOND_KW, ratings_kw.sum()))
         self._seals: dict[int, int] = {}
         """By column, of the exact openings."""
