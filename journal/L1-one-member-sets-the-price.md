@@ -13,7 +13,7 @@ The auditor showed each host's seals under up to 5,000 kW of its own, once an in
 If the sums did not add up to the total, nobody was named, and for a day that cell made its total of such sums, at every probe. Either way the interval was stale.
 
 **What it caught.** On real processes, and at 50,000 simulated homes, a liar of 5 GW cost one stale interval and was named. The next were fresh and right. In the simulator, lies as a relay, in the inspection or by silence cost one or two.
-3,344 inspections under mixed faults accused nobody. In a model, a year of them gained 0.47 points on a usual home's usage, and 0.03 on its response.
+3,344 inspections under mixed faults accused nobody. The testbed's 87 cluster and chaos tests passed once, with ratings added. In a model, a year of them gained 0.47 points on a usual home's usage, and 0.03 on its response.
 
 **Why it is not in.** An independent attack found the first three, and the last of them was mended.
 - **It shows a large home to the operator.** Of 2,000 homes at the default rating, half drew 60 kW and half 1 kW. The mean of a week's readings, under the auditor's noise, told which was which for 86%. An operator that only listens has the links' noise too, which adds about a tenth.
