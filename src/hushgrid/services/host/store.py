@@ -636,7 +636,12 @@ class Store:
         return known_limits(read, self._known, self._remembered(), generators, fleet, self._expire_after)
 
     def _bids_now(self, interval: int, agents: Index) -> Bids:
-        """For holding, which must go on even if the equipment can't say what its limits are."""
+        """For holding, which must go on even if the equipment can't say what its limits are.
+
+        Once a later gate has closed its bids serve, or the equipment would go back to an earlier interval's.
+        """
+        if self._frozen and self._frozen.interval > interval:
+            return self._limits_of(self._frozen)
         try:
             read = self._read_bids(interval, agents, self._outlook_for(interval))
         except Exception as error:  # equipment can be anyone's code
