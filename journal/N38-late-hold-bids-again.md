@@ -1,6 +1,6 @@
 # N38: a late hold makes a home show a bid that it did not make
 
-Status: open
+Status: fixed
 
 **How it showed.** In the outside check's `storm` and `storm_sqlite`, with seed 90210, in three intervals that began an hour. A battery was told 0.214 kW, where the bid in its home's status gave 0.298.
 The setpoint fitted a bid from the new hour's outlook. The status showed one from the last hour's, for the whole interval.
@@ -8,6 +8,8 @@ The setpoint fitted a bid from the new hour's outlook. The status showed one fro
 **Cause.** No record had come for the interval before, and its hold came just after the next gate. `Store._bids_now` then hands the equipment that older interval and its outlook, and the home bids again.
 The market keeps the bid that was frozen at the gate. But the home shows the new one, and cuts its commands to that one's limits.
 
-**Not tried.** The limits that were read at the later gate would serve the hold, with no new reading.
+**Fix.** The limits that were read at the later gate serve the hold, with no new reading.
 
-**Test.** `tests/findings/test_n38_late_hold.py`, expected to fail.
+**Test.** `tests/findings/test_n38_late_hold.py`, which failed before.
+
+**Cost.** Such a hold goes by limits from that gate, and not from the moment itself.

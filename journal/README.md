@@ -91,7 +91,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N17](N17-a-short-stall.md) | hosts that stalled for half a minute cost the interval, though minutes were left | fixed |
 | [N20](N20-small-cells-run-out-of-passes.md) | a very small cell under heavy faults runs out of time for its passes | open |
 | [N37](N37-auditor-allows-more-than-promised.md) | the auditor opens 32 prices, and for sets that grow, where 24 and shrinking sets were promised | partly fixed |
-| [N38](N38-late-hold-bids-again.md) | a late hold makes a home show a bid that it did not make | open |
+| [N38](N38-late-hold-bids-again.md) | a late hold makes a home show a bid that it did not make | fixed |
 | [N45](N45-stall-costs-every-interval.md) | a host that keeps stalling costs its wait in every interval | open |
 | [N46](N46-longer-ladders.md) | the search needs longer ladders than it did, and two passes for a shortage | open |
 | [N47](N47-sealed-totals-lost.md) | a leader that dies after an exact opening, and whose sealed totals are lost, costs the interval | open |

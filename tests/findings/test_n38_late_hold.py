@@ -3,7 +3,6 @@
 from unittest import mock
 
 import numpy as np
-import pytest
 
 from hushgrid.market.bids import Bids, Row
 from hushgrid.market.terms import NO_TERMS
@@ -14,7 +13,6 @@ from hushgrid.services.host.store import Store
 AGENTS = np.array([1], np.int32)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N38: it is asked to bid for interval 47 again")
 def test_equipment_that_has_bid_for_a_gate_is_not_asked_to_bid_for_the_one_before(tmp_path):
     equipment = mock.Mock(**{"bids.return_value": Bids.from_rows([Row(1, "battery", 5, 0, 0, 10)])})
     fleet = mock.Mock(limits=(-10, 100), rating_kw=None, generator_numbers=AGENTS[:0])
