@@ -26,6 +26,7 @@ Status: partly fixed
 
 **What is left.** The witnesses can all be wrong. If the auditor's log is put back with the ledger, and only a few absent hosts hold the lost records, everybody in reach says just what they would
 if those records had never been written, and those hosts were gone for good. That must clear unaided, so no rule can do both. A test that is expected to fail shows it.
+A later attack showed the same with the log intact, for one record that was written while the auditor was away: the hosts that granted it keep no note, and went away before it reached them. That has such a test too.
 A ledger and hosts that have lost everything, while the auditor is away, likewise look like a first start.
 
 **Cost.**

@@ -26,8 +26,13 @@ Claims are signed, so a false auditor can't make one up, and a leader that it re
 
 **What is left.** One leader reaches only the auditor, and the other only the hosts. To the first that is an outage of the hosts, and to the second an outage of the auditor, and in each of those stale records must go on.
 Ending it means that either the auditor alone, or one host with most of the agents, could stop them. Neither can clear, so both write stale records with the same schedule. A test that is expected to fail shows it.
-By reading, there are also two races. A leader with the auditor's grant does not ask the hosts, so one without it relies on that record reaching them within a second of the deadline.
+There are also two races, each with such a test. A leader with the auditor's grant does not ask the hosts, so one without it relies on that record reaching them within a second of the deadline.
 And a fresh record whose leader dies between its append and telling anybody gives way, after the deadline, to a stale one in the other store.
+In both, hosts follow only one of the two records. The second can't be told from a leader that died just before its append, whose record must not be committed after the deadline.
+
+**Afterwards.** An independent attack reproduced both races, and tried random orders of restarts, pauses and copies in the simulator, and an upgrade with an older auditor's log on real processes.
+A leader that was paused while it polled the hosts woke up and wrote with grants that had lapsed. It now asks again (`grants_that_have_lapsed`), though a pause in the append itself still forks the stores.
+The attack also found claims that stopped a market with one store: [N21](N21-claims-that-stop-the-market.md), [N22](N22-false-word-of-an-override.md) and [N23](N23-refusal-beside-a-slow-auditor.md).
 
 **Cost.**
 - Every coordinator must spell the endpoints alike, and a change of them takes the authority. A SQLite ledger's path is not signed: it has one coordinator, for which a wrong path is a lost ledger.

@@ -10,6 +10,7 @@ from hushgrid.protocol.coordinator.market_time import MarketTime
 from hushgrid_testbed.transcripts.recorder import Recorder
 from tests.findings.simulated import LEADER, health, outcomes, steady
 from tests.findings.wrong_clocks import PERIOD_S, YEAR_S, Clocks, gate_s
+from tests.protocol.simulated.test_lost_records import Story
 from tests.protocol.simulated.test_new_directories import leader_of
 
 EVERYONE = "fresh", set()
@@ -183,3 +184,20 @@ def test_a_new_leader_goes_on_if_the_hosts_have_kept_the_time_while_their_clocks
     clocks.restart([LEADER], down_s=2)
     clocks.play_to(gate_s(2.9))
     assert outcomes(clocks.cluster) == [EVERYONE] * 3
+
+
+@pytest.mark.parametrize("leader_restarts", [False, True])
+@pytest.mark.parametrize("one_is_behind", [False, True])
+def test_leader_and_auditor_are_not_believed_if_too_few_hosts_have_ever_answered(
+    leader_restarts, one_is_behind
+):
+    story = Story(host=[*[0] * 11, 1, 2, 3, 4, *[5] * 14])
+    story.stop(story.hosts[1 + one_is_behind :])
+    story.cluster.clock_offsets_s[story.hosts[1]] = -YEAR_S
+    story.play_to(1.5)
+    for peer in (LEADER, *story.auditors):
+        story.cluster.clock_offsets_s[peer] = 100
+    if leader_restarts:
+        story.restart_the_leader()
+    story.play_to(2.95)
+    assert len(story.ledger.records) == 3

@@ -716,6 +716,8 @@ class CellState(msgspec.Struct, frozen=True, array_like=True):
     """Now and then."""
     fleets_offset_s: float | None = None
     """Like `clock_offset_s`, but no one host can hold it back."""
+    latest_offset_s: float | None = None
+    """Of the latest clock of any of its hosts."""
 
 
 class CellStates(_Message, frozen=True):

@@ -81,9 +81,21 @@ def test_seeds_in_which_a_liars_neighbours_were_once_left_out(seed, cells):
     assert play(seed, cells=cells)[2] == []
 
 
+_OUTLASTS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="N20: its passes outlast the deadline"
+)
+
+
 @pytest.mark.parametrize(
     ("seed", "cells"),
-    [(200991, False), (202258, False), (303706, False), (306367, False), (400623, True)],
+    [
+        (200991, False),
+        (202258, False),
+        (303706, False),
+        (306367, False),
+        pytest.param(201873, True, marks=_OUTLASTS),
+        (400623, True),
+    ],
 )
 def test_seeds_that_once_failed_after_a_thin_pass(seed, cells):
     assert play(seed, cells=cells)[2] == []
@@ -99,11 +111,11 @@ def findings_of_a_hard_story(monkeypatch, timing: int) -> list[str]:
 
 
 @pytest.mark.parametrize("timing", range(3))
-def test_a_seed_that_once_failed_in_cells_of_five_homes(monkeypatch, timing):
+def test_the_seed_that_is_expected_to_fail_does_so_in_no_other_way(monkeypatch, timing):
     assert findings_of_a_hard_story(monkeypatch, timing) in ([], [_N20])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N20: its passes outlast the deadline")
+@_OUTLASTS
 def test_and_it_clears_however_its_messages_are_timed(monkeypatch):
     for timing in range(80):
         assert findings_of_a_hard_story(monkeypatch, timing) == []

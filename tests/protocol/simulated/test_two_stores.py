@@ -111,6 +111,24 @@ def test_nor_if_they_reach_different_witnesses(without_the_auditor, hosts):
     assert len(story.finish()) > 2
 
 
+def test_nor_if_one_wakes_up_with_grants_that_have_lapsed():
+    story = TwoStores()
+    story.play_to(1.2)
+    story.part(is_a_copy=True)
+    story.play_to(1.6)
+    story.stop(story.auditors, until=5)
+
+    def pause_both(peer, name):
+        if name == "sending AskGrant":
+            story.cluster.on_moment = lambda *_: None
+            other = story.second if peer == story.first else story.first
+            story.cluster.network.processes[peer].pause(40)
+            story.cluster.network.processes[other].pause(12)
+
+    story.cluster.on_moment = pause_both
+    assert len(story.finish()) == INTERVALS
+
+
 # What must go on.
 
 
@@ -172,3 +190,34 @@ def test_a_successor_writes_the_stale_record_that_was_claimed():
     claim = next(each for each in story.cluster.audit_log.claims if each.interval == 2)
     story.assert_one_chain_that_clears()
     assert story.ledger.records[2].body == claim.record
+
+
+# What is left.
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F3: the auditor's grant is unknown to hosts")
+def test_nor_if_one_has_no_auditor_and_the_other_is_slow_to_append():
+    story = TwoStores()
+    story.play_to(1.2)
+    story.part(is_a_copy=True)
+    story.play_to(1.6)
+    story.cut(story.second, story.auditors)
+    story.alter = lambda _, said: replace(said, nonce=0) if isinstance(said, m.Opening) else said  # so stale
+    first = story.cluster.network.processes[story.first]
+    story.cluster.on_moment = lambda *at: at == (story.first, "after appending") and first.pause(2)
+    story.finish()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F3: nobody knows that it was appended")
+def test_nor_if_one_dies_between_its_append_of_a_fresh_record_and_telling_anybody():
+    story = TwoStores()
+    story.play_to(1.5)
+
+    def strike():
+        story.other.records, story.other.confirmed = story.ledger.records[:2], story.ledger.confirmed
+        story.cluster.ledger = story.other
+        story.stop([story.second], until=3.2)
+        story.stop([story.first])
+
+    once_at(story.cluster, "after appending", 3, strike)
+    story.finish()

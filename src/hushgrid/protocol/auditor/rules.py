@@ -235,7 +235,7 @@ def claim_to_keep(held: Claim | None, request: AskToWrite) -> Claim:
         is_granted = held.attempt < claim.attempt
     else:
         is_granted = held.interval < claim.interval or held.name == request.replaces
-    given_up_from = min(claim.overrides, default=math.inf)
+    given_up_from = min([claim.interval, *claim.overrides])  # only the claim can speak of its own interval
     overrides = {first: held.overrides[first] for first in held.overrides if first < given_up_from}
     newest = sorted((overrides | claim.overrides).items())[-OVERRIDES_KEPT:]
     return replace(claim, overrides=dict(newest)) if is_granted else held

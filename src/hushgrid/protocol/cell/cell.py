@@ -127,6 +127,7 @@ class Cell:
             reply=self._reply,
             health=self.health() if with_health else None,
             fleets_offset_s=self.delivery.fleets_offset_s(),
+            latest_offset_s=self.delivery.latest_offset_s(),
         )
 
     def health(self) -> m.HostsHealth:

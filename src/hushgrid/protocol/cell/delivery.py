@@ -83,6 +83,7 @@ class Delivery:
         self._version = self._next_interval = -1
         self._clock_offset_s: float | None = None
         self._fleets_offset_s: float | None = None
+        self._latest_offset_s: float | None = None
         self._clocks_counted = False
 
     def greet(self, host: int, hello: m.Hello, greeted: int) -> None:
@@ -123,6 +124,10 @@ class Delivery:
         self._count_clocks()
         return self._fleets_offset_s
 
+    def latest_offset_s(self) -> float | None:
+        self._count_clocks()
+        return self._latest_offset_s
+
     def _count_clocks(self) -> None:
         if self._clocks_counted:
             return
@@ -132,6 +137,7 @@ class Delivery:
         by_agents_s = majority_offset_s(later_s, sizes, agents)
         by_hosts_s = majority_offset_s(later_s, sizes > 0, max(0, len(self.cell.carrying) - 1))
         self._fleets_offset_s = max((s for s in (by_agents_s, by_hosts_s) if s is not None), default=None)
+        self._latest_offset_s = max(later_s, default=None)
         self._clocks_counted = True
 
     def acted(self, host: int, said: m.Acted) -> None:

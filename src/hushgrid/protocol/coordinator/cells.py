@@ -146,14 +146,18 @@ class Cells:
 
     def offset_s(self, of_cell: Callable[[m.CellState], float | None]) -> float | None:
         """Of the time that cells with most of the agents have reached, from the leader's monotonic clock."""
-        now, fleet = self._context.now(), self._membership.fleet
-        offsets_s = {
+        fleet, offsets_s = self._membership.fleet, self.offsets_s(of_cell)
+        agents = [fleet.cell(cell).agent_count for cell in offsets_s]
+        return majority_offset_s(list(offsets_s.values()), agents, fleet.agent_count)
+
+    def offsets_s(self, of_cell: Callable[[m.CellState], float | None]) -> dict[int, float]:
+        """By cell, likewise."""
+        now = self._context.now()
+        return {
             cell: offset_s + self._links[self.runners[cell]].clock.at(now) - now
             for cell, state in self.states.items()
             if (offset_s := of_cell(state)) is not None
         }
-        agents = [fleet.cell(cell).agent_count for cell in offsets_s]
-        return majority_offset_s(list(offsets_s.values()), agents, fleet.agent_count)
 
     def healths(self) -> dict[int, m.HostsHealth]:
         """A cell that has lost its concentrator keeps its last."""

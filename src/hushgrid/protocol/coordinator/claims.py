@@ -54,18 +54,22 @@ class Claims:
         self._term = self._context.nonce()
         self._attempts = 0
         self._replaces: m.Claim | None = None
+        self._asking: tuple[Record, Work[None]] | None = None
+        """The auditor. It outlasts a poll of the hosts, or a slow one's answer would never count."""
         self._granted: Record | None = None
         """By the auditor. The hosts' grant does not last."""
         self._appended: Record | None = None
         self._has_gone_without = False
         """The hosts granted the last claim, so the auditor may not be worth a wait."""
         self._is_overridden = False
+        self._overridden_at: int | None = None
         self._overrides: dict[int, str] = {}
         self.problem: str | None = None
 
     def take_over(self, claim: m.Claim | None, is_overridden: bool) -> None:
         """`claim` is the auditor's newest, as it was while the witnesses vouched for the ledger."""
         self._replaces, self._is_overridden = claim, is_overridden
+        self._overridden_at = claim.interval if claim and claim.interval in claim.overrides else None
         self._appended = claimed_record(claim, self._membership) if claim and claim.is_appended else None
 
     def was_appended(self, record: Record) -> bool:
@@ -76,8 +80,9 @@ class Claims:
         """One attempt, so long after the deadline. Whether it may be appended. Raises `Overtaken`."""
         if record is self._granted:
             return True
-        claim = self._claim_for(record)
-        of_auditor, of_hosts = self._ask_the_auditor(claim), self._ask_the_hosts(record, cells, overdue_s)
+        if self._asking is None or self._asking[0] is not record:
+            self._asking = record, self._ask_the_auditor(self._claim_for(record))
+        of_auditor, of_hosts = self._asking[1], self._ask_the_hosts(record, cells, overdue_s)
         while next(of_auditor, True) is None:
             if (are_granting := next(of_hosts)) is not None:
                 return are_granting
@@ -87,8 +92,7 @@ class Claims:
 
     def note_appended(self, record: Record) -> None:
         """The auditor is told once, and not waited for."""
-        if self._is_overridden and not self._overrides:
-            self._overrides = {record.interval: record.hash}
+        self._overrides = self._overrides_with(record)
         self._appended = record
         self._ask_to_write(self._claim_for(record))
 
@@ -113,7 +117,6 @@ class Claims:
     def _claim_for(self, record: Record) -> m.Claim:
         self._attempts += 1
         took_part = self._resources.took_part.get(record.pass_id, b"") if record.pass_id is not None else b""
-        first = {record.interval: record.hash} if self._is_overridden else {}
         claim = m.Claim(
             self._term,
             self._attempts,
@@ -121,9 +124,14 @@ class Claims:
             record.body,
             took_part,
             is_appended=self.was_appended(record),
-            overrides=self._overrides or first,
+            overrides=self._overrides_with(record),
         )
         return sign_claim(claim, self._resources.number, self._membership)
+
+    def _overrides_with(self, record: Record) -> dict[int, str]:
+        """The first record after the operator's order, also if the leader that had it wrote none."""
+        is_first = self._is_overridden or record.interval == self._overridden_at
+        return self._overrides or ({record.interval: record.hash} if is_first else {})
 
     def _ask_to_write(self, claim: m.Claim) -> None:
         replaces = self._replaces.name if self._replaces else None
@@ -162,8 +170,11 @@ class Claims:
         wait_s = timeouts.AUDITOR_ANSWERS_WITHIN_S - (max(0.0, overdue_s) if is_late else 0.0)
         yield from sleep(self._context, wait_s)
         request = m.PollHosts(m.AskGrant(record.interval, self._term), waits_for_all=self.problem is not None)
+        lapse_at = self._context.now() + timeouts.GRANT_STANDS_S
         cells.ask(dict.fromkeys(cells.numbers, request))
         yield from until(cells.have_replied)
+        if self._context.now() >= lapse_at:  # it was paused, and they may since have granted it to another
+            yield False
         replies, agents = cells.replies(m.Polled).values(), self._membership.fleet.agent_count
         granting, refusing = sum(each.granting for each in replies), sum(each.refusing for each in replies)
         if 2 * granting > agents:

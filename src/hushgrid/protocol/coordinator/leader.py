@@ -112,6 +112,7 @@ class Leader:
         self._cells.tend(between_intervals=self.phase.before(LeaderPhase.CLEARING))
         self.time.hosts_offset_s = self._cells.offset_s(lambda state: state.clock_offset_s)
         self.time.fleets_offset_s = self._cells.offset_s(lambda state: state.fleets_offset_s)
+        self.time.hear_hosts(self._cells.offsets_s(lambda state: state.latest_offset_s).values())
         self.time.tick()
         is_appending = self.phase.now in (LeaderPhase.RECOVERING, LeaderPhase.COMMITTING)
         if not is_appending and self._check.finds_a_loss():

@@ -257,10 +257,10 @@ class LedgerCheck:
             yield from sleep(self._context, timeouts.LOOK_AGAIN_S)
 
     def _note_claim(self, claim: m.Claim | None) -> None:
-        if claim == self.claim:
-            return
+        """The same one is checked again, since its key may have been revoked meanwhile."""
+        if claim != self.claim:
+            self.claim_came_late = self._context.now() > self._began_at + timeouts.LOOK_AGAIN_S
         self.claim, self.claimed = claim, None
-        self.claim_came_late = self._context.now() > self._began_at + timeouts.LOOK_AGAIN_S
         record = claimed_record(claim, self._membership) if claim else None
         if record and (record.status == "stale" or is_countersigned(record, self._membership)):
             self.claimed = record

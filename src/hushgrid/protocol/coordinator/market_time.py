@@ -6,6 +6,7 @@ alone closes no gate. The hosts' clock is the time that hosts with most of the e
 The leader and the auditor are only two machines, and may share a wrong source of time. So they never take the
 market ahead of the fleet on their word alone. It gets there only by running on, on the leader's monotonic
 clock, from a moment at which the fleet agreed: then it is the hosts' clocks that have gone back.
+If too few hosts have ever answered for such a moment, it goes no further than the latest of their clocks.
 
 Each other clock is kept as an *offset* from the leader's monotonic clock. A reading may have been slow on its
 way but never early, so it errs towards the past. Hosts give theirs with each `Hello` and `Acted`.
@@ -14,6 +15,7 @@ The auditor is asked only when the leader and the hosts differ, so the time cost
 
 import math
 import statistics
+from collections.abc import Iterable
 from itertools import pairwise
 
 from hushgrid.fleet.names import Peer
@@ -35,6 +37,8 @@ class MarketTime:
         self.hosts_offset_s: float | None = None
         self.fleets_offset_s: float | None = None
         """Of the latest time that the fleet bears out: see `Delivery.fleets_offset_s`."""
+        self._latest_offset_s = -math.inf
+        """Of any host's clock, in this term."""
         self._began_at = self._context.now()
         self._ask_at = -math.inf
         self._replicas: dict[int, tuple[float, float]] = {}
@@ -52,6 +56,9 @@ class MarketTime:
 
     def hear_auditor(self, replica: int, time: m.Time) -> None:
         self._replicas[replica] = time.asked_at, time.clock - self._context.now()
+
+    def hear_hosts(self, offsets_s: Iterable[float]) -> None:
+        self._latest_offset_s = max([self._latest_offset_s, *offsets_s])
 
     def tick(self) -> None:
         now = self._context.now()
@@ -96,7 +103,11 @@ class MarketTime:
             self._agreed_offset_s = self._offset_s
             return False
         known_s = max(fleets_s, self._agreed_offset_s)
-        if known_s == -math.inf or self._offset_s <= self._agreed_offset_s + timeouts.LEAST_CLOCK_SLACK_S:
+        if known_s == -math.inf:
+            if is_ahead := -math.inf < self._latest_offset_s < self._offset_s - timeouts.CLOCK_SLACK_S:
+                self._offset_s = self._latest_offset_s
+            return is_ahead
+        if self._offset_s <= self._agreed_offset_s + timeouts.LEAST_CLOCK_SLACK_S:
             return False
         self._offset_s = self._agreed_offset_s = known_s
         return True

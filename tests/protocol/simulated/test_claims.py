@@ -1,0 +1,102 @@
+"""No claim stops a market that has one store (N21 to N23)."""
+
+import math
+
+import pytest
+from msgspec.structs import replace
+
+from hushgrid.protocol import messages as m
+from hushgrid.protocol.signing import sign_claim
+from hushgrid_testbed.simulator.stores import FixedMembership
+from tests.findings.simulated import LEADER, once_at
+from tests.protocol.simulated.test_lost_records import INTERVALS, OLD_KEY, Story, old_key  # noqa: F401
+
+
+def plant(story: Story, interval: int, **fields) -> None:
+    """A thief of a coordinator's key has had a claim granted."""
+    claim = m.Claim(99, 1, interval, story.forgery(interval=interval).body, b"", **fields)
+    story.cluster.audit_log.claims.append(sign_claim(claim, OLD_KEY, FixedMembership(None, OLD_KEY)))
+
+
+@pytest.mark.parametrize("remedy", ["revoke", "override"])
+def test_a_thiefs_claim_for_the_future_holds_nothing_up_once_it_is_dealt_with(remedy, old_key):  # noqa: F811
+    story = Story()
+    old_key(math.inf)
+    story.play_to(2.5)
+    plant(story, 500)
+    story.play_to(4.5)
+    assert "has reached interval 500" in story.problem
+    if remedy == "revoke":
+        old_key(2)
+    else:
+        story.override(3, "meant")
+    story.play_to(INTERVALS - 0.1)
+    assert [record.status for record in story.ledger.records[5:]] == ["fresh"] * 3
+
+
+_PAST = pytest.param(
+    1, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="N22: the hashes are not signed")
+)
+
+
+@pytest.mark.parametrize("kept", [3, _PAST])
+def test_nor_does_a_revoked_thiefs_word_that_records_were_given_up(kept, old_key):  # noqa: F811
+    story = Story()
+    story.play_to(1.5)
+    plant(story, 2, overrides=dict.fromkeys(range(60), "0" * 64))
+    old_key(1)
+    story.play_to(3.5)
+    story.put_back(kept)
+    story.assert_one_chain_that_clears()
+
+
+def test_an_empty_log_ends_that(old_key):  # noqa: F811
+    story = Story()
+    story.play_to(1.5)
+    plant(story, 2, overrides={1: "0" * 64})
+    old_key(1)
+    story.play_to(3.5)
+    story.put_back(1)
+    story.play_to(4.5)
+    assert "was given up for another" in story.problem
+    story.cluster.audit_log.put_back(0)
+    story.assert_one_chain_that_clears()
+
+
+@pytest.mark.parametrize("down_s", [1.0, 30.0], ids=["the same record", "a stale one"])
+def test_the_record_that_a_successor_writes_after_an_override_is_not_taken_for_given_up(down_s):
+    story = Story()
+    story.play_to(1.5)
+    story.stop(story.auditors + story.hosts[-1:], until=1.9)
+    story.restart_the_leader()
+    story.play_to(1.8)
+    story.override(2, "meant")
+    once_at(story.cluster, "before appending", 2, lambda: story.cluster.kill(LEADER, down_s))
+    story.play_to(4.5)
+    assert story.cluster.audit_log.claims[-1].overrides == {2: story.ledger.records[2].hash}
+    story.put_back(1)
+    story.assert_one_chain_that_clears()
+
+
+@pytest.mark.parametrize("write_s", [0.8, 1.5])
+def test_a_slow_auditors_grant_is_waited_for_while_the_host_of_most_agents_is_gone(write_s, monkeypatch):
+    story = Story(host=[0, 0, 0, *range(1, 8), *[8] * 12])
+    story.stop(story.hosts[-1:])
+    story.play_to(1.5)
+    auditor = story.cluster.network.processes[story.auditors[0]]
+    story.cluster.on_moment = lambda _, name: name == "before granting" and auditor.pause(write_s)
+    story.play_to(INTERVALS - 0.1)
+    assert [record.status for record in story.ledger.records] == ["fresh"] * INTERVALS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N23: its refusal looks like a rival's grant")
+def test_nor_can_that_host_depose_the_leader_by_refusing_while_the_auditor_is_slow():
+    story = Story(host=[0, 0, 0, *range(1, 8), *[8] * 12])
+    story.play_to(1.5)
+    story.alter = lambda peer, message: (
+        replace(message, is_given=False) if isinstance(message, m.Grant) and peer.number == 8 else message
+    )
+    auditor = story.cluster.network.processes[story.auditors[0]]
+    story.cluster.on_moment = lambda _, name: name == "before granting" and auditor.pause(1.5)
+    story.play_to(INTERVALS - 0.1)
+    assert [record.status for record in story.ledger.records] == ["fresh"] * INTERVALS
