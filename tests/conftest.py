@@ -13,7 +13,7 @@ settings.load_profile("ci")  # the same examples and limits everywhere, whether 
 
 @pytest.fixture(scope="session", autouse=True)
 def _notes_stay_with_the_tests(tmp_path_factory):
-    """Hosts and auditors would leave theirs in `/dev/shm` and `/tmp` until the next boot."""
+    """Hosts and auditors would leave theirs in `/dev/shm` until the next boot."""
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("RUNTIME_DIRECTORY", str(tmp_path_factory.mktemp("run")))
         yield
