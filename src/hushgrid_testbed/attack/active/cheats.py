@@ -209,7 +209,7 @@ class _Cheat:
         return [
             *(in_cells if self._fleet.cell_versions else []),
             lambda: self._game.lose_audit_log(kept=self._draw.choice([None, 0])),
-            lambda: self._game.restart(self._draw.choice(AUDITORS)),
+            lambda: self._game.restart(self._draw.choice(AUDITORS), running_for_s=self._game.now),
             lambda: operator.ask_canary_seals(replace(announce, probes=announce.probes[:1])),
             lambda: operator.ask_canary_seals(announce),
             self._restart_the_victim,
