@@ -58,3 +58,28 @@ These pass.
 ## Two excuses that this review widened
 
 Simulator seeds 7001674 and 7001871 showed the judge to be wrong: see [the simulator](simulator.md#two-excuses-of-the-wrong-length).
+
+## Changes since c96a34d
+
+A second review, again by someone who wrote none of them. It read every line that was removed from `tests/`, the testbed's judges and `tools/outside-check/check.py`. The verdicts are from reading, unless a row says otherwise.
+
+| test or judge | change | verdict |
+|---|---|---|
+| `test_active`: the random cheat | a replica that it restarted had lost its note, and so allowed nothing new in that interval | **eased by accident, and restored.** In one of its cases that replica doubted its log 17 times. It now goes on serving, and still no home is read |
+| `test_crashes`: a crash at every step | split in three | the assertion is as it was. A lone auditor's power loss used to pass, and is now expected to fail: [N70](N70-lone-auditors-power-cut.md). The third test holds each of those steps to `auditor_refused`, so the mark hides no other failure |
+| `test_thin_passes`: seed 201873 | it fails since the protocol changed | [N20](N20-small-cells-run-out-of-passes.md). Three timings of it may have that one finding, and no other |
+| `chaos/device_rules.py` | a late hold may be cut to a later gate's limits | as strict as promise 4. Ten seconds after that gate it must be, unless the host was hit or a clock is wrong, which is stricter than before |
+| `Excuses.may_have_stayed_up`, `Nemesis._excuse` | wider than before | as strict as promise 5. The first excuses only `too_little_cover`, by homes whose fault was over at the gate. The second adds only gates at which the host was down |
+| `test_receipts` | a new argument | stricter: each flipped bit is tried with true and with false top halves |
+| `test_b15`, and the dropped marks of H11, H12, W12, W13, W15, F2, F3, S10 and N8 | | as strict or stricter |
+| `test_openings`, `test_rules`, `test_search` | 13 blurred openings, and 24 in all | stricter |
+| `test_clearing`, `test_misdeeds`: too few homes | the refusal takes a host that is 8 s slow, for 2 s | as strict. The 2 s host must now take part |
+| `test_crashes`: a deposed leader; `test_s10`: a record from the future | the old cases are reached another way | as strict |
+| `conftest` | `RUNTIME_DIRECTORY` is a temporary folder | it only moves the notes. But a real node that a test kills or wipes keeps its note, so only the tests of N14, W16 and H11, and the outside check, show a boot. `chaos` cuts no power, so it can't show N70 |
+| outside check, D5 | a late hold may be cut to a later gate's limits | the promise allows that. **It still accepts one that is not cut,** as it did before, so it would not notice W12 coming back. `test_w12_h1_known_limits` would |
+| outside check, B7 | the sum of a record's `homes_kw` and generators counts as committed | as strict: anyone can add those up |
+| outside check, D29 | a generator's ramp is judged from the earlier gate for 1.5 s more | acceptable: a command takes time to arrive. The range is checked as before |
+| outside check, `shortage` | solar and batteries give nothing in the short intervals | stricter: all three must say `shortage`, for any seed |
+| outside check, D25 and D32 | a later `.jsonl` need only name its version; a retained reading is judged at the next gate | new checks, and as strict as those promises |
+| outside check, D28 in `bad_broker` | it searches only what the first coordinator and one host send | a new check, and a sample |
+| outside check, reads of etcd | a member whose disk was made to rot is not read | only in the new lane `rot` |
