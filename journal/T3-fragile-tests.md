@@ -14,6 +14,6 @@ Status: fixed, but for the last row.
 | the walkthrough, the consoles of a chaos campaign | their ports were only seen to be free, in ranges that overlapped each other and the demo's | they are reserved like the rest |
 | `test_ledger_verifies_from_its_page.py`, once | another deployment's node listened on its reserved port. The kernel never hands out such a port, so that program must have chosen it earlier and let go of it | none is needed, as far as we know: no test chooses a port that way now |
 | `test_allowance.py` | false for 1 of its 120 inputs | it went with the code that it tested |
-| `test_aimed.py`, `[quorum]` | at 567e67d, on overloaded cores, no pass met its 4 s deadline | none: its deadline is not to be eased |
+| `test_aimed.py`, `[quorum]` | at 567e67d, on overloaded cores, no pass met its 4 s deadline | none: its deadline is not to be eased. See [T4](T4-starved-etcd-runs.md) |
 
 **Afterwards.** An independent check gave Clarabel 6,000 unseeded draws at the new gap, and all agreed.

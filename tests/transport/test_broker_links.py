@@ -272,6 +272,29 @@ def test_a_node_cannot_pass_for_a_fellow_server(net):
         secure.recv(1)
 
 
+def test_a_backlog_of_small_messages_is_delivered_in_order_and_in_short_turns(net):
+    """T5. Each takes a millisecond or more, so a turn of 10 ms holds eleven at most."""
+    to_host_0 = subject("host-1", "host-0").encode()
+    sender = Client(net, net.keys(HOST_1))
+    receiver = Client(net, net.keys(HOST_0), subject("*", "host-0").encode() + b" 0")
+    net.until(lambda: sender.nats.publish(to_host_0, b"") or receiver.got)
+    turns = [[]]
+
+    def take(_, payload):
+        time.sleep(0.001)
+        if not turns[-1]:
+            net.loop.call_soon(turns.append, [])
+        turns[-1].append(payload)
+
+    receiver.broker_message = take
+    packets = [b"%d" % number for number in range(1000)]
+    for packet in packets:
+        sender.nats.publish(to_host_0, packet)
+    net.until(lambda: any(packets[-1] in turn for turn in turns))
+    assert [packet for turn in turns for packet in turn if packet] == packets
+    assert max(map(len, turns)) <= 11
+
+
 def test_the_broker_stops_delivering_from_a_host_that_is_cut_off(net, monkeypatch):
     victim, flooder, other = net.start(HOST_0), net.start(HOST_2), net.start(HOST_1)
     net.reaches(flooder, victim)

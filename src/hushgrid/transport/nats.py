@@ -74,11 +74,15 @@ def trusting(authorities_pem: str) -> ssl.SSLContext:
 class _Connection:
     """TLS runs on memory buffers, so that one system call carries many records."""
 
-    __slots__ = ("_sealed_in", "_sealed_out", "_tls", "received", "tcp", "turn_booked", "unsent")
+    __slots__ = (
+        "_sealed_in", "_sealed_out", "_tls", "has_backlog", "received", "tcp", "turn_booked", "unsent",
+    )  # fmt: skip
 
     def __init__(self, tcp: socket.socket, context: ssl.SSLContext, name: str) -> None:
         self.tcp = tcp
         self.received = b""
+        self.has_backlog = False
+        """The last turn ended before all that was received had been looked at."""
         self.unsent = bytearray()
         self.turn_booked = False
         self._sealed_in = ssl.MemoryBIO()
@@ -296,9 +300,10 @@ class NatsClient:
         turn_ends_at = time.monotonic() + _TURN_S
         try:
             while self._connection is connection and not connection.turn_booked:
-                connection.read()
+                if not connection.has_backlog:
+                    connection.read()
                 self._heard()
-                self._deliver(connection)
+                self._deliver(connection, turn_ends_at)
                 if time.monotonic() > turn_ends_at:
                     connection.turn_booked = True
                     self._loop.call_soon(self._next_turn, connection)
@@ -311,9 +316,14 @@ class NatsClient:
         connection.turn_booked = False
         self._readable(connection)
 
-    def _deliver(self, connection: _Connection) -> None:
+    def _deliver(self, connection: _Connection, turn_ends_at: float) -> None:
+        """At least one message. A single read may hold thousands, so the clock is looked at after each."""
         received, at = connection.received, 0
+        connection.has_backlog = False
         while at < len(received) and self._connection is connection:
+            if at and time.monotonic() > turn_ends_at:
+                connection.received, connection.has_backlog = received[at:], True
+                return
             if line := _MSG.match(received, at):
                 start = line.end()
                 end = start + int(line[4])

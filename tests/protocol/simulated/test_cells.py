@@ -275,6 +275,37 @@ def test_a_cell_that_is_cut_off_for_one_pass_invites_its_hosts_to_the_next():
     assert outcomes(cluster) == [FRESH]
 
 
+@pytest.mark.parametrize(
+    ("fault", "lost", "passes"),
+    [("missed_the_gate", 11, 2), ("missed_the_gate", 14, 2), ("stalled", 11, 4), ("down", 14, 1)],
+)
+def test_a_cell_that_loses_most_of_its_homes_does_not_make_the_interval_stale(fault, lost, passes):
+    """N84. Three cells of 15 homes. The last home of a cell can have no cover, so it is left out too."""
+    market = steady(45, 1)
+    cluster = cluster_for(
+        market,
+        host=np.concatenate([np.zeros(len(market.roles) - 45, int), 1 + np.arange(45)]),
+        fleet={
+            "host_cell": np.repeat(np.arange(4, dtype=np.int32), [1, 15, 15, 15]),
+            "cell_versions": (1,) * 4,
+            "min_share": 0.5,
+        },
+        timetable=Timetable(60.0, EPOCH + 30, 50.0, 1),
+        concentrators=2,
+    )
+    play_until(cluster, 28)
+    for host in (Peer("host", 1 + number) for number in range(lost)):
+        if fault == "stalled":
+            cluster.network.processes[host].pause(500)
+        else:
+            cluster.kill(host, down_s=500 if fault == "down" else 2.5)
+    if fault == "missed_the_gate":
+        cluster.kill(LEADER, down_s=6)  # so that they are back before the first pass
+    cluster.network.run_until(lambda: cluster.ledger.records, 90)
+    assert outcomes(cluster) == [("fresh", {*range(1, 16 if lost == 14 else 1 + lost)})]
+    assert cluster.ledger.records[0].passes <= passes
+
+
 def test_an_empty_cell_is_no_reason_to_go_on_from_a_restored_ledger():
     cluster = cluster_of(4, empty_cells=1)
     play_until(cluster, 2 * PERIOD_S)

@@ -21,6 +21,7 @@ _BEYOND_CHANCE = 1e-6
 _MANY_EDGES = 24
 _PASSES_LOST_TO_A_HOSTS_GENERATORS = 3  # then all are left out, or it could give them up one pass at a time
 _EDGES_OF_A_CUT = 8  # most of a home's twelve. One that lacks cover by chance had few to lose
+_MAY_BE_THE_PATH = ("silent", "disconnected", "refused")  # the last, if a record or a directory was lost
 
 
 class Roster:
@@ -40,6 +41,7 @@ class Roster:
         self._passes_lost: Counter[int] = Counter()
         """By host, to its generators."""
         self.dropped: dict[int, Complaint] = {}
+        self._has_lost_most = False
         self._reset_before: set[int] = set()
         self._renumbered_for: set[int] = set()
         self._welcomed_back: set[int] = set()
@@ -52,7 +54,10 @@ class Roster:
         return (self._ready() & self.fleet.carrying) - self.banned
 
     def invited(self) -> set[int]:
-        return self.available() - self.dropped.keys()
+        """Not a home that is left alone in its cell: it can have no cover, however often the pass is run."""
+        hosts = self.available() - self.dropped.keys()
+        is_alone = len(hosts) == 1 and self.fleet.host_sizes[min(hosts)] == 1 < self.fleet.agent_count
+        return set() if is_alone and self.fleet.cell_number else hosts
 
     def has_too_few_homes(self, agents: Flags) -> bool:
         return bool((agents & self.fleet.homes).sum() < self.gate.homes_needed)
@@ -80,7 +85,9 @@ class Roster:
     def note_losses(self, ended: CellPass) -> None:
         """After a pass. A host whose link was reset, as when it restarts, is welcome back once.
 
-        A cell of homes that has lost most of its hosts blames none: its own path to them has failed.
+        If a cell of homes has lost most of its hosts, its own path to them may have failed. So it blames only
+        those that said why they left. But if that happens again while others stay, it blames them all: the
+        others need backup neighbours, which step only over hosts that are not invited.
         """
         exchange = ended.exchange
         self.offenders |= ended.offenders
@@ -92,8 +99,11 @@ class Roster:
         lost = (exchange.given_up | (exchange.reset & self._reset_before)) - self.seen_later_passes(
             exchange
         ).keys()
-        if not (self.fleet.cell_number and 2 * len(lost) > len(exchange.roster)):
-            self.dropped |= {host: exchange.gone[host] for host in lost & self._ready()}
+        if self.fleet.cell_number and 2 * len(lost) > len(exchange.roster):
+            if not (self._has_lost_most and exchange.staying):
+                lost = {host for host in lost if exchange.gone[host] not in _MAY_BE_THE_PATH}
+            self._has_lost_most = True
+        self.dropped |= {host: exchange.gone[host] for host in lost & self._ready()}
         self._reset_before |= exchange.reset
         self._renumbered_for |= self.seen_later_passes(exchange).keys()
 
