@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** Only that pass may be opened, and its sealed totals had been written without a sync.
 
-**Fix.** They are synced. A leader still goes on after a second if the disk has not answered, so a slower disk keeps the risk.
+**Fix.** They are synced. Since [N47](N47-sealed-totals-lost.md), a leader waits for that however long it takes.
 
 **Test.** `tests/ledger/test_sealed_totals_survive.py`.
 

@@ -97,7 +97,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N38](N38-late-hold-bids-again.md) | a late hold makes a home show a bid that it did not make | fixed |
 | [N45](N45-stall-costs-every-interval.md) | a host that keeps stalling costs its wait in every interval | open |
 | [N46](N46-longer-ladders.md) | the search needs longer ladders than it did, and two passes for a shortage | open |
-| [N47](N47-sealed-totals-lost.md) | a leader that dies after an exact opening, and whose sealed totals are lost, costs the interval | open |
+| [N47](N47-sealed-totals-lost.md) | a leader that dies after an exact opening, and whose sealed totals are lost, costs the interval | partly fixed |
 | [N50](N50-charge-now-passes-the-fuse.md) | "Charge now" passed the envelope and the main fuse | fixed |
 | [N51](N51-lost-choices-for-a-car.md) | a charger's fault ended "Charge now", and a fast clock put a departure off by a day | fixed |
 | [N52](N52-broker-makes-a-home-delete-its-key.md) | a broker could have a home enrolled, and also get a final refusal to show it | fixed |
@@ -115,6 +115,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N76](N76-restart-puts-off-a-departure.md) | a restart put off a car's departure by a day | fixed |
 | [N77](N77-posts-of-an-old-chain.md) | a new chain took the old one's prices and orders | fixed |
 | [N83](N83-closed-connections.md) | one home could fill a broker's memory by dialling again and again | fixed |
+| [N84](N84-most-of-a-cell-lost.md) | a cell that lost most of its homes made the whole interval stale | fixed |
 | [N87](N87-shortage-passes-the-envelope.md) | a lasting shortage drove a generator past its envelope and its fuse | fixed |
 | [N88](N88-one-host-makes-links-seem-lossy.md) | one host could make its cell's links count as lossy for a day | fixed |
 | [N89](N89-price-after-a-shortage.md) | the price that ends a shortage can be far from that of the whole offers | open |
@@ -125,6 +126,8 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
 | [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |
 | [T3](T3-fragile-tests.md) | other tests that failed now and then | fixed |
+| [T4](T4-starved-etcd-runs.md) | two tests with etcd fail on a machine that is three times overloaded | open |
+| [T5](T5-flood-stalls-the-emulator.md) | a flood at one cell made every emulated home miss two gates | fixed |
 
 Suspected, and tried without harm: anonymous handshakes have no limit on CPU. Two processes replayed a TLS greeting as fast as they could, from one address or 5,000, at the coordinator, a host or the auditor of 300 homes
 on direct links. Clearing took up to 1.2 s instead of 0.2. Every interval was fresh with nobody left out, even when a host was restarted during the flood.

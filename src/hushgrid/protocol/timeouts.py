@@ -55,7 +55,6 @@ LONGEST_RESEND_S = 5.0
 LEDGER_RETRY_S = 0.2
 AUDITOR_ANSWERS_WITHIN_S = 1.0  # or health says that it does not, and it is pinged
 SEALS_S_A_HOST = 5e-5  # and so much more
-SEALED_TOTALS_SAVED_WITHIN_S = 1.0  # or they are opened all the same
 
 # The leader, between passes.
 

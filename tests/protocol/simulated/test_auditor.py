@@ -10,10 +10,11 @@ from hushgrid.fleet.names import Peer
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.auditor.log import SetFixed
+from hushgrid.protocol.coordinator.jobs import Post
 from hushgrid_testbed.faults.injection import Faults, Relay
 from hushgrid_testbed.faults.misdeeds import misbehaving
 from hushgrid_testbed.simulator.audit import audit
-from hushgrid_testbed.simulator.machines import EPOCH
+from hushgrid_testbed.simulator.machines import EPOCH, Process
 from hushgrid_testbed.simulator.stores import FixedMembership
 from tests.findings.simulated import health, once_at, play_until, steady
 from tests.protocol.simulated.support import cluster_for
@@ -161,6 +162,27 @@ def test_a_new_leader_without_the_sealed_totals_sums_again_unless_they_were_open
     cluster = losing_the_leader_and_its_sealed_totals(moment, crashes)
     assert reasons(cluster) == [reason]
     assert sum(isinstance(entry, SetFixed) for entry in cluster.audit_log.entries) == 1
+
+
+def test_nothing_is_opened_until_a_slow_disk_has_the_sealed_totals(monkeypatch):
+    """N47. The leader dies after its exact openings, so it can use no other pass once it is back."""
+    submit = Process.submit
+
+    def slowly(process, work):
+        if isinstance(job := work.args[0], Post) and job.topic == "sealed_totals":
+            process._worker_free_at = max(process._worker_free_at, process.now()) + 3.0
+        return submit(process, work)
+
+    def strike(peer, name):
+        if name == "sending AskGeneratorSeals":
+            cluster.on_moment = lambda *_: None
+            cluster.kill(peer, down_s=3)
+
+    monkeypatch.setattr(Process, "submit", slowly)
+    cluster = cluster_for(steady(200, 1), coordinators=1)
+    cluster.on_moment = strike
+    cluster.run()
+    assert (reasons(cluster), cluster.on_moment is strike) == ([None], False)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="N47: only one pass may be opened exactly")

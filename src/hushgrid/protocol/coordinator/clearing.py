@@ -20,7 +20,7 @@ from hushgrid.protocol import timeouts
 from hushgrid.protocol.contradiction import contradiction
 from hushgrid.protocol.coordinator.auditor_link import Refused
 from hushgrid.protocol.coordinator.cells import Cells
-from hushgrid.protocol.coordinator.jobs import Post, ReadSealedTotals, Work, sleep, until
+from hushgrid.protocol.coordinator.jobs import Post, ReadSealedTotals, Work, until
 from hushgrid.protocol.coordinator.resources import Resources, StartOver
 from hushgrid.protocol.coordinator.sealed_totals import SealedTotals
 from hushgrid.protocol.coordinator.summing import Outcome, Summing
@@ -124,20 +124,19 @@ class Clearing:
         return ClearingPhase.SUMMING
 
     def _sum(self) -> Work[ClearingPhase]:
-        """A deposed leader can't commit, but its opening would bind its successor."""
         if (sealed := (yield from self.summing.run(self._standing))) is None:
             return self._decide(Verdict(self.summing.reason))
         took_part, previous = self._resources.took_part, self.gate.previous
         for pass_id in [each for each in took_part if not previous or each != previous.pass_id]:
             del took_part[pass_id]
         self._sealed = replace(sealed, operator=self.gate.operator, took_part_before=dict(took_part))
-        election = self._resources.election
-        yield from until(lambda: self._context.now() - election.read_at <= timeouts.SURELY_LEADS_S)
+        yield from until(self._surely_leads)
         return ClearingPhase.SAVING
 
     def _save(self) -> Work[ClearingPhase]:
+        """However slow the store is, since the record would have to wait behind this anyway."""
         saving = self._context.save(Post("sealed_totals", self._sealed.to_bytes()))
-        yield from sleep(self._context, timeouts.SEALED_TOTALS_SAVED_WITHIN_S, unless=lambda: saving.done)
+        yield from until(lambda: saving.done and self._surely_leads())
         return ClearingPhase.OPENING
 
     def _open(self) -> Work[ClearingPhase]:
@@ -194,6 +193,10 @@ class Clearing:
     def _exact_pass(self) -> int | None:
         """As the auditor last said."""
         return next((each.pass_number for each in self._standing.openings if each.exact), None)
+
+    def _surely_leads(self) -> bool:
+        """A deposed leader can't commit, but its totals and its opening would bind its successor."""
+        return self._context.now() - self._resources.election.read_at <= timeouts.SURELY_LEADS_S
 
     def _can_resume(self, announce: m.Announce) -> bool:
         """Only for the exact pass does the auditor go back to an older directory."""
