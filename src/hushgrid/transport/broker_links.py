@@ -295,8 +295,9 @@ class BrokerLinks:
             if stranger := _sender_in(subject):
                 self._count(stranger, payload, SMALL_FIELDS_BYTES, 0)
             return self.events.drop("unknown_peer", None)
-        self._count(contact.peer, payload, contact.limit_bytes, contact.rows_bytes)
-        if contact.is_shut_out:
+        if not contact.is_shut_out:  # much of its flood may still be on the way, and must cost little to skip
+            self._count(contact.peer, payload, contact.limit_bytes, contact.rows_bytes)
+        if contact.is_shut_out:  # perhaps by that count
             return None
         began_s = time.thread_time()
         try:
