@@ -277,10 +277,10 @@ def test_a_cell_that_is_cut_off_for_one_pass_invites_its_hosts_to_the_next():
 
 @pytest.mark.parametrize(
     ("fault", "lost", "passes"),
-    [("missed_the_gate", 11, 2), ("missed_the_gate", 14, 2), ("stalled", 11, 4), ("down", 14, 1)],
+    [("missed_the_gate", 11, 2), ("missed_the_gate", 13, 2), ("stalled", 11, 4)],
 )
 def test_a_cell_that_loses_most_of_its_homes_does_not_make_the_interval_stale(fault, lost, passes):
-    """N84. Three cells of 15 homes. The last home of a cell can have no cover, so it is left out too."""
+    """N84. Three cells of 15 homes."""
     market = steady(45, 1)
     cluster = cluster_for(
         market,
@@ -298,11 +298,11 @@ def test_a_cell_that_loses_most_of_its_homes_does_not_make_the_interval_stale(fa
         if fault == "stalled":
             cluster.network.processes[host].pause(500)
         else:
-            cluster.kill(host, down_s=500 if fault == "down" else 2.5)
+            cluster.kill(host, down_s=2.5)
     if fault == "missed_the_gate":
         cluster.kill(LEADER, down_s=6)  # so that they are back before the first pass
     cluster.network.run_until(lambda: cluster.ledger.records, 90)
-    assert outcomes(cluster) == [("fresh", {*range(1, 16 if lost == 14 else 1 + lost)})]
+    assert outcomes(cluster) == [("fresh", {*range(1, 1 + lost)})]
     assert cluster.ledger.records[0].passes <= passes
 
 

@@ -54,10 +54,7 @@ class Roster:
         return (self._ready() & self.fleet.carrying) - self.banned
 
     def invited(self) -> set[int]:
-        """Not a home that is left alone in its cell: it can have no cover, however often the pass is run."""
-        hosts = self.available() - self.dropped.keys()
-        is_alone = len(hosts) == 1 and self.fleet.host_sizes[min(hosts)] == 1 < self.fleet.agent_count
-        return set() if is_alone and self.fleet.cell_number else hosts
+        return self.available() - self.dropped.keys()
 
     def has_too_few_homes(self, agents: Flags) -> bool:
         return bool((agents & self.fleet.homes).sum() < self.gate.homes_needed)
