@@ -67,7 +67,8 @@ A second review, again by someone who wrote none of them. It read every line tha
 |---|---|---|
 | `test_active`: the random cheat | a replica that it restarted had lost its note, and so allowed nothing new in that interval | **eased by accident, and restored.** In one of its cases that replica doubted its log 17 times. It now goes on serving, and still no home is read |
 | `test_crashes`: a crash at every step | split in three | the assertion is as it was. A lone auditor's power loss used to pass, and is now expected to fail: [N70](N70-lone-auditors-power-cut.md). The third test holds each of those steps to `auditor_refused`, so the mark hides no other failure |
-| `test_thin_passes`: seed 201873 | it fails since the protocol changed | [N20](N20-small-cells-run-out-of-passes.md). Three timings of it may have that one finding, and no other |
+| `test_thin_passes`: seed 201873 | it fails since the protocol changed | [N20](N20-small-cells-run-out-of-passes.md). The old case is back, and expected to fail. Three timings of it may have that one finding, and no other. Any change of the protocol's timing can make the old case pass, and its mark must then go |
+| the tests of N21 to N23, N84, N87 to N90 and T5 | | they only add cases |
 | `chaos/device_rules.py` | a late hold may be cut to a later gate's limits | as strict as promise 4. Ten seconds after that gate it must be, unless the host was hit or a clock is wrong, which is stricter than before |
 | `Excuses.may_have_stayed_up`, `Nemesis._excuse` | wider than before | as strict as promise 5. The first excuses only `too_little_cover`, by homes whose fault was over at the gate. The second adds only gates at which the host was down |
 | `test_receipts` | a new argument | stricter: each flipped bit is tried with true and with false top halves |
