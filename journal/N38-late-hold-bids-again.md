@@ -8,7 +8,9 @@ The setpoint fitted a bid from the new hour's outlook. The status showed one fro
 **Cause.** No record had come for the interval before, and its hold came just after the next gate. `Store._bids_now` then hands the equipment that older interval and its outlook, and the home bids again.
 The market keeps the bid that was frozen at the gate. But the home shows the new one, and cuts its commands to that one's limits.
 
-**Fix.** The limits that were read at the later gate serve the hold, with no new reading.
+**Fix.** For equipment that takes the outlook, the limits that were read at the later gate serve the hold, with no new reading.
+
+**Failed attempt.** At first that went for all equipment, and `test_blackout.py` failed: a file of bids has rows for each interval, and a late hold must keep to its own.
 
 **Test.** `tests/findings/test_n38_late_hold.py`, which failed before.
 

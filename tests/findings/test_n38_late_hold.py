@@ -17,9 +17,8 @@ def test_equipment_that_has_bid_for_a_gate_is_not_asked_to_bid_for_the_one_befor
     equipment = mock.Mock(**{"bids.return_value": Bids.from_rows([Row(1, "battery", 5, 0, 0, 10)])})
     fleet = mock.Mock(limits=(-10, 100), rating_kw=None, generator_numbers=AGENTS[:0])
     fleet.terms_at.return_value = NO_TERMS
-    store = Store(
-        FileJournal(tmp_path, None), equipment, mock.Mock(now=float, wall=float), mock.Mock(fleet=fleet), 12
-    )
+    senses, membership = mock.Mock(now=float, wall=float), mock.Mock(fleet=fleet)
+    store = Store(FileJournal(tmp_path, None), equipment, senses, membership, 12, equipment.take_outlook)
     store.freeze(47, AGENTS)
     store.freeze(48, AGENTS)
     store.hold(Hold(47, AGENTS, 0))

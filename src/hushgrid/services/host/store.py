@@ -638,9 +638,9 @@ class Store:
     def _bids_now(self, interval: int, agents: Index) -> Bids:
         """For holding, which must go on even if the equipment can't say what its limits are.
 
-        Once a later gate has closed its bids serve, or the equipment would go back to an earlier interval's.
+        Equipment that plans by the outlook must not be sent back to an earlier one, so a later gate's serve.
         """
-        if self._frozen and self._frozen.interval > interval:
+        if self._take_outlook and self._frozen and self._frozen.interval > interval:
             return self._limits_of(self._frozen)
         try:
             read = self._read_bids(interval, agents, self._outlook_for(interval))
