@@ -2,15 +2,25 @@
 
 import itertools
 import os
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
 from hushgrid.system.errors import BadInput
 
 
-def replace_file(path: Path, data: bytes, *, durable: bool = True, private: bool = False) -> None:
-    """Readers see the old contents or the new, never a part. If it fails, the old contents stay."""
+def replace_file(
+    path: Path,
+    data: bytes,
+    *,
+    durable: bool = True,
+    private: bool = False,
+    last_check: Callable[[], None] = lambda: None,
+) -> None:
+    """Readers see the old contents or the new, never a part. If it fails, the old contents stay.
+
+    `last_check` comes after the slow part, and may raise `OSError` to call it off.
+    """
     draft = path.with_name(f".{path.name}.draft")
     draft.unlink(missing_ok=True)
     try:
@@ -20,6 +30,7 @@ def replace_file(path: Path, data: bytes, *, durable: bool = True, private: bool
             file.flush()
             if durable:
                 os.fsync(descriptor)
+        last_check()
         draft.replace(path)
     except OSError:
         draft.unlink(missing_ok=True)

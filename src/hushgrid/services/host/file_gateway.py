@@ -62,6 +62,10 @@ _CUT_OFF = (
 log = logging.getLogger(__name__)
 
 
+class _TooLate(TimeoutError):
+    """Rows that were fresh when their writing began are so no longer."""
+
+
 class FileGateway:
     def __init__(
         self,
@@ -145,11 +149,19 @@ class FileGateway:
             )
         )
         path, data = self._folder / SETPOINTS_FILE, text.getvalue().encode()
+        began_fresh = not setpoints.stale_for.all() and time.time() <= fresh_until
+
+        def still_fresh() -> None:
+            if began_fresh and time.time() > fresh_until:
+                raise _TooLate(f"{path}: the disk is so slow that the setpoints' time ran out")
+
         try:
-            replace_file(path, data)
+            replace_file(path, data, last_check=still_fresh)
+        except _TooLate:
+            raise  # and the host offers them again, marked stale
         except OSError:  # no rows are better than old ones that say fresh, and this may free the space
             _withdraw(path)
-            replace_file(path, data)
+            replace_file(path, data, last_check=still_fresh)
 
     def told(self) -> Setpoints | None:
         """Read back from the file. Raises `ValueError` if that is not as a host left it."""
