@@ -22,6 +22,12 @@ No lane lost or forked a record, and no interval was out of balance. The worst p
 - `storm_brief_sqlite` was kept, but it never cut the lone auditor's power before a record was countersigned. Since [H11's fix](H11-auditor-put-back.md) that costs the interval, which the lane would call BROKEN D9.
 - While an agent was frozen, a tiny battery in `limits` was charged well past full. [home.md](../docs/home.md#when-something-goes-wrong) leaves that time to the device's own protections, so the lane excuses it.
 
+**Afterwards,** `storm` and `storm_sqlite` ran again with that seed on 5fe313a, which has N38's first fix, beside a run of CI. N38 did not come back, but neither lane passed:
+
+- `storm_sqlite`: BROKEN D4, which is [N18](N18-slow-disk-fresh-too-late.md), since fixed.
+- `storm`: BROKEN D20, once. A host was stopped just as record 43 was appended, and the check saw its rows for that record only once they were marked stale. So it expected the next record to name that host as not having acted.
+  The rows had the record's hash and new setpoints, so the check seems to have missed a fresh file that lasted some milliseconds. That is not proven, and the rule is unchanged.
+
 ## 2027-01-05, seed 4177
 
 Commit c96a34d, on an idle machine, with whole storms. Of 39 lanes, 34 were kept and both controls were caught. That includes every lane that seed 29 had put down to load.
