@@ -77,10 +77,15 @@ def test_a_home_joins_a_running_cluster_and_its_devices_follow_a_committed_setpo
         assert record["price"] == pytest.approx(60 + 0.15 * record["homes_kw"], rel=0.005)
         if record["homes_enrolled"] == 201 and HOME_AGENT not in record["left_out"]:
             bids = Frozen.from_bytes(record["interval"], journal.load("bids", record["interval"])).whole
-            batteries_kw.append(committed_kw(bids, record, "battery"))
-            cars_kw.append(committed_kw(bids, record, "car"))
-            others_kw = 0.95 * (record["homes"] - 1)
-            assert record["homes_kw"] == pytest.approx(others_kw + batteries_kw[-1] + cars_kw[-1], abs=0.2)
+            total_kw = 0.95 * (record["homes"] - 1)
+            for device, steered_kw in (("battery", batteries_kw), ("car", cars_kw)):
+                if device in bids.names:
+                    steered_kw.append(committed_kw(bids, record, device))
+                    total_kw += steered_kw[-1]
+                else:  # the home started just before this gate, and had no reading yet
+                    assert not steered_kw
+                    total_kw += committed_kw(bids, record, f"{device} (unsteered)")
+            assert record["homes_kw"] == pytest.approx(total_kw, abs=0.2)
     assert any(abs(battery_kw - committed) < 0.001 for committed in batteries_kw)
     assert any(-1e-9 <= charger_kw - committed < 0.024 for committed in cars_kw)  # up to 0.1 A more
 
