@@ -30,5 +30,6 @@ It now counts from the command, and a new profile ends it (`part_of_an_interval`
 A later review found that a timestamp which was only a moment late started the minute after which less is believed, so the first one from a queue was then believed at once.
 Now 2 s count as no difference, and the minute starts again with each connection (`test_the_first_timestamp_of_a_queue_is_not_believed_for_an_earlier_one_that_was_late`).
 
-Another found [N90](N90-unknown-error-code.md), and one more case that is open. A clock that was set to local time, east of Greenwich, and that takes this for UTC, is fast by whole hours. If its timestamps have no zone, they are those of a right clock
-that knows its zone. It is bid as steerable, and ignores every profile (`takes_that_for_utc`, expected to fail).
+Another found [N90](N90-unknown-error-code.md), and one more case. A clock that was set to local time, east of Greenwich, and that takes this for UTC, is fast by whole hours. If its timestamps have no zone, they are those of a right clock
+that knows its zone. It was bid as steerable, and ignored every profile. Now both get their profiles in local time with no zone, which each reads as it writes (`takes_that_for_utc`, `leaves_no_doubt`).
+The cost: one that writes such times but refuses to read them is reported and bid as fixed load, and one that reads them as UTC ends its last profile late. `ocpp-rpc` sends no such timestamp, so this met only the tests' own charger.

@@ -63,6 +63,8 @@ class Box:
 
     def __init__(self, port, stack, ahead_s=0, dial=dial):
         self.ahead_s = ahead_s
+        self.zone = None
+        """In which it reads a time that has none. None is the home's own."""
         self.ignored = ()
         self.errors = {}
         """By action: the code that it answers with."""
@@ -114,12 +116,16 @@ class Box:
             return FLAT_OUT
         profile, clock_s = self.profiles[-1], wall_s + self.ahead_s
         schedule = profile["chargingSchedule"]
-        into_s = clock_s - datetime.datetime.fromisoformat(schedule["startSchedule"]).timestamp()
+        into_s = clock_s - self._seconds(schedule["startSchedule"])
         begun = [
             each["limit"] for each in schedule["chargingSchedulePeriod"] if each["startPeriod"] <= into_s
         ]
-        is_valid = clock_s < datetime.datetime.fromisoformat(profile["validTo"]).timestamp()
+        is_valid = clock_s < self._seconds(profile["validTo"])
         return begun[-1] if begun and is_valid and into_s < schedule["duration"] else FLAT_OUT
+
+    def _seconds(self, stamp):
+        stamped = datetime.datetime.fromisoformat(stamp)
+        return stamped.replace(tzinfo=stamped.tzinfo or self.zone).timestamp()
 
     def _listen(self, link):
         with contextlib.suppress(WebSocketException, OSError):
@@ -373,18 +379,33 @@ def test_a_timestamp_with_no_zone_counts_only_if_it_leaves_no_doubt(zone, box, d
     assert box.amps(sent.ends_at) == 0 and box.amps(sent.valid_until + 2) == FLAT_OUT
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="W17: it looks like a right clock in local time"
-)
+@pytest.mark.parametrize("event", [None, "queued_message", "reconnection"])
 @pytest.mark.parametrize(("zone", "box"), [("EET-2", dial)], indirect=True, ids=["plain"])
-def test_a_charger_that_was_set_to_local_time_and_takes_that_for_utc_is_held(zone, box, device):
-    box.ahead_s = 7200
+def test_a_charger_that_was_set_to_local_time_and_takes_that_for_utc_is_held(zone, box, device, event):
+    box.ahead_s, box.zone = 7200, datetime.UTC
+    box.stamp = lambda ago_s: datetime.datetime.fromtimestamp(time.time() - ago_s).isoformat()
+    box.meter(50_000)
+    if event == "queued_message":
+        box.meter(50_000, ago_s=7200)
+    elif event == "reconnection":
+        box.link.close()
+        box.reconnect()
+    box.say("SuspendedEVSE")
+    device.port.command = sent = command(0.0)
+    eventually(lambda: box.profiles and reading(device))
+    assert box.amps(sent.ends_at) == 0 and box.amps(sent.valid_until + 2) == FLAT_OUT
+
+
+@pytest.mark.parametrize(("zone", "box"), [("EET-2", dial)], indirect=True, ids=["plain"])
+def test_one_that_knows_its_zone_is_still_held_when_summer_time_begins(zone, box, device):
     box.stamp = lambda _: datetime.datetime.fromtimestamp(time.time()).isoformat()
     box.meter(50_000)
     box.say("SuspendedEVSE")
+    os.environ["TZ"] = "EEST-3"
+    time.tzset()
     device.port.command = sent = command(0.0)
-    eventually(lambda: box.profiles and (device.port.fault or reading(device)))
-    assert device.port.fault or box.amps(sent.ends_at) == 0
+    eventually(lambda: box.profiles)
+    assert box.amps(sent.ends_at) == 0 and box.amps(sent.valid_until + 2) == FLAT_OUT
 
 
 @pytest.mark.parametrize("ahead_s", [-600, 0])

@@ -9,6 +9,8 @@ for a clock that is slow, and is put off by as much as the charger's own timesta
 We ask for one before the first profile. A charger that gives none in the middle of a charge is not steered.
 A timestamp never shows a clock to be slow, since its message may have waited in the charger's queue.
 So a charge for part of an interval, which such a charger would end late, is also ended by a new profile.
+A charger that gives local time with no zone, east of Greenwich, may know its zone or take that time for UTC.
+Its profiles are in local time with no zone too, which is right for both.
 
 The charger speaks first, since one that is booting may take no call until we have accepted it. One that has
 only reconnected need say nothing, so we don't wait for ever.
@@ -61,7 +63,13 @@ _frames_log.setLevel(logging.CRITICAL)
 
 
 def profile(
-    amps: float, on_s: float, command: Command, wall_s: float, ahead_s: float, stack_level: int
+    amps: float,
+    on_s: float,
+    command: Command,
+    wall_s: float,
+    ahead_s: float,
+    stack_level: int,
+    zone: str = "Z",
 ) -> dict[str, Any]:
     """That current for `on_s` and then none, for a charger whose clock is `ahead_s` ahead of ours."""
     start_s = math.floor(wall_s) - _MOST_CLOCK_ERROR_S
@@ -73,9 +81,9 @@ def profile(
         "stack_level": stack_level,
         "charging_profile_purpose": "TxDefaultProfile",
         "charging_profile_kind": "Absolute",
-        "valid_to": _stamp(command.valid_until + ahead_s),
+        "valid_to": _stamp(command.valid_until + ahead_s, zone),
         "charging_schedule": {
-            "start_schedule": _stamp(start_s + ahead_s),
+            "start_schedule": _stamp(start_s + ahead_s, zone),
             "duration": max(1, math.ceil(command.valid_until - start_s)),
             "charging_rate_unit": "A",
             "charging_schedule_period": periods,
@@ -103,7 +111,7 @@ class Charger(ChargePoint):
         self._told_offset_s = _clock_offset_s()
         """Of the time that it last had from us. It does not learn at once that our clock has been set."""
         self._sent: Command | None = None
-        self._sent_ahead_s = 0
+        self._sent_ahead_s, self._sent_zone = 0, self._zone()
         self._turn_off_at = math.inf
         session.connect(time.time())
 
@@ -152,6 +160,7 @@ class Charger(ChargePoint):
         self._port.fault = self._fault()
         command = self._port.command
         clock_has_moved = abs(self._ahead_s() - self._sent_ahead_s) > _CLOCK_SLACK_S
+        clock_has_moved |= self._zone() != self._sent_zone
         if command != self._sent or (command and (clock_has_moved or uptime() > self._turn_off_at)):
             self._sent = command
             await self._follow(command)
@@ -161,7 +170,13 @@ class Charger(ChargePoint):
 
     def _ahead_s(self) -> int:
         """Its clock, of ours. Never below zero, since it may keep its own time and not the one we told."""
-        return max(0, round(self._told_offset_s - _clock_offset_s() + self._session.fast_by_s))
+        fast_by_s = self._session.fast_by_s
+        if self._session.is_in_local_time:  # summer time may have begun since its last timestamp
+            fast_by_s = max(fast_by_s, time.localtime().tm_gmtoff)
+        return max(0, round(self._told_offset_s - _clock_offset_s() + fast_by_s))
+
+    def _zone(self) -> str:
+        return "" if self._session.is_in_local_time else "Z"
 
     def _current(self, command: Command) -> tuple[float, float]:
         """Amps, and for how much longer. That counts from the command, so sending it again adds nothing."""
@@ -179,11 +194,14 @@ class Charger(ChargePoint):
         """One without a time zone may be in local time or in UTC. It counts only if that leaves no doubt."""
         with suppress(ValueError, OverflowError):
             stamped = datetime.datetime.fromisoformat(stamp)
-            meanings = stamped, stamped.replace(tzinfo=stamped.tzinfo or datetime.UTC)
-            least_s, most_s = sorted(each.timestamp() - (uptime() + self._told_offset_s) for each in meanings)
+            meanings, now_s = (stamped, stamped.replace(tzinfo=stamped.tzinfo or datetime.UTC)), uptime()
+            as_local_s, as_utc_s = (each.timestamp() - (now_s + self._told_offset_s) for each in meanings)
+            least_s, most_s = sorted((as_local_s, as_utc_s))
             is_right = min(abs(least_s), abs(most_s)) < _RIGHT_WITHIN_S
-            if is_right or most_s < max(0.0, least_s) + _CLOCK_SLACK_S:
-                self._session.read_clock(min(max(0.0, least_s), _MOST_CLOCK_ERROR_S), uptime())
+            if abs(as_local_s) < _RIGHT_WITHIN_S < as_utc_s:
+                self._session.read_clock(as_utc_s, now_s, is_in_local_time=True)
+            elif is_right or most_s < max(0.0, least_s) + _CLOCK_SLACK_S:
+                self._session.read_clock(min(max(0.0, least_s), _MOST_CLOCK_ERROR_S), now_s)
 
     async def _start_a_waiting_car(self) -> None:
         if self._start_tag and self._session.status == "Preparing" and time.monotonic() >= self._may_start_at:
@@ -212,14 +230,12 @@ class Charger(ChargePoint):
         if command is None:
             await self._ask(call.ClearChargingProfile(id=PROFILE_ID))
             return
-        self._sent_ahead_s = self._ahead_s()
+        self._sent_ahead_s, self._sent_zone = self._ahead_s(), self._zone()
         amps, on_s = self._current(command)
         self._turn_off_at = uptime() + on_s if on_s > 0 else math.inf
         for level in self._stack_levels:
-            request = call.SetChargingProfile(
-                self._connector, profile(amps, on_s, command, time.time(), self._sent_ahead_s, level)
-            )
-            if await self._ask(request):
+            limit = profile(amps, on_s, command, time.time(), self._sent_ahead_s, level, self._sent_zone)
+            if await self._ask(call.SetChargingProfile(self._connector, limit)):
                 self._stack_levels = [level]
                 self._refused_at = None
                 return
@@ -295,5 +311,5 @@ def _seconds(stamp: str) -> float:
     return time.time()
 
 
-def _stamp(wall_s: float) -> str:
-    return datetime.datetime.fromtimestamp(wall_s, datetime.UTC).strftime("%Y-%m-%dT%H:%M:%SZ")
+def _stamp(wall_s: float, zone: str = "Z") -> str:
+    return datetime.datetime.fromtimestamp(wall_s, datetime.UTC).strftime("%Y-%m-%dT%H:%M:%S") + zone

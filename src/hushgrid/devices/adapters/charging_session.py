@@ -32,6 +32,8 @@ class ChargingSession:
         self.knows_clock = False
         self.fast_by_s = 0.0
         """The charger's clock, than the time that it last had from us."""
+        self.is_in_local_time = False
+        """`fast_by_s` is of a timestamp with no zone, and may be only the home's offset from UTC."""
         self._less_fast_since = math.inf
         self._metered: tuple[float, float] | None = None
         """The charger's time, and the power that it gave then."""
@@ -69,7 +71,7 @@ class ChargingSession:
         if 0 < self._leaves_at <= wall_s:
             self._count_afresh()
 
-    def read_clock(self, fast_by_s: float, now_s: float) -> None:
+    def read_clock(self, fast_by_s: float, now_s: float, is_in_local_time: bool = False) -> None:
         """A timestamp from the charger's queue shows too little, so less is not believed at once."""
         self.knows_clock = True
         if fast_by_s >= self.fast_by_s - _JITTER_S:
@@ -78,6 +80,8 @@ class ChargingSession:
             self.fast_by_s, self._less_fast_since = fast_by_s, math.inf
         else:
             self._less_fast_since = min(self._less_fast_since, now_s)
+            return
+        self.is_in_local_time = is_in_local_time
 
     def set_status(self, status: str, wall_s: float) -> None:
         if status != self.status:
