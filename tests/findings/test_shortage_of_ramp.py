@@ -72,9 +72,10 @@ def test_one_shortage_alone_moves_nothing():
     assert reasons == [None, "shortage", None, None] and outputs_kw == pytest.approx([100.0] * 4)
 
 
-def test_demand_that_falls_back_costs_one_surplus_and_no_swing():
-    reasons, _ = played(100.0, [100.0, 150.0, 150.0] + [100.0] * 4)
-    assert reasons == [None, "shortage", "shortage", "surplus", None, None, None]
+def test_demand_that_falls_back_is_met_at_once():
+    reasons, outputs_kw = played(100.0, [100.0, 150.0, 150.0] + [100.0] * 4)
+    assert reasons == [None, "shortage", "shortage", None, None, None, None]
+    assert outputs_kw == pytest.approx([100.0] * 7)
 
 
 def test_a_generator_is_not_driven_into_power_that_it_offers_only_above_the_cap():
@@ -110,17 +111,17 @@ def test_a_generator_with_nothing_to_hold_comes_to_rest_in_a_shortage_that_it_ca
     assert through_shortages(400.0, 30)[-10:] == pytest.approx([UNIT.max_kw - REACH_KW] * 10)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N89: a narrowed bid can end a shortage")
-def test_the_price_that_ends_a_shortage_is_that_of_the_whole_offers():
-    """Demand is steady. The peaker is needed, so its 10,000 is the price."""
-    peaker = Generator(max_kw=1000.0, ramp_kw_per_min=40.0, bands=(Band(1000.0, 10_000.0),))
-    ports = [Port(unit, 600) for unit in (UNIT, peaker)]
+def fresh_prices(outputs_kw, demands_kw):
+    """Of a cheap unit and a peaker, each price with the one that their whole offers give from there."""
+    units = UNIT, Generator(max_kw=1000.0, ramp_kw_per_min=40.0, bands=(Band(1000.0, 10_000.0),))
+    ports = [Port(unit, 600) for unit in units]
     households = [Household({"unit": port}, PERIOD_S, limits=LIMITS) for port in ports]
-    outputs_kw = [100.0, 0.0]
+    outputs_kw, true_prices = list(outputs_kw), {}
 
     @functools.cache
     def bids_of(interval):
-        bids = Bids.from_rows([Row(home, "base", *[325.0 / 9] * 2, 0.0, 0.0) for home in AGENTS[2:].tolist()])
+        load_kw = demands_kw[interval] / 9
+        bids = Bids.from_rows([Row(home, "base", load_kw, load_kw, 0.0, 0.0) for home in AGENTS[2:].tolist()])
         for at, (port, household) in enumerate(zip(ports, households, strict=True)):
             acts = (act.setpoints for act in cluster.acts if act.host == at)
             if told := [each for each in acts if each.interval < interval]:
@@ -128,10 +129,31 @@ def test_the_price_that_ends_a_shortage_is_that_of_the_whole_offers():
                 outputs_kw[at] = -port.command.setpoint_kw if port.command else outputs_kw[at]
             port.report("power_kw", -outputs_kw[at])
             bids = bids.joined(household.bids(interval, AGENTS[at : at + 1]))
+        cheap_kw = demands_kw[interval] - max(0.0, outputs_kw[1] - 200.0)
+        true_prices[interval] = (
+            10_000.0 if cheap_kw > outputs_kw[0] + REACH_KW else UNIT.cost.marginal(cheap_kw)
+        )
         return bids
 
     fleet = make_fleet(AGENTS < 2, AGENTS % 3, *LIMITS)
-    cluster = Cluster(Setup(fleet, bids_of, Timetable(None, intervals=6)), 0)
+    cluster = Cluster(Setup(fleet, bids_of, Timetable(None, intervals=len(demands_kw))), 0)
     cluster.run()
-    prices = [record.price for record in cluster.ledger.records if record.status == "fresh"]
+    assert audit(cluster) == []
+    fresh = [record for record in cluster.ledger.records if record.status == "fresh"]
+    return [record.price for record in fresh], [true_prices[record.interval] for record in fresh]
+
+
+def test_the_price_that_ends_a_shortage_is_that_of_the_whole_offers():
+    """N89. Demand is steady. The peaker is needed, so its 10,000 is the price."""
+    prices, _ = fresh_prices([100.0, 0.0], [325.0] * 6)
     assert prices[0] == pytest.approx(10_000.0, rel=0.005)
+
+
+@pytest.mark.parametrize("intervals", [2, 3, 4])
+@pytest.mark.parametrize(
+    ("outputs_kw", "first_kw", "then_kw"),
+    [((100.0, 0.0), 2000.0, then_kw) for then_kw in (115.0, 225.0, 425.0)] + [((300.0, 900.0), 10.0, 985.0)],
+)
+def test_so_is_every_price_when_demand_comes_back_by_itself(outputs_kw, first_kw, then_kw, intervals):
+    prices, true_prices = fresh_prices(outputs_kw, [first_kw] * intervals + [then_kw] * 6)
+    assert prices and prices == pytest.approx(true_prices, rel=0.005)

@@ -12,8 +12,8 @@ Rules:
 - A fresh setpoint turns stale when its period ends. If the next gate has closed on time, it first runs on
   into its grace for a moment, since its successor is probably about to come.
 - Bids and held setpoints alike are clipped to the main fuse and to the home's envelope.
-- After two shortages running, or two surpluses, generators narrow their bids: see `generator`. One alone may
-  come of a generator's own last move. One whose bid is narrowed is commanded, even with nothing to hold.
+- After two shortages running, or two surpluses, generators narrow the limits that they hold within, and never
+  their offers: see `generator`. One whose limits are narrowed is commanded, even with nothing to hold.
 - A generator that the operator has taken out is commanded zero, whatever its limits and its readings.
 - Renewal stops when the host stops speaking. If this whole process dies, the last command runs out by itself.
 """
@@ -81,8 +81,10 @@ class _Device:
     problem: str | None = None
     held_kw: float | None = None
     paused: bool = False
+    narrowed: list[Segment] | None = None
+    """The part of a generator's bid that it may hold within, while a shortage or a surplus lasts."""
     must_reach_kw: float | None = None
-    """Of a generator whose bid is narrowed, or has left its power behind, in a shortage or a surplus."""
+    """Of a generator whose limits are narrowed, or has left its power behind, in a shortage or a surplus."""
 
     @property
     def wanted_kw(self) -> float | None:
@@ -148,6 +150,8 @@ class Household:
             self._rebid()
             self._command()
             bids = self._rows() if len(agents) else to_bids([])
+            if len(agents) and any(device.narrowed for device in self._devices.values()):
+                bids = replace(bids, physical_kw=self._rows(narrowed=True).physical_limits_kw)
             problems = None if has_readings else _NO_READINGS, self._objection(bids)
             self.bid_problem = "; and ".join(filter(None, problems)) or None
             if has_readings:
@@ -256,28 +260,29 @@ class Household:
             device.paused = device.port.paused and not isinstance(device.port.model, BaseLoad)
             if device.is_unsteered:
                 device.bid, device.held_kw = [fixed(device.port.fixed_kw())], None
-            device.must_reach_kw = None
+            device.narrowed = device.must_reach_kw = None
         imbalance_kw = (self._latest.imbalance_kw or 0.0) if self._latest else 0.0
         if imbalance_kw * self._imbalance_before_kw > 0:
             self._move_generators(outlook, is_short=imbalance_kw > 0)
         self._give_cars_the_room(outlook)
 
     def _move_generators(self, outlook: Outlook, is_short: bool) -> None:
-        """Only into the room that is left, since what a home bids at any price passes fuse and envelope."""
+        """Only into the room that fuse and envelope leave."""
         floor, cap = self._limits
         outlook = outlook._replace(shortage_at=cap) if is_short else outlook._replace(surplus_at=floor)
         import_kw, export_kw = self._bid_room_kw
         for device in self._devices.values():
             if not isinstance(device.port.model, Generator) or device.is_unsteered:
                 continue
-            whole, rows = device.bid, self._rows()
+            rows = self._rows(narrowed=True)
             duty_kw = rows.power_kw(-np.inf if is_short else np.inf, self._limits)[~is_base(rows)].sum()
             room_kw = max(0.0, export_kw + duty_kw if is_short else import_kw - duty_kw)
             with suppress(DeviceProblem):  # it fell silent a moment ago
-                device.bid = _checked_bid(device.port, outlook._replace(room_kw=room_kw))
+                narrowed = _checked_bid(device.port, outlook._replace(room_kw=room_kw))
+                device.narrowed = None if narrowed == device.bid else narrowed
             power_kw = min(0.0, device.port.fixed_kw())
-            nearest_kw = float(np.clip(power_kw, *limits_kw(device.bid)))
-            if device.bid != whole or not math.isclose(nearest_kw, power_kw):
+            nearest_kw = float(np.clip(power_kw, *limits_kw(device.narrowed or device.bid)))
+            if device.narrowed or not math.isclose(nearest_kw, power_kw):
                 device.must_reach_kw = nearest_kw
 
     def _give_cars_the_room(self, outlook: Outlook) -> None:
@@ -305,9 +310,13 @@ class Household:
         import_kw, export_kw = self._envelope_kw()
         return min(import_kw, self._main_fuse_kw - base_kw), min(export_kw, self._main_fuse_kw + base_kw)
 
-    def _rows(self) -> Bids:
+    def _rows(self, narrowed: bool = False) -> Bids:
         bids = to_bids(
-            (_label(name, device) + " (unsteered)" * device.is_unsteered, self._agent, device.bid)
+            (
+                _label(name, device) + " (unsteered)" * device.is_unsteered,
+                self._agent,
+                device.narrowed if narrowed and device.narrowed else device.bid,
+            )
             for name, device in self._devices.items()
         )
         import_kw, export_kw = (np.full(len(bids.agent), room_kw) for room_kw in self._bid_room_kw)

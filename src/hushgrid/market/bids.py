@@ -56,7 +56,11 @@ class Bids:
     price_lo: Floats
     price_hi: Floats
     physical_kw: Floats | None = None
-    """Each row's `p_min_kw` and `p_max_kw` before an envelope clipped them, if one has. See `terms`."""
+    """The least and the most that each row may hold, if those are not its `p_min_kw` and `p_max_kw`.
+
+    They are wider where an envelope has clipped the row, and narrower for a generator in a lasting shortage
+    or surplus. Neither the price nor a fresh setpoint depends on them.
+    """
 
     @classmethod
     def from_rows(cls, rows: Iterable[Row]) -> Self:

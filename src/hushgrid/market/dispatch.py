@@ -57,7 +57,8 @@ def dispatch(
         setpoint_kw[kept] = np.where(expired[kept], 0.0, last.setpoint_kw[was])
     if schedule.switched_off:
         expired &= ~np.isin(agent, schedule.switched_off)
-    setpoint_kw = held_within(bids, owner, setpoint_kw)
+    within_bid_kw = np.clip(setpoint_kw, by_device(bids.p_min_kw), by_device(bids.p_max_kw))
+    setpoint_kw = np.where(fresh, within_bid_kw, held_within(bids, owner, setpoint_kw))
     never = np.full(len(devices), np.nan)
     head = schedule.interval, schedule.hash, schedule.price, bids.names
     return Setpoints(*head, agent, device, setpoint_kw, stale_for, expired, never, schedule.switched_off)

@@ -85,8 +85,9 @@ class Offers:
 
     @cached_property
     def limits_kw(self) -> tuple[Floats, Floats]:
-        """Physical ones."""
-        return self.by_device(self._bids.p_min_kw), self.by_device(self._bids.p_max_kw)
+        """For holding, before any envelope: the ends of the bid, unless that states others."""
+        least_kw, most_kw = self._bids.physical_limits_kw.T
+        return self.by_device(least_kw), self.by_device(most_kw)
 
     def against_envelope(self, power_kw: Floats, side: int) -> tuple[Floats, Flags, Flags]:
         """Each device's power at its home's own price, and whether that home is at its limit, or beyond it.

@@ -3,10 +3,11 @@
 Settings give output as a positive number, as a data sheet does. Its reading and its setpoint are negative,
 like all generation. A unit that is outside its range is bid straight back towards it.
 
-In a shortage every device holds, so a unit that bid all of its reach would never get any further. While one
-lasts it offers only the top of its reach, and what it holds is cut upward to that. It goes half a ramp at a
-time, so its least is never more than the most that it offered last time, which was too little. A surplus is
-the same, downward.
+In a shortage every device holds, so a unit that could hold anywhere in its reach would never get any further.
+Given `shortage_at`, it answers with only the top of its reach, and what it holds is cut upward to that. The
+market still gets the whole offer, since power that is bid at any price would hide its own price. It goes half
+a ramp at a time, so never past the most that it offered last time, which was too little. A surplus is the
+same, downward.
 """
 
 import msgspec
