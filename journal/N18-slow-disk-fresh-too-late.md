@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `tests/findings/test_n18_slow_disk_fresh_too_late.py`, which failed before.
 
 **Cost.** Such rows come one sync later.
+
+An independent attack let the time end before the writing began, which got past the fix: [N19](N19-time-ends-before-the-write.md).

@@ -15,3 +15,5 @@ The market keeps the bid that was frozen at the gate. But the home shows the new
 **Test.** `tests/findings/test_n38_late_hold.py`, which failed before.
 
 **Cost.** Such a hold goes by limits from that gate, and not from the moment itself.
+
+An independent attack put a late pass for the older interval between the gate and the hold, as a deadline longer than the period allows. That got past the fix, which now goes by the newest gate. The test has this case, and it failed before.

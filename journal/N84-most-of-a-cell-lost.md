@@ -14,4 +14,6 @@ Backup neighbours step only over hosts that are not invited, so the homes that s
 
 **Test.** `test_a_cell_that_loses_most_of_its_homes_does_not_make_the_interval_stale`, in `tests/protocol/simulated/test_cells.py`.
 
-**Cost.** If the path to most of a cell, but not all, fails in two passes of one interval, those homes are left out of the next pass.
+**Cost.** If the path to most of a cell, but not all, fails in two passes of one interval, those homes are left out of the rest of that interval, unless the leader forgives all hosts.
+
+An independent attack cut the path to 8, 11 or 14 of a cell's 15 homes, from the gate, for 3 to 40 s, in the simulator. All 18 intervals were fresh, and no home was left out whose path was back before the record. It did not try a path that comes and goes.

@@ -90,6 +90,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N16](N16-stolen-auditor-key.md) | an operator could keep a host sealing for a stolen auditor's key, for ever | fixed |
 | [N17](N17-a-short-stall.md) | hosts that stalled for half a minute cost the interval, though minutes were left | fixed |
 | [N18](N18-slow-disk-fresh-too-late.md) | on a slow disk, rows appeared as fresh after their time | fixed |
+| [N19](N19-time-ends-before-the-write.md) | rows whose time ended just before their writing began still appeared as fresh | fixed |
 | [N20](N20-small-cells-run-out-of-passes.md) | a very small cell under heavy faults runs out of time for its passes | open |
 | [N21](N21-claims-that-stop-the-market.md) | a revoked key's claim, a slow auditor, or a failover after an override stopped the market | fixed |
 | [N22](N22-false-word-of-an-override.md) | a thief's false word of an override keeps a ledger from being healed | partly fixed |

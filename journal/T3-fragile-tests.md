@@ -13,7 +13,7 @@ Status: fixed, but for the last row.
 | any test whose node listens on 127.0.0.2 or on every address | a port was reserved on 127.0.0.1 alone, so the kernel also gave it to the hundreds of callers that other tests bind to 127.0.0.2 | it is held on every address. `cluster/test_supervisor.py` has a test |
 | the walkthrough, the consoles of a chaos campaign | their ports were only seen to be free, in ranges that overlapped each other and the demo's | they are reserved like the rest |
 | `test_ledger_verifies_from_its_page.py`, once | another deployment's node listened on its reserved port. The kernel never hands out such a port, so that program must have chosen it earlier and let go of it | none is needed, as far as we know: no test chooses a port that way now |
-| `test_walkthrough.py`, once | the home started 0.2 s before a gate, and rightly bid its devices as unsteered, for want of a reading. The test looked only for steered ones | it counts an unsteered device in the total, until that has first been steered. The failed run's files now pass |
+| `test_walkthrough.py`, once | the home started 0.2 s before a gate, and rightly bid its devices as unsteered, for want of a reading. The test looked only for steered ones | it counts an unsteered device in the total, but only in the home's first record. The failed run's files now pass |
 | `test_allowance.py` | false for 1 of its 120 inputs | it went with the code that it tested |
 | `test_aimed.py`, `[quorum]` | at 567e67d, on overloaded cores, no pass met its 4 s deadline | none: its deadline is not to be eased. See [T4](T4-starved-etcd-runs.md) |
 

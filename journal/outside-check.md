@@ -26,7 +26,12 @@ No lane lost or forked a record, and no interval was out of balance. The worst p
 
 - `storm_sqlite`: BROKEN D4, which is [N18](N18-slow-disk-fresh-too-late.md), since fixed.
 - `storm`: BROKEN D20, once. A host was stopped just as record 43 was appended, and the check saw its rows for that record only once they were marked stale. So it expected the next record to name that host as not having acted.
-  The rows had the record's hash and new setpoints, so the check seems to have missed a fresh file that lasted some milliseconds. That is not proven, and the rule is unchanged.
+  An independent review found that the host had acted, and that the check missed it. The fresh file itself was not kept, so this is inferred:
+  - The stale rows had record 43's new setpoints. A record that comes too late leaves the old ones, so these had been offered as fresh. The mark of a stop waits for that offer to end, and the host logged no failure.
+  - The other hosts wrote their fresh rows 168 to 170 ms after the gate, and this one its stale rows at 181 ms. The check sleeps 15 ms between looks.
+  - A host says that it acted, also after a restart, only once its equipment has taken the rows. `test_a_host_that_stops_is_said_to_have_acted_only_if_...`, among W13's tests, shows both sides.
+
+  So `not_acted` does not name a host that acted and stopped a moment later, though a gateway may then see only the stale rows, with the same setpoints. The check's rule is unchanged, and can raise this false alarm again.
 
 ## 2027-01-05, seed 4177
 

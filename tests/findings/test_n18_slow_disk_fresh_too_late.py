@@ -3,6 +3,7 @@
 import csv
 import os
 import time
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -49,3 +50,13 @@ def test_rows_whose_time_ends_while_they_are_synced_do_not_appear_as_fresh(tmp_p
     now[0] = TIMETABLE.first_gate_at + 599
     gateway.act(setpoints(1, stale_for=1))
     assert shown() == [("1", "1")]
+
+
+def test_n19_nor_do_rows_whose_time_ends_between_the_hosts_look_and_the_gateways(tmp_path, monkeypatch):
+    """A large host's note and its rows take a while to prepare."""
+    ends_at = TIMETABLE.first_gate_at + 300
+    monkeypatch.setattr(time, "time", lambda: ends_at + 0.1)
+    offered = replace(setpoints(0, stale_for=0), acted_at=np.full(1, ends_at - 0.1))
+    with pytest.raises(TimeoutError):
+        FileGateway(tmp_path, timetable=TIMETABLE).act(offered)
+    assert not (tmp_path / SETPOINTS_FILE).exists()

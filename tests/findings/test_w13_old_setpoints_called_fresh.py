@@ -260,6 +260,25 @@ def test_a_record_that_the_equipment_had_not_taken_at_the_stop_is_sent_again_aft
     assert (street.acts[-1].interval, street.stale_for(GENERATOR)) == (1, {0})
 
 
+@pytest.mark.parametrize("back_in_s", [PERIOD_S - 2, 1000])
+@pytest.mark.parametrize("taken", [True, False])
+def test_a_host_that_stops_is_said_to_have_acted_only_if_its_devices_took_fresh_setpoints(
+    monkeypatch, tmp_path, taken, back_in_s
+):
+    street = Street(monkeypatch, note=tmp_path / "note")
+    street.play_through(0)
+    if not taken:
+        street.before_acting = failing(ERRORS[0])
+    street.play_to(gate_s(1) + 3)
+    street.before_acting = lambda: None
+    street.cluster.network.processes[street.host].node.host.mark_stale()
+    street.play_to(gate_s(1) + 3.01)
+    street.cluster.kill(street.host, down_s=back_in_s)
+    street.play_to(gate_s(3))
+    assert next(act.stale_for.all() for act in street.acts if act.interval == 1) != taken
+    assert (GENERATOR not in street.cluster.ledger.records[2].not_acted) == taken
+
+
 @pytest.mark.parametrize("guard", ["a lock", "a condition"])
 def test_n94_ending_a_call_that_waits_for_a_lock_leaves_no_lock_taken_for_ever(monkeypatch, guard):
     monkeypatch.setattr(timed_equipment, "_LEAST_LIMIT_S", 0.0)

@@ -73,6 +73,7 @@ def test_a_home_joins_a_running_cluster_and_its_devices_follow_a_committed_setpo
     fresh = [record for record in records if record["status"] == "fresh"]
     assert fresh[0]["homes_enrolled"] == 200
     batteries_kw, cars_kw = [], []
+    is_its_first = True
     for record in fresh:
         assert record["price"] == pytest.approx(60 + 0.15 * record["homes_kw"], rel=0.005)
         if record["homes_enrolled"] == 201 and HOME_AGENT not in record["left_out"]:
@@ -83,9 +84,10 @@ def test_a_home_joins_a_running_cluster_and_its_devices_follow_a_committed_setpo
                     steered_kw.append(committed_kw(bids, record, device))
                     total_kw += steered_kw[-1]
                 else:  # the home started just before this gate, and had no reading yet
-                    assert not steered_kw
+                    assert is_its_first
                     total_kw += committed_kw(bids, record, f"{device} (unsteered)")
             assert record["homes_kw"] == pytest.approx(total_kw, abs=0.2)
+            is_its_first = False
     assert any(abs(battery_kw - committed) < 0.001 for committed in batteries_kw)
     assert any(-1e-9 <= charger_kw - committed < 0.024 for committed in cars_kw)  # up to 0.1 A more
 

@@ -149,7 +149,8 @@ class FileGateway:
             )
         )
         path, data = self._folder / SETPOINTS_FILE, text.getvalue().encode()
-        began_fresh = not setpoints.stale_for.all() and time.time() <= fresh_until
+        offered_at = setpoints.acted_at.max(initial=0.0) or time.time()  # on a large host, well before now
+        began_fresh = not setpoints.stale_for.all() and offered_at <= fresh_until
 
         def still_fresh() -> None:
             if began_fresh and time.time() > fresh_until:

@@ -640,8 +640,8 @@ class Store:
 
         Equipment that plans by the outlook must not be sent back to an earlier one, so a later gate's serve.
         """
-        if self._take_outlook and self._frozen and self._frozen.interval > interval:
-            return self._limits_of(self._frozen)
+        if self._take_outlook and (newest := self._of_newest_gate) and newest.interval > interval:
+            return self._limits_of(newest)
         try:
             read = self._read_bids(interval, agents, self._outlook_for(interval))
         except Exception as error:  # equipment can be anyone's code
