@@ -21,3 +21,5 @@ so any narrower offer sets a wrong price for some demand.
 
 **Cost.** A generator's limits for holding are no longer always the ends of its offer, and [the promises](../docs/promises.md) say so. It moves no further in a stale interval than before.
 One with a setpoint to hold now moves when the stale record comes, and not at the gate. A bid file can't state such limits, so a gateway cuts its stale setpoint itself, where the judge can't see it.
+
+An independent attack tried limits for holding that are too wide, a home's, or no numbers, and a missing record after two shortages. It found [N91](N91-limits-for-holding.md).

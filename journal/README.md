@@ -122,6 +122,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N88](N88-one-host-makes-links-seem-lossy.md) | one host could make its cell's links count as lossy for a day | fixed |
 | [N89](N89-price-after-a-shortage.md) | the price that ends a shortage can be far from that of the whole offers | fixed |
 | [N90](N90-unknown-error-code.md) | a charger that answered with an error code of its own was never steered | fixed |
+| [N91](N91-limits-for-holding.md) | a stale generator moves though it could hold, and limits for holding were taken on trust | partly fixed |
 | [N92](N92-note-lost-or-too-old.md) | a host's unit lost its note at each restart, and a note from another boot was believed | fixed |
 | [N93](N93-setpoints-of-another-chain.md) | devices were told the setpoints of an old chain, or of a fork | fixed |
 | [N94](N94-ended-call-keeps-a-lock.md) | ending a call of `act` could leave the equipment's lock taken for ever | fixed |

@@ -33,3 +33,5 @@ Now 2 s count as no difference, and the minute starts again with each connection
 Another found [N90](N90-unknown-error-code.md), and one more case. A clock that was set to local time, east of Greenwich, and that takes this for UTC, is fast by whole hours. If its timestamps have no zone, they are those of a right clock
 that knows its zone. It was bid as steerable, and ignored every profile. Now both get their profiles in local time with no zone, which each reads as it writes (`takes_that_for_utc`, `leaves_no_doubt`).
 The cost: one that writes such times but refuses to read them is reported and bid as fixed load, and one that reads them as UTC ends its last profile late. `ocpp-rpc` sends no such timestamp, so this met only the tests' own charger.
+
+An independent review read through the end of summer time, mixed timestamps and a charger that takes up our time, and found nothing new. `takes_that_for_utc` fails without the fix. `summer_time_begins` passes either way, as a guard should.

@@ -84,3 +84,7 @@ A second review, again by someone who wrote none of them. It read every line tha
 | outside check, D25 and D32 | a later `.jsonl` need only name its version; a retained reading is judged at the next gate | new checks, and as strict as those promises |
 | outside check, D28 in `bad_broker` | it searches only what the first coordinator and one host send | a new check, and a sample |
 | outside check, reads of etcd | a member whose disk was made to rot is not read | only in the new lane `rot` |
+| the judge's `limits_kw`, for N89 | it took any bid's own limits for holding | **eased for every device, and restored for all but generators.** Four forged runs that the old judge caught then passed, and are caught again: [N91](N91-limits-for-holding.md). A generator may still narrow its limits within its offer, and the judge does not ask whether a shortage called for that |
+| the sentence on narrower limits in `docs/promises.md` | | **a weaker promise 4 and D5,** for generators after two shortages or surpluses. The README lists it, as N91 |
+| `costs_one_surplus_and_no_swing` | `met_at_once` | stricter: no surplus, and every output is checked |
+| `price_that_ends_a_shortage`, `takes_that_for_utc` | their marks are dropped | stricter: the first gains the audit, and the second accepts no fault and checks the lapse. Its three cases were seen to fail without the fix |

@@ -129,6 +129,8 @@ class Bids:
         """
         sound = np.isfinite(self.price_lo) & np.isfinite(self.price_hi) & (self.price_lo <= self.price_hi)
         sound &= self.p_min_kw <= self.p_max_kw
+        if (physical_kw := self.physical_kw) is not None:
+            sound &= np.isfinite(physical_kw).all(axis=1) & (physical_kw[:, 0] <= physical_kw[:, 1])
         size_kw = np.where(sound, np.maximum(np.abs(self.p_max_kw), np.abs(self.p_min_kw)), np.inf)
         agents, local_index = np.unique(self.agent, return_inverse=True)
         unsound = np.bincount(local_index, size_kw, len(agents)) > MAX_AGENT_KW

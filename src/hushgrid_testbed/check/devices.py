@@ -64,7 +64,7 @@ class Offers:
     """One interval's bids, within any envelopes. Results are by seat, and zero for one that did not bid."""
 
     def __init__(self, seating: Seating, bids: Bids, seat: Ints, terms: Terms | None = None) -> None:
-        self._bids = bids
+        self._bids, self._terms = bids, terms
         self.curves = Curves(bids.p_max_kw, bids.p_min_kw, bids.price_lo, bids.price_hi)
         if terms and terms.envelopes:
             self.curves = clip(bids, terms.envelopes, terms.price_floor, terms.price_cap)
@@ -84,10 +84,18 @@ class Offers:
         return Curves(*map(np.concatenate, zip(own, self.public, strict=True)))
 
     @cached_property
+    def _ends_kw(self) -> tuple[Floats, Floats]:
+        return self.by_device(self._bids.p_min_kw), self.by_device(self._bids.p_max_kw)
+
+    @cached_property
     def limits_kw(self) -> tuple[Floats, Floats]:
-        """For holding, before any envelope: the ends of the bid, unless that states others."""
-        least_kw, most_kw = self._bids.physical_limits_kw.T
-        return self.by_device(least_kw), self.by_device(most_kw)
+        """For holding, before any envelope: the ends of the bid. Only a generator may state narrower ones."""
+        ends_kw = self._ends_kw
+        if self._bids.physical_kw is None or self._terms is None:
+            return ends_kw
+        least_kw, most_kw = (np.clip(self.by_device(kw), *ends_kw) for kw in self._bids.physical_kw.T)
+        counts = self._terms.generator[self.agent] & (least_kw <= most_kw)
+        return np.where(counts, least_kw, ends_kw[0]), np.where(counts, most_kw, ends_kw[1])
 
     def against_envelope(self, power_kw: Floats, side: int) -> tuple[Floats, Flags, Flags]:
         """Each device's power at its home's own price, and whether that home is at its limit, or beyond it.
@@ -103,7 +111,7 @@ class Offers:
     @cached_property
     def rounding_kw(self) -> Floats:
         """What arithmetic may cost one setpoint: a milliwatt, and a billionth of the device's size."""
-        size_kw: Floats = np.abs(self.limits_kw[0]) + np.abs(self.limits_kw[1])
+        size_kw: Floats = np.abs(self._ends_kw[0]) + np.abs(self._ends_kw[1])
         return 1e-6 + 1e-9 * size_kw
 
 

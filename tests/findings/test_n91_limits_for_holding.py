@@ -1,0 +1,69 @@
+"""N91: what comes of the limits for holding that a bid may state."""
+
+import math
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from hushgrid.devices.adapters.port import Port
+from hushgrid.devices.household import Household
+from hushgrid.market.bids import Bids
+from hushgrid.market.dispatch import Schedule, dispatch
+from hushgrid.market.setpoints import Setpoints
+from hushgrid_testbed.scenario.markets import Market
+from hushgrid_testbed.simulator.stores import VirtualEquipment
+from tests.findings.one_street import HOME, Street
+from tests.findings.test_shortage_of_ramp import LIMITS, PERIOD_S, UNIT
+from tests.testbed.check.correct_run import correct_run
+from tests.testbed.check.test_judge import ROLES, assert_breaks, bids
+
+
+def stating(rows: Bids, agent: int, device: str, limits_kw: tuple[float, float]) -> Bids:
+    physical_kw = rows.physical_limits_kw
+    physical_kw[(rows.agent == agent) & (np.array(rows.names)[rows.device] == device)] = limits_kw
+    return replace(rows, physical_kw=physical_kw)
+
+
+@pytest.mark.parametrize(
+    ("interval", "agent", "device", "limits_kw", "told_kw", "promise", "words"),
+    [
+        pytest.param(1, 2, "battery", (0, 2), 2.0, 4, "neither holds", id="a home beyond its bid"),
+        pytest.param(1, 2, "battery", (0, 1), 1.0, 4, "neither holds", id="a home that moves"),
+        pytest.param(1, 1, "unit", (-40, -35), -35.0, 4, "neither holds", id="a generator beyond its bid"),
+        pytest.param(0, 1, "unit", (-1e9, 0), -0.001, 3, "the saved bid", id="a wider margin of rounding"),
+    ],
+)
+def test_they_excuse_nothing_but_a_generator_that_moves_within_its_offer(
+    monkeypatch, interval, agent, device, limits_kw, told_kw, promise, words
+):
+    run = correct_run(Market(ROLES, [bids(1), bids(30, battery_kw=1.5)]))
+    run.row(interval, agent, device)["setpoint_kw"] = told_kw
+    plain = Market.bids
+    monkeypatch.setattr(Market, "bids", lambda *args: stating(plain(*args), agent, device, limits_kw))
+    assert_breaks(run, promise, interval, words)
+
+
+@pytest.mark.parametrize("limits_kw", [(math.nan, 7), (math.inf, math.inf), (7, 0)])
+def test_ones_that_make_no_sense_are_refused_and_the_last_known_stand(monkeypatch, limits_kw):
+    street = Street(monkeypatch)
+    street.play_through(0)
+    plain = VirtualEquipment.bids
+    monkeypatch.setattr(VirtualEquipment, "bids", lambda *args: stating(plain(*args), HOME, "car", limits_kw))
+    street.lose_the_ledger()
+    street.play_through(1)
+    assert street.told_kw(HOME) == {"base": 1, "car": 7, "battery": -5}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N91: it is moved by half a ramp")
+def test_a_generator_that_could_hold_does_so_when_no_record_follows_two_shortages():
+    port, agents = Port(UNIT, 600), np.zeros(1, np.int32)
+    household = Household({"unit": port}, PERIOD_S, limits=LIMITS)
+    row = agents, agents, np.full(1, -100.0), agents, np.zeros(1, np.bool_), np.zeros(1)
+    told = Setpoints(0, "ab", 60.0, ("unit",), *row)
+    port.report("power_kw", -100.0)
+    for interval, record_hash, imbalance_kw in (1, "cd", 50.0), (2, "ef", 50.0), (3, None, None):
+        schedule = Schedule(interval, record_hash, 60.0)
+        told = dispatch(household.bids(interval, agents), schedule, agents, told, LIMITS, 12)
+        household.act(replace(told, acted_at=np.zeros(1), imbalance_kw=imbalance_kw))
+    assert port.command.setpoint_kw == pytest.approx(-100.0)
