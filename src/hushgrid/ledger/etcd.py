@@ -163,10 +163,12 @@ class EtcdLedger(EtcdReader):
                 self._gateway.call("kv/txn", resign, within_s=1.0)
         self._drop_lease()
 
-    def post(self, notice: bytes, topic: Topic = "notice") -> None:
+    def post(self, notice: bytes, topic: Topic = "notice") -> bool:
         with suppress(Unavailable):
             key = encoded(self._prefix + topic)
             self._gateway.call("kv/put", {"key": key, "value": encoded(notice)}, within_s=1.0)
+            return True
+        return False
 
     def close(self) -> None:
         self.resign()

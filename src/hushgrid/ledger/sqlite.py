@@ -89,9 +89,11 @@ class SqliteLedger(SqliteReader):
             os.close(self._lock)
             self._lock = None
 
-    def post(self, notice: bytes, topic: Topic = "notice") -> None:
+    def post(self, notice: bytes, topic: Topic = "notice") -> bool:
         with suppress(OSError):
             replace_file(Path(f"{self._notices_beside}.{topic}"), notice, durable=topic == "sealed_totals")
+            return True
+        return False
 
     def notice(self, topic: Topic = "notice") -> bytes:
         try:

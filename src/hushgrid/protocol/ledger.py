@@ -66,8 +66,8 @@ class Ledger(LedgerReader, Protocol):
     def resign(self) -> None:
         """Let another have the lead, if the caller has it. Never raises."""
 
-    def post(self, notice: bytes, topic: Topic = "notice") -> None:
-        """Replace the one notice on a topic. It is no record, and may be lost. Never raises."""
+    def post(self, notice: bytes, topic: Topic = "notice") -> bool:
+        """Replace the one notice on a topic. It is no record, and may fail: then False. Never raises."""
 
     def notice(self, topic: Topic = "notice") -> bytes:
         """The last that was posted. Empty if there is none."""

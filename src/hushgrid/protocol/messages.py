@@ -39,6 +39,7 @@ VOID, COUNTED = -2, -1
 HELLO_RECORDS_BYTES = 1 << 18
 """A `Hello` takes no further record once it holds this much."""
 OVERRIDES_KEPT = 64
+GRANTS_LISTED = 4
 _OTHER_COLUMNS = 64  # the canaries, the checksum, the weight, and what names the row
 
 Count = Annotated[int, msgspec.Meta(ge=0, lt=2**31)]
@@ -131,6 +132,31 @@ class Summon(_Message, frozen=True):
     nonce: int
 
 
+class Claim(msgspec.Struct, frozen=True, array_like=True):
+    """The record that a leader is about to append: see `coordinator.claims`."""
+
+    term: int
+    """Drawn afresh by each leader."""
+    attempt: Count
+    """It rises through the term."""
+    interval: Count
+    record: RecordBody
+    took_part: ByAgent
+    """The participants of a fresh record, which names only the absent."""
+    is_appended: bool = False
+    """A store has confirmed it, so nothing may take its place."""
+    signer: Count = 0
+    signature: Short = b""
+    overrides: Annotated[dict[Count, Hash], msgspec.Meta(max_length=OVERRIDES_KEPT)] = {}
+    """By interval, the first record after the operator gave up others. The auditor adds the earlier ones."""
+    is_pass_saved: bool = False
+    """Its leader's store holds the sealed totals of the record's pass. So one without them is another."""
+
+    @property
+    def name(self) -> tuple[int, int]:
+        return self.term, self.attempt
+
+
 class Hello(_Message, frozen=True):
     nonce: int
     """The summons' own."""
@@ -144,6 +170,8 @@ class Hello(_Message, frozen=True):
     gate_closed_at: Seconds
     has_run_since: bool = False
     """It followed its newest record in this life. Otherwise its journal may be an old copy."""
+    granted: Claim | None = None
+    """The last that it granted, if that is for the interval asked about and it has no record to show."""
 
 
 class NewDirectory(_Message, frozen=True):
@@ -401,18 +429,18 @@ class Commit(_Message, frozen=True):
 
 
 class AskGrant(_Message, frozen=True):
-    """From a leader that is about to write this interval's record, and has no answer from the auditor."""
+    """From a leader that is about to write a stale record, or that has no answer from the auditor."""
 
-    interval: Count
-    term: int
-    """Drawn afresh by each leader."""
+    claim: Claim
 
 
 class Grant(_Message, frozen=True):
-    interval: Count
-    term: int
+    name: tuple[int, int]
+    """The claim's."""
     is_given: bool
-    """Unless the host has a record of that interval, or has just granted it to another leader."""
+    rival: Claim | None = None
+    head: SignedRecord | None = None
+    """A refusal counts only with one of these: another leader's claim, or a record that is as new."""
 
 
 class Ping(_Message, frozen=True):
@@ -686,6 +714,8 @@ class Witnesses(msgspec.Struct, frozen=True, array_like=True):
     """The largest few of them."""
     have_run_since: Count = 0
     """Of the agents in `nothing_newer`, those whose hosts have not restarted since their newest record."""
+    granted: Annotated[list[tuple[Count, Claim]], msgspec.Meta(max_length=GRANTS_LISTED)] = []
+    """Claims for the next interval, each with the number of agents whose hosts granted it last."""
 
 
 class ShownRecord(msgspec.Struct, frozen=True, array_like=True):
@@ -749,29 +779,6 @@ class _AuditRequest(_Message, frozen=True):
     nonce: int
     """The reply quotes it."""
     interval: Count
-
-
-class Claim(msgspec.Struct, frozen=True, array_like=True):
-    """The record that a leader is about to append: see `coordinator.claims`."""
-
-    term: int
-    """Drawn afresh by each leader."""
-    attempt: Count
-    """It rises through the term."""
-    interval: Count
-    record: RecordBody
-    took_part: ByAgent
-    """The participants of a fresh record, which names only the absent."""
-    is_appended: bool = False
-    """A store has confirmed it, so nothing may take its place."""
-    signer: Count = 0
-    signature: Short = b""
-    overrides: Annotated[dict[Count, Hash], msgspec.Meta(max_length=OVERRIDES_KEPT)] = {}
-    """By interval, the first record after the operator gave up others. The auditor adds the earlier ones."""
-
-    @property
-    def name(self) -> tuple[int, int]:
-        return self.term, self.attempt
 
 
 class AskToWrite(_AuditRequest, frozen=True):

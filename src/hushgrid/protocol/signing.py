@@ -74,6 +74,13 @@ def claimed_record(claim: Claim, membership: Membership) -> Record | None:
     return record if record.interval == claim.interval else None
 
 
+def is_rival(other: Claim, own: Claim, membership: Membership) -> bool:
+    """Whether another leader has claimed that interval, or a later one, for another record."""
+    if other.term == own.term or other.interval < own.interval or other.record == own.record:
+        return False
+    return claimed_record(other, membership) is not None
+
+
 def sign_ratio(pass_id: int, columns: list[int], membership: Membership) -> SignedRatio:
     return SignedRatio(columns, membership.sign(_ratio_statement(pass_id, columns)), membership.certificate)
 
@@ -85,6 +92,7 @@ def is_ratio_of(host: int, pass_id: int, ratio: SignedRatio, membership: Members
 
 def _claim_statement(claim: Claim) -> bytes:
     signed = [claim.term, claim.attempt, claim.interval, claim.record, claim.took_part, claim.is_appended]
+    signed.append(claim.is_pass_saved)
     return b"hushgrid claimed " + hashlib.sha256(msgspec.msgpack.encode(signed)).hexdigest().encode()
 
 

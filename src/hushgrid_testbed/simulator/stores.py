@@ -109,10 +109,12 @@ class VirtualLedger:
         if self.shared.lease[0] is self:
             self.shared.lease = None, 0.0
 
-    def post(self, notice: bytes, topic: Topic = "notice") -> None:
+    def post(self, notice: bytes, topic: Topic = "notice") -> bool:
         with suppress(Unavailable):
             self._reach()
             self.shared.notices[topic] = notice
+            return True
+        return False
 
     def notice(self, topic: Topic = "notice") -> bytes:
         self._reach()

@@ -6,8 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from hushgrid.protocol import messages as m
-from hushgrid.protocol.signing import sign_claim
-from hushgrid_testbed.simulator.stores import FixedMembership
+from hushgrid.protocol.signing import sign_claim, sign_record
+from hushgrid_testbed.simulator.stores import FixedMembership, VirtualLedger
 from tests.findings.simulated import LEADER, once_at
 from tests.protocol.simulated.test_lost_records import INTERVALS, OLD_KEY, Story, old_key  # noqa: F401
 
@@ -34,12 +34,13 @@ def test_a_thiefs_claim_for_the_future_holds_nothing_up_once_it_is_dealt_with(re
     assert [record.status for record in story.ledger.records[5:]] == ["fresh"] * 3
 
 
-_PAST = pytest.param(
-    1, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="N22: the hashes are not signed")
-)
+@pytest.fixture
+def more_lost_than_shown(monkeypatch):
+    """As if the ledger had lost more than the 64 records that a cell shows at once."""
+    monkeypatch.setattr("hushgrid.protocol.cell.lost_records.BATCH", 1)
 
 
-@pytest.mark.parametrize("kept", [3, _PAST])
+@pytest.mark.parametrize("kept", [3, 1])
 def test_nor_does_a_revoked_thiefs_word_that_records_were_given_up(kept, old_key):  # noqa: F811
     story = Story()
     story.play_to(1.5)
@@ -50,7 +51,12 @@ def test_nor_does_a_revoked_thiefs_word_that_records_were_given_up(kept, old_key
     story.assert_one_chain_that_clears()
 
 
-def test_an_empty_log_ends_that(old_key):  # noqa: F811
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N22: the chain to the claim is not in sight")
+def test_nor_if_many_records_are_lost(old_key, more_lost_than_shown):  # noqa: F811
+    test_nor_does_a_revoked_thiefs_word_that_records_were_given_up(1, old_key)
+
+
+def test_an_empty_log_ends_that(old_key, more_lost_than_shown):  # noqa: F811
     story = Story()
     story.play_to(1.5)
     plant(story, 2, overrides={1: "0" * 64})
@@ -89,14 +95,54 @@ def test_a_slow_auditors_grant_is_waited_for_while_the_host_of_most_agents_is_go
     assert [record.status for record in story.ledger.records] == ["fresh"] * INTERVALS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N23: its refusal looks like a rival's grant")
-def test_nor_can_that_host_depose_the_leader_by_refusing_while_the_auditor_is_slow():
+@pytest.mark.parametrize("grounds", ["none", "a made-up claim", "the leader's own claim", "an old record"])
+def test_nor_can_that_host_depose_the_leader_by_refusing_while_the_auditor_is_slow(grounds):
     story = Story(host=[0, 0, 0, *range(1, 8), *[8] * 12])
     story.play_to(1.5)
+    own = story.cluster.audit_log.claims[-1]
+    shown = {
+        "a made-up claim": {"rival": replace(own, term=99, interval=500)},
+        "the leader's own claim": {"rival": own},
+        "an old record": {"head": sign_record(story.ledger.records[1], 0, FixedMembership(None, 0))},
+    }.get(grounds, {})
     story.alter = lambda peer, message: (
-        replace(message, is_given=False) if isinstance(message, m.Grant) and peer.number == 8 else message
+        replace(message, is_given=False, **shown)
+        if isinstance(message, m.Grant) and peer.number == 8
+        else message
     )
     auditor = story.cluster.network.processes[story.auditors[0]]
     story.cluster.on_moment = lambda _, name: name == "before granting" and auditor.pause(1.5)
     story.play_to(INTERVALS - 0.1)
     assert [record.status for record in story.ledger.records] == ["fresh"] * INTERVALS
+
+
+def test_nor_stop_stale_records_with_a_true_claim_that_it_shows_only_in_its_refusals():
+    story = Story(host=[0, 0, 0, *range(1, 8), *[8] * 12])
+    story.play_to(1.5)
+    rival = m.Claim(99, 1, 2, story.forgery().body, b"")
+    rival = sign_claim(rival, 0, FixedMembership(None, 0))
+
+    def alter(peer, message):
+        if isinstance(message, m.Grant) and peer.number == 8:
+            return replace(message, is_given=False, rival=rival)
+        return replace(message, nonce=0) if isinstance(message, m.Opening) else message  # so stale
+
+    story.alter = alter
+    story.play_to(INTERVALS - 0.1)
+    assert len(story.ledger.records) == INTERVALS
+
+
+@pytest.mark.parametrize("totals", ["saved", "not saved", "damaged"])
+def test_a_fresh_record_that_its_own_store_lacks_is_not_written_after_its_deadline(totals, monkeypatch):
+    story = Story()
+    story.play_to(1.5)
+    if totals == "not saved":
+        monkeypatch.setattr(VirtualLedger, "post", lambda *_: False)
+
+    def strike():
+        story.stop([LEADER], until=3.2)
+        story.ledger.notices["sealed_totals"] += b"?" * (totals == "damaged")
+
+    once_at(story.cluster, "before appending", 2, strike)
+    story.assert_one_chain_that_clears()
+    assert story.ledger.records[2].reason == "deadline"

@@ -332,9 +332,9 @@ def test_one_stale_record_that_only_a_few_absent_hosts_hold_is_not_written_again
     story.assert_one_chain_that_clears()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F2: hosts keep no note of a grant")
-def test_nor_one_that_hosts_granted_while_the_auditor_was_away():
-    story = Story()
+@in_any_layout
+def test_nor_one_that_hosts_granted_while_the_auditor_was_away(layout):
+    story = Story(layout)
     story.play_to(1.5)
     story.stop(story.auditors, until=3)
     once_at(story.cluster, "after appending", 3, lambda: story.stop(story.hosts[2:], until=3))

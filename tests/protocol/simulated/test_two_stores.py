@@ -192,32 +192,49 @@ def test_a_successor_writes_the_stale_record_that_was_claimed():
     assert story.ledger.records[2].body == claim.record
 
 
-# What is left.
+# Races.
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F3: the auditor's grant is unknown to hosts")
-def test_nor_if_one_has_no_auditor_and_the_other_is_slow_to_append():
-    story = TwoStores()
+def _left(reason: str, *values):
+    return pytest.param(*values, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+
+
+@pytest.mark.parametrize(
+    ("layout", "status", "pause_s"),
+    [
+        *product(["one cell", "cells", "concentrators"], ["stale"], [2, 40]),
+        _left(
+            "F3: hosts are not asked about a fresh record that the auditor grants", "one cell", "fresh", 40
+        ),
+    ],
+)
+def test_nor_if_one_has_no_auditor_and_the_other_is_slow_to_append(layout, status, pause_s):
+    story = TwoStores(layout)
     story.play_to(1.2)
     story.part(is_a_copy=True)
     story.play_to(1.6)
     story.cut(story.second, story.auditors)
-    story.alter = lambda _, said: replace(said, nonce=0) if isinstance(said, m.Opening) else said  # so stale
+    if status == "stale":
+        story.alter = lambda _, said: replace(said, nonce=0) if isinstance(said, m.Opening) else said
     first = story.cluster.network.processes[story.first]
-    story.cluster.on_moment = lambda *at: at == (story.first, "after appending") and first.pause(2)
-    story.finish()
+    story.cluster.on_moment = lambda *at: at == (story.first, "after appending") and first.pause(pause_s)
+    assert len(story.finish()) > 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F3: nobody knows that it was appended")
-def test_nor_if_one_dies_between_its_append_of_a_fresh_record_and_telling_anybody():
+@pytest.mark.parametrize(
+    "copied", ["never", "before the gate", _left("F3: it looks like the leader's own store", "in mid-commit")]
+)
+def test_nor_if_one_dies_between_its_append_of_a_fresh_record_and_telling_anybody(copied):
     story = TwoStores()
     story.play_to(1.5)
+    notices = {"never": {}, "before the gate": copy(story.ledger.notices)}.get(copied, story.ledger.notices)
 
     def strike():
         story.other.records, story.other.confirmed = story.ledger.records[:2], story.ledger.confirmed
+        story.other.notices = copy(notices)
         story.cluster.ledger = story.other
         story.stop([story.second], until=3.2)
         story.stop([story.first])
 
     once_at(story.cluster, "after appending", 3, strike)
-    story.finish()
+    assert len(story.finish()) == INTERVALS

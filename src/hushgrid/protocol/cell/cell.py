@@ -270,7 +270,9 @@ class Cell:
             case m.Sum():
                 return partial(self._sum, request, self._context.now() + request.begin_in_s)
             case m.PollHosts():
-                self._poll = Poll(self._context, self._fleets[-1], self.delivery.hosts.keys(), request)
+                self._poll = Poll(
+                    self._context, self._membership, self._fleets[-1], self.delivery.hosts.keys(), request
+                )
                 return self._poll.reply
             case m.Deliver():
                 return partial(self._deliver, self._broadcast(request))

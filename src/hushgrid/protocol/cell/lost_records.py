@@ -4,7 +4,7 @@ A cell only gathers this. The leader adds up the cells and decides: see `coordin
 """
 
 import heapq
-from collections import defaultdict
+from collections import Counter, defaultdict
 from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Literal
@@ -15,7 +15,13 @@ from hushgrid.fleet.fleet import Fleet
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.cell.delivery import BATCH
 from hushgrid.protocol.record import Record
-from hushgrid.protocol.signing import by_key_in_use, by_key_that_had_ended, is_countersigned, open_held_record
+from hushgrid.protocol.signing import (
+    by_key_in_use,
+    by_key_that_had_ended,
+    claimed_record,
+    is_countersigned,
+    open_held_record,
+)
 from hushgrid.protocol.world import Membership
 from hushgrid.system.errors import Rejected
 
@@ -47,6 +53,7 @@ class LostRecords:
         self._answers: dict[int, Answer] = {}
         """By host, also of those that have gone since."""
         self._have_run_since: set[int] = set()
+        self._granted: dict[int, m.Claim] = {}
         self._offers: dict[int, list[m.SignedRecord]] = {}
         """Only each host's latest, so that none can fill the memory."""
         self._shown: dict[str, _Shown] = {}
@@ -66,6 +73,9 @@ class LostRecords:
         self._have_run_since.discard(host)
         if hello.has_run_since and answer == "nothing_newer":
             self._have_run_since.add(host)
+        self._granted.pop(host, None)
+        if hello.granted and answer != "forked" and claimed_record(hello.granted, self._membership):
+            self._granted[host] = hello.granted
         if hello.records and answer != "forked":
             self._offers[host] = hello.records[:BATCH]
             self._open(host)
@@ -82,8 +92,15 @@ class LostRecords:
             named = heapq.nlargest(_MISSING_NAMED, missing, key=missing.__getitem__)
             counts = agents["nothing_newer"], agents["empty"], agents["ahead"], agents["forked"]
             have_run = int(self._membership.fleet.host_sizes[list(self._have_run_since)].sum())
-            self._witnesses = cell, m.Witnesses(*counts, len(missing), named, have_run)
+            self._witnesses = cell, m.Witnesses(*counts, len(missing), named, have_run, self._most_granted())
         return self._witnesses[1]
+
+    def _most_granted(self) -> list[tuple[int, m.Claim]]:
+        claims = {claim.record: claim for claim in self._granted.values()}
+        agents: Counter[bytes] = Counter()
+        for host, claim in self._granted.items():
+            agents[claim.record] += self._membership.fleet.size_of(host)
+        return [(count, claims[record]) for record, count in agents.most_common(m.GRANTS_LISTED)]
 
     def from_interval(self, first: int) -> list[m.ShownRecord]:
         """For each interval, the one that most agents' hosts show: of keys in use, and of other keys.

@@ -7,12 +7,18 @@ from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.resend import Resend
+from hushgrid.protocol.signing import is_rival, open_held_record
 from hushgrid.protocol.step import Context
+from hushgrid.protocol.world import Membership
+from hushgrid.system.errors import Rejected
 
 
 class Poll:
-    def __init__(self, context: Context, cell: Fleet, hosts: Collection[int], poll: m.PollHosts) -> None:
+    def __init__(
+        self, context: Context, membership: Membership, cell: Fleet, hosts: Collection[int], poll: m.PollHosts
+    ) -> None:
         self._context = context
+        self._membership = membership
         self._cell = cell
         self._poll = poll
         self._missing = set(hosts)
@@ -21,11 +27,21 @@ class Poll:
         self._over_at = context.now() + timeouts.POLL_S
 
     def hear(self, host: int, grant: m.Grant) -> None:
-        if host in self._missing and m.AskGrant(grant.interval, grant.term) == self._poll.request:
+        if host in self._missing and grant.name == self._poll.request.claim.name:
             self._missing.remove(host)
             agents = self._cell.size_of(host)
             self._granting += agents * grant.is_given
-            self._refusing += agents * (not grant.is_given)
+            self._refusing += agents * (not grant.is_given and self._has_grounds(grant))
+
+    def _has_grounds(self, refusal: m.Grant) -> bool:
+        """Without a coordinator's signature, a refusal counts as silence."""
+        own = self._poll.request.claim
+        if refusal.head is None:
+            return refusal.rival is not None and is_rival(refusal.rival, own, self._membership)
+        try:
+            return open_held_record(refusal.head, self._membership).interval >= own.interval
+        except Rejected:
+            return False
 
     def reply(self) -> m.Polled | None:
         now = self._context.now()

@@ -6,12 +6,14 @@ The auditor and the hosts are the same for all.
 1. The auditor keeps the newest claim, and grants one in each interval.
 2. A new leader reads that claim as it takes over, and may replace it. It then claims the same record, since
    some store may hold it. A fresh one that has missed its deadline gives way to a stale one, unless its
-   leader went on to say that it was appended.
+   leader went on to say that it was appended, or had another store, where it may have been.
 3. If the auditor does not grant it in time, hosts with most of the agents may. So stale records go on.
+   Hosts keep the claim as the auditor does, and a new leader reads theirs too. They are asked about every
+   stale record, since a leader without the auditor may be writing one at the same moment.
 4. A leader that meets any other claim has been overtaken, and starts over. If it then finds that hosts have
    followed a record which its store lacks, the other leader has another store. It stands aside for that one.
 
-Claims are signed, so the auditor can neither make up a record nor stop a leader with a false rival.
+Claims are signed, so no witness can make up a record, or stop a leader with a false rival.
 """
 
 import logging
@@ -46,7 +48,8 @@ class Overtaken(StartOver):
 class Claims:
     """Of one term as leader."""
 
-    def __init__(self, resources: Resources) -> None:
+    def __init__(self, resources: Resources, overtaken: Overtaken | None) -> None:
+        self._overtaken_at = overtaken.interval if overtaken else None
         self._resources = resources
         self._context = resources.context
         self._membership = resources.membership
@@ -54,7 +57,7 @@ class Claims:
         self._term = self._context.nonce()
         self._attempts = 0
         self._replaces: m.Claim | None = None
-        self._asking: tuple[Record, Work[None]] | None = None
+        self._asking: tuple[Record, m.Claim, Work[None]] | None = None
         """The auditor. It outlasts a poll of the hosts, or a slow one's answer would never count."""
         self._granted: Record | None = None
         """By the auditor. The hosts' grant does not last."""
@@ -70,10 +73,14 @@ class Claims:
         """`claim` is the auditor's newest, as it was while the witnesses vouched for the ledger."""
         self._replaces, self._is_overridden = claim, is_overridden
         self._overridden_at = claim.interval if claim and claim.interval in claim.overrides else None
-        self._appended = claimed_record(claim, self._membership) if claim and claim.is_appended else None
+
+    def inherit(self, claim: m.Claim, record: Record, lacks_the_pass: bool) -> None:
+        """Only the store that the claim was made for can show that its record was never appended."""
+        if claim.is_appended or (claim.is_pass_saved and lacks_the_pass):
+            self._appended = record
 
     def was_appended(self, record: Record) -> bool:
-        """To some store, by this leader or the last."""
+        """To some store, by this leader or the last. Or it may have been, to another store."""
         return record == self._appended
 
     def make(self, record: Record, cells: Cells, overdue_s: float) -> Work[bool]:
@@ -81,12 +88,16 @@ class Claims:
         if record is self._granted:
             return True
         if self._asking is None or self._asking[0] is not record:
-            self._asking = record, self._ask_the_auditor(self._claim_for(record))
-        of_auditor, of_hosts = self._asking[1], self._ask_the_hosts(record, cells, overdue_s)
+            claim = self._claim_for(record)
+            self._asking = record, claim, self._ask_the_auditor(claim)
+        _, claim, of_auditor = self._asking
+        of_hosts = self._ask_the_hosts(claim, cells, overdue_s)
         while next(of_auditor, True) is None:
             if (are_granting := next(of_hosts)) is not None:
                 return are_granting
             yield
+        if record.status == "stale":
+            yield from self._tell_the_hosts(claim, cells)
         self._granted, self.problem, self._has_gone_without = record, None, False
         return True
 
@@ -125,6 +136,7 @@ class Claims:
             took_part,
             is_appended=self.was_appended(record),
             overrides=self._overrides_with(record),
+            is_pass_saved=record.status == "fresh" and record.pass_id in self._resources.saved_passes,
         )
         return sign_claim(claim, self._resources.number, self._membership)
 
@@ -159,8 +171,25 @@ class Claims:
             return False
         return claimed_record(other, self._membership) is not None
 
+    def _tell_the_hosts(self, claim: m.Claim, cells: Cells) -> Work[None]:
+        """The auditor has granted it, so hosts can neither hold it up nor make it start over twice."""
+        over_at = self._context.now() + timeouts.TELL_HOSTS_S
+        cells.ask(dict.fromkeys(cells.numbers, m.PollHosts(m.AskGrant(claim), waits_for_all=False)))
+        yield from until(lambda: cells.have_replied() or self._context.now() >= over_at)
+        if claim.interval != self._overtaken_at and not self._is_overridden:
+            self._count_grants(claim, cells)
+
+    def _count_grants(self, claim: m.Claim, cells: Cells) -> int:
+        """In agents. Raises `Overtaken` if it is refusals that leave it without most of them."""
+        replies, agents = cells.replies(m.Polled).values(), self._membership.fleet.agent_count
+        granting, refusing = sum(each.granting for each in replies), sum(each.refusing for each in replies)
+        if 2 * granting <= agents < 2 * (granting + refusing):  # two that share the hosts must not meet again
+            spread_s = self._context.nonce() % (2 * int(timeouts.GRANT_STANDS_S))
+            raise Overtaken(claim.interval, timeouts.LOOK_AGAIN_S + spread_s)
+        return granting
+
     def _ask_the_hosts(
-        self, record: Record, cells: Cells, overdue_s: float
+        self, claim: m.Claim, cells: Cells, overdue_s: float
     ) -> Generator[bool | None, None, None]:
         """Yields None until they have answered.
 
@@ -169,22 +198,18 @@ class Claims:
         is_late = not self._auditor.replicas or self._has_gone_without
         wait_s = timeouts.AUDITOR_ANSWERS_WITHIN_S - (max(0.0, overdue_s) if is_late else 0.0)
         yield from sleep(self._context, wait_s)
-        request = m.PollHosts(m.AskGrant(record.interval, self._term), waits_for_all=self.problem is not None)
+        request = m.PollHosts(m.AskGrant(claim), waits_for_all=self.problem is not None)
         lapse_at = self._context.now() + timeouts.GRANT_STANDS_S
         cells.ask(dict.fromkeys(cells.numbers, request))
         yield from until(cells.have_replied)
         if self._context.now() >= lapse_at:  # it was paused, and they may since have granted it to another
             yield False
-        replies, agents = cells.replies(m.Polled).values(), self._membership.fleet.agent_count
-        granting, refusing = sum(each.granting for each in replies), sum(each.refusing for each in replies)
+        granting, agents = self._count_grants(claim, cells), self._membership.fleet.agent_count
         if 2 * granting > agents:
             self.problem, self._has_gone_without = None, True
             yield True
-        if 2 * (granting + refusing) > agents and refusing:  # two that share the hosts must not meet again
-            spread_s = self._context.nonce() % (2 * int(timeouts.GRANT_STANDS_S))
-            raise Overtaken(record.interval, timeouts.LOOK_AGAIN_S + spread_s)
         self.problem = (
-            f"another store may have a record {record.interval}; it waits for the auditor, or for hosts with "
+            f"another store may have a record {claim.interval}; it waits for the auditor, or for hosts with "
             f"most of the agents. Those of {granting} of the {agents} have answered"
         )
         yield from sleep(self._context, timeouts.LEDGER_RETRY_S)

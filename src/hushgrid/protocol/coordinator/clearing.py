@@ -137,6 +137,9 @@ class Clearing:
         """However slow the store is, since the record would have to wait behind this anyway."""
         saving = self._context.save(Post("sealed_totals", self._sealed.to_bytes()))
         yield from until(lambda: saving.done and self._surely_leads())
+        self._resources.saved_passes.clear()
+        if not saving.error and saving.result():
+            self._resources.saved_passes.add(self._sealed.announce.pass_id)
         return ClearingPhase.OPENING
 
     def _open(self) -> Work[ClearingPhase]:

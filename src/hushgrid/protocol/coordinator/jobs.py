@@ -73,7 +73,7 @@ class ReadPage(Job[tuple[Record | None, list[Record]]]):
 
 
 @dataclass(eq=False)
-class Post(Job[None]):
+class Post(Job[bool]):
     topic: Topic
     data: bytes
 

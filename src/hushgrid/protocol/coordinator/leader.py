@@ -60,7 +60,7 @@ class Leader:
         self._timetable = resources.timetable
         self.time = resources.time
         self.time.begin_term()
-        self._claims = Claims(resources)
+        self._claims = Claims(resources, overtaken)
         self._overtaken = overtaken
         self._claimed: Record | None = None
         """By an earlier leader, for the first interval of this term."""
@@ -128,8 +128,11 @@ class Leader:
         head = yield from self._use_ledger(lambda: result_of(self._context.do(ReadHead())))
         reading = self._context.do(ReadSealedTotals())
         yield from until(lambda: reading.done)
+        self._resources.saved_passes.clear()
         if sealed := None if reading.error else SealedTotals.from_bytes(reading.result()):
             self._resources.took_part.update(sealed.took_part)
+            self._resources.saved_passes.add(sealed.announce.pass_id)
+        knows_its_pass = sealed is not None or not (reading.error or reading.result())
         self.cells = self._cells = cells = Cells(self._resources, self.time, head)
         self._check = LedgerCheck(self._resources, cells, self.time)
         yield from self._check.run()
@@ -147,9 +150,12 @@ class Leader:
                 timeouts.HEAD_START_S, timeouts.HEAD_START_SHARE * self._timetable.deadline_s
             )
             return LeaderPhase.RECOVERING  # the hosts may hold more
-        claim, claimed = self._check.claim, self._check.claimed
-        self._claims.take_over(claim, self._check.is_overridden)
+        claim, claimed = self._check.claim_to_finish() or (self._check.claim, self._check.claimed)
         known, self._claimed = self._claimed, claimed if claimed and claimed.follows(head) else None
+        self._claims.take_over(self._check.claim, self._check.is_overridden)
+        if claim and claimed:
+            lacks_the_pass = knows_its_pass and claimed.pass_id not in self._resources.saved_passes
+            self._claims.inherit(claim, claimed, lacks_the_pass)
         if (
             self._check.claim_came_late
             and self._claimed not in (None, known)

@@ -19,7 +19,7 @@ The auditor knows which record took the place of such a one, so it is waited for
 
 import logging
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
 
@@ -98,6 +98,26 @@ class LedgerCheck:
             for record in self._genuine(shown)
         )
 
+    def claim_to_finish(self) -> tuple[m.Claim, Record] | None:
+        """Of those that the auditor and hosts have granted for the next interval, the likeliest to be stored.
+
+        A stale record may have taken the place of a fresh one, but never the reverse.
+        """
+        head, claimed = self._cells.head, self.claimed
+        found = [(self.claim, claimed)] if self.claim and claimed and claimed.follows(head) else []
+        agents: Counter[bytes] = Counter()
+        for cell in self._cells.numbers:
+            for count, claim in self._witnesses_in(cell).granted:
+                record = self._record_in(claim)
+                if record and self._succeeds(record) and not self._was_given_up(record):
+                    found.append((claim, record))
+                    agents[claim.record] += count
+        return max(
+            found,
+            key=lambda pair: (pair[0].is_appended, pair[1].status == "stale", agents[pair[0].record]),
+            default=None,
+        )
+
     # The records that hosts show.
 
     def _successors(self) -> list[Record]:
@@ -107,9 +127,15 @@ class LedgerCheck:
         return record.follows(self._cells.head) and _repeats_if_stale(record, self._cells.head)
 
     def _was_given_up(self, record: Record) -> bool:
-        return (
-            self.claim is not None and self.claim.overrides.get(record.interval, record.hash) != record.hash
-        )
+        """Nobody signs the auditor's word for that, so the chain behind its newest claim outranks it."""
+        if self.claim is None or self.claim.overrides.get(record.interval, record.hash) == record.hash:
+            return False
+        shown = (parse_record(each.signed.body) for copies in self._shown().values() for each in copies)
+        earlier = {each.hash: each.prev_hash for each in shown}
+        link = self.claimed.prev_hash if self.claimed else None
+        while link in earlier and link != record.hash:
+            link = earlier[link]
+        return link != record.hash
 
     def _shown(self) -> dict[int, list[m.ShownRecord]]:
         by_interval = defaultdict(list)
@@ -260,10 +286,15 @@ class LedgerCheck:
         """The same one is checked again, since its key may have been revoked meanwhile."""
         if claim != self.claim:
             self.claim_came_late = self._context.now() > self._began_at + timeouts.LOOK_AGAIN_S
-        self.claim, self.claimed = claim, None
-        record = claimed_record(claim, self._membership) if claim else None
-        if record and (record.status == "stale" or is_countersigned(record, self._membership)):
-            self.claimed = record
+        self.claim, self.claimed = claim, self._record_in(claim) if claim else None
+
+    def _record_in(self, claim: m.Claim) -> Record | None:
+        record = claimed_record(claim, self._membership)
+        return (
+            record
+            if record and (record.status == "stale" or is_countersigned(record, self._membership))
+            else None
+        )
 
     # The operator.
 

@@ -39,3 +39,5 @@ class Resources:
     """By interval, of the newest alone. A term that starts it again need not look for the price again."""
     took_part: dict[int, bytes] = field(default_factory=dict)
     """By pass id, of the newest passes: their participants, packed. A record names only the absent."""
+    saved_passes: set[int] = field(default_factory=set)
+    """The id of the one whose sealed totals the store is known to hold, if any."""

@@ -12,9 +12,9 @@ from hushgrid.market.units import Index
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.device.jobs import FollowRecord, Hold
 from hushgrid.protocol.device.market_clock import MarketClock
-from hushgrid.protocol.messages import AskGrant, Commit, SignedRecord
+from hushgrid.protocol.messages import Claim, Commit, Grant, SignedRecord
 from hushgrid.protocol.record import Record, parse_record
-from hushgrid.protocol.signing import open_held_record, open_record
+from hushgrid.protocol.signing import is_rival, open_held_record, open_record
 from hushgrid.protocol.step import Context
 from hushgrid.protocol.world import Membership
 from hushgrid.system.errors import Rejected
@@ -24,7 +24,12 @@ log = logging.getLogger(__name__)
 
 class Chain:
     def __init__(
-        self, context: Context, membership: Membership, timetable: Timetable, clock: MarketClock
+        self,
+        context: Context,
+        membership: Membership,
+        timetable: Timetable,
+        clock: MarketClock,
+        granted: Claim | None = None,
     ) -> None:
         self._context = context
         self._membership = membership
@@ -34,8 +39,9 @@ class Chain:
         self._signed_head: SignedRecord | None = None
         self.has_followed = False
         """Its head came from a leader, and not from its journal."""
-        self._grant: tuple[AskGrant, float] | None = None
-        """Its last, and until when that stands."""
+        self._granted = granted
+        """The last claim. It stands until it has lapsed, and a new leader has been told of it."""
+        self._lapses_at, self._is_grant_told = -math.inf, False
         self._held_through = -1
         self._told_through = -1
         """The interval of the newest record that was given to the devices. One that is only saved is not."""
@@ -90,14 +96,20 @@ class Chain:
             new.append(record)
         return new
 
-    def grants(self, asked: AskGrant) -> bool:
-        """To one leader at a time, so that two on different stores can't both have most of the hosts."""
-        granted, until = self._grant or (asked, 0.0)
-        is_taken = granted.term != asked.term and granted.interval >= asked.interval
-        if asked.interval < self.next_interval or (is_taken and self._context.now() < until):
-            return False
-        self._grant = asked, self._context.now() + timeouts.GRANT_STANDS_S
-        return True
+    def grant(self, claim: Claim) -> Grant:
+        """To one record at a time, so that two leaders on different stores can't both have most hosts."""
+        if claim.interval < self.next_interval:
+            return Grant(claim.name, False, head=self._signed_head)
+        stands = self._context.now() < self._lapses_at or not self._is_grant_told
+        if self._granted and stands and is_rival(self._granted, claim, self._membership):
+            return Grant(claim.name, False, rival=self._granted)
+        self._granted, self._is_grant_told = claim, False
+        self._lapses_at = self._context.now() + timeouts.GRANT_STANDS_S
+        return Grant(claim.name, True)
+
+    def tell_of_grant(self, interval: int) -> Claim | None:
+        self._is_grant_told = True
+        return self._granted if self._granted and self._granted.interval == interval else None
 
     def gate_closed(self) -> None:
         """With no period, that is when the wait for a record begins."""

@@ -20,7 +20,7 @@ from hushgrid.protocol.device.chain import Chain
 from hushgrid.protocol.device.device_pass import DevicePass
 from hushgrid.protocol.device.early_frames import EarlyFrames
 from hushgrid.protocol.device.gates import Gates
-from hushgrid.protocol.device.jobs import Account, GiveAccount, Recover, Recovered, Retry
+from hushgrid.protocol.device.jobs import Account, GiveAccount, Recover, Recovered, Retry, SaveGrant
 from hushgrid.protocol.device.market_clock import MarketClock
 from hushgrid.protocol.device.price_checks import PriceChecks
 from hushgrid.protocol.step import Context, Disconnected, Done, Event, Received, Senses, Step, Tick
@@ -45,7 +45,7 @@ class Device:
         self._life = self._context.nonce()
         self.clock = MarketClock(self._context, timeouts.clock_slack_s(timetable.period_s))
         self._gates = Gates(self._context, timetable, self.clock)
-        self._chain = Chain(self._context, membership, timetable, self.clock)
+        self._chain = Chain(self._context, membership, timetable, self.clock, recovered.granted)
         self._chain.start_from(recovered.head)
         self._last_commit: tuple[Peer, int, bool, list[m.SignedRecord]] | None = None
         self._commit_at = -math.inf
@@ -91,6 +91,8 @@ class Device:
                 job.finish(result, error)
                 if isinstance(job, GiveAccount) and not error:
                     self._give_account(job, result)
+                elif isinstance(job, SaveGrant):
+                    self._context.send([job.leader], job.answer)
                 elif isinstance(job, Recover) and not error:
                     self._chain.start_from(result.head)
                 elif isinstance(job, Retry) and result and self._last_commit:
@@ -135,8 +137,8 @@ class Device:
                 self._follow(peer, message)
             case "leader", m.Summon():
                 self._context.do(GiveAccount(peer, self.next_interval, message))
-            case "leader", m.AskGrant(interval, term):
-                self._context.send([peer], m.Grant(interval, term, self._chain.grants(message)))
+            case "leader", m.AskGrant(claim):
+                self._grant(peer, claim)
             case "leader", m.Ping():
                 self._context.send([peer], message)
             case "leader", m.NewDirectory():  # the membership has it already
@@ -231,6 +233,13 @@ class Device:
                 self.current = None
             self._acknowledge()
 
+    def _grant(self, leader: Peer, claim: m.Claim) -> None:
+        answer = self._chain.grant(claim)
+        if answer.is_given:
+            self._context.save(SaveGrant(claim, leader, answer))
+        else:
+            self._context.send([leader], answer)
+
     def _acknowledge(self) -> None:
         """To whoever sent the last `Commit`."""
         assert self._last_commit
@@ -243,6 +252,7 @@ class Device:
             )
             return
         last = self._passes[-1] if self._passes else None
+        granted = self._chain.tell_of_grant(job.summons.records_from)
         hello = m.Hello(
             nonce=job.summons.nonce,
             standing=self._standing(self.next_interval, account),
@@ -252,6 +262,7 @@ class Device:
             pass_number=last.number if last else 0,
             gate_closed_at=last.gate_closed_at if last else 0.0,
             has_run_since=self._chain.has_followed,
+            granted=None if account.records else granted,
         )
         self._context.send([job.leader], hello)
 

@@ -9,7 +9,7 @@ from hushgrid.fleet.names import Peer
 from hushgrid.market.bids import Bids
 from hushgrid.market.own_prices import OwnPrices
 from hushgrid.market.units import Index
-from hushgrid.protocol.messages import Announce, Contradiction, SignedRecord, Summon
+from hushgrid.protocol.messages import Announce, Claim, Contradiction, Grant, SignedRecord, Summon
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.step import Job
 
@@ -19,6 +19,7 @@ class Recovered(NamedTuple):
     """The newest record that has been dealt with."""
     passes: list[Announce]
     """Those of the newest interval."""
+    granted: Claim | None = None
 
 
 class FrozenBids(NamedTuple):
@@ -95,6 +96,15 @@ class NotePass(Job[None]):
 @dataclass(eq=False)
 class SaveOwnPrices(Job[None]):
     prices: OwnPrices
+
+
+@dataclass(eq=False)
+class SaveGrant(Job[None]):
+    """The leader is answered afterwards, also if the disk is full: stale records must go on."""
+
+    claim: Claim
+    leader: Peer
+    answer: Grant
 
 
 # To do.

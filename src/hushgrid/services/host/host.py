@@ -102,6 +102,8 @@ class Host(Driver):
             case jobs.SaveOwnPrices(prices):
                 self.own_prices = prices
                 return self._store.save_prices(prices)
+            case jobs.SaveGrant(claim):
+                return self._store.save_grant(claim)
             case jobs.Recover():
                 return self._store.recover()
             case jobs.GiveAccount(summons=summons):

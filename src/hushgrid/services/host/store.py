@@ -44,7 +44,7 @@ from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.units import Index, among
 from hushgrid.protocol.contradiction import contradiction
 from hushgrid.protocol.device.jobs import Account, FollowRecord, FrozenBids, Hold, Recovered
-from hushgrid.protocol.messages import HELLO_RECORDS_BYTES, Announce, Contradiction, SignedRecord
+from hushgrid.protocol.messages import HELLO_RECORDS_BYTES, Announce, Claim, Contradiction, SignedRecord
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.signing import is_countersigned, open_held_record, outlook_for
 from hushgrid.protocol.step import Senses
@@ -149,6 +149,8 @@ class Store:
         self._awaiting_pass: tuple[Frozen, float] | None = None
         """The newest gate's, and when to save that gate if no pass has."""
         self._unsaved: deque[tuple[Kind, int, bytes]] = deque()
+        self._granted: Claim | None = None
+        """A leader repeats its request, and it is saved once."""
         self._set_aside_at: list[float] = []
         self._last: Setpoints | None = None
         """What the devices hold."""
@@ -223,8 +225,9 @@ class Store:
         # Only the newest is needed, but damage to any recent entry is reported.
         recent = [self._passes(at) for at in self._journal.intervals("passes")[-self._expire_after - 1 :]]
         passes = [noted.announce for noted in next(filter(None, reversed(recent)), list[NotedPass]())]
+        granted = self._newest_grant()
         self._journal.prepare()  # again, since setting an entry aside uses up its drafts
-        return Recovered(head[1] if head else None, passes)
+        return Recovered(head[1] if head else None, passes, granted)
 
     def recall(self) -> None:
         """Once, after the first `recover`."""
@@ -390,6 +393,16 @@ class Store:
 
     def save_prices(self, prices: OwnPrices) -> None:
         self._save("prices", prices.interval, prices.to_bytes())
+
+    def save_grant(self, claim: Claim) -> None:
+        if claim != self._granted:
+            self._granted = claim
+            self._save("grants", claim.interval, msgspec.msgpack.encode(claim))
+
+    def _newest_grant(self) -> Claim | None:
+        newest = self._journal.intervals("grants")[-1:]
+        data = self._load("grants", newest[0]) if newest else None
+        return msgspec.msgpack.decode(data, type=Claim) if data else None
 
     def _records_from(self, first: int) -> list[SignedRecord]:
         unsaved = {interval: data for kind, interval, data in self._unsaved if kind == "record"}
