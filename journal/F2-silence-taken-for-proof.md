@@ -24,9 +24,11 @@ Status: partly fixed
 - After an override and a second restore, a host with most of the agents put the given-up records back. The auditor now keeps the hash of the record that replaced them.
 - A ledger and hosts that were all put back vouched for each other while the auditor was away. Without the auditor, most hosts must now have run since their newest record.
 
+**So do the hosts that grant one.** A record that they granted while the auditor was away, and that reached only a few of them, was written again after a restore.
+Each host now saves the claim in its journal before it answers, and tells a new leader, who writes the same record. The test is `hosts_granted_while_the_auditor_was_away`, which failed before.
+
 **What is left.** The witnesses can all be wrong. If the auditor's log is put back with the ledger, and only a few absent hosts hold the lost records, everybody in reach says just what they would
 if those records had never been written, and those hosts were gone for good. That must clear unaided, so no rule can do both. A test that is expected to fail shows it.
-A later attack showed the same with the log intact, for one record that was written while the auditor was away: the hosts that granted it keep no note, and went away before it reached them. That has such a test too.
 A ledger and hosts that have lost everything, while the auditor is away, likewise look like a first start.
 
 **Cost.**
@@ -35,3 +37,4 @@ A ledger and hosts that have lost everything, while the auditor is away, likewis
 - A new leader also waits for the auditor if most hosts have restarted since the last record, as after a power cut. An empty log will do.
 - A lost record is restored only once most hosts have answered, and the auditor unless all have. A large host is still waited for if a third of the other agents are away too.
 - Protocol: `AskLogEnd` and `LogEnd` are new, and `Hello` and a cell's state have other fields. All nodes must upgrade together.
+- Format: a host's journal has one more folder, `grants`, which is added to an older one.

@@ -26,16 +26,25 @@ Claims are signed, so a false auditor can't make one up, and a leader that it re
 
 **What is left.** One leader reaches only the auditor, and the other only the hosts. To the first that is an outage of the hosts, and to the second an outage of the auditor, and in each of those stale records must go on.
 Ending it means that either the auditor alone, or one host with most of the agents, could stop them. Neither can clear, so both write stale records with the same schedule. A test that is expected to fail shows it.
-There are also two races, each with such a test. A leader with the auditor's grant does not ask the hosts, so one without it relies on that record reaching them within a second of the deadline.
-And a fresh record whose leader dies between its append and telling anybody gives way, after the deadline, to a stale one in the other store.
-In both, hosts follow only one of the two records. The second can't be told from a leader that died just before its append, whose record must not be committed after the deadline.
+
+**Two races.** A leader with the auditor's grant did not ask the hosts, so one without the auditor forked the ledger if the first was a second slow to append.
+And a fresh record whose leader died between its append and telling anybody gave way, after the deadline, to a stale one in the other store.
+- Hosts now keep the claim that they grant, as the auditor does, and are asked about every stale record. The second leader is refused, starts over, and writes the same record.
+- A claim says whether its pass's sealed totals were saved in its leader's store. A successor whose store lacks them has another store, and writes the claimed record, however late.
+
+The tests are `slow_to_append` and `dies_between_its_append`, which failed before. `its_own_store_lacks`, in `test_claims.py`, holds that one store still gets no fresh record after its deadline.
+Each race has a narrower case left, with a test that is expected to fail. In both, hosts follow only one of the two records.
+- A leader stalls in the append of a *fresh* record until after the deadline, and the other has no auditor. Asking the hosts about fresh records too would end it. That was not built: it adds a round and a synced write at every host to every interval.
+- The store is copied between the saving of the sealed totals and the append. The copy then holds just what the first store would if its leader had died before the append, and then the record must not be committed after the deadline.
 
 **Afterwards.** An independent attack reproduced both races, and tried random orders of restarts, pauses and copies in the simulator, and an upgrade with an older auditor's log on real processes.
-A leader that was paused while it polled the hosts woke up and wrote with grants that had lapsed. It now asks again (`grants_that_have_lapsed`), though a pause in the append itself still forks the stores.
+A leader that was paused while it polled the hosts woke up and wrote with grants that had lapsed. It now asks again (`grants_that_have_lapsed`), and a successor now reads those grants.
 The attack also found claims that stopped a market with one store: [N21](N21-claims-that-stop-the-market.md), [N22](N22-false-word-of-an-override.md) and [N23](N23-refusal-beside-a-slow-auditor.md).
 
 **Cost.**
 - Every coordinator must spell the endpoints alike, and a change of them takes the authority. A SQLite ledger's path is not signed: it has one coordinator, for which a wrong path is a lost ledger.
 - Speed: one more exchange with the auditor, and one synced write of its log, before each append. A second follows it, and is not waited for.
 - Availability: without the auditor a record is a second later, and needs hosts with most of the agents. A failover in that moment waits up to 10 s for their grants to lapse. The first clearing after a store is healed begins up to 5 s late, so that a stray that began empty loses. A stray that is a whole copy may be the one that goes on.
+- A stale record is up to half a second later, and its claim, with the whole record, goes to every host and into its journal. That was not measured at scale. A host's grant waits for its disk.
+- If a leader dies just before its append and its store is then lost or put back, the fresh record is written after its deadline. Devices judge its age themselves.
 - Protocol: version 6. All nodes upgrade together. The head of the auditor's log has one more field, and older logs are read as they are.

@@ -8,10 +8,11 @@ The ledger was put back later, and the leader would not restore the true records
 **Cause.** The auditor carries those hashes from claim to claim, and nobody signs them. So a revocation does not withdraw them.
 
 **Fix.** The auditor drops those of the claimed interval and later ones, unless the new claim names them. So the thief has no say about records that are written after it.
+And a record is not taken for given up if the records that hosts show lead from it to the auditor's newest claim, which a key in use has signed.
 
-**What is left.** False hashes for earlier intervals stay. They matter only if the ledger then loses those records, and an empty log for the auditor ends the wait.
+**What is left.** A cell shows 64 records at once. If the ledger has lost more, the leader can't see that far, and a false hash still holds it up. An empty log for the auditor ends the wait.
 Signing each hash would end it, but a routine change of key would then withdraw the true ones too. That was not built.
 
-**Test.** `tests/protocol/simulated/test_claims.py`: `revoked_thiefs_word`, of which the case for earlier intervals is expected to fail, and `an_empty_log_ends_that`.
+**Test.** `tests/protocol/simulated/test_claims.py`: `revoked_thiefs_word` and `an_empty_log_ends_that`. `many_records_are_lost` is expected to fail.
 
 **Cost.** None.

@@ -94,7 +94,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N20](N20-small-cells-run-out-of-passes.md) | a very small cell under heavy faults runs out of time for its passes | open |
 | [N21](N21-claims-that-stop-the-market.md) | a revoked key's claim, a slow auditor, or a failover after an override stopped the market | fixed |
 | [N22](N22-false-word-of-an-override.md) | a thief's false word of an override keeps a ledger from being healed | partly fixed |
-| [N23](N23-refusal-beside-a-slow-auditor.md) | a large host's refusal stops all records while the auditor is slow | open |
+| [N23](N23-refusal-beside-a-slow-auditor.md) | a large host's refusal stops all records while the auditor is slow | fixed |
 | [N37](N37-auditor-allows-more-than-promised.md) | the auditor opens 32 prices, and for sets that grow, where 24 and shrinking sets were promised | partly fixed |
 | [N38](N38-late-hold-bids-again.md) | a late hold makes a home show a bid that it did not make | fixed |
 | [N45](N45-stall-costs-every-interval.md) | a host that keeps stalling costs its wait in every interval | open |

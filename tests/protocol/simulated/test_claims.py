@@ -116,7 +116,8 @@ def test_nor_can_that_host_depose_the_leader_by_refusing_while_the_auditor_is_sl
     assert [record.status for record in story.ledger.records] == ["fresh"] * INTERVALS
 
 
-def test_nor_stop_stale_records_with_a_true_claim_that_it_shows_only_in_its_refusals():
+@pytest.mark.parametrize("write_s", [0.0, 1.5, 2.5])
+def test_nor_stop_stale_records_with_a_true_claim_that_it_shows_only_in_its_refusals(write_s):
     story = Story(host=[0, 0, 0, *range(1, 8), *[8] * 12])
     story.play_to(1.5)
     rival = m.Claim(99, 1, 2, story.forgery().body, b"")
@@ -128,6 +129,8 @@ def test_nor_stop_stale_records_with_a_true_claim_that_it_shows_only_in_its_refu
         return replace(message, nonce=0) if isinstance(message, m.Opening) else message  # so stale
 
     story.alter = alter
+    auditor = story.cluster.network.processes[story.auditors[0]]
+    story.cluster.on_moment = lambda _, name: name == "before granting" and auditor.pause(write_s)
     story.play_to(INTERVALS - 0.1)
     assert len(story.ledger.records) == INTERVALS
 

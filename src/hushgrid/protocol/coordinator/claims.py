@@ -39,17 +39,17 @@ _ANOTHER_STORE = (
 
 
 class Overtaken(StartOver):
-    def __init__(self, interval: int, pause_s: float) -> None:
-        """`pause_s` is for the other leader's record to reach the hosts."""
+    def __init__(self, interval: int, pause_s: float, times: int = 1) -> None:
+        """`pause_s` is for the other leader's record to reach the hosts. `times` is in this interval."""
         super().__init__(f"another leader has claimed interval {interval}")
-        self.interval, self.pause_s = interval, pause_s
+        self.interval, self.pause_s, self.times = interval, pause_s, times
 
 
 class Claims:
     """Of one term as leader."""
 
     def __init__(self, resources: Resources, overtaken: Overtaken | None) -> None:
-        self._overtaken_at = overtaken.interval if overtaken else None
+        self._overtaken = overtaken
         self._resources = resources
         self._context = resources.context
         self._membership = resources.membership
@@ -176,8 +176,11 @@ class Claims:
         over_at = self._context.now() + timeouts.TELL_HOSTS_S
         cells.ask(dict.fromkeys(cells.numbers, m.PollHosts(m.AskGrant(claim), waits_for_all=False)))
         yield from until(lambda: cells.have_replied() or self._context.now() >= over_at)
-        if claim.interval != self._overtaken_at and not self._is_overridden:
+        if not self._times_overtaken(claim) and not self._is_overridden:
             self._count_grants(claim, cells)
+
+    def _times_overtaken(self, claim: m.Claim) -> int:
+        return self._overtaken.times if self._overtaken and self._overtaken.interval == claim.interval else 0
 
     def _count_grants(self, claim: m.Claim, cells: Cells) -> int:
         """In agents. Raises `Overtaken` if it is refusals that leave it without most of them."""
@@ -185,7 +188,9 @@ class Claims:
         granting, refusing = sum(each.granting for each in replies), sum(each.refusing for each in replies)
         if 2 * granting <= agents < 2 * (granting + refusing):  # two that share the hosts must not meet again
             spread_s = self._context.nonce() % (2 * int(timeouts.GRANT_STANDS_S))
-            raise Overtaken(claim.interval, timeouts.LOOK_AGAIN_S + spread_s)
+            raise Overtaken(
+                claim.interval, timeouts.LOOK_AGAIN_S + spread_s, self._times_overtaken(claim) + 1
+            )
         return granting
 
     def _ask_the_hosts(
@@ -194,9 +199,12 @@ class Claims:
         """Yields None until they have answered.
 
         A leader that does reach the auditor decides by the deadline, and its record gets a moment to arrive.
+        A slow auditor gets longer after each refusal, or a large host could repeat one for ever.
         """
         is_late = not self._auditor.replicas or self._has_gone_without
         wait_s = timeouts.AUDITOR_ANSWERS_WITHIN_S - (max(0.0, overdue_s) if is_late else 0.0)
+        if not is_late:
+            wait_s *= 1 + self._times_overtaken(claim)
         yield from sleep(self._context, wait_s)
         request = m.PollHosts(m.AskGrant(claim), waits_for_all=self.problem is not None)
         lapse_at = self._context.now() + timeouts.GRANT_STANDS_S
