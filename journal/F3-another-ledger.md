@@ -33,7 +33,8 @@ And a fresh record whose leader died between its append and telling anybody gave
 - A claim says whether its pass's sealed totals were saved in its leader's store. A successor whose store lacks them has another store, and writes the claimed record, however late.
 
 The tests are `slow_to_append` and `dies_between_its_append`, which failed before. `its_own_store_lacks`, in `test_claims.py`, holds that one store still gets no fresh record after its deadline.
-Each race has a narrower case left, with a test that is expected to fail. In both, hosts follow only one of the two records.
+Three cases are left, each with a test that is expected to fail.
+- With concentrators the first race still forks. Each obeys whichever leader gave orders last, so the leader with the auditor's grant reaches too few hosts in its half second, and must go on without them.
 - A leader stalls in the append of a *fresh* record until after the deadline, and the other has no auditor. Asking the hosts about fresh records too would end it. That was not built: it adds a round and a synced write at every host to every interval.
 - The store is copied between the saving of the sealed totals and the append. The copy then holds just what the first store would if its leader had died before the append, and then the record must not be committed after the deadline.
 

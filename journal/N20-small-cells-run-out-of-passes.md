@@ -9,7 +9,7 @@ Interval 3 was stale with `too_little_cover`, although the healthy homes could h
 
 **Tried.** Two copies of each secret message from the second pass on, and not the third. It still failed 5 times in 40, so that was not kept.
 
-**Test.** In `tests/protocol/simulated/test_thin_passes.py` the seed keeps its first assertion, of no finding at all, and is expected to fail. So is `test_and_it_clears_however_its_messages_are_timed`.
-`does_so_in_no_other_way` holds that story to every other promise. Any change of the protocol draws other delays, and if the seed then passes its mark must go, though the bug has not.
+**Test.** In `tests/protocol/simulated/test_thin_passes.py` the seed keeps its first assertion, of no finding at all, and passes with the present delays. `test_and_it_clears_however_its_messages_are_timed` is expected to fail.
+`does_so_in_no_other_way` holds that story to every other promise. Any change of the protocol draws other delays, and the seed may then fail again.
 
 **Cost.** One stale interval. No answer is wrong.

@@ -93,7 +93,7 @@ _OUTLASTS = pytest.mark.xfail(
         (202258, False),
         (303706, False),
         (306367, False),
-        pytest.param(201873, True, marks=_OUTLASTS),
+        (201873, True),
         (400623, True),
     ],
 )
@@ -111,7 +111,7 @@ def findings_of_a_hard_story(monkeypatch, timing: int) -> list[str]:
 
 
 @pytest.mark.parametrize("timing", range(3))
-def test_the_seed_that_is_expected_to_fail_does_so_in_no_other_way(monkeypatch, timing):
+def test_the_seed_that_may_fail_does_so_in_no_other_way(monkeypatch, timing):
     assert findings_of_a_hard_story(monkeypatch, timing) in ([], [_N20])
 
 
