@@ -131,7 +131,7 @@ def test_nor_stop_stale_records_with_a_true_claim_that_it_shows_only_in_its_refu
     story.alter = alter
     auditor = story.cluster.network.processes[story.auditors[0]]
     story.cluster.on_moment = lambda _, name: name == "before granting" and auditor.pause(write_s)
-    story.play_to(INTERVALS - 0.1)
+    story.play_to(INTERVALS)
     assert len(story.ledger.records) == INTERVALS
 
 
