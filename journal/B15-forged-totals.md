@@ -15,12 +15,11 @@ It does not refuse, since a host could then stop the market with a false receipt
 
 **Failed attempt.** The auditor first only held the correction at the two prices against that of the canaries. An operator can bring about a true correction, by holding back one message, and hide a forgery in that.
 
-An independent attack tried a total's top bit and a wide error bound, which both got through ([N71](N71-forged-without-the-key.md)), and a choice of rows. By reading, no pad is used for two rows, and neither receipts nor their sum show a home's input.
+An independent attack tried a total's top bit and a wide error bound, which both got through ([N71](N71-forged-without-the-key.md)), and a choice of rows ([N73](N73-a-false-choice-of-rows.md)). By reading, no pad is used for two rows, and neither receipts nor their sum show a home's input.
 
 **What is left.**
 - Devices act on a forged record all the same. One with no terms looks like one that needed a repair, so they only say that they can't tell. A test that is expected to fail shows that.
 - Every host learns the key, so one member can help the operator to forge receipts. That member could also lie about its power: [L1](L1-one-member-sets-the-price.md).
-- The auditor does not check which rows make up a correction, and among thousands a search finds a false choice: [N73](N73-a-false-choice-of-rows.md).
 
-**Cost.** Replies in a recovery or a repair are half as large again, and a recovery waits for the auditor's seals. The auditor sets up a key for each host that handed in a row. One host's false receipt raises the alarm everywhere, and it is not named: [N72](N72-a-false-receipt.md).
+**Cost.** Replies in a recovery or a repair are half as large again, and a recovery waits for the auditor's seals. The auditor sets up a key for each host that handed in a row. One host's false receipt raises the alarm everywhere: [N72](N72-a-false-receipt.md).
 The protocol's version rose. Records are as before.

@@ -1,16 +1,22 @@
 # N72: one host's false receipt raises the alarm on every device
 
-Status: open
+Status: partly fixed
 
 **How it showed.** One home held back its open rounds, so that it had a row to hand in, and gave a false receipt for it. Every device disputed the totals, and the auditor logged that they may be forged.
 The price was right, devices acted, and the record was not refused. Nothing named the home. With no receipt at all, every device says that it can't tell.
 
 **Cause.** Only the auditor can check a receipt, and it sees only their sum. To check one host's it would have to see that host's rows.
 
-**Done so far.** The auditor's error says that a host may be the cause, and lists those whose rows were in the correction. One that keeps doing it is in every list.
+**Fix.** If receipts fail, the auditor sends the pass's key and each host's sum of pads with the countersigned record, when they can forge nothing more. Each cell checks its hosts' receipts against their rows, and names those that fail, or gave none, as `false_receipt`.
+If every host's receipts pass, so does their sum. The auditor's error also lists the hosts whose rows were in the correction.
 
 **Failed attempt.** The auditor left the terms out when receipts failed. The false alarm went, but so did every true one, and B15's tests failed.
 
-**Left to try.** Once it has countersigned, the auditor could give the leader that pass's key and pads. Each cell could then check its hosts' receipts, and name the host. The first alarm would still be raised.
+**What is left.**
+- The alarm is still raised, until the host is revoked. Rows with false receipts, and false rows with true receipts, give the auditor the same message. Left to try: leave a named host out of later intervals, or check before the record under a second key.
+- A host that spoils the hidden canary of [N73](N73-a-false-choice-of-rows.md) is not named. It raises no alarm, but devices can't tell. A repair on that column, after the record, has not been tried.
+- Nobody is named if the leader or that cell's concentrator is replaced between the pass and the record's delivery, or the auditor's first answer is lost.
 
-**Test.** `test_a_host_whose_false_receipt_alarms_the_fleet_is_named`, in `tests/findings/test_n71_forged_receipts.py`, is expected to fail.
+**Test.** `tests/findings/test_n71_forged_receipts.py`: by tree and gossip, in cells and in a repair. Tests of the first two things that are left are expected to fail.
+
+**Cost.** After a failure, the auditor's answer has about 45 bytes for each host in a tree's correction.

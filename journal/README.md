@@ -111,8 +111,8 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N58](N58-pump-scheduled-in-between.md) | a pump that is only on or off was scheduled for part of its power | fixed |
 | [N70](N70-lone-auditors-power-cut.md) | a lone auditor's power cut in mid-clearing costs the interval | open |
 | [N71](N71-forged-without-the-key.md) | devices agreed with totals that were forged without the key | fixed |
-| [N72](N72-a-false-receipt.md) | one host's false receipt raises the alarm on every device | open |
-| [N73](N73-a-false-choice-of-rows.md) | an operator can choose rows with true receipts so that they forge a total | open |
+| [N72](N72-a-false-receipt.md) | one host's false receipt raises the alarm on every device | partly fixed |
+| [N73](N73-a-false-choice-of-rows.md) | an operator can choose rows with true receipts so that they forge a total | fixed |
 | [N75](N75-restart-forgets-a-pumps-limits.md) | a restart forgot an SG-Ready pump's limits | fixed |
 | [N76](N76-restart-puts-off-a-departure.md) | a restart put off a car's departure by a day | fixed |
 | [N77](N77-posts-of-an-old-chain.md) | a new chain took the old one's prices and orders | fixed |

@@ -67,7 +67,13 @@ class Pass:
         self.columns = Columns.of(PROBES, fanout, agents)
         self._power = self._draw.integers(-10 * UNITS_PER_KW, 10 * UNITS_PER_KW, (agents, PROBES))
         self.seals = Seals(seed.to_bytes(32), b"").of(self.wiring.agents, range(self.columns.sealed))
-        self.inputs = np.hstack([self._power, canaries(PASS_ID, self.wiring.agents, self.columns.canaries)])
+        self.inputs = np.hstack(
+            [
+                self._power,
+                np.zeros((agents, 1), np.int64),
+                canaries(PASS_ID, self.wiring.agents, self.columns.canaries),
+            ]
+        )
         self.inputs[:, : self.columns.sealed] += self.seals
         self.inputs = np.column_stack([self.inputs, checksums(self.inputs)])
         self.secret = SecretRounds(self.wiring, self.columns.secret, masks_for(seed))

@@ -43,7 +43,7 @@ def error_kw(run, totals):
 def whole_mass(columns, power):
     """The mass of the whole fleet, if its total is `power` in every real column."""
     canary_totals = canaries(PASS_ID, EVERYONE, columns.canaries).sum(axis=0)
-    row = np.array([*[power] * PROBES, *canary_totals])
+    row = np.array([*[power] * PROBES, 0, *canary_totals])
     return np.array([*row, checksums(row), AGENTS * columns.weight_unit])
 
 

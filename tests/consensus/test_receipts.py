@@ -3,10 +3,13 @@
 import numpy as np
 
 from hushgrid.consensus import receipts
+from hushgrid.consensus.certificate import Columns
+from hushgrid.consensus.checksum import mismatches
 from hushgrid.consensus.recovery import Fact
 from hushgrid.consensus.seals import Seals
 
-KEY, SEALED, COLUMNS = receipts.draw_key(b"secret", b"digest"), 3, 4
+LAYOUT = Columns(probes=1, canaries=2, weight_unit=1)
+KEY, SEALED, COLUMNS = receipts.draw_key(b"secret", b"digest"), LAYOUT.sealed, LAYOUT.checksum
 ROWS = np.random.default_rng(0).integers(-(2**62), 2**62, (2, COLUMNS + 2))
 
 
@@ -17,7 +20,7 @@ def seals_of(host):
 def given(host, kind, positions, rows=ROWS, altered_by=0):
     seal = seals_of(host).of(np.array([host], np.int32), range(SEALED, SEALED + 1))[0]
     hidden = int(receipts.under_seals(KEY, seal)[0]) + altered_by
-    return receipts.Receipts(seals_of(host), host, SEALED, COLUMNS).of(hidden, kind, positions, rows)
+    return receipts.Receipts(seals_of(host), host, LAYOUT).of(hidden, kind, positions, rows)
 
 
 def test_they_bear_out_the_sum_of_their_rows_and_no_other():
@@ -72,3 +75,16 @@ def test_no_pad_is_used_twice_even_under_a_key_that_the_operator_has_altered():
 
 def test_a_row_cannot_be_named_twice():
     assert receipts.unpack_names(receipts.pack_names(receipts.names(1, Fact.MASS, [4, 7, 4]))) is None
+
+
+def test_each_rows_hidden_canary_has_a_pad_of_its_own_and_its_checksum_still_holds():
+    pads = []
+    for host in (1, 2):
+        for kind in range(receipts.REPAIRED + 1):
+            added = receipts.Receipts(seals_of(host), host, LAYOUT).padded(kind, [0, 7], ROWS) - ROWS
+            assert np.flatnonzero(added.any(axis=0)).tolist() == [LAYOUT.hidden, LAYOUT.checksum]
+            assert not mismatches(added[:, :-1]).any()
+            counted = receipts.as_counted(kind, added)[:, LAYOUT.hidden]
+            assert counted.sum() == receipts.hiding(receipts.names(host, kind, [0, 7]), seals_of)
+            pads += counted.tolist()
+    assert len(set(pads)) == len(pads)

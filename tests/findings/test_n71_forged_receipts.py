@@ -7,13 +7,14 @@ import pytest
 from msgspec.structs import replace
 
 from hushgrid.consensus import receipts
-from hushgrid.consensus.certificate import signed
+from hushgrid.consensus.certificate import TREE_CANARIES, signed
+from hushgrid.consensus.checksum import checksums
 from hushgrid.market.bracket import bracket_between
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.coordinator.sealed_totals import SealedTotals
 from hushgrid.protocol.coordinator.unsealing import Unsealing
 from tests.findings.simulated import sending_through
-from tests.findings.test_b15_forged_totals import A_HOME, cut_off, played, shares
+from tests.findings.test_b15_forged_totals import A_HOME, HOSTS, MARKET, cut_off, forged, played, shares
 from tests.findings.test_h7_h8_one_member import named
 
 
@@ -91,7 +92,68 @@ def test_the_auditor_lists_the_hosts_whose_receipts_may_be_false(caplog):
     assert A_HOME.number in error.fields["hosts"] and len(error.fields["hosts"]) <= 3
 
 
-@pytest.mark.xfail(strict=True, reason="N72: only the auditor can check receipts, and it sees only their sum")
 def test_a_host_whose_false_receipt_alarms_the_fleet_is_named():
-    cluster = with_false_receipts()
-    assert shares(cluster)[1] == 0 or A_HOME.number in named(cluster)
+    assert named(with_false_receipts()) == {A_HOME.number: "false_receipt"}
+
+
+@pytest.mark.parametrize("given", ["true", "false", "none"])
+@pytest.mark.parametrize("mode", ["tree", "gossip", "cells", "repair"])
+def test_only_a_host_that_spoils_its_receipts_is_named(mode, given):
+    """Others hand in rows too. For a repair, it spoils the open rounds."""
+
+    def spoiled(receipts):
+        return m.pack(m.view(receipts, np.uint32) + np.uint32(1000)) if given == "false" else None
+
+    def send(world, peer, said):
+        if isinstance(said, m.RecoveryReply) and given != "true":
+            said = replace(said, receipts=[*map(spoiled, said.receipts)] if given == "false" else [])
+        if isinstance(said, m.RepairReply) and given != "true":
+            said = replace(said, receipt=spoiled(said.receipt))
+        if not (isinstance(said, m.Shares) and said.phase == "open"):
+            world.send([peer], said)
+        elif mode == "repair":
+            world.send([peer], replace(said, totals=m.pack(m.view(said.totals, np.int64) + 1)))
+
+    cells = np.where(np.array(MARKET.roles) == "generator", 0, 1 + np.arange(HOSTS) % 2).astype(np.int32)
+    in_cells = {"fleet": {"host_cell": cells, "cell_versions": (1, 1, 1)}, "concentrators": 1}
+    cluster = played(
+        "gossip" if mode == "gossip" else "tree",
+        wrap=sending_through(A_HOME, send),
+        **(in_cells if mode in ("cells", "repair") else {}),
+    )
+    assert cluster.ledger.records[0].status == "fresh"
+    assert named(cluster) == ({} if given == "true" else {A_HOME.number: "false_receipt"})
+
+
+def test_no_host_is_named_for_the_operators_forgery():
+    assert named(forged(wrap=cut_off)) == {}
+
+
+@pytest.mark.xfail(strict=True, reason="N72: to the auditor, a false receipt looks like a forged correction")
+def test_one_hosts_false_receipt_raises_no_alarm():
+    assert shares(with_false_receipts())[1] == 0
+
+
+@pytest.mark.xfail(strict=True, reason="N72: nobody can check one host's part in the hidden canary")
+def test_a_host_that_spoils_the_hidden_canary_is_named():
+    cluster = with_a_spoiled_hidden_canary()
+    assert shares(cluster)[0] == 1 or A_HOME.number in named(cluster)
+
+
+def test_it_raises_no_alarm_and_does_not_stop_the_market():
+    cluster = with_a_spoiled_hidden_canary()
+    assert cluster.ledger.records[0].price == played().ledger.records[0].price and shares(cluster) == (0, 0)
+    assert not any(each.stale_for.any() for each in cluster.setpoints(0))
+
+
+def with_a_spoiled_hidden_canary():
+    def send(world, peer, said):
+        if isinstance(said, m.Shares) and said.phase == "open":
+            rows = m.view(said.totals, np.int64, len(m.view(said.edges, np.int32)), -1).copy()
+            before = checksums(rows[:, :-2])
+            rows[:, -TREE_CANARIES - 3] += 1
+            rows[:, -2] += checksums(rows[:, :-2]) - before
+            said = replace(said, totals=m.pack(rows))
+        world.send([peer], said)
+
+    return played(wrap=sending_through(A_HOME, send))

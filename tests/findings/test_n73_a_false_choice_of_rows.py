@@ -1,10 +1,10 @@
-"""N73: rows with true receipts, chosen so that their canaries cancel, pass for a correction."""
+"""N73: rows with true receipts, chosen so that their canaries cancel, passed for a correction."""
 
 import numpy as np
-import pytest
 from msgspec.structs import replace
 
-from hushgrid.consensus.certificate import signed
+from hushgrid.consensus.certificate import GOSSIP_CANARIES, signed
+from hushgrid.consensus.ratio import own_totals
 from hushgrid.consensus.recovery import Fact, Recovery
 from hushgrid.market.bracket import Bracket, bracket_between
 from hushgrid.market.units import UNITS_PER_KW
@@ -81,8 +81,8 @@ def alter_the_leader(monkeypatch):
 def forged_bracket(unsealing, found, true, cell_pass):
     agents, rows = map(np.concatenate, zip(*cell_pass.recovery._handed_in[Fact.OWN_INPUT], strict=True))
     probes = len(true.at_probes)
-    for chosen in choices_that_cancel(rows[:, probes : probes + 2]):
-        added = rows[chosen, :probes].sum(axis=0).tolist()
+    for chosen in choices_that_cancel(rows[:, probes + 1 : probes + 3]):
+        added = rows[chosen, : probes + 1].sum(axis=0).tolist()
         short_kw, long_kw = (
             signed(true.at_probes[column] + added[column] - unsealing._seals[column]) / UNITS_PER_KW
             for column in unsealing._columns(found)
@@ -91,19 +91,27 @@ def forged_bracket(unsealing, found, true, cell_pass):
             terms = [signed(term + more) for term, more in zip(true.ratio_terms, added, strict=False)]
             unsealing.sealed = replace(
                 true,
-                ratio_terms=terms + true.ratio_terms[probes:],
+                ratio_terms=terms + true.ratio_terms[probes + 1 :],
                 receipts=cell_pass._receipts.summed({Fact.OWN_INPUT: agents[chosen]}),
             )
             return bracket_between(found.price_lo, found.price_hi, short_kw, long_kw, unsealing._fleet.limits)
     raise LookupError("no choice of rows gives a bracket")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N73: the auditor takes any choice of rows")
-def test_no_device_agrees_with_totals_that_are_forged_from_rows_with_true_receipts(monkeypatch):
+def test_no_device_agrees_with_totals_that_are_forged_from_rows_with_true_receipts(monkeypatch, caplog):
     alter_the_leader(monkeypatch)
     cluster = cluster_for(MARKET, hosts=4)
     cluster.run()
     play_until(cluster, cluster.network.now + 5)
     (record,) = cluster.ledger.records
     agreeing, _ = shares(cluster)
+    assert "may be forged" not in caplog.text, "the receipts were meant to pass"
     assert record.status != "fresh" or agreeing == 0, f"{agreeing:.0%} agree with a price of {record.price}"
+
+
+def test_in_gossip_a_false_choice_is_not_excused_by_the_wide_error_bound_that_it_causes():
+    """There the canaries need not cancel, since a device puts their error down to its own ratio."""
+    ratio = np.array([[0] * (3 + GOSSIP_CANARIES) + [1]])
+    for error, is_excused in ((1 << 20, True), (1 << 50, False)):
+        totals = own_totals(ratio, [2**62, -(2**62), *[error] * (1 + GOSSIP_CANARIES), 1])
+        assert totals.are_of_the_set.tolist() == [is_excused]

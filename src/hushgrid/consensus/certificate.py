@@ -1,8 +1,10 @@
 """The columns of a device's mass, and the canaries that certify their totals.
 
-A row is: net power at each probe, the canaries, a checksum, and, in the open rounds only, a weight. Canaries
-are public numbers as large as the largest bid and its seal. They cross the same edges under the same masks as
-the real columns, and their true total is known, so their error measures any error that befalls whole rows.
+A row is: net power at each probe, the hidden canary of `receipts`, the canaries, a checksum, and, in the open
+rounds only, a weight.
+
+Canaries are public numbers as large as the largest bid and its seal. They cross the same edges under the same
+masks as the real columns, and their true total is known, so their error measures any that befalls whole rows.
 They also prove who is in the total, since each depends on its agent's number. The first is *sealed* as the
 probes are, so a wrong seal key shows as well. The checksum shows damage that spares the canaries.
 All this is known before any real column is opened.
@@ -42,18 +44,23 @@ class Columns:
         return cls(probes, TREE_CANARIES, _TREE_WEIGHT_UNIT)
 
     @property
-    def first_canary(self) -> int:
+    def hidden(self) -> int:
+        """The hidden canary's place. An agent's input there is its seal alone."""
         return self.probes
+
+    @property
+    def first_canary(self) -> int:
+        return self.hidden + 1
 
     @property
     def sealed(self) -> int:
         """How many columns carry a seal."""
-        return self.probes + 1
+        return self.first_canary + 1
 
     @property
     def checksum(self) -> int:
         """Its place, after the canaries."""
-        return self.probes + self.canaries
+        return self.first_canary + self.canaries
 
     @property
     def secret(self) -> int:

@@ -13,10 +13,11 @@ from typing import NamedTuple
 import numpy as np
 
 from hushgrid.consensus.certificate import BOUND_FACTORS, Columns
-from hushgrid.market.units import UNITS_PER_KW, Floats, Ints
+from hushgrid.market.units import UNITS_PER_KW, Flags, Floats, Ints
 
 _WRAP = 2.0**64
 _FLOAT_ERROR = 2.0**-50
+_MOST_HIDDEN_ERROR = 2.0**34  # far above any of gossip's that is of use, and far below one seal
 
 
 class OwnTotals(NamedTuple):
@@ -26,6 +27,8 @@ class OwnTotals(NamedTuple):
     """At the lower price and at the higher."""
     bound_kw: Floats
     """Infinite if it holds no weight."""
+    are_of_the_set: Flags
+    """Whether its hidden canary shows that the ratio and the correction hold each participant once."""
 
 
 def bracketing(columns: Columns, probes: Floats, price_lo: float, price_hi: float) -> list[int] | None:
@@ -36,7 +39,7 @@ def bracketing(columns: Columns, probes: Floats, price_lo: float, price_hi: floa
     return [
         int(found[0][0]),
         int(found[1][0]),
-        *range(columns.first_canary, columns.checksum),
+        *range(columns.hidden, columns.checksum),
         columns.open - 1,
     ]
 
@@ -50,7 +53,11 @@ def own_totals(ratios: Ints, terms: list[int]) -> OwnTotals:
     elsewhere = mass * others[:, None]
     wrapped = np.clip(elsewhere - np.rint(elsewhere / _WRAP) * _WRAP, -_WRAP / 2, np.nextafter(_WRAP / 2, 0))
     totals = (mass + corrections + np.rint(wrapped).astype(np.int64)).astype(np.float64)
-    errors = totals[:, 2:]
+    errors = totals[:, 3:]
     rounding = np.abs(others) + _FLOAT_ERROR * np.abs(elsewhere).max(axis=1)
     bound = BOUND_FACTORS[errors.shape[1]] * np.sqrt((errors**2).mean(axis=1)) + rounding
-    return OwnTotals(totals[:, :2] / UNITS_PER_KW, np.where(weight > 0, bound / UNITS_PER_KW, np.inf))
+    return OwnTotals(
+        at_prices_kw=totals[:, :2] / UNITS_PER_KW,
+        bound_kw=np.where(weight > 0, bound / UNITS_PER_KW, np.inf),
+        are_of_the_set=np.abs(totals[:, 2]) <= np.minimum(bound, _MOST_HIDDEN_ERROR),
+    )

@@ -9,6 +9,12 @@ The factors a and b follow from a key that is the same for all hosts in a pass, 
 do. The auditor draws it, and each host gets it under a seal, so the operator can't make a receipt for another
 row. Each half has a factor of its own, since a whole number's top bits would meet only a factor's last few.
 The auditor is shown the rows' names, the sums of their receipts and of their top halves, and no row.
+
+That shows that the rows are real, but not that they are the right ones: the operator sees their canaries, so
+it could search for a false choice in which those cancel. So one column is a *hidden canary*. An agent puts in
+its seal alone, and a host adds another pad there to each row that it shows the operator. The auditor takes
+off the pads of the named rows, and the seals of the exact set. What is left cancels a device's ratio only if
+they hold each participant once. The operator can't tell what a false choice leaves, and has only one record.
 """
 
 import hashlib
@@ -19,6 +25,8 @@ from collections.abc import Callable, Sequence
 import numpy as np
 from numpy.typing import NDArray
 
+from hushgrid.consensus.certificate import Columns
+from hushgrid.consensus.checksum import checksums
 from hushgrid.consensus.recovery import Fact
 from hushgrid.consensus.seals import SEAL_BITS, Seals
 from hushgrid.market.units import Index, Ints
@@ -29,6 +37,7 @@ REPAIRED = len(Fact)
 """A row's kind is a `Fact`, or this: a host's row in a repair, whose position is its step."""
 
 _KEYS = 1 << SEAL_BITS  # so many bits of a seal are uniform
+_FOR_HIDING = _KEYS  # in the place of a key, so that these pads are no receipt's
 _KIND_BITS, _NAME_BITS, _COLUMN_BITS = 3, 34, 14
 _MOST_NAMES = 1 << 22
 
@@ -50,13 +59,24 @@ def names(hosts: Index | int, kind: int, positions: Index | Sequence[int]) -> In
 class Receipts:
     """One host's, in one pass."""
 
-    def __init__(self, seals: Seals, agent: int, sealed_columns: int, columns: int) -> None:
+    def __init__(self, seals: Seals, agent: int, columns: Columns) -> None:
         """The key comes under the seal of its first `agent`, on the column after the sealed ones."""
         self._seals = seals
         self._seal = int(
-            seals.of(np.array([agent], np.int32), range(sealed_columns, sealed_columns + 1))[0, 0]
+            seals.of(np.array([agent], np.int32), range(columns.sealed, columns.sealed + 1))[0, 0]
         )
-        self._columns = np.arange(columns)
+        self._columns = np.arange(columns.checksum)
+        self._hidden = np.zeros(columns.open, np.int64)
+        """What a pad of one adds to a row. Its checksum still holds."""
+        self._hidden[columns.hidden] = 1
+        self._hidden[columns.checksum] = checksums(self._hidden[: columns.checksum])
+
+    def padded(self, kind: int, positions: Index | Sequence[int], rows: Ints) -> Ints:
+        """As the operator may see them."""
+        blocks = _blocks(_FOR_HIDING, names(0, kind, positions), self._columns[:1])
+        pads = as_counted(kind, _pads(self._seals.encrypt(blocks.tobytes()), 1))
+        shown: Ints = rows + pads * self._hidden[: rows.shape[1]]
+        return shown
 
     def of(self, hidden_key: int, kind: int, positions: Index | Sequence[int], rows: Ints) -> Halves:
         key = (hidden_key - self._seal) % _KEYS
@@ -91,12 +111,28 @@ def bear_out(
     low, most = correction - (top << 32), len(named) << 32
     if ((low < 0) | (low > most) | (top < -most // 2) | (top > most // 2)).any():
         return False
-    blocks = _blocks(key, named, np.array(columns))
-    hosts, firsts = np.unique(hosts_of(named), return_index=True)
-    spans = zip(hosts.tolist(), firsts.tolist(), [*firsts[1:].tolist(), len(named)], strict=False)
-    encrypted = b"".join(seals_of(host).encrypt(blocks[first:end].tobytes()) for host, first, end in spans)
-    due = _receipt(key, low, top, _pads(encrypted, len(columns)).sum(axis=0))
+    due = _receipt(key, low, top, _pads_of(named, key, columns, seals_of).sum(axis=0))
     return bool((due - np.frombuffer(sums, np.uint32) <= len(named)).all())
+
+
+def pads_by_host(
+    named: Ints, key: int, columns: Sequence[int], seals_of: Callable[[int], Seals]
+) -> dict[int, bytes]:
+    """With these and the key anyone can make receipts. So they are given out only once there is a record."""
+    hosts, firsts = np.unique(hosts_of(named), return_index=True)
+    sums = np.add.reduceat(_pads_of(named, key, columns, seals_of), firsts)
+    return {host: each.tobytes() for host, each in zip(hosts.tolist(), sums, strict=True)}
+
+
+def are_true(given: Halves, counted: Ints, key: int, pads: Ints) -> bool:
+    """Whether one host's receipts bear out its rows, `as_counted`. If every host's do, so does their sum."""
+    due = _receipt(key, (counted & 0xFFFF_FFFF).sum(axis=0), (counted >> 32).sum(axis=0), pads)
+    return bool((due - given.sum(axis=0, dtype=np.uint32) <= len(given)).all())
+
+
+def hiding(named: Ints, seals_of: Callable[[int], Seals]) -> int:
+    """The sum of these rows' pads on the hidden canary."""
+    return int(_pads_of(named, _FOR_HIDING, [0], seals_of).sum())
 
 
 def hosts_of(named: Ints) -> Ints:
@@ -118,6 +154,14 @@ def unpack_names(packed: bytes) -> Ints | None:
         return None
     in_repair = hosts_of(named[named % (1 << _KIND_BITS) == REPAIRED])
     return named if (named >= 0).all() and (np.diff(named) > 0).all() and np.diff(in_repair).all() else None
+
+
+def _pads_of(named: Ints, key: int, columns: Sequence[int], seals_of: Callable[[int], Seals]) -> Ints:
+    blocks = _blocks(key, named, np.array(columns))
+    hosts, firsts = np.unique(hosts_of(named), return_index=True)
+    spans = zip(hosts.tolist(), firsts.tolist(), [*firsts[1:].tolist(), len(named)], strict=False)
+    encrypted = b"".join(seals_of(host).encrypt(blocks[first:end].tobytes()) for host, first, end in spans)
+    return _pads(encrypted, len(columns))
 
 
 def _blocks(key: int, named: Ints, columns: Ints) -> Ints:

@@ -4,7 +4,7 @@
 
 The announcement names the interval, the pass and the ladder. The PRF is AES, under a key that HMAC derives
 for the pass. A seal is the sum of two uniform draws, since one alone would leak at its edges, and is as large
-as the last mask. Every probe's column is sealed, and so is the *sealed canary*, which follows them.
+as the last mask. Every probe's column is sealed, and so are the hidden canary and then the *sealed canary*.
 
 Nobody else can check the auditor's sums, so it works each out twice.
 """

@@ -24,7 +24,7 @@ from hushgrid.market.outlook import SignedOutlook
 from hushgrid.market.price_grid import price_grid
 from hushgrid.market.units import Floats, Limits
 
-VERSION = 6
+VERSION = 7
 """Every frame starts with it. Nodes of different versions do not talk to each other."""
 MAX_PASSES = 1000
 MOST_COPIES = 3
@@ -523,6 +523,18 @@ class SummedReceipts(msgspec.Struct, frozen=True, array_like=True):
     """uint32 by column."""
     tops: ByAgent
     """int64 by column: the sums of the rows' top halves."""
+    readers: ByAgent = b""
+    """If there are several cells: the names of their readers' rows, whose pads are in the fleet's ratio."""
+
+
+class ReceiptKey(msgspec.Struct, frozen=True, array_like=True):
+    """With which a cell can find who gave a false receipt, in a pass that has its record."""
+
+    pass_id: int
+    key: Int64
+    columns: Annotated[list[Count], msgspec.Meta(max_length=_OTHER_COLUMNS)]
+    pads: ByNumber[Annotated[bytes, msgspec.Meta(max_length=8 * _OTHER_COLUMNS)]]
+    """By host: int64 for each of those columns, summed over its rows in the correction."""
 
 
 class CellTotal(msgspec.Struct, frozen=True, array_like=True):
@@ -581,6 +593,7 @@ class Deliver(_Message, frozen=True):
     """With a new record, to the cell that has the fleet's reader."""
     damaged_from: Count | None = None
     """From this interval up to these records, the ledger's can't be read."""
+    receipt_key: ReceiptKey | None = None
 
 
 class Delivered(_Message, frozen=True):
@@ -657,6 +670,7 @@ Complaint = Literal[
     "nonsense",
     "spoiled_the_total",
     "disputed_a_sum",
+    "false_receipt",
     "no_generator_row",
     "keeps_restarting",
 ]
@@ -886,6 +900,8 @@ class Countersignature(_Message, frozen=True):
     nonce: int
     record: RecordBody
     """The body of the interval's one countersigned record. It may be an earlier leader's."""
+    receipt_key: ReceiptKey | None = None
+    """If the receipts did not bear out its terms."""
 
 
 AuditRefusalReason = Literal[

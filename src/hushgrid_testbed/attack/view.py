@@ -93,7 +93,8 @@ def everyones_view(transcript: Transcript, home: Flags, prices: Floats) -> View:
     kept, nearest = kept_columns(columns.secret, weighted=True), _nearest(probes, prices)
     projection = np.zeros((len(kept), WIDTH))
     np.add.at(projection[:, TARGET], nearest, TO_TARGETS / UNITS_PER_KW)
-    projection[len(probes) : len(probes) + 2, CANARY] = np.eye(2) / UNITS_PER_KW
+    first_canary = np.searchsorted(kept, columns.first_canary)
+    projection[first_canary : first_canary + 2, CANARY] = np.eye(2) / UNITS_PER_KW
     projection[-1, WEIGHT] = 1 / columns.weight_unit
     truth = canaries(announce.pass_id, transcript.agents.agent, columns.canaries)[:, :2] / UNITS_PER_KW
     replies = replace(transcript.replies, values=transcript.replies.values.reshape(-1, columns.open)[:, kept])

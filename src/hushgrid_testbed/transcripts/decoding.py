@@ -1,5 +1,6 @@
 """From the frames that hosts exchanged to the messages of single agents, for whom a host only stands in."""
 
+import dataclasses
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from functools import lru_cache
@@ -11,8 +12,9 @@ from scipy.sparse import csr_array
 
 from hushgrid.consensus.certificate import Columns
 from hushgrid.consensus.masks import SECRET_ROUNDS
+from hushgrid.consensus.receipts import Receipts
 from hushgrid.consensus.recovery import Fact
-from hushgrid.consensus.seals import FleetSeals
+from hushgrid.consensus.seals import FleetSeals, Seals
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.graph import LAYERS, to_bitmap
 from hushgrid.fleet.wiring import Graph
@@ -82,6 +84,13 @@ def decode_pass(fleet: Fleet, entries: Sequence[Entry], seal_key: SealKey) -> Tr
     seals = np.zeros((fleet.agents, len(kept)), np.int64)
     for place, column in enumerate(kept[kept < columns.sealed].tolist()):
         seals[:, place] = fleet_seals.one_by_one(column)
+    unpadded = dataclasses.replace(replies, values=replies.values.copy())
+    for place in np.flatnonzero(replies.fact == Fact.OWN_INPUT).tolist():
+        agent = int(replies.about[place])
+        host = int(fleet.host[agent])
+        own = Receipts(Seals(seal_key_in(fleet, host, seal_key(host)), announce.digest), agent, columns)
+        nothing = np.zeros((1, columns.open), np.int64)
+        unpadded.values[place] -= own.padded(Fact.OWN_INPUT, [graph.local_index[agent]], nothing)[0]
     return Transcript(
         announce=announce,
         agents=agents,
@@ -91,7 +100,7 @@ def decode_pass(fleet: Fleet, entries: Sequence[Entry], seal_key: SealKey) -> Tr
         open_shares=_shares(graph, entries, "open", len(kept) + 1),
         replies=replies,
         repairs=_repairs(entries, columns),
-        inputs=_inputs(edges, secret, _every_masked_input(masked_inputs, replies, kept), seals),
+        inputs=_inputs(edges, secret, _every_masked_input(masked_inputs, unpadded, kept), seals),
         seals=AgentSeals(agents.agent, seals),
         openings=openings,
     )

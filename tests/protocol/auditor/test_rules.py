@@ -96,8 +96,8 @@ def test_the_canary_is_not_counted_fixes_no_set_and_is_no_probes_column():
     announce = auditor.announce()
     reply = auditor.ask(m.AskCanarySeals(1, 0, announce))
     seals = seals_of(FLEET, announce, EVERYONE)
-    hiding = {seals.one_by_one(column)[7] for column in range(len(LADDER))}
-    assert np.array_equal(m.view(reply.each, np.int64), seals.one_by_one(len(LADDER)))
+    hiding = {seals.one_by_one(column)[7] for column in range(len(LADDER) + 1)}
+    assert np.array_equal(m.view(reply.each, np.int64), seals.one_by_one(len(LADDER) + 1))
     assert len(auditor.log.entries) == 1
     for length in range(1, len(LADDER) + 1):  # a shorter ladder has its canary where this has a probe
         shorter = replace(announce, probes=LADDER[:length])
@@ -110,7 +110,9 @@ def test_the_canary_is_not_counted_fixes_no_set_and_is_no_probes_column():
 def test_an_exact_opening_is_the_sum_of_the_participants_seals():
     auditor, announce = opened_once(LESS_VICTIM)
     seals = seals_of(FLEET, announce, LESS_VICTIM)
-    assert auditor.open(announce, LESS_VICTIM, 3) == m.Opening(1, seals.total(3), seals.total(len(LADDER)))
+    assert auditor.open(announce, LESS_VICTIM, 3) == m.Opening(
+        1, seals.total(3), seals.total(len(LADDER) + 1)
+    )
 
 
 @pytest.mark.parametrize("blurred_first", [False, True])
@@ -202,7 +204,7 @@ def test_a_blurred_opening_carries_the_blur_and_every_replica_gives_the_same():
     auditor, announce = opened_once(exact=False)
     reply, seals = auditor.open(announce, EVERYONE, 3, exact=False), seals_of(FLEET, announce, EVERYONE)
     assert signed(reply.total - seals.total(3)) == rules.blur(SECRET, FLEET, announce, EVERYONE, 3) != 0
-    assert reply.canary_total == seals.total(len(LADDER))
+    assert reply.canary_total == seals.total(len(LADDER) + 1)
     assert Replica(FLEET, twin=auditor).open(announce, EVERYONE, 3, exact=False) == reply
 
 

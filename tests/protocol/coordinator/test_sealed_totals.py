@@ -31,7 +31,7 @@ SEALED = SealedTotals(
     consensus="sum",
     gossiped=Totals([-(2**63), 1, 2**63 - 2], 0.5),
     canary_seals=-7,
-    ratio_terms=[100, 200, -(2**63), 400, 500, 555, 600],
+    ratio_terms=[100, 200, -(2**63), 300, 400, 500, 555, 600],
     generators=bytes(range(48)),
 )
 
@@ -82,8 +82,8 @@ def test_a_total_is_exact_although_the_seals_wrap_round(total_kw, seals):
 
 def test_the_record_takes_the_seals_off_its_two_prices_and_no_other_column():
     seals = {0: 1, 1: 2, 2: 3}
-    assert SEALED.terms_for(bracket(20.0, 30.0), seals, FLEET.agents) == [198, 2**63 - 3, 400, 500, 600]
-    assert SEALED.terms_for(bracket(10.0, 10.0), seals, FLEET.agents) == [99, 99, 400, 500, 600]
+    assert SEALED.terms_for(bracket(20.0, 30.0), seals, FLEET.agents) == [198, 2**63 - 3, 300, 400, 500, 600]
+    assert SEALED.terms_for(bracket(10.0, 10.0), seals, FLEET.agents) == [99, 99, 300, 400, 500, 600]
     assert replace(SEALED, ratio_terms=[]).terms_for(bracket(20.0, 30.0), seals, FLEET.agents) == []
 
 

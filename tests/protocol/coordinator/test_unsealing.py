@@ -26,7 +26,7 @@ def summed(auditor, search, number, crossing_at, kw_a_cell):
     seals = seals_of(FLEET, announce, FLEET.active)
     totals_kw = (crossing_at - 0.5 - np.searchsorted(GRID, announce.probes)) * kw_a_cell
     totals = [signed(int(kw * UNITS_PER_KW) + seals.total(column)) for column, kw in enumerate(totals_kw)]
-    canary, everyone = seals.total(len(totals)), pack_flags(FLEET.active)
+    canary, everyone = seals.total(len(totals) + 1), pack_flags(FLEET.active)
     return SealedTotals(announce, search.window, everyone, b"", totals, "tree", None, canary, [], b"")
 
 

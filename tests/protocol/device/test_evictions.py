@@ -6,10 +6,23 @@ So the coordinator must never be handed that masked input too: not late, and not
 import numpy as np
 import pytest
 
+from hushgrid.consensus.certificate import Columns
+from hushgrid.consensus.receipts import Receipts
 from hushgrid.consensus.recovery import Fact
+from hushgrid.consensus.seals import Seals
 from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
+from hushgrid_testbed.simulator.stores import FixedAuditorKeys
 from tests.protocol.device.support import HOST, Stopped, Withhold
+
+
+def without_pads(host: Stopped, fact: Fact) -> np.ndarray:
+    """The rows of its last reply, which was to a request for every edge or for none."""
+    announce = host.all(m.Announce)[-1]
+    columns = Columns.of(len(announce.probes), announce.fanout, host.fleet.agents)
+    rows = m.view(host.all(m.RecoveryReply)[-1].rows[fact], np.int64).reshape(-1, fact.width(columns))
+    receipts = Receipts(Seals(FixedAuditorKeys().seal_key(HOST.number), announce.digest), 0, columns)
+    return rows - receipts.padded(fact, range(len(rows)), np.zeros_like(rows))
 
 
 def test_a_masked_input_that_comes_after_the_report_is_not_kept() -> None:
@@ -27,7 +40,7 @@ def test_a_masked_input_that_comes_after_the_report_is_not_kept() -> None:
         host.cluster.network.processes[HOST].node.receive_untouched(sender, message)
     every_edge = list(range(len(host.wiring.into)))
     host.tell(host.ask(1, [], {Fact.MASKED_INPUT: every_edge, Fact.OPEN_HEARD: every_edge}))
-    assert not any(b"".join(host.all(m.RecoveryReply)[-1].rows))
+    assert not any(without_pads(host, fact).any() for fact in Fact)
 
 
 def test_a_host_that_was_evicted_while_stalled_is_asked_for_nothing_when_it_wakes() -> None:
@@ -50,5 +63,4 @@ def test_open_rounds_are_heard_only_from_neighbours_whose_masked_input_came(lost
     host = Stopped(m.Report, lose_masked_inputs)
     assert any(shares.phase == "open" and not shares.totals for shares in host.all(m.Shares))  # received
     host.tell(host.ask(1, [], {Fact.OPEN_HEARD: list(range(len(host.wiring.into)))}))
-    running_sums = m.view(host.all(m.RecoveryReply)[-1].rows[Fact.OPEN_HEARD], np.int64)
-    assert running_sums.any() == (not lost)
+    assert without_pads(host, Fact.OPEN_HEARD).any() == (not lost)

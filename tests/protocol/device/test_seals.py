@@ -23,7 +23,7 @@ def test_every_probe_and_the_first_canary_carry_a_seal_that_only_the_auditors_ke
     transcript = decode_pass(host.fleet, entries, FixedAuditorKeys().seal_key)
     agents, seals = transcript.inputs.agent, transcript.seals.values
     bids = host.cluster.bids_of(0).responses(agents, np.array(announce.probes), host.fleet.limits)
-    bare = np.hstack([bids, canaries(announce.pass_id, agents, TREE_CANARIES)])
+    bare = np.hstack([bids, np.zeros_like(bids[:, :1]), canaries(announce.pass_id, agents, TREE_CANARIES)])
     bare = np.column_stack([bare, np.zeros_like(agents)])  # in the checksum's place
     assert len(agents) == host.fleet.agents
     assert np.array_equal(

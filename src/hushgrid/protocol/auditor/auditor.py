@@ -101,6 +101,8 @@ class AuditorMachine:
         self._pass: tuple[bytes, Fleet, Secrets, PassSeals] | None = None
         self._set: _SealedSet | None = None
         """The last that were asked about."""
+        self._receipt_key: m.ReceiptKey | None = None
+        """For the first request, if its receipts have failed."""
         self._keys_to_agree: Iterator[bytes] = iter(())
 
     def step(self, event: Event) -> Step:
@@ -253,25 +255,31 @@ class AuditorMachine:
         announce, sealed = asked.announce, self._sealed_set(asked)
         fleet, secrets, seals = self._seals(announce)
         columns = Columns.of(len(announce.probes), announce.fanout, fleet.agents)
-        needed = [*asked.columns, *range(columns.first_canary, columns.checksum)]
+        needed = [*asked.columns, *range(columns.hidden, columns.checksum)]
         taken_off = np.zeros(columns.open, np.int64)
-        taken_off[needed[:3]] = [*map(sealed.total, asked.columns), sealed.canary_total]
+        taken_off[needed[:4]] = [*map(sealed.total, needed[:3]), sealed.canary_total]
         agents = np.flatnonzero(sealed.participants).astype(np.int32)
         every_column = public_terms(columns, announce.pass_id, agents, -taken_off)
         bare, terms = [every_column[column] for column in (*needed, -1)], record.ratio_terms
         named = receipts.unpack_names(request.receipts.names) if request.receipts else None
+        readers = receipts.unpack_names(request.receipts.readers) if request.receipts else None
         if (
             request.receipts
             and named is not None
-            and np.isin(receipts.hosts_of(named), fleet.host[fleet.active]).all()
+            and readers is not None
+            and np.isin(receipts.hosts_of(np.append(named, readers)), fleet.host[fleet.active]).all()
             and (record.price_lo, record.price_hi) == tuple(announce.probes[each] for each in asked.columns)
             and len(terms) == len(bare)
         ):
             key = receipts.draw_key(secrets.blur_key, announce.digest)
             correction = np.array(terms[:-1], np.int64) - np.array(bare[:-1], np.int64)
+            correction[2] = terms[2]  # the leader is never told the hidden canary's seals
             sums, tops = request.receipts.sums, request.receipts.tops
             if receipts.bear_out(sums, tops, correction, needed, named, key, seals.of_host):
-                return terms
+                hiding = sum(receipts.hiding(each, seals.of_host) for each in (named, readers))
+                return [*terms[:2], signed(terms[2] + bare[2] - hiding), *terms[3:]]
+            pads = receipts.pads_by_host(named, key, needed, seals.of_host)
+            self._receipt_key = m.ReceiptKey(announce.pass_id, key, needed, pads)
         hosts = [] if named is None else np.unique(receipts.hosts_of(named))[:_MOST_HOSTS_LISTED].tolist()
         log.error(
             "the totals of interval %d may be forged, unless one of these hosts gave a false receipt",
@@ -303,10 +311,11 @@ class AuditorMachine:
                 self._finish(m.GeneratorSeals(request.nonce, self._generator_seals(request)))
             case m.AskCountersignature():
                 assert audit.record
-                self._finish(m.Countersignature(request.nonce, audit.record))
+                self._finish(m.Countersignature(request.nonce, audit.record, self._receipt_key))
 
     def _finish(self, reply: m.AuditReply) -> None:
         self._context.send([self._waiting.popleft().peer], reply)
+        self._receipt_key = None
         if self._waiting:
             self._context.do(ReadLog())
 
@@ -337,7 +346,8 @@ class AuditorMachine:
     def _seals(self, announce: m.Announce) -> tuple[Fleet, Secrets, PassSeals]:
         if self._pass is None or self._pass[0] != announce.digest:
             fleet, secrets = self._directories[announce.version]
-            seals = PassSeals(fleet, secrets.seal_key, announce.digest, len(announce.probes) + 1)
+            columns = Columns.of(len(announce.probes), announce.fanout, fleet.agents)
+            seals = PassSeals(fleet, secrets.seal_key, announce.digest, columns.sealed)
             self._pass = announce.digest, fleet, secrets, seals
         return self._pass[1:]
 

@@ -380,7 +380,7 @@ class Cell:
         return self._summing.summed
 
     def _broadcast(self, request: m.Deliver) -> Waiting:
-        self._note_complaints()
+        self._note_complaints(request.receipt_key)
         self.delivery.spread_directory()  # it may name the key that has signed
         if request.ratios and self._summing and (reader := self._summing.current.announce.reader) is not None:
             self._context.send([Peer("host", reader)] * 2, request.ratios)
@@ -388,7 +388,7 @@ class Cell:
         give_up_at = self._context.now() + request.wait_s
         return Waiting(audience.keys, lambda host: self._owes_a_word(host, audience[host], give_up_at))
 
-    def _note_complaints(self) -> None:
+    def _note_complaints(self, receipt_key: m.ReceiptKey | None) -> None:
         """Against the hosts that lost their place, or whose agents did. A restart clears all but a lie."""
         self._complaints = {}
         if (roster := self._roster) is None:
@@ -399,6 +399,9 @@ class Cell:
                 self._complaints[numbers[host]] = why
         for host, why in (roster.offenders | (summing.current.offenders if summing else {})).items():
             self._complaints[numbers[host]] = why
+        for number in summing.current.false_receipts(receipt_key) if summing else ():
+            log.error("host %d gave a false receipt, or none", number)
+            self._complaints.setdefault(number, "false_receipt")
 
     def _owes_a_word(self, host: int, standing: Standing, give_up_at: float) -> bool:
         return (

@@ -88,6 +88,11 @@ class CellPass:
         named: dict[int, Complaint] = dict.fromkeys(self.repair.disputants(), "disputed_a_sum")
         return named | dict.fromkeys(self.repair.guilty, "spoiled_the_total")
 
+    def false_receipts(self, key: m.ReceiptKey | None) -> list[int]:
+        """The hosts, by their numbers in the whole fleet, that spoiled the receipts for the correction."""
+        is_for_this_pass = key and key.pass_id == self.announce.pass_id
+        return [] if self.keys is None else self._receipts.at_fault(key if is_for_this_pass else None)
+
     # Announce, and Present.
 
     def _announcements(self) -> dict[int, m.Announce]:
@@ -244,9 +249,9 @@ class CellPass:
         self._count_step(host, sum(len(about) for _, about, _ in facts) < sum(map(len, self._asked[host])))
         for fact, about, rows in facts:
             self.recovery.hand_in(fact, about, rows)
-            if len(reply.receipts) == len(Fact):
-                named = names(self._fleet.host_numbers[host], fact, self._positions(fact)[about])
-                self._receipts.enter(fact, host, self._steps, about, named, rows, reply.receipts[fact])
+            named = names(self._fleet.host_numbers[host], fact, self._positions(fact)[about])
+            receipts = reply.receipts[fact] if len(reply.receipts) == len(Fact) else None
+            self._receipts.enter(fact, host, self._steps, about, named, rows, receipts)
         if host == self._fleet.host[self._roll.reader]:
             self._readers_word = reply.ratio
 
@@ -301,6 +306,9 @@ class CellPass:
         if ratio and self._fleet.part and not (signed and signed[1].columns == ratio[0].tolist()):
             ratio = None
         correction = ratio[1] - seals if ratio else total
+        readers = []
+        if ratio and signed:
+            readers = names(signed[0], Fact.MASS, [self.graph.local_index[self._roll.reader]]).tolist()
         return m.CellTotal(
             participants=participants.tobytes(),
             total=total.tobytes(),
@@ -311,7 +319,9 @@ class CellPass:
             gossiped=self._gossiped(agents, ratio[0], correction, total) if ratio else None,
             generators=self._generator_rows[participants[self._generators]].tobytes(),
             generators_checksum=int(self._generator_checksums[participants[self._generators]].sum()),
-            receipts=self._receipts.summed(self._rows_of_the_correction(has_ratio=ratio is not None)),
+            receipts=self._receipts.summed(
+                self._rows_of_the_correction(has_ratio=ratio is not None), readers
+            ),
         )
 
     def _rows_of_the_correction(self, has_ratio: bool) -> dict[int, Index]:

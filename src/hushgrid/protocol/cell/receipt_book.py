@@ -1,21 +1,33 @@
 """The receipts that a cell's hosts have given in one pass: see `consensus.receipts`."""
 
-from collections.abc import Mapping
-from contextlib import suppress
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
-from hushgrid.consensus.receipts import REPAIRED, Halves, as_counted, pack_names
-from hushgrid.market.units import Index, Ints
+from hushgrid.consensus.receipts import REPAIRED, Halves, are_true, as_counted, hosts_of, pack_names
+from hushgrid.market.units import Flags, Index, Ints
 from hushgrid.protocol import messages as m
+
+
+class _Given(NamedTuple):
+    """By row."""
+
+    about: Index
+    """Its agent or edge."""
+    names: Ints
+    rows: Ints
+    receipts: Halves
+    has_receipt: Flags
 
 
 class ReceiptBook:
     def __init__(self, columns: int) -> None:
         self._columns = columns
-        self._given: dict[tuple[int, int, int], tuple[Index, Ints, Halves, NDArray[np.int32]]] = {}
-        """By kind, host and step: the rows' agents or edges, names, receipts and top halves."""
+        self._given: dict[tuple[int, int, int], _Given] = {}
+        """By kind, host and step."""
+        self._counted: Mapping[int, Index] = {}
+        """As last summed."""
 
     def enter(
         self,
@@ -28,24 +40,57 @@ class ReceiptBook:
         receipts: memoryview | None,
     ) -> None:
         """A row counts without its receipt too. Only a host's newest row in a repair does."""
-        key = kind, host, 0 if kind == REPAIRED else step
-        self._given.pop(key, None)
-        with suppress(m.Malformed):
-            given = m.view(receipts or b"", np.uint32, len(about), self._columns)
-            tops = as_counted(kind, rows[:, : self._columns]) >> 32
-            self._given[key] = about, names, given, tops.astype(np.int32)
+        try:
+            given, has_receipt = m.view(receipts or b"", np.uint32, len(about), self._columns), True
+        except m.Malformed:
+            given, has_receipt = np.zeros((len(about), self._columns), np.uint32), False
+        entry = _Given(about, names, rows[:, : self._columns], given, np.full(len(about), has_receipt))
+        self._given[kind, host, 0 if kind == REPAIRED else step] = entry
 
-    def summed(self, counted: Mapping[int, Index]) -> m.SummedReceipts | None:
+    def summed(self, counted: Mapping[int, Index], readers: Sequence[int] = ()) -> m.SummedReceipts | None:
         """For these rows, by kind. None if any has no receipt."""
-        named, sums = [np.empty(0, np.int64)], np.zeros(self._columns, np.uint32)
-        top_sums = np.zeros(self._columns, np.int64)
-        for kind, wanted in counted.items():
-            if given := [each for key, each in self._given.items() if key[0] == kind and len(wanted)]:
-                about, names, receipts, tops = (np.concatenate(parts) for parts in zip(*given, strict=True))
-                counts = np.isin(about, wanted)
-                named.append(names[counts])
-                sums += receipts[counts].sum(axis=0, dtype=np.uint32)
-                top_sums += tops[counts].sum(axis=0, dtype=np.int64)
-        if sum(map(len, named)) != sum(map(len, counted.values())):
+        self._counted = counted
+        given = self._as_counted()
+        if not given.has_receipt.all():
             return None
-        return m.SummedReceipts(pack_names(np.concatenate(named)), sums.tobytes(), top_sums.tobytes())
+        return m.SummedReceipts(
+            names=pack_names(given.names),
+            sums=given.receipts.sum(axis=0, dtype=np.uint32).tobytes(),
+            tops=(given.rows >> 32).sum(axis=0).tobytes(),
+            readers=pack_names(np.array(readers, np.int64)),
+        )
+
+    def at_fault(self, key: m.ReceiptKey | None) -> list[int]:
+        """The hosts with a row in that sum that has no receipt, or one that the `key` shows to be false."""
+        if key is None and all(each.has_receipt.all() for each in self._given.values()):
+            return []
+        given = self._as_counted()
+        hosts = hosts_of(given.names)
+        found = set(hosts[~given.has_receipt].tolist())
+        if key and all(column < self._columns for column in key.columns):
+            order = hosts.argsort()
+            hosts = hosts[order]
+            receipts, rows = given.receipts[:, key.columns][order], given.rows[:, key.columns][order]
+            for host, pads in key.pads.items():
+                own = slice(*np.searchsorted(hosts, [host, host + 1]))
+                can_check = len(rows[own]) and len(pads) == rows[0].nbytes
+                if can_check and not are_true(receipts[own], rows[own], key.key, m.view(pads, np.int64)):
+                    found.add(host)
+        return sorted(found)
+
+    def _as_counted(self) -> _Given:
+        none = np.empty((0, self._columns), np.int64)
+        parts = [
+            _Given(np.empty(0, np.int32), none[:, 0], none, none.astype(np.uint32), np.empty(0, np.bool_))
+        ]
+        for kind, wanted in self._counted.items():
+            if of_kind := [each for key, each in self._given.items() if key[0] == kind and len(wanted)]:
+                given = _joined(of_kind)
+                counts = np.isin(given.about, wanted)
+                given = _Given._make(each[counts] for each in given)
+                parts.append(given._replace(rows=as_counted(kind, given.rows)))
+        return _joined(parts)
+
+
+def _joined(parts: list[_Given]) -> _Given:
+    return _Given._make(map(np.concatenate, zip(*parts, strict=True)))

@@ -59,6 +59,7 @@ class Clearing:
         resources.searches.clear()
         resources.searches[gate.interval] = self._search
         self.summing = Summing(resources, cells, gate, self._search)
+        self.receipt_key: m.ReceiptKey | None = None
         self._token: bytes | None = None
         self._resumed: set[int] = set()
         """The passes that it has read back. Each gets one try."""
@@ -179,6 +180,7 @@ class Clearing:
             return self._decide(Verdict("no_certificate"))
         request = unsealing.ask_to_countersign(self._context.nonce(), record, seals.each)
         countersigned = yield from self._auditor.answer(request, m.Countersignature)
+        self.receipt_key = countersigned.receipt_key
         return self._conclude(countersigned.record)
 
     _WORK: ClassVar[dict[ClearingPhase, Callable[["Clearing"], Work[ClearingPhase]]]] = {

@@ -129,7 +129,9 @@ class SealedTotals(msgspec.Struct, frozen=True):
             return None
         needed = self._needed(bracket, agents)[:-1]
         sums, tops = view(self.receipts.sums, np.uint32), view(self.receipts.tops, np.int64)
-        return SummedReceipts(self.receipts.names, sums[needed].tobytes(), tops[needed].tobytes())
+        return msgspec.structs.replace(
+            self.receipts, sums=sums[needed].tobytes(), tops=tops[needed].tobytes()
+        )
 
     def _needed(self, bracket: Bracket, agents: int) -> list[int]:
         columns = Columns.of(len(self.at_probes), self.announce.fanout, agents)
@@ -138,12 +140,15 @@ class SealedTotals(msgspec.Struct, frozen=True):
 
 
 def _together(cells: list[SummedReceipts | None]) -> SummedReceipts | None:
-    names, sums, tops = [], [], []
+    names, sums, tops, readers = [], [], [], []
     for each in cells:
         if each is None or (named := unpack_names(each.names)) is None:
             return None
+        if (reader := unpack_names(each.readers)) is None:
+            return None
         names.append(named)
+        readers.append(reader)
         sums.append(view(each.sums, np.uint32))
         tops.append(view(each.tops, np.int64))
     together = np.sum(sums, axis=0, dtype=np.uint32).tobytes(), np.sum(tops, axis=0).tobytes()
-    return SummedReceipts(pack_names(np.concatenate(names)), *together)
+    return SummedReceipts(pack_names(np.concatenate(names)), *together, pack_names(np.concatenate(readers)))

@@ -133,7 +133,7 @@ class DevicePass:
         own = sealed[self.wiring.generator]
         own_checksums = checksum_of_first(len(probes), own)
         self._generator_rows = np.column_stack([own[:, : len(probes)], own_checksums])
-        self._receipts = Receipts(seals, agents[0], columns.sealed, columns.checksum)
+        self._receipts = Receipts(seals, agents[0], columns)
         self._secret.start(sealed)
         return self._enter(DevicePhase.SENDING_SECRETS)
 

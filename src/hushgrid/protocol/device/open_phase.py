@@ -97,6 +97,11 @@ class OpenPhase:
             generators_checksum=int(generators[:, -1].sum()),
         )
 
+    def readers_row(self) -> Ints:
+        """Its mass as it is handed in. There is no row unless the reader is on this host."""
+        place = np.flatnonzero(self._wiring.agents == self.roll.reader).astype(np.int32)
+        return self._receipts.padded(Fact.MASS, place, self.rounds.mass[place])
+
     def recovery_reply(
         self, request: m.RecoveryRequest, alive: Flags, ratio: m.SignedRatio | None
     ) -> m.RecoveryReply:
@@ -104,6 +109,10 @@ class OpenPhase:
             raise Rejected("impossible_request")
         wanted = {fact: view(about, np.int32) for fact, about in zip(Fact, request.wanted, strict=True)}
         given, rows = self._replies.answer(view(request.evicted, np.int32), wanted, alive)
+        rows = [
+            self._receipts.padded(fact, wanted[fact][gives], own) if len(own) else own
+            for fact, gives, own in zip(Fact, given, rows, strict=True)
+        ]
         receipts = [
             pack(self._receipts.of(request.key, fact, wanted[fact][gives], own) if len(own) else own)
             for fact, gives, own in zip(Fact, given, rows, strict=True)
@@ -121,7 +130,7 @@ class OpenPhase:
         )
         sent = self._replies.canaries(Fact.SECRET_SENT, self._columns.first_canary, giving)
         heard = self._replies.canaries(Fact.SECRET_HEARD, self._columns.first_canary, giving)
-        key = request.key
+        key, (row,) = request.key, self._receipts.padded(REPAIRED, [request.step], row[None])
         receipt = None if key is None else pack(self._receipts.of(key, REPAIRED, [request.step], row[None]))
         return m.RepairReply(
             request.pass_id, request.step, pack(giving), pack(row), pack(sent), pack(heard), receipt

@@ -59,6 +59,7 @@ class OwnRatio:
         self._also_to: list[Peer] = []
         if setting.announce.reader is not None:
             self._reader_host, self._to_spread = setting.announce.reader, self._mass[:0]
+        self._to_hand_in = played.readers_row() if setting.fleet.part else self._mass[:0]
         self._counted_out = played.counted_out
         self._signed: m.SignedRatio | None = None
 
@@ -68,7 +69,7 @@ class OwnRatio:
 
     def to_hand_in(self) -> m.SignedRatio | None:
         """Only a cell's reader has anything."""
-        return self._sign(self._mass[0].tolist()) if len(self._mass) and self._setting.fleet.part else None
+        return self._sign(self._to_hand_in[0].tolist()) if len(self._to_hand_in) else None
 
     def add_up(self, cells: m.CellRatios, leader: Peer) -> None:
         if cells.pass_id != self.pass_id or self._also_to or not cells.ratios:
@@ -89,7 +90,7 @@ class OwnRatio:
     def hear(self, ratio: m.SignedRatio) -> None:
         """Only the first that the reader's host has signed."""
         if not self.has_come and self._setting.alive.any():
-            self._verify(self._reader_host, ratio, 2 + self._setting.columns.canaries + 1)
+            self._verify(self._reader_host, ratio, 3 + self._setting.columns.canaries + 1)
             self._pass_on(ratio)
 
     def prices(self, record: Record) -> OwnPrices:

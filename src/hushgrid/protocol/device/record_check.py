@@ -40,4 +40,4 @@ def own_prices(record: Record, own: OwnTotals, exact: bool, limits: Limits) -> t
     doubt_kw += record.rounding_kw
     price = np.where((short_kw >= -doubt_kw) & (long_kw <= doubt_kw), within, beyond)
     can_tell = own.bound_kw <= np.maximum(span_kw, balance_tolerance_kw(record.supply_kw))
-    return np.where(can_tell, price, np.nan), differs
+    return np.where(can_tell & own.are_of_the_set, price, np.nan), differs

@@ -19,6 +19,8 @@ import numpy as np
 from scipy.sparse import coo_array
 from scipy.sparse.csgraph import connected_components
 
+from hushgrid.consensus.certificate import Columns
+from hushgrid.consensus.checksum import mismatches
 from hushgrid.consensus.recovery import Fact
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.graph import to_bitmap
@@ -150,9 +152,12 @@ class PassLog:
         rest = view(reply.masked_inputs, np.int64) + sum(sign * self._sums[edge] for edge, sign in left_off)
         rest -= sum(self._masked_inputs[agent] for agent in givers & self._masked_inputs.keys())
         unknown = givers - self._masked_inputs.keys()
+        announce = self._parts[host].announce
+        columns = Columns.of(len(announce.probes), announce.fanout, self._fleet.agents)
+        unpadded = np.delete(rest, [columns.hidden, columns.checksum])
         if len(unknown) == 1:
             self._masked_inputs[unknown.pop()] = rest
-        elif unknown or rest.any():
+        elif unknown or unpadded.any() or mismatches(rest):
             raise Unexplained(f"host {host}'s row in a repair is not the sum of known masked inputs")
 
     def _open_sums_heard(self, host: int, agent: int) -> Iterator[Ints]:
