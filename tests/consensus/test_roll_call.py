@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from hypothesis import given
+from hypothesis import example, given
 from scipy.sparse import coo_array
 from scipy.sparse.csgraph import connected_components, shortest_path
 
@@ -82,9 +82,13 @@ def test_those_present_answered_have_cover_and_form_one_group(seed, loss, absent
 
 @examples
 @given(seeds, losses, some_agents)
+@example(113, 0.7, {1, 7, 11, 14, 17})  # nobody has cover
 def test_routes_are_shortest_paths_along_counted_edges_to_one_reader(seed, loss, absent):
     run = after_the_roll_call(seed, absent, loss=loss)
     depth, route = run.roll.depth, run.roll.route
+    if not run.roll.present.any():
+        assert (depth == -1).all() and (route == -1).all()
+        return
     (reader,) = np.flatnonzero(depth == 0)
     distance = shortest_path(counted_graph(run), unweighted=True)[:, reader]
     assert np.array_equal(depth, np.nan_to_num(distance, posinf=-1))
