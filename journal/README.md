@@ -148,6 +148,7 @@ on direct links. Clearing took up to 1.2 s instead of 0.2. Every interval was fr
 - [Checking a run from outside](checking.md)
 - [Clocks](clocks.md)
 - [A console that can't slow clearing, or mislead](console.md)
+- [What the fixes cost in time](cost-of-the-fixes.md)
 - [The coordinator, when each home is a host](coordinator-scaling.md)
 - [Testing the defences](defences.md)
 - [Devices: who keeps them safe](devices.md)
