@@ -49,3 +49,5 @@ The attack also found claims that stopped a market with one store: [N21](N21-cla
 - A stale record is up to half a second later, and its claim, with the whole record, goes to every host and into its journal. That was not measured at scale. A host's grant waits for its disk.
 - If a leader dies just before its append and its store is then lost or put back, the fresh record is written after its deadline. Devices judge its age themselves.
 - Protocol: version 6. All nodes upgrade together. The head of the auditor's log has one more field, and older logs are read as they are.
+
+An independent attack tried leaders that die around the append, with and without the auditor, and restarted hosts. It found that an earlier claim which one small host had granted outranked the auditor's, so a successor on another store wrote a different stale record. Hosts now outrank the auditor only with most of the agents (`one_small_host`, which failed before). The late fresh record has an expected failure, `put_back_before_the_append`.

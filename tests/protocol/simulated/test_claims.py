@@ -9,7 +9,7 @@ from hushgrid.protocol import messages as m
 from hushgrid.protocol.signing import sign_claim, sign_record
 from hushgrid_testbed.simulator.stores import FixedMembership, VirtualLedger
 from tests.findings.simulated import LEADER, once_at
-from tests.protocol.simulated.test_lost_records import INTERVALS, OLD_KEY, Story, old_key  # noqa: F401
+from tests.protocol.simulated.test_lost_records import INTERVALS, OLD_KEY, Story, gate_s, old_key  # noqa: F401
 
 
 def plant(story: Story, interval: int, **fields) -> None:
@@ -149,3 +149,49 @@ def test_a_fresh_record_that_its_own_store_lacks_is_not_written_after_its_deadli
     once_at(story.cluster, "before appending", 2, strike)
     story.assert_one_chain_that_clears()
     assert story.ledger.records[2].reason == "deadline"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F3: it looks like another leader's store")
+def test_nor_if_that_store_is_put_back_before_the_append():
+    story = Story()
+    story.play_to(1.5)
+    backup = dict(story.ledger.notices)
+
+    def strike():
+        story.stop([LEADER], until=3.2)
+        story.ledger.notices.update(backup)
+
+    once_at(story.cluster, "before appending", 2, strike)
+    story.play_to(3.9)
+    assert story.ledger.records[2].reason == "deadline"
+
+
+def test_an_earlier_claim_that_only_one_small_host_granted_does_not_outrank_the_auditors():
+    story = Story()
+    network, one = story.cluster.network, story.hosts[5]
+    to_the_rest = [(LEADER, host) for host in story.hosts if host != one]
+    story.play_to(1.5)
+    story.stop(story.auditors, until=3)
+
+    def cut_at_the_poll(_, message):
+        if isinstance(message, m.AskGrant):
+            story.alter = lambda _, message: message
+            network.cut(to_the_rest, gate_s(2.96) - network.now)
+        return message
+
+    def lose_the_store():
+        story.stop([LEADER], until=3.6)
+        del story.ledger.records[2:]
+
+    def cut_at_the_grant():
+        network.cut(to_the_rest, 3)
+        once_at(story.cluster, "after appending", 3, lose_the_store)
+
+    story.alter = cut_at_the_poll
+    story.play_to(2.95)
+    story.stop([one], until=3.5)
+    story.stop([LEADER], until=3.05)
+    once_at(story.cluster, "after granting", 2, cut_at_the_grant)
+    story.play_to(3.5)
+    assert (len(story.ledger.records), story.ledger.confirmed[-1].interval) == (2, 2)
+    story.assert_one_chain_that_clears()

@@ -101,11 +101,12 @@ class LedgerCheck:
     def claim_to_finish(self) -> tuple[m.Claim, Record] | None:
         """Of those that the auditor and hosts have granted for the next interval, the likeliest to be stored.
 
-        A stale record may have taken the place of a fresh one, but never the reverse.
+        A stale record may have taken the place of a fresh one, but never the reverse. Hosts outrank the
+        auditor only with most of the agents, since fewer can't allow an append.
         """
         head, claimed = self._cells.head, self.claimed
         found = [(self.claim, claimed)] if self.claim and claimed and claimed.follows(head) else []
-        agents: Counter[bytes] = Counter()
+        agents = Counter({claim.record: self._membership.fleet.agent_count // 2 for claim, _ in found})
         for cell in self._cells.numbers:
             for count, claim in self._witnesses_in(cell).granted:
                 record = self._record_in(claim)
