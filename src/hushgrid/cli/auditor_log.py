@@ -25,6 +25,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--first", type=int, metavar="INTERVAL", help=f"default: show {WINDOW} intervals")
     add("--last", type=int, metavar="INTERVAL", help="default: the newest")
     add("--agent", type=int, metavar="N", help="only when this agent was left out")
+    # These two choose only what is printed, so there is no gain to measure. They are off so that a person
+    # sees every interval. Turn on --warnings for the daily look, and --json for a program. See
+    # journal/auditor-warnings.md.
     add("--warnings", action="store_true", help="only intervals with warnings")
     add("--json", action="store_true", help="a line of JSON for each interval, which names who was absent")
 

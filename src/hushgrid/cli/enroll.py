@@ -86,6 +86,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     recover = action("recover", _recover, "after restoring a backup: catch up with the nodes' directory")
     action("list", None, "show every node")
     request = action("request", None, "on a node: make a key in DIR, and a request to send to the authority")
+    # Gains: a key that a thief of the old one lacks (nothing to measure). Off so that a repeated request is
+    # for the same key. Turn it on to change the key. See journal/H3-revocations-that-did-nothing.md.
     request.add_argument("--new-key", action="store_true", help="even if DIR has one; that is kept too")
     for command in (agents, renew, revoke, move):
         command.add_argument("node", metavar="NODE", help="such as host-3")
@@ -112,11 +114,16 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         keys = command.add_mutually_exclusive_group()
         keys.add_argument("--csr", type=Path, metavar="FILE", help="the node's request; it keeps its own key")
         if command is renew:
+            # Gains: a key that a thief of the old one lacks (nothing to measure). Off because a change of key
+            # takes more steps than a renewal. Turn it on if the key is lost or may be known. See
+            # journal/identity.md.
             keys.add_argument("--new-key", action="store_true", help="otherwise its key stays the same")
     for command in (retire, rate):
         command.add_argument("agents", nargs="+", metavar="AGENTS", help="such as 17, 100-199 or host-3")
     rate.add_argument("--rating-kw", type=parse_rating, required=True, help='or "none"')
     rules.add_argument("--min-share", type=float, required=True, help="from 0 to 1")
+    # Gains: older certificates end while the node goes on (nothing to measure). Off because a revocation
+    # should shut the node out. Turn it on as the last step of a change of key. See journal/identity.md.
     revoke.add_argument("--superseded", action="store_true", help="spare the newest certificate")
     for command in (revoke, revoke_keys):
         command.add_argument(
@@ -131,6 +138,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--directory", **files, help="nodes' directories, besides those of nodes that answer"
     )
     recover.add_argument("--certificate", **files, help=f"the {CERTIFICATE_FILE} of nodes certified since")
+    # Gains: a recovery can finish without every certificate (nothing to measure). Off because those nodes are
+    # out until they get new keys. Turn it on if a certificate can't be had. See journal/identity.md.
     recover.add_argument("--drop-unknown", action="store_true", help="end the keys that have no certificate")
 
 

@@ -14,6 +14,9 @@ from hushgrid.system.errors import BadInput
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("config", type=Path, metavar="HOME.toml", help="see docs/home.md")
+    # These choose only what is printed, so there is no gain to measure, and no journal entry. They are off
+    # because the usual use is to run the home and show what it does. Turn on --status to look at a running
+    # home, and --quiet if others can read its output.
     mode = parser.add_mutually_exclusive_group()
     mode.add_argument("--status", action="store_true", help="show the latest bid, setpoints and traffic")
     mode.add_argument("--quiet", action="store_true", help="keep bids and setpoints out of the output")

@@ -55,11 +55,18 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     AUDITOR_ETCD.add_to(parser)
     links = parser.add_mutually_exclusive_group().add_argument
     links("--broker", action="append", metavar="HOST:PORT", help=f"twice, for a pair (default {_BROKER})")
+    # Gains: 400,000 homes cleared in a median 2.8 to 2.9 s, against 5.4 to 5.5 s through brokers. Off because
+    # a home's router lets nothing in. Turn it on if all hosts can reach each other, as large ones in a data
+    # centre can. See journal/broker.md.
     links("--direct", action="store_true", help="no broker: every host listens at an address of its own")
     add = parser.add_argument_group("the grid connection").add_argument
     for name, meaning in _GRID_FLAGS.items():
         add(f"--{name.replace('_', '-')}", type=float, metavar="N", help=meaning)
+    # Gains: a market with no grid terms or meter to set up (nothing to measure). Off because a shortage then
+    # makes the interval stale. Turn it on if there is no grid connection. Its journal entry is the
+    # connection's, journal/grid.md; docs/grid.md describes it.
     add("--island", action="store_true", help="there is none, so a shortage is refused")
+    # Off by default: see `Terms.island` in market/connection.py, which it sets, and journal/grid.md.
     add("--shed-load", action="store_true", help="on an island, schedule a shortage as load to shed")
 
 

@@ -41,6 +41,9 @@ class Token(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
 class HttpConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     listen: str = "127.0.0.1:8480"
     """HOST:PORT. Without a host, loopback."""
+    # Gains: nobody on the network can read or alter this link (not measured). Off because it needs a
+    # certificate, and the default address is loopback. Turn it on if the console listens on any other. It has
+    # no journal entry of its own; this part's is journal/console.md.
     cert_file: str | None = None
     """PEM, relative to the config's folder. With `key_file` it turns TLS on."""
     key_file: str | None = None

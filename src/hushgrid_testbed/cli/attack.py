@@ -31,6 +31,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
     add("scenario", type=Path, metavar="SCENARIO", help="the scenario that was played")
     add("run", type=Path, metavar="RUN", help="what `hushgrid run --record-transcripts` wrote")
+    # Only the form of the output, so no gain to measure. Off for people, on for programs. See
+    # journal/attacks.md.
     add("--json", action="store_true", help="print every attack's outcome as JSON")
     add("--seed", type=int, default=0, help="draws the coalitions and the victims (default 0)")
     add("--top-up", type=int, default=3, metavar="N", help="simulate up to N more fleets (default 3)")

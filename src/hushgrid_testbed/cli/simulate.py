@@ -21,6 +21,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--homes", type=int, help="instead of 2 to 60. From 1,000 on, the search uses blurred openings"
     )
+    # These two gain stories with cells, and with a grid connection (not measured). They are off because they
+    # change the story that a seed tells. Turn them on after a change to either part. See
+    # journal/simulator.md.
     parser.add_argument("--cells", action="store_true", help="divide each fleet into cells")
     parser.add_argument("--grid", action="store_true", help="add a grid connection, and use the controls")
     parser.add_argument("--plant", choices=BUGS, help="plant this bug, to see it caught")

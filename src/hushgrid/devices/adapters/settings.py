@@ -40,6 +40,9 @@ class MqttConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     port: PortNumber = 1883
     username: str | None = None
     password: str | None = None
+    # Gains: nobody on the network can read or alter this link (not measured). Off because it needs a broker
+    # with a certificate. Turn it on if the broker is on another machine. It has no journal entry of its own;
+    # this part's is journal/devices.md.
     ca_file: Path | None = None
     """Connect over TLS, and trust this authority."""
     home: Name = "home"
@@ -54,6 +57,9 @@ class MqttConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 class OcppConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     host: Annotated[str, msgspec.Meta(min_length=1, max_length=253)] = "127.0.0.1"
     port: PortNumber = 9000
+    # Gains: nobody on the network can read or alter this link (not measured). Off because it needs a
+    # certificate that the charger trusts. Turn it on if the charger can use one. It has no journal entry of
+    # its own; this part's is journal/devices.md.
     certificate_file: Path | None = None
     """Serve over TLS, with this PEM file of certificate chain and key."""
 
@@ -67,6 +73,8 @@ class ChargerConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """To deliver each time that the car is plugged in."""
     departure: datetime.time
     connector: Annotated[int, msgspec.Meta(ge=1, le=64)] = 1
+    # Gains: the agent can start a charger that waits for a card (not measured). Off because anybody who plugs
+    # in then charges. Turn it on for such a charger in a private place. See journal/real-devices.md.
     start_tag: Annotated[str, msgspec.Meta(min_length=1, max_length=20)] | None = None
     """For a charger that waits for a card: start any car that is plugged in, under this tag."""
 

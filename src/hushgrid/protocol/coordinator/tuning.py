@@ -11,6 +11,9 @@ Positive = Annotated[float, msgspec.Meta(gt=0, le=3600)]
 
 
 class Tuning(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    # "gossip" gains: every device converges by itself, with no routes from the coordinator. Off because it
+    # sent 112 kB a home at 50,000 homes, about nine times what the tree does. Turn it on if that independence
+    # is worth the traffic. See journal/cheaper-gossip.md and journal/gather-or-gossip.md.
     consensus: Consensus = "tree"
     """The weighting of the open rounds. Gossip gives way to the tree when time is short."""
     fanout: Annotated[int, msgspec.Meta(ge=1, le=6)] | None = None
@@ -25,6 +28,10 @@ class Tuning(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """With intervals back to back, how long the first gate waits for all hosts."""
     delivery_s: Positive = timeouts.DELIVERY_S
     """How long to wait for hosts to say that they have acted."""
+    # Gains: with 4,000 homes in ten cells, 29, 23 and 37 s fell to 23, 15 and 27 s. Off because the last cell
+    # begins that much later, and the first left out up to 6% of healthy homes until `silence_s` was raised
+    # too. Turn it on if many cells share machines. See journal/emulating-homes.md and
+    # journal/real-machines.md.
     spread_s: Annotated[float, msgspec.Meta(ge=0, le=60)] = 0.0
     """Cells begin a pass one after another, over so long. It keeps queues short in what they share."""
     max_passes: Annotated[int, msgspec.Meta(ge=1, le=MAX_PASSES_JOINED)] = MAX_PASSES_JOINED

@@ -14,5 +14,8 @@ class AuditorConfig(NodeConfig, frozen=True, kw_only=True):
     """Replicas share one. It must not be a store that the operator holds."""
     http: dict[str, Any] | None = None
     """The settings of the console at which members read the log. It is another process."""
+    # Gains: a forecast from true prices, which the operator can't tilt (not measured by itself). Off because
+    # the board must keep the file up to date. Turn it on where day-ahead prices are published. See
+    # journal/planning.md.
     day_ahead: Path | None = None
     """A CSV file of wholesale prices, for the forecast."""
