@@ -41,7 +41,7 @@ def main(arguments: argparse.Namespace) -> int:
             journal,
             timed,
             config.expire_after,
-            take_outlook,
+            timed.timed(take_outlook) if take_outlook else None,
             LastTold(note_for(folder, config.timetable), timed.told),
         )
         hosts.append(host)

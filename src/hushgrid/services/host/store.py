@@ -8,7 +8,7 @@ After construction every method runs on the worker thread, in the order submitte
   pass. Otherwise it keeps what it was told on that record, or gets no setpoint: any other would contradict
   the record. A generator takes its line.
 - An agent that was retired before that pass gets none either, although its bid may have been frozen.
-- One that is enrolled after the gate has its bid frozen with the first pass that it is in.
+- One that the host's directory lacked at the gate has its bid frozen with the first pass that it is in.
 - Unless the host is exempt, its bids come from the signed outlook, which is frozen with them.
 - Every home's bid is rewritten for the board's fee and its envelope, whose version is frozen with it.
 - The record is saved before the equipment moves, so a restart never falls back to an older setpoint.
@@ -305,9 +305,10 @@ class Store:
                 raise OSError("the bids that went into an earlier pass are lost")
             frozen = self._read_bids(interval, agents, self._outlook_for(interval))
             self._known = self._limits_of(frozen)
-        elif len(newcomers := agents[agents >= frozen.enrolled_below]):
+        elif len(newcomers := self._not_read(agents, frozen)):
             bids = frozen.whole.joined(self._read_bids(interval, newcomers, frozen.outlook).whole)
-            frozen = Frozen.of(interval, bids, _past(agents), frozen.outlook, frozen.terms)
+            enrolled_below = max(frozen.enrolled_below, _past(agents))
+            frozen = Frozen.of(interval, bids, enrolled_below, frozen.outlook, frozen.terms)
             self._known = self._limits_of(frozen)
         self._frozen = frozen
         if not self._of_newest_gate or self._of_newest_gate.interval <= interval:
@@ -315,6 +316,13 @@ class Store:
         enrolled = among(frozen.sound.agent, agents)
         sound = frozen.sound if enrolled.all() else frozen.sound.select(enrolled)
         return frozen.for_a_pass(sound)
+
+    def _not_read(self, agents: Index, frozen: Frozen) -> Index:
+        """Those that the directory lacked at the gate: they are newer, or this host had seen them retired."""
+        active = self._membership.fleet.active
+        is_new = agents >= frozen.enrolled_below
+        retired = agents[~is_new & ~active.take(agents, mode="clip")]
+        return np.concatenate([retired[~among(retired, frozen.whole.agent)], agents[is_new]])
 
     def note(self, announce: Announce, agents: Index) -> None:
         interval = announce.interval

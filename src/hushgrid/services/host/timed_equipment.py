@@ -15,11 +15,15 @@ from collections.abc import Callable
 from dataclasses import replace
 from typing import Generic, TypeVar
 
+import numpy as np
+
 from hushgrid.market.bids import Bids
+from hushgrid.market.outlook import SignedOutlook
 from hushgrid.market.setpoints import Setpoints
+from hushgrid.market.terms import HomeTerms
 from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import Index, among
-from hushgrid.services.host.equipment import Equipment
+from hushgrid.services.host.equipment import Equipment, TakeOutlook
 
 log = logging.getLogger(__name__)
 
@@ -85,6 +89,7 @@ class TimedEquipment:
         self._read_limit_s = max(_LEAST_LIMIT_S, interval_s / 3)
         self._act_limit_s = max(_LEAST_LIMIT_S, interval_s)
         self._reads: list[_Call[Bids]] = []
+        self._outlooks: list[_Call[None]] = []
         self._lock = threading.Lock()
         self._acts: list[_Call[None]] = []
         """The newest is the last."""
@@ -97,6 +102,21 @@ class TimedEquipment:
         read = _Call("reading the bids", lambda: _for_each(agents, self._equipment.bids(interval, agents)))
         self._reads.append(read)
         return read.result(self._read_limit_s)
+
+    def timed(self, take_outlook: TakeOutlook) -> TakeOutlook:
+        """One that hangs is ended, so that it can't put an old outlook in the place of a later one."""
+
+        def take(outlook: SignedOutlook, terms: HomeTerms) -> None:
+            self._outlooks = _still_running(self._outlooks, "calls of `take_outlook`")
+            call = _Call("`take_outlook`", lambda: take_outlook(outlook, terms))
+            self._outlooks.append(call)
+            try:
+                call.result(self._read_limit_s)
+            finally:
+                if call.is_alive():
+                    call.end()
+
+        return take
 
     def told(self) -> Setpoints | None:
         if not hasattr(self._equipment, "told"):
@@ -154,8 +174,34 @@ def _are_the_same(one: Setpoints, other: Setpoints) -> bool:
     return replace(one, acted_at=other.acted_at).to_bytes() == other.to_bytes()
 
 
+def _as_saved(bids: Bids) -> Bids:
+    """In the types that the journal reads back. Others would come back from it as other numbers."""
+
+    def column(name: str, kind: type, *shape: int) -> np.ndarray:
+        given = np.asarray(getattr(bids, name))
+        if given.shape != (len(bids.agent), *shape) or given.dtype.kind not in "iuf":
+            raise ValueError(f"a bid's `{name}` must be numbers, of shape {(len(bids.agent), *shape)}")
+        with np.errstate(invalid="ignore"):
+            converted: np.ndarray = given.astype(kind, copy=False)
+        if kind is np.int32 and (converted != given).any():
+            raise ValueError(f"a bid's `{name}` must be whole numbers that fit 32 bits")
+        return converted
+
+    return Bids(
+        tuple(map(str, bids.names)),
+        column("agent", np.int32),
+        column("device", np.int32),
+        column("p_max_kw", np.float64),
+        column("p_min_kw", np.float64),
+        column("price_lo", np.float64),
+        column("price_hi", np.float64),
+        None if bids.physical_kw is None else column("physical_kw", np.float64, 2),
+    )
+
+
 def _for_each(agents: Index, bids: Bids) -> Bids:
     """An agent with no rows is left out. It would otherwise take part as if it drew nothing."""
+    bids = _as_saved(bids)
     bids = bids.select(among(bids.agent, agents))
     if not ((bids.device >= 0) & (bids.device < len(bids.names))).all():
         raise ValueError("a bid's `device` must index its `names`")

@@ -1,0 +1,35 @@
+"""A host that had seen an agent retired before the leader had entered it with a bid of zero (N122)."""
+
+import dataclasses
+
+import numpy as np
+import pytest
+
+from hushgrid.fleet.names import Peer
+from hushgrid.market.bids import Row
+from hushgrid.market.timetable import Timetable
+from hushgrid_testbed.scenario.markets import Market
+from hushgrid_testbed.simulator.machines import EPOCH
+from tests.findings.simulated import play_until
+from tests.protocol.simulated.support import cluster_for
+
+AGENTS = np.arange(62)
+ROWS = [Row(0, "unit", 0.0, -100.0, 50.0, 50.0), Row(1, "unit", 0.0, -100.0, 300.0, 300.0)]
+ROWS += [Row(agent, "base", 1.0, 1.0, 0.0, 0.0) for agent in range(2, 62)]
+MARKET = Market(("generator",) * 2 + ("home",) * 60, [ROWS] * 2)
+
+
+@pytest.mark.parametrize("retired", [0, 8], ids=["a generator", "a home"])
+def test_it_takes_part_with_its_own_bid(retired):
+    cluster = cluster_for(MARKET, host=AGENTS % 4, timetable=Timetable(60.0, EPOCH + 12, 50.0, 2))
+    play_until(cluster, 40)
+    membership = cluster.network.processes[Peer("host", 0)].node._membership
+    newer = dataclasses.replace(cluster.setup.fleet, version=2, active=retired != AGENTS)
+    object.__setattr__(membership, "fleet", newer)
+    play_until(cluster, 130)
+    record = cluster.ledger.records[1]
+    assert (record.status, record.homes) == ("fresh", 60)
+    assert record.generators == pytest.approx({0: -60, 1: 0}, abs=1e-3)
+    told = cluster.setpoints(1)
+    assert any(retired in each.agent for each in told)
+    assert sum(each.setpoint_kw.sum() for each in told) == pytest.approx(0, abs=1e-3)
