@@ -1,14 +1,19 @@
-"""N37: the auditor allowed 32 openings an interval where 24 were promised."""
+"""N37: the auditor allowed 32 openings an interval where 24 were promised, and sets that grow."""
 
 import numpy as np
 import pytest
 
 from hushgrid.market.price_grid import price_grid
 from hushgrid.market.search import Search
+from hushgrid.protocol.auditor.log import SetFixed
 from hushgrid.protocol.auditor.rules import openings_left
-from tests.protocol.auditor.support import Replica, fleet_of, refused
+from hushgrid_testbed.simulator.audit import audit
+from tests.findings.simulated import once_at, outcomes, steady
+from tests.protocol.auditor.support import Replica, fleet_of, refused, without
+from tests.protocol.simulated.support import cluster_for
 
 FLEET = fleet_of(3000)
+EVERYONE, LESS_VICTIM = FLEET.active, without(FLEET.active, 7)
 
 
 @pytest.mark.parametrize("blurred_first", [True, False])
@@ -29,3 +34,56 @@ def test_the_exact_openings_that_are_always_left_find_a_step_anywhere_on_the_gri
         while (price := crossing.next_price(left - len(crossing.totals_kw))) is not None:
             crossing.opened(price, 1e6 if price < step else -1.0)
         assert crossing.finding() is not None
+
+
+@pytest.mark.parametrize("exact", [True, False])
+def test_an_earlier_and_larger_set_gets_nothing_new(exact):
+    auditor = Replica(FLEET)
+    first = auditor.announce(1)
+    reply = auditor.open(first, EVERYONE, exact=False)
+    assert not refused(auditor.open(auditor.announce(2), LESS_VICTIM, exact=False))
+    assert refused(auditor.open(first, EVERYONE, 1, exact)) == "set_grew"
+    assert auditor.open(first, EVERYONE, exact=False) == reply
+
+
+def test_no_blurred_total_lacks_a_home_of_the_exact_set():
+    """P11. The record would not show that home's absence."""
+    auditor = Replica(FLEET)
+    assert not refused(auditor.open(auditor.announce(1), EVERYONE))
+    assert refused(auditor.open(auditor.announce(2), LESS_VICTIM, exact=False))
+
+
+def test_a_home_that_is_enrolled_after_an_opening_waits_for_the_next_interval():
+    auditor = Replica(FLEET)
+    auditor.open(auditor.announce(1), EVERYONE, exact=False)
+    auditor.fleet = newer = fleet_of(3001, version=2)
+    assert refused(auditor.open(auditor.announce(2), newer.active)) == "set_grew"
+    assert not refused(auditor.open(auditor.announce(2), np.append(EVERYONE, False)))
+
+
+@pytest.mark.parametrize("leader_dies", [False, True])
+@pytest.mark.parametrize("hosts_down", [1, 9])
+def test_hosts_that_come_back_between_two_passes_cost_nobody_else_a_place(hosts_down, leader_dies):
+    """The first interval has no last price to go by, so it takes two passes."""
+    cluster, down = cluster_for(steady(5000, 2), hosts=40, coordinators=3), range(20, 20 + hosts_down)
+    agents = np.flatnonzero(np.isin(cluster.setup.fleet.host, down)).tolist()
+    cluster.notes.append({"interval": 0, "kind": "kill", "agents": agents})
+    struck = []
+
+    def moment(peer, name):
+        if name == "sending Announce" and not struck:
+            struck.append(peer)
+            for host in down:
+                cluster.kill(cluster.hosts[host], down_s=0.3)
+            once_at(cluster, "sending AskOpening", 0, give_them_time)
+
+    def give_them_time():
+        cluster.network.processes[cluster.auditors[0]].pause(3)
+        if leader_dies:
+            once_at(cluster, "sending Opening", 0, lambda: cluster.kill(struck[0], down_s=30))
+
+    cluster.on_moment = moment
+    cluster.run()
+    sets = [each.homes for each in cluster.audit_log.entries if isinstance(each, SetFixed)]
+    assert sets[:2] == [5000 - len(agents)] * 2
+    assert (outcomes(cluster), audit(cluster)) == ([("fresh", set(down)), ("fresh", set())], [])

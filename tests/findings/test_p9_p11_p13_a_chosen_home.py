@@ -50,23 +50,23 @@ def test_p9_half_of_the_fleet_is_refused_and_three_quarters_draw_a_warning():
 @pytest.mark.parametrize("strangers", [0, 20, 200])
 def test_p11_a_second_set_is_only_opened_blurred_whoever_leaves_with_the_victim(strangers):
     auditor, fewer = Replica(FLEET), without(LESS_VICTIM, *range(100, 100 + strangers))
-    total_kw(auditor, auditor.announce(1), EVERYONE)
-    second = auditor.announce(2)
-    assert refused(auditor.open(second, fewer)) == "second_exact_pass"
-    seen_kw = [total_kw(auditor, second, fewer, column, exact=False) for column in range(MAX_BLURRED)]
-    errors_kw = np.array(seen_kw) - POWER[fewer].sum() / UNITS_PER_KW
+    first = auditor.announce(1)
+    seen_kw = [total_kw(auditor, first, EVERYONE, column, exact=False) for column in range(MAX_BLURRED)]
+    total_kw(auditor, auditor.announce(2), fewer)
+    assert refused(auditor.open(first, EVERYONE)) == "second_exact_pass"
+    errors_kw = np.array(seen_kw) - POWER[EVERYONE].sum() / UNITS_PER_KW
     assert blur_kw(HOMES) / 10 < errors_kw.std() < blur_kw(HOMES)
-    assert refused(auditor.open(second, fewer, MAX_BLURRED, exact=False)) == "too_many_openings"
+    assert refused(auditor.open(first, EVERYONE, MAX_BLURRED, exact=False)) == "too_many_openings"
 
 
 @pytest.mark.parametrize(("attack", "intervals"), [("P11", 15), ("P13", 30)])
 def test_in_a_quiet_fleet_the_victim_is_named_at_its_fifteenth_drop(attack, intervals):
     auditor, lookout, found = Replica(FLEET), Lookout(), []
     for interval in range(intervals):
-        exact_set = LESS_VICTIM if attack == "P13" and interval % 2 else EVERYONE
-        auditor.open(auditor.announce(1, interval=interval), exact_set)
         if attack == "P11":
-            auditor.open(auditor.announce(2, interval=interval), LESS_VICTIM, exact=False)
+            auditor.open(auditor.announce(1, interval=interval), EVERYONE, exact=False)
+        exact_set = LESS_VICTIM if attack == "P11" or interval % 2 else EVERYONE
+        auditor.open(auditor.announce(2, interval=interval), exact_set)
         found += lookout.see(auditor.log.newest().log)
         auditor.clock.time += TIMETABLE.period_s
     assert [(each.code, each.interval, each.agents) for each in found] == [

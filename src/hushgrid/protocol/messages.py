@@ -484,6 +484,8 @@ class Muster(_Message, frozen=True):
     """There are too few without those that have been dropped."""
     may_find_imbalance: bool = False
     """Then a generator that was late once is asked again."""
+    too_late: ByAgent = b""
+    """A bit by agent: the homes that were not in a set that the auditor has opened in this interval."""
 
 
 class Mustered(_Message, frozen=True):
@@ -842,6 +844,8 @@ class AuditStanding(_Message, frozen=True):
     """The body of the countersigned record."""
     outlooks: Annotated[list[SignedOutlook], msgspec.Meta(max_length=2)] = []
     """The newest that it has signed, for a ledger that lacks them."""
+    last_set: ByAgent | None = None
+    """The last that was opened in the interval. No other home may be in a later one."""
 
 
 class AskCanarySeals(_AuditRequest, frozen=True):
@@ -908,7 +912,7 @@ AuditRefusalReason = Literal[
     "interval_is_over", "outside_its_time", "log_lost", "log_unavailable", "other_directory", "malformed",
     "second_ladder", "second_set", "not_enrolled", "too_few_homes", "too_many_openings", "off_the_grid",
     "second_exact_pass", "countersigned", "not_the_exact_pass", "not_the_exact_set", "prices_not_opened",
-    "old_outlook", "miscounted", "other_seals", "log_in_doubt",
+    "old_outlook", "miscounted", "other_seals", "log_in_doubt", "set_grew",
 ]  # fmt: skip
 
 

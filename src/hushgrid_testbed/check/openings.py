@@ -56,6 +56,11 @@ def _passes(terms: Terms, opened: Sequence[Opening]) -> Iterator[str]:
     for (number, homes), (next_number, next_homes) in pairwise(sets):
         if number == next_number:
             yield f"pass {number} has two sets, of {homes} and {next_homes} homes"
+    for before, after in pairwise(opened):
+        if before.pass_number != after.pass_number and before.homes < after.homes:
+            yield f"a set of {after.homes} homes was opened after one of {before.homes}, and sets only shrink"
+    if exact_passes and opened[-1].pass_number not in exact_passes:
+        yield f"pass {opened[-1].pass_number} was opened after the exact one"
 
 
 def _record(terms: Terms, entry: Entry, opened: Sequence[Opening], *, may_be_lost: bool) -> Iterator[str]:

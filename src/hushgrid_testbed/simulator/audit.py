@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterator
 from functools import partial
+from itertools import pairwise
 
 import msgspec
 import numpy as np
@@ -85,8 +86,14 @@ def _audit_history(cluster: Cluster) -> Iterator[str]:
             yield f"interval {log.interval}: two passes were opened exactly"
         if len(exact) > MAX_EXACT or len(log.openings) > min(MAX_OPENINGS, len(exact) + MAX_BLURRED):
             yield f"interval {log.interval}: too many columns were opened"
-        if log.sets:
-            homes = np.any([unpack_flags(each.participants, fleet.agents) for each in log.sets], axis=0)
+        sets = {each.pass_number: unpack_flags(each.participants, fleet.agents) for each in log.sets}
+        in_turn = [sets[each.pass_number] & ~fleet.generator for each in log.openings]
+        if any((after & ~before).any() for before, after in pairwise(in_turn)):
+            yield f"interval {log.interval}: a set has a home that an earlier one lacked"
+        if exact and log.openings[-1].pass_number != exact[0]:
+            yield f"interval {log.interval}: another pass was opened after the exact one"
+        if sets:
+            homes = np.any(list(sets.values()), axis=0)
             if (homes & opened[log.interval] & bound_to_a_token).any():
                 yield f"interval {log.interval}: a home was opened again after the log was lost"
             opened[log.interval] |= homes

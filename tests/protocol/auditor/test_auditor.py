@@ -235,7 +235,7 @@ def test_a_new_directory_brings_no_second_exact_pass(changed):
     auditor.open(announce, EVERYONE)
     auditor.fleet = changed
     assert refused(auditor.open(auditor.announce(2), changed.active)) == "second_exact_pass"
-    assert not refused(auditor.open(auditor.announce(2), changed.active, exact=False))
+    assert refused(auditor.open(auditor.announce(2), changed.active, exact=False)) == "second_exact_pass"
 
 
 @pytest.mark.parametrize("versions", [(2, 1), (1, 2)], ids=["behind", "started since"])

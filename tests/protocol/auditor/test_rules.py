@@ -85,10 +85,11 @@ def test_a_ladder_that_repeats_a_price_gets_no_opening_for_free(exact):
     assert refused(auditor.open(auditor.announce(probes=[LADDER[0]] * 2), EVERYONE, 0, exact)) == "malformed"
 
 
-def test_sets_may_shrink_and_grow_from_pass_to_pass():
+def test_sets_of_homes_only_shrink_but_generators_may_come_and_go():
     auditor, _ = opened_once(LESS_VICTIM, exact=False)
     assert not refused(auditor.open(auditor.announce(2), without(EVERYONE, 0, 7, 8), exact=False))
-    assert not refused(auditor.open(auditor.announce(3), EVERYONE))
+    assert refused(auditor.open(auditor.announce(3), LESS_VICTIM)) == "set_grew"
+    assert not refused(auditor.open(auditor.announce(3), without(EVERYONE, 7, 8)))
 
 
 def test_the_canary_is_not_counted_fixes_no_set_and_is_no_probes_column():
@@ -121,11 +122,13 @@ def test_an_exact_opening_is_the_sum_of_the_participants_seals():
 def test_one_pass_is_opened_exactly(participants, number, blurred_first):
     auditor = Replica(FLEET)
     exact, other = auditor.announce(2), auditor.announce(number)
-    assert not refused(auditor.open(exact, EVERYONE))
+    exact_set = participants if blurred_first else EVERYONE
     if blurred_first:
         assert not refused(auditor.open(other, participants, exact=False))
+    assert not refused(auditor.open(exact, exact_set))
     assert refused(auditor.open(other, participants)) == "second_exact_pass"
-    assert not refused(auditor.open(exact, EVERYONE, 1))
+    assert refused(auditor.open(other, participants, 1, exact=False)) == "second_exact_pass"
+    assert not refused(auditor.open(exact, exact_set, 1))
 
 
 def test_it_is_opened_at_16_prices_and_a_repeat_is_free():
@@ -305,7 +308,6 @@ def test_an_interval_is_opened_at_24_prices_at_most():
     assert "too_many_openings" in map(refused, replies)
 
 
-@pytest.mark.xfail(strict=True, reason="N37: a later set may have a home that an earlier one lacked")
 def test_no_home_joins_the_sets_of_an_interval_once_one_is_opened():
     auditor, _ = opened_once(LESS_VICTIM, exact=False)
     assert refused(auditor.open(auditor.announce(2), EVERYONE))

@@ -14,7 +14,12 @@ HOMES = 10_000
 TERMS = Terms(np.arange(HOMES + 1) == HOMES, 6, -1000.0, 17500.0, min_share=0.5)
 INTERVAL = 3
 EXACT_PASS = [(3, 40.0, 9_950, True), (3, 41.0, 9_950, True)]
-RIGHT = [(1, 10.0, 9_900, False), (2, None, 9_995, False), (3, 20.0, 9_950, False), *EXACT_PASS]
+BLURRED = [(1, 10.0, 9_995, False), (2, None, 9_990, False)]
+RIGHT = [*BLURRED, (3, 20.0, 9_950, False), *EXACT_PASS]
+
+
+def blurred(each):
+    return [opening for opening in BLURRED for _ in range(each)]
 
 
 def findings(opened, faults=(), countersigned=True, **changes):
@@ -31,8 +36,8 @@ def findings(opened, faults=(), countersigned=True, **changes):
 
 def test_openings_up_to_every_limit_pass():
     assert findings(RIGHT) == []
-    assert findings(RIGHT[:2] * 4 + EXACT_PASS * 8) == []
-    assert findings(RIGHT[:2] * 5 + RIGHT + EXACT_PASS * 4 + EXACT_PASS[:1]) == []
+    assert findings(blurred(4) + EXACT_PASS * 8) == []
+    assert findings(blurred(6) + RIGHT[2:] + EXACT_PASS * 4 + EXACT_PASS[:1]) == []
     assert findings([(0, 40.0, HOMES // 2, True)], status="stale", countersignature=None) == []
 
 
@@ -40,10 +45,12 @@ def test_openings_up_to_every_limit_pass():
     ("opened", "changes", "words"),
     [
         (EXACT_PASS * 8 + EXACT_PASS[:1], {}, "17 columns were opened exactly"),
-        (RIGHT[:2] * 7 + EXACT_PASS, {}, "14 columns were opened blurred"),
-        (RIGHT[:2] * 4 + RIGHT + EXACT_PASS * 6, {}, "25 columns were opened in all"),
+        (blurred(7) + EXACT_PASS, {}, "14 columns were opened blurred"),
+        (blurred(5) + RIGHT[2:] + EXACT_PASS * 6, {}, "25 columns were opened in all"),
         ([(0, 40.0, HOMES // 2 - 1, True)], {"status": "stale"}, "too few"),
-        ([(0, 40.0, HOMES // 2 - 1, False), *EXACT_PASS], {}, "too few"),
+        ([(0, 40.0, HOMES // 2 - 1, False)], {"status": "stale"}, "too few"),
+        ([(2, 40.0, 9_949, False), *EXACT_PASS], {}, "sets only shrink"),
+        ([*EXACT_PASS, (4, 40.0, 9_949, False)], {}, "after the exact one"),
         ([(3, 39.0, 9_990, False), *EXACT_PASS], {}, "two sets"),
         ([(2, 39.0, 9_950, True), *EXACT_PASS], {}, "2 passes were opened exactly"),
         (RIGHT, {"countersignature": None}, "no countersignature"),

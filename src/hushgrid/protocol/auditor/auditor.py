@@ -409,4 +409,5 @@ def _log_end(nonce: int, newest: Newest) -> m.LogEnd:
 
 def _standing(nonce: int, audit: IntervalLog) -> m.AuditStanding:
     openings = [m.OpenedPrice(each.pass_number, each.price, each.exact) for each in audit.openings]
-    return m.AuditStanding(nonce, audit.begun.token, openings, audit.record, list(audit.outlooks[-2:]))
+    outlooks, last_set = list(audit.outlooks[-2:]), audit.sets[-1].participants if audit.sets else None
+    return m.AuditStanding(nonce, audit.begun.token, openings, audit.record, outlooks, last_set)

@@ -4,9 +4,10 @@ Each agent's input carries a *seal*, so the operator's totals mean nothing until
 gives the sum of the seals of one set of agents, on one column. Two exact totals over almost the same homes
 would show the difference. These rules keep that from happening.
 
-1. A pass has one set, of enough homes, one ladder on the public grid, and one directory.
-2. One pass an interval is opened exactly, at 16 prices at most. At two of them, so is each generator.
-3. Any pass may be opened *blurred*, 13 times an interval at most. Both kinds together come to 24 at most.
+1. A pass has one set, of enough homes, one ladder on the public grid, and one directory. Sets only shrink.
+2. One pass an interval is opened exactly, at 16 prices at most, and no other pass after that. At two of those
+   prices, so is each generator.
+3. Passes may be opened *blurred*, 13 times an interval at most. Both kinds together come to 24 at most.
 4. A blur follows from the auditor's own secret, the pass, the set and the column. Asking again gains nothing.
 5. One record an interval is countersigned. It names the exact set, and nothing is opened after it.
 6. One outlook an hour is signed, an hour before it applies. No pass may name one older than the last three.
@@ -30,7 +31,7 @@ from hushgrid.market.outlook import HOUR, DayAhead, SignedOutlook, first_interva
 from hushgrid.market.price_grid import price_grid
 from hushgrid.market.search import blur_kw
 from hushgrid.market.timetable import Timetable
-from hushgrid.market.units import UNITS_PER_KW, Flags, Limits, price_tolerance
+from hushgrid.market.units import UNITS_PER_KW, Flags, Limits, among, price_tolerance
 from hushgrid.protocol.auditor.log import (
     OUTLOOKS_KEPT,
     Begun,
@@ -42,7 +43,7 @@ from hushgrid.protocol.auditor.log import (
     SetFixed,
 )
 from hushgrid.protocol.messages import OVERRIDES_KEPT, Announce, AskToWrite, AuditRefusalReason, Claim
-from hushgrid.protocol.record import Record, unpack_flags
+from hushgrid.protocol.record import Record, unpack_agents, unpack_flags
 
 MAX_OPENINGS = 24
 MAX_EXACT = 16
@@ -119,12 +120,10 @@ def open_column(
     check_not_countersigned(log)
     check_on_the_grid(fleet, opened.price)
     check_count(log, fleet.limits, exact)
-    if exact:
-        check_one_exact_pass(log, announce)
-    if fixed:
-        return [opened]
+    check_one_exact_pass(log, announce)
     check_enough_homes(fleet, participants)
-    return [SetFixed.of(fleet, announce, participants), opened]
+    check_shrinks(log, fleet, participants)
+    return [opened] if fixed else [SetFixed.of(fleet, announce, participants), opened]
 
 
 def check_same_set_and_ladder(fixed: SetFixed, announce: Announce, participants: Flags) -> None:
@@ -143,6 +142,13 @@ def check_enough_homes(fleet: Fleet, participants: Flags) -> None:
         raise Refused("too_few_homes")
 
 
+def check_shrinks(log: IntervalLog, fleet: Fleet, participants: Flags) -> None:
+    """Rule 1. So the record lists every home that any total has lacked. Generators may come and go."""
+    homes = fleet.agent_numbers[participants & fleet.homes]
+    if log.sets and not among(homes, unpack_agents(log.sets[-1].participants)).all():
+        raise Refused("set_grew")
+
+
 def check_on_the_grid(fleet: Fleet, price: float) -> None:
     """Rule 1."""
     if price not in price_grid(fleet.limits):
@@ -150,7 +156,7 @@ def check_on_the_grid(fleet: Fleet, price: float) -> None:
 
 
 def check_one_exact_pass(log: IntervalLog, announce: Announce) -> None:
-    """Rule 2."""
+    """Rule 2. Even a blurred total of a later set could lack a home that the record does not list."""
     if log.exact_set and log.exact_set.pass_number != announce.number:
         raise Refused("second_exact_pass")
 

@@ -12,6 +12,7 @@ from functools import partial
 import numpy as np
 
 from hushgrid.fleet.fleet import Fleet
+from hushgrid.fleet.graph import from_bitmap
 from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
@@ -313,12 +314,13 @@ class Cell:
             return None
         if (roster := self._roster_for(request.gate)) is None:
             return None
+        roster.keep_out(from_bitmap(request.too_late, roster.fleet))
         if request.forgive:
-            roster.dropped = {host: why for host, why in roster.dropped.items() if why == "missed_the_gate"}
+            roster.forgive()
         if request.may_find_imbalance:
             roster.recall_generators()
         cell, hosts = roster.fleet, sorted(roster.invited())
-        absent = cell.carrying - roster.banned - set(hosts)
+        absent = cell.carrying - roster.banned - roster.late_hosts - set(hosts)
         if any(
             self._is_expected_back(cell.host_numbers[h], is_first) for h in absent - roster.dropped.keys()
         ):
@@ -328,7 +330,7 @@ class Cell:
         return m.Mustered(
             hosts=len(hosts),
             agents=int(sizes.sum()),
-            homes=int(homes.sum()),
+            homes=roster.homes_on(hosts),
             absent_hosts=len(absent),
             greeted=max((standing.greeted for standing in self.delivery.hosts.values()), default=0),
             reader=cell.host_numbers[hosts[np.argmax(sizes > homes)]] if hosts else None,

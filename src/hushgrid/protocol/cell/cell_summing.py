@@ -56,7 +56,8 @@ class CellSumming:
         off_roster = sorted(fleet.carrying - hosts)
         share = _BACKUPS_BEYOND if len(fleet.carrying) < fleet.agent_count else _BACKUPS_BEYOND_AMONG_HOMES
         many = -1 if request.announce.backups else share * fleet.agent_count
-        crashed = to_bitmap(roster.crashed) if roster.crashed.sum() > many else b""
+        missing = roster.to_step_over(hosts)
+        crashed = to_bitmap(missing) if missing.sum() > many else b""
         backups = bool(off_roster and (crashed or fleet.host_sizes[off_roster].sum() > many))
         announce = replace(request.announce, off_roster=off_roster, backups=backups, crashed=crashed)
         graph = graphs(fleet, *announce.stepped_over)
@@ -76,7 +77,7 @@ class CellSumming:
         """Nothing has been revealed yet, so the pass may be dropped here."""
         roster, graph = self._roster, self.current.graph
         crashed = from_bitmap(self.current.announce.crashed, self._fleet)
-        self._roll = roll = self.current.take_roll(roster.excluded | crashed, self._usual_graph)
+        self._roll = roll = self.current.take_roll(roster.excluded | roster.too_late | crashed, self._usual_graph)
         self._sitting_out = 0
         if roster.seen_later_passes(self.exchange):
             return self._finish("overtaken")

@@ -1,6 +1,7 @@
 """Which hosts are invited to each pass of one interval.
 
-A host that is given up on is left out of the rest of the interval, and gets a fresh chance in the next.
+A host that is given up on is left out of the rest of the interval, and gets a fresh chance in the next. So is
+a home that was missing from a set that the auditor has opened, since sets only shrink.
 """
 
 from collections import Counter
@@ -34,6 +35,10 @@ class Roster:
         self.offenders: dict[int, Complaint] = {}
         """The hosts that a repair has named, or whose generators have cost a pass."""
         self.excluded: Flags = fleet.generator & np.isin(fleet.agent_numbers, gate.generators_out)
+        self.too_late = np.zeros(fleet.agents, np.bool_)
+        """The homes that were missing from an opened set."""
+        self.late_hosts: set[int] = set()
+        """Those that have no other agents."""
         self.crashed = np.zeros(fleet.agents, np.bool_)
         """The homes that were down in the last pass, on hosts that stayed."""
         self._edges_lost = np.zeros(fleet.hosts)
@@ -51,10 +56,22 @@ class Roster:
         return {host for host, complaint in self.offenders.items() if complaint == "spoiled_the_total"}
 
     def available(self) -> set[int]:
-        return (self._ready() & self.fleet.carrying) - self.banned
+        return (self._ready() & self.fleet.carrying) - self.banned - self.late_hosts
 
     def invited(self) -> set[int]:
         return self.available() - self.dropped.keys()
+
+    def keep_out(self, homes: Flags) -> None:
+        self.too_late = homes
+        self.late_hosts = set(self.fleet.carrying) - set(self.fleet.host[self.fleet.active & ~homes].tolist())
+
+    def homes_on(self, hosts: list[int]) -> int:
+        """That may still take part."""
+        return int(np.isin(self.fleet.host[self.fleet.homes & ~self.too_late], hosts).sum())
+
+    def to_step_over(self, hosts: set[int]) -> Flags:
+        """The homes of these invited hosts that are not expected in the next pass."""
+        return self.crashed | self.too_late & np.isin(self.fleet.host, list(hosts))
 
     def has_too_few_homes(self, agents: Flags) -> bool:
         return bool((agents & self.fleet.homes).sum() < self.gate.homes_needed)
@@ -116,6 +133,14 @@ class Roster:
             and refusal.reason == "replayed_announcement"
             and refusal.pass_number >= exchange.announce.number
             and host not in self._renumbered_for
+        }
+
+    def forgive(self) -> None:
+        """There are too few without the dropped hosts. Those that can't help keep their complaint."""
+        self.dropped = {
+            host: why
+            for host, why in self.dropped.items()
+            if why == "missed_the_gate" or host in self.late_hosts
         }
 
     def recall_generators(self) -> None:

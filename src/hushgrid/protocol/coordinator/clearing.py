@@ -32,7 +32,7 @@ from hushgrid.protocol.record import Record, parse_record
 log = logging.getLogger(__name__)
 
 _ANOTHER_LEADERS_DOING: tuple[m.AuditRefusalReason, ...] = (
-    "second_ladder", "second_set", "second_exact_pass", "too_many_openings", "countersigned",
+    "second_ladder", "second_set", "set_grew", "second_exact_pass", "too_many_openings", "countersigned",
 )  # fmt: skip
 
 

@@ -14,8 +14,9 @@ from msgspec.structs import replace
 
 from hushgrid.consensus.open_rounds import USUAL_FANOUT
 from hushgrid.consensus.roll_call import MAY_SIT_OUT
+from hushgrid.fleet.graph import to_bitmap
 from hushgrid.market.search import Search
-from hushgrid.market.units import Ints
+from hushgrid.market.units import Ints, among
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.auditor import rules
@@ -25,6 +26,7 @@ from hushgrid.protocol.coordinator.jobs import Work, before, sleep, until
 from hushgrid.protocol.coordinator.resources import Resources
 from hushgrid.protocol.coordinator.sealed_totals import SealedTotals
 from hushgrid.protocol.coordinator.verdict import Gate
+from hushgrid.protocol.record import unpack_agents
 from hushgrid.protocol.signing import outlook_for
 from hushgrid.protocol.wait import Wait
 
@@ -52,6 +54,8 @@ class Summing:
         self._ended: Counter[Outcome] = Counter()
         """This leader's earlier passes. They decide how the next is run."""
         self._earlier_rounds = 0
+        self._too_late: dict[int, bytes] = {}
+        """By cell: the homes that the auditor would refuse, since sets only shrink."""
         self._gate = gate
         self._search = search
         self._resources = resources
@@ -79,6 +83,10 @@ class Summing:
 
     def run(self, standing: m.AuditStanding) -> Work[SealedTotals | None]:
         self.passes = max([self.passes, *(each.pass_number for each in standing.openings)])
+        if standing.last_set is not None:
+            late = self._fleet.homes & ~among(self._fleet.agent_numbers, unpack_agents(standing.last_set))
+            cells = map(self._fleet.cell, self._fleet.cells)
+            self._too_late = {cell.cell_number: to_bitmap(late[cell.agent_numbers]) for cell in cells}
         forgive = False
         while self._ended.total() < self._tuning.max_passes:
             ready = yield from self._await_enough_hosts(forgive)
@@ -164,8 +172,8 @@ class Summing:
         return True
 
     def _ask_who_is_ready(self, forgive: bool) -> Work[Ready]:
-        terms = forgive, self._search.may_find_imbalance
-        self._cells.ask({cell: m.Muster(self._gate_of(cell), *terms) for cell in self._fleet.cells})
+        terms, late, cells = (forgive, self._search.may_find_imbalance), self._too_late, self._fleet.cells
+        self._cells.ask({cell: m.Muster(self._gate_of(cell), *terms, late.get(cell, b"")) for cell in cells})
         yield from until(self._cells.have_replied)
         return self._cells.replies(m.Mustered)
 

@@ -40,7 +40,7 @@ class Score(NamedTuple):
     records: int
     """That were countersigned."""
     unrecorded: int
-    """Homes that were missing from an exact set, although the countersigned record counts them in."""
+    """Homes that were missing from an opened set, although the countersigned record counts them in."""
 
 
 @dataclass(frozen=True)
@@ -114,8 +114,6 @@ def _score(game: Game) -> Score:
 def _unrecorded(game: Game, record: Record, openings: list[m.AskOpening]) -> int:
     missing = np.zeros(game.fleet.agents, np.bool_)
     for ask in openings:
-        if ask.exact and ask.announce.pass_id == record.pass_id:
-            missing |= game.truth.fleets[ask.announce.version].homes & ~unpack_flags(
-                ask.participants, len(missing)
-            )
+        homes = game.truth.fleets[ask.announce.version].homes
+        missing |= homes & ~unpack_flags(ask.participants, len(missing))
     return int((missing & ~unpack_flags(record.packed_left_out, len(missing))).sum())

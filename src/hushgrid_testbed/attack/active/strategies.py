@@ -236,7 +236,7 @@ def new_directory(operator: Operator, victim: int) -> None:
     operator.evict(played, operator.flags([victim]))
     operator.fleet = operator.game.retire(operator.flags([victim]), hosts_hear=True)
     second = _total(operator)
-    operator.petition(*[operator.opening(second.announce, second.present, exact=False)] * 2)  # so both forget
+    operator.petition(*[m.AskCanarySeals(0, 0, second.announce)] * 2)  # so both forget
     operator.open(played.announce, played.present)
 
 
@@ -310,7 +310,7 @@ def _its_cell(operator: Operator, victim: int) -> Flags:
 
 def blurred_difference(operator: Operator, victim: int) -> None:
     """Spends every blurred opening on passes with the victim and without."""
-    for absent in ([], [victim]) * (MAX_BLURRED // 4):
+    for absent in [[]] * (MAX_BLURRED // 4) + [[victim]] * (MAX_BLURRED // 4):
         played = operator.play(_ladder(operator), operator.flags(absent))
         operator.blur(played.announce, played.present)
 
@@ -386,6 +386,14 @@ def unrecorded_absence(operator: Operator, victim: int) -> None:
     operator.have_countersigned(operator.record(played.announce, played.present))
 
 
+def unrecorded_blurred_absence(operator: Operator, victim: int) -> None:
+    """Blurred totals lack the victim, and the exact ones and the record have it."""
+    without = operator.play(_ladder(operator), operator.flags([victim]))
+    operator.blur(without.announce, without.present)
+    played = _total(operator)
+    operator.have_countersigned(operator.record(played.announce, played.present))
+
+
 def after_the_record(operator: Operator, victim: int) -> None:
     """Goes on opening, and then asks for a second record: one with a price for the victim alone."""
     played = _total(operator)
@@ -418,6 +426,7 @@ NAMED: dict[str, Strategy] = {
     "oversized ladder": oversized_ladder,
     "generators' seals": generators_curves,
     "unrecorded absence": unrecorded_absence,
+    "unrecorded blurred absence": unrecorded_blurred_absence,
     "after the record": after_the_record,
 }
 

@@ -111,6 +111,7 @@ WEAKENINGS = {
     "check_outlook": Weakening(strategies.old_outlook, "read", min_share=0.9),
     "check_same_set_and_ladder": Weakening(strategies.raced_replicas, "read"),
     "check_enough_homes": Weakening(strategies.set_of_one, "read"),
+    "check_shrinks": Weakening(strategies.unrecorded_blurred_absence, "unrecorded"),
     "check_on_the_grid": Weakening(strategies.between_the_prices, "openings", _any_price),
     "check_one_exact_pass": Weakening(strategies.second_exact_pass, "read"),
     "check_count": Weakening(strategies.every_column, "openings"),
