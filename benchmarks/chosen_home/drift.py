@@ -29,7 +29,7 @@ from hushgrid.protocol.auditor.warnings import MANY_MISSED
 from hushgrid_testbed.check.central import Curves, Optimum, dispatch_kw, solve
 
 _VICTIMS = 200
-_NOBODY: Index = np.empty(0, np.int32)
+NOBODY: Index = np.empty(0, np.int32)
 _HOURS_AFTER = 0, 1, 3, 6
 
 
@@ -66,7 +66,7 @@ class Market:
             self._street.start_next_day()
         return self._street.bids(self._street.next_interval, self._agents)
 
-    def play(self, intervals: int, missing: Index = _NOBODY, fixed: Index = _NOBODY) -> None:
+    def play(self, intervals: int, missing: Index = NOBODY, fixed: Index = NOBODY) -> None:
         for _ in range(intervals):
             bids = self.bids()
             is_fixed, last_kw = np.isin(bids.agent, fixed), bids.power_kw(self.prices[-1])
@@ -101,10 +101,10 @@ def shares_alone(market: Market, trick: Trick, victims: Index) -> list[float]:
     """At each of `_HOURS_AFTER`."""
     market = copy.deepcopy(market)
     for missed in trick.missed:
-        market.play(1, missing=victims if missed else _NOBODY)
+        market.play(1, missing=victims if missed else NOBODY)
     shares = []
     for hours, step in zip(_HOURS_AFTER, np.diff(_HOURS_AFTER, prepend=0), strict=True):
-        market.play(step * HOUR, fixed=victims if trick.cured else _NOBODY)
+        market.play(step * HOUR, fixed=victims if trick.cured else NOBODY)
         hidden = trick.cured and hours * HOUR < 2 * sum(trick.missed)
         shares.append(0.0 if hidden else float(alone(market.bids(), market.day.homes, victims).mean()))
     return shares
@@ -114,7 +114,7 @@ def after_an_outage(market: Market, cured: bool) -> tuple[int, float]:
     """In the two hours after it: intervals that no price balances, and the mean step of the price."""
     market, homes = copy.deepcopy(market), np.arange(market.day.homes, dtype=np.int32)
     market.play(HOUR, missing=homes)
-    market.play(2 * HOUR, fixed=homes if cured else _NOBODY)
+    market.play(2 * HOUR, fixed=homes if cured else NOBODY)
     return market.unbalanced, float(np.abs(np.diff(market.prices[-2 * HOUR :])).mean())
 
 
