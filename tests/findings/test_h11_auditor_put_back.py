@@ -5,9 +5,10 @@ from pathlib import Path
 
 import pytest
 
-from hushgrid.protocol.auditor.log import IntervalLog, Opened
+from hushgrid.protocol.auditor.log import Begun, IntervalLog, Opened
 from hushgrid.protocol.auditor.rules import MAX_EXACT
 from hushgrid.services.auditor import note
+from hushgrid_testbed.simulator.audit import audit
 from tests.findings.simulated import once_at
 from tests.protocol.auditor.support import TIMETABLE, Replica, fleet_of, record_of, refused, without
 from tests.protocol.simulated.test_auditor import reasons, small_fleet, struck_at_every_step
@@ -135,6 +136,32 @@ def test_a_lone_auditors_reboot_costs_that_interval_at_most():
 
     for cluster in struck_at_every_step(small_fleet, "auditor", reboot):
         assert reasons(cluster) in ([None, None], ["auditor_refused", None])
+
+
+def test_a_lone_auditors_power_cut_costs_nothing_if_no_host_has_used_its_token():
+    """N70."""
+    cluster = small_fleet()
+    once_at(cluster, "sending AuditStanding", 0, lambda: cluster.kill(cluster.auditors[0], 2, power_loss=True))
+    cluster.run()
+    assert (reasons(cluster), audit(cluster)) == ([None, None], [])
+    assert [each.interval for each in cluster.audit_log.entries if isinstance(each, Begun)] == [0, 0, 1]
+
+
+def test_hosts_refuse_the_new_token_of_a_lone_auditor_that_boots_on_a_copy_from_before_its_openings():
+    cluster = small_fleet(coordinators=3)
+
+    def strike(peer, name):
+        if name == "sending AskGeneratorSeals":
+            cluster.on_moment = lambda *_: None
+            del cluster.audit_log.entries[1:]
+            cluster.notes.append({"interval": 0, "kind": "log_lost"})
+            cluster.kill(cluster.auditors[0], 1, power_loss=True)
+            cluster.kill(peer, 100)
+
+    cluster.on_moment = strike
+    cluster.run()
+    assert (reasons(cluster), audit(cluster)) == (["auditor_refused", None], [])
+    assert [each.interval for each in cluster.audit_log.entries if isinstance(each, Begun)] == [0, 0, 1]
 
 
 def test_no_disk_can_tell_a_power_cut_before_the_exact_opening_from_a_restore_after_it():

@@ -193,7 +193,7 @@ class Cluster:
 
     def _auditor(self, process: Process, world: World) -> Node:
         moment = partial(self._moment, process)
-        membership = FixedMembership(self.setup.fleet, process.peer.number)
+        membership = FixedMembership(self.setup.fleet, process.peer.number, auditors=self.setup.auditors)
         log = VirtualAuditLog(self.audit_log, moment)
         since, seen = self._notes_of.setdefault(process.peer, (self.network.now, {}))
         recall = Recall(world, seen, self.network.now - since, seen.update)

@@ -64,6 +64,7 @@ class Replica:
     """It is its machine's `Membership` too, so a test changes the directory by setting `fleet`."""
 
     signed = b"the directory"
+    auditors = 2
 
     def __init__(self, fleet: Fleet, timetable=TIMETABLE, twin: "Replica | None" = None, recall=None) -> None:
         self.fleet = fleet

@@ -201,7 +201,7 @@ def _read_state(head: bytes, fetch: Fetch) -> _State | None:
 
 def _has_forgotten(now: Newest, before: Newest) -> bool:
     """A log that goes back within an interval keeps its token, and would allow everything again."""
-    if now.log is None or before.log is None or now.log.begun != before.log.begun:
+    if now.log is None or before.log is None or now.log.entries[0] != before.log.entries[0]:
         return False
     return now.log.entries[: len(before.log.entries)] != before.log.entries
 

@@ -167,6 +167,9 @@ class AuditorMachine:
             if refusal.reason == "other_directory":
                 self._context.send([peer], m.NewDirectory(self._membership.signed))
             return self._finish(m.AuditRefusal(request.nonce, refusal.reason))
+        if not (entries or is_whole) and isinstance(request, m.AskStanding) and self._is_alone:
+            assert newest.log
+            entries = rules.begin_again(newest.log, self._context.wall(), self._context.entropy(_TOKEN_BYTES))
         if entries:
             allowed = entries if is_whole or isinstance(request, m.AskStanding) else []
             if to_append := self._restart(newest.log, request.interval) + allowed:
@@ -177,6 +180,11 @@ class AuditorMachine:
         else:
             assert newest.log
             self._answer(newest.log)
+
+    @property
+    def _is_alone(self) -> bool:
+        """Otherwise another replica may vouch for the log."""
+        return self._membership.auditors == 1
 
     def _decide_claim(self, request: m.AskToWrite, newest: Newest) -> None:
         claim = rules.claim_to_keep(newest.claim, request)

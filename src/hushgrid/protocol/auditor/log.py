@@ -25,7 +25,7 @@ class _Entry(msgspec.Struct, frozen=True, tag=True):
 
 
 class Begun(_Entry, frozen=True):
-    """The first entry of an interval."""
+    """The first entry of an interval. A lone auditor that can't vouch for it may begin again: see `rules`."""
 
     token: bytes
     """Random. Seals depend on it, and a host uses only one in an interval."""
@@ -124,8 +124,7 @@ class IntervalLog:
 
     @property
     def begun(self) -> Begun:
-        assert isinstance(self.entries[0], Begun)
-        return self.entries[0]
+        return next(entry for entry in reversed(self.entries) if isinstance(entry, Begun))
 
     @property
     def interval(self) -> int:

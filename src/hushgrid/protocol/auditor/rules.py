@@ -81,6 +81,11 @@ def begin(interval: int, newest: Newest, now: float, token: bytes) -> list[Entry
     return [Begun(interval, token, now, *carried)]
 
 
+def begin_again(log: IntervalLog, now: float, token: bytes) -> list[Entry]:
+    """For a log that may be an older copy. Hosts that have used the old token refuse the new one."""
+    return [] if log.sets else [replace(log.begun, token=token, at=now)]
+
+
 def check_token(log: IntervalLog | None, announce: Announce) -> IntervalLog:
     """Seals that were made before a log was lost, or put back from a backup, stay shut."""
     if log is None or log.interval != announce.interval or log.begun.token != announce.token:
