@@ -15,8 +15,8 @@ from hushgrid_testbed.faults.injection import Faults, Relay
 from hushgrid_testbed.faults.misdeeds import misbehaving
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.machines import EPOCH, Process
-from hushgrid_testbed.simulator.stores import FixedMembership
-from tests.findings.simulated import health, once_at, play_until, steady
+from hushgrid_testbed.simulator.stores import FixedMembership, VirtualLedger
+from tests.findings.simulated import LEADER, health, once_at, play_until, steady
 from tests.protocol.simulated.support import cluster_for
 
 PERIODIC = Timetable(30.0, EPOCH + 1, 25.0, 2)
@@ -183,6 +183,22 @@ def test_nothing_is_opened_until_a_slow_disk_has_the_sealed_totals(monkeypatch):
     cluster.on_moment = strike
     cluster.run()
     assert (reasons(cluster), cluster.on_moment is strike) == ([None], False)
+
+
+@pytest.mark.parametrize(("failures", "leader_dies"), [(2, True), (100, False)])
+def test_sealed_totals_that_the_store_fails_to_take_are_saved_again(monkeypatch, failures, leader_dies):
+    """N47. A store that never takes them costs nothing while the leader lives."""
+    post, posts = VirtualLedger.post, itertools.count()
+
+    def failing(ledger, notice, topic="notice"):
+        return (topic != "sealed_totals" or next(posts) >= failures) and post(ledger, notice, topic)
+
+    monkeypatch.setattr(VirtualLedger, "post", failing)
+    cluster = cluster_for(steady(200, 1), coordinators=1)
+    if leader_dies:
+        once_at(cluster, "sending AskGeneratorSeals", 0, lambda: cluster.kill(LEADER, down_s=3))
+    cluster.run()
+    assert reasons(cluster) == [None]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="N47: only one pass may be opened exactly")

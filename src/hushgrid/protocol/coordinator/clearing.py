@@ -31,6 +31,7 @@ from hushgrid.protocol.record import Record, parse_record
 
 log = logging.getLogger(__name__)
 
+_TRIES_TO_SAVE = 3
 _ANOTHER_LEADERS_DOING: tuple[m.AuditRefusalReason, ...] = (
     "second_ladder", "second_set", "set_grew", "second_exact_pass", "too_many_openings", "countersigned",
 )  # fmt: skip
@@ -135,12 +136,17 @@ class Clearing:
         return ClearingPhase.SAVING
 
     def _save(self) -> Work[ClearingPhase]:
-        """However slow the store is, since the record would have to wait behind this anyway."""
-        saving = self._context.save(Post("sealed_totals", self._sealed.to_bytes()))
-        yield from until(lambda: saving.done and self._surely_leads())
-        self._resources.saved_passes.clear()
-        if not saving.error and saving.result():
-            self._resources.saved_passes.add(self._sealed.announce.pass_id)
+        """However slow the store is, since the record would have to wait behind this anyway.
+
+        It gives up in the end, since a store that can't take so much may still take the record.
+        """
+        for _ in range(_TRIES_TO_SAVE):
+            saving = self._context.save(Post("sealed_totals", self._sealed.to_bytes()))
+            yield from until(lambda: saving.done and self._surely_leads())  # noqa: B023
+            self._resources.saved_passes.clear()
+            if not saving.error and saving.result():
+                self._resources.saved_passes.add(self._sealed.announce.pass_id)
+                break
         return ClearingPhase.OPENING
 
     def _open(self) -> Work[ClearingPhase]:
