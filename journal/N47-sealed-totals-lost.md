@@ -7,8 +7,9 @@ Status: partly fixed
 **Cause.** The auditor now opens [one pass exactly](one-exact-set.md), and not one set. It takes two faults: the leader dies between that opening and the countersignature, and the ledger has lost the sealed totals, or had not yet saved them: a leader waited only a second for that.
 
 **Fix, in part.** A leader now opens nothing until the save has ended, and it has seen again that it leads. That costs little, since the record is appended by the same thread.
-What is left is a store that loses the totals or fails to take them, as an etcd does that has not answered within a second. Nor is the save fenced, so a deposed leader's may land on top of its successor's.
+A save that fails, as one does if etcd has not answered within a second, is tried three times in all. That can add 2 s. It is not tried for ever, since a store that refuses so large a value may still take the record.
+What is left is a store that loses the totals, or fails all three times. Nor is the save fenced, so a deposed leader's may land on top of its successor's.
 
 **Not tried.** The auditor could open a second pass of the very same set. But promise 6 is checked as one pass, and a fleet of any size loses some home between two passes, so it would seldom help.
 
-**Test.** `test_nothing_is_opened_until_a_slow_disk_has_the_sealed_totals` shows the part that is fixed. `test_a_new_leader_without_the_sealed_totals_clears_if_no_home_has_dropped_out_since_they_were_opened`, in `tests/protocol/simulated/test_auditor.py`, is expected to fail.
+**Test.** `test_nothing_is_opened_until_a_slow_disk_has_the_sealed_totals` and `test_sealed_totals_that_the_store_fails_to_take_are_saved_again` show the part that is fixed. `test_a_new_leader_without_the_sealed_totals_clears_if_no_home_has_dropped_out_since_they_were_opened`, in `tests/protocol/simulated/test_auditor.py`, is expected to fail.

@@ -7,6 +7,7 @@ Status: partly fixed
 **Cause.** Both totals were exact, and the strangers average away.
 
 **Fix.** Only one set an interval is opened exactly, and any other is blurred. The gain falls to 0.7 points. But blurs average away too, so a small fleet, or a year, still gives a home away.
+Since [N37](N37-auditor-allows-more-than-promised.md), the set without the victim must be the exact one. So the attack can no longer be hidden from the ledger: each of its records lists the victim as left out. It gains as much.
 
 **Tried.** Larger benches, and one pass over the whole grid: see [one-exact-set.md](one-exact-set.md).
 

@@ -95,7 +95,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N21](N21-claims-that-stop-the-market.md) | a revoked key's claim, a slow auditor, or a failover after an override stopped the market | fixed |
 | [N22](N22-false-word-of-an-override.md) | a thief's false word of an override keeps a ledger from being healed | partly fixed |
 | [N23](N23-refusal-beside-a-slow-auditor.md) | a large host's refusal stops all records while the auditor is slow | fixed |
-| [N37](N37-auditor-allows-more-than-promised.md) | the auditor opens 32 prices, and for sets that grow, where 24 and shrinking sets were promised | partly fixed |
+| [N37](N37-auditor-allows-more-than-promised.md) | the auditor opens 32 prices, and for sets that grow, where 24 and shrinking sets were promised | fixed |
 | [N38](N38-late-hold-bids-again.md) | a late hold makes a home show a bid that it did not make | fixed |
 | [N45](N45-stall-costs-every-interval.md) | a host that keeps stalling costs its wait in every interval | open |
 | [N46](N46-longer-ladders.md) | the search needs longer ladders than it did, and two passes for a shortage | open |
@@ -109,7 +109,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N56](N56-misread-envelopes.md) | a row of envelopes with decimal commas, or cut short, was signed | fixed |
 | [N57](N57-inverter-passes-its-envelope.md) | a SunSpec inverter got no limit, whatever its envelope | fixed |
 | [N58](N58-pump-scheduled-in-between.md) | a pump that is only on or off was scheduled for part of its power | fixed |
-| [N70](N70-lone-auditors-power-cut.md) | a lone auditor's power cut in mid-clearing costs the interval | open |
+| [N70](N70-lone-auditors-power-cut.md) | a lone auditor's power cut in mid-clearing costs the interval | partly fixed |
 | [N71](N71-forged-without-the-key.md) | devices agreed with totals that were forged without the key | fixed |
 | [N72](N72-a-false-receipt.md) | one host's false receipt raises the alarm on every device | partly fixed |
 | [N73](N73-a-false-choice-of-rows.md) | an operator can choose rows with true receipts so that they forge a total | fixed |

@@ -30,7 +30,7 @@ None of the other 49,880 homes was named. It costs 2 ms of CPU an interval.
 Unseen: rare drops, long spells in and out, and an operator that raises the average by leaving everybody out of records often.
 
 **Invented sets.** A blurred set needs no pass, so an outside attack raised the average with sets that nobody had played. Counting exact sets apart still let it hide drops from blurred ones.
-Now only exact sets make the average, and all sets count against a home. No rule can refuse such sets: a real pass is as cheap for the operator, and honest sets may grow as well as shrink.
+Now only exact sets make the average, and all sets count against a home. No rule can refuse such sets: a real pass is as cheap for the operator, and honest sets shrink too.
 
 **Cells.** A broker that keeps failing drops half a cell again and again, and would name every home in it. Comparing a home with its cell's average would end that, but an operator could then
 fail the cell 14 times a day, unwarned, and so raise a quiet fleet's limit from 15 to 48. Instead a drop that takes a quarter of a cell counts once against the *cell*, and not against its homes or the average.

@@ -14,7 +14,7 @@ Each old limit is back, in a test that is expected to fail. The eased one stays 
 | `test_search`: few and short passes; an imbalance takes one pass | 220 probes for 64, and two passes | [N46](N46-longer-ladders.md) |
 | `test_clearing`: no huge ladder on a flat curve | 900 probes for 700 | N46. The other market is back at 700, and passes |
 | `simulated/test_auditor`: a new leader without the sealed totals, and no home lost | stale for fresh | [N47](N47-sealed-totals-lost.md) |
-| `test_rules`: 24 openings; a later set gains no home; an earlier pass gets nothing new. Likewise `test_openings` | 24 openings again, but of any sets | the rest is N37 |
+| `test_rules`: 24 openings; a later set gains no home; an earlier pass gets nothing new. Likewise `test_openings` | 24 openings again, and sets that only shrink | restored by [N37](N37-auditor-allows-more-than-promised.md) |
 
 ## Eased or dropped, and restored
 
@@ -88,3 +88,5 @@ A second review, again by someone who wrote none of them. It read every line tha
 | the sentence on narrower limits in `docs/promises.md` | | **a weaker promise 4 and D5,** for generators after two shortages or surpluses. The README lists it, as N91 |
 | `costs_one_surplus_and_no_swing` | `met_at_once` | stricter: no surplus, and every output is checked |
 | `price_that_ends_a_shortage`, `takes_that_for_utc` | their marks are dropped | stricter: the first gains the audit, and the second accepts no fault and checks the lapse. Its three cases were seen to fail without the fix |
+| for N37: `test_sets_may_shrink_and_grow_from_pass_to_pass`, `test_one_pass_is_opened_exactly`, `test_a_new_directory_brings_no_second_exact_pass` | they asked that a set which grew, or a pass after the exact one, be opened. They now ask that it be refused | stricter. Not yet reviewed |
+| for N37: the two tests of P11 in `test_p9_p11_p13_a_chosen_home`, the sample logs in `test_openings`, and the games `blurred difference` and `new directory` | the larger set comes first, since the other order is now refused. Counts and limits are the same. `unrecorded` counts blurred sets too | as strict. Not yet reviewed |
