@@ -116,7 +116,9 @@ def main() -> None:
         for name, share in found.items():
             alone.setdefault(name, []).append(100 * share)
         market.play(3 * HOUR)
-    print(f"The % of victims that are alone among {homes:,} homes: the mean of eight times of day (the worst)")
+    print(
+        f"The % of victims that are alone among {homes:,} homes: the mean of eight times of day (the worst)"
+    )
     for name, shares in alone.items():
         print(f"  {name}: {np.mean(shares):.1f} ({max(shares):.1f})")
 

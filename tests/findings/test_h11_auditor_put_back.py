@@ -141,7 +141,9 @@ def test_a_lone_auditors_reboot_costs_that_interval_at_most():
 def test_a_lone_auditors_power_cut_costs_nothing_if_no_host_has_used_its_token():
     """N70."""
     cluster = small_fleet()
-    once_at(cluster, "sending AuditStanding", 0, lambda: cluster.kill(cluster.auditors[0], 2, power_loss=True))
+    once_at(
+        cluster, "sending AuditStanding", 0, lambda: cluster.kill(cluster.auditors[0], 2, power_loss=True)
+    )
     cluster.run()
     assert (reasons(cluster), audit(cluster)) == ([None, None], [])
     assert [each.interval for each in cluster.audit_log.entries if isinstance(each, Begun)] == [0, 0, 1]

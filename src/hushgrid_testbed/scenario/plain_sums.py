@@ -156,7 +156,9 @@ class PlainMarket:
             probes = search.ladder(audit.left(exact=False))
             fixed_at_s = cleared.seconds + _SET_IS_FIXED * SHARED_HOSTS.seconds([len(probes)])
             cleared.probes.append(len(probes))
-            present = fleet.active & (fleet.generator | (cleared.sets[-1].participants if cleared.sets else True))
+            present = fleet.active & (
+                fleet.generator | (cleared.sets[-1].participants if cleared.sets else True)
+            )
             present[victims[moments < fixed_at_s]] = False
             if outage and number in outage.passes:
                 present &= ~outage.agents

@@ -77,7 +77,9 @@ class CellSumming:
         """Nothing has been revealed yet, so the pass may be dropped here."""
         roster, graph = self._roster, self.current.graph
         crashed = from_bitmap(self.current.announce.crashed, self._fleet)
-        self._roll = roll = self.current.take_roll(roster.excluded | roster.too_late | crashed, self._usual_graph)
+        self._roll = roll = self.current.take_roll(
+            roster.excluded | roster.too_late | crashed, self._usual_graph
+        )
         self._sitting_out = 0
         if roster.seen_later_passes(self.exchange):
             return self._finish("overtaken")
