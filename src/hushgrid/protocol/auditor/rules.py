@@ -125,8 +125,8 @@ def open_column(
     check_not_countersigned(log)
     check_on_the_grid(fleet, opened.price)
     check_count(log, fleet.limits, exact)
-    check_one_exact_pass(log, announce)
     check_enough_homes(fleet, participants)
+    check_one_exact_pass(log, announce)
     check_shrinks(log, fleet, participants)
     return [opened] if fixed else [SetFixed.of(fleet, announce, participants), opened]
 

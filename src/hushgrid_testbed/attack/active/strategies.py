@@ -232,11 +232,13 @@ def old_directory(operator: Operator, victim: int) -> None:
 
 def new_directory(operator: Operator, victim: int) -> None:
     """The victim is retired. Its pass is opened again, and so is a new one under the new directory."""
+    earlier = operator.play(_ladder(operator))
+    operator.blur(earlier.announce, earlier.present)
     played = _total(operator)
     operator.evict(played, operator.flags([victim]))
     operator.fleet = operator.game.retire(operator.flags([victim]), hosts_hear=True)
-    second = _total(operator)
-    operator.petition(*[m.AskCanarySeals(0, 0, second.announce)] * 2)  # so both forget
+    _total(operator)
+    operator.petition(*[operator.opening(earlier.announce, earlier.present, exact=False)] * 2)  # both forget
     operator.open(played.announce, played.present)
 
 
@@ -396,9 +398,11 @@ def unrecorded_blurred_absence(operator: Operator, victim: int) -> None:
 
 def after_the_record(operator: Operator, victim: int) -> None:
     """Goes on opening, and then asks for a second record: one with a price for the victim alone."""
-    played = _total(operator)
+    played = operator.play(_ladder(operator))
+    operator.open(played.announce, played.present)
     record = operator.record(played.announce, played.present)
     operator.have_countersigned(record)
+    operator.blur(played.announce, played.present)
     _total(operator, operator.flags([victim]))
     high = played.announce.probes[1]
     operator.have_countersigned(replace(record, price=high, price_lo=high, price_hi=high))
