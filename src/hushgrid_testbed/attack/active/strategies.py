@@ -312,7 +312,7 @@ def _its_cell(operator: Operator, victim: int) -> Flags:
 
 def blurred_difference(operator: Operator, victim: int) -> None:
     """Spends every blurred opening on passes with the victim and without."""
-    for absent in [[]] * (MAX_BLURRED // 4) + [[victim]] * (MAX_BLURRED // 4):
+    for absent in sorted(([], [victim]) * (MAX_BLURRED // 4), key=len):
         played = operator.play(_ladder(operator), operator.flags(absent))
         operator.blur(played.announce, played.present)
 
