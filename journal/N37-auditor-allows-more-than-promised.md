@@ -9,13 +9,17 @@ In the outside check's lane `greedy`, an altered leader then had 32 prices opene
 
 **Fix.** An interval has 24 openings at most. No more than 13 are blurred, so 11 exact ones are always left, which can bisect the whole grid. Wider price limits give a longer grid, and so fewer blurred ones. `hushgrid check` and the simulator hold a run to that.
 
-Each new opening must also be of homes that were all in the last set, and once a pass is opened exactly no other is. So the record lists every home that any total lacked, which ends the hidden form of [P11](P11-second-set.md).
-The auditor tells its last set to whoever leads, so a successor needs nothing from the old leader. Each cell invites no host that has only other homes, keeps other homes off the roll, and lets backup neighbours step over them.
-Generators may still come and go. `hushgrid check` compares the sets' sizes, and the simulator and the outside check their members.
+A home that was left out of one opened set may be in no later one, an earlier set gets nothing new, and once a pass is opened exactly no other is. So the record lists every home that was left out of any total, which ends the hidden form of [P11](P11-second-set.md).
+The auditor tells whoever leads who was left out, so a successor needs nothing from the old leader. Each cell invites no host that has only such homes, keeps them off the roll, and lets backup neighbours step over them.
+Generators may still come and go.
+
+**One exception.** A home that the board enrols between two passes may join the second, which 567e67d refused. We tried refusing it, and `test_never_stale` then found a healthy home left out. A large enrolment would also cost the interval, against promise D24. The operator can't bring this about, and it happens to a home once.
+
+`hushgrid check` compares the sets' sizes, and the simulator and the outside check their members.
 
 **Test.** `tests/findings/test_n37_openings.py`. Four tests of the old limits now hold the new ones. Those that opened a set that grew are [replaced](tests-replaced.md). The game `unrecorded blurred absence` wins only without the rule.
 
-**Cost.** A change of protocol. A home that comes back or is enrolled between two passes waits for the next interval, as at 567e67d. If the first set was thin and more homes are then lost, those that are back can't make up the number.
+**Cost.** A change of protocol. A home that comes back between two passes waits for the next interval, as at 567e67d. If the first set was thin and more homes are then lost, those that are back can't make up the number.
 
 For the 24 openings: by `python -m benchmarks.clearing.ladder 3000 50000 --markets jumps inelastic stairs --intervals 48`, no interval became stale, and none took another pass. But a third pass now more often sums the whole grid.
 In the inelastic market at 50,000 homes, the mean columns an interval rose from 1,554 to 1,774 at 10% churn, and from 1,231 to 2,199 when a tenth of the generators is lost. Elsewhere they rose by under 1%.

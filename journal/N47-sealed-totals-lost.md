@@ -10,6 +10,7 @@ Status: partly fixed
 A save that fails, as one does if etcd has not answered within a second, is tried three times in all. That can add 2 s. It is not tried for ever, since a store that refuses so large a value may still take the record.
 What is left is a store that loses the totals, or fails all three times. Nor is the save fenced, so a deposed leader's may land on top of its successor's.
 
-**Not tried.** The auditor could open a second pass of the very same set. But promise 6 is checked as one pass, and a fleet of any size loses some home between two passes, so it would seldom help.
+**Failed attempt.** The auditor opened a second pass of the very same set, with the old prices free, and the successor summed once more. With no home lost, the test's interval was fresh. But it took 26 exact openings, where 24 are promised in all, and the simulator's judge found three of the auditor's rules broken.
+With one home lost it was stale as before, and a fleet of any size loses some home between two passes. So it was left out.
 
 **Test.** `test_nothing_is_opened_until_a_slow_disk_has_the_sealed_totals` and `test_sealed_totals_that_the_store_fails_to_take_are_saved_again` show the part that is fixed. `test_a_new_leader_without_the_sealed_totals_clears_if_no_home_has_dropped_out_since_they_were_opened`, in `tests/protocol/simulated/test_auditor.py`, is expected to fail.

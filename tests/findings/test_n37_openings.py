@@ -53,12 +53,12 @@ def test_no_blurred_total_lacks_a_home_of_the_exact_set():
     assert refused(auditor.open(auditor.announce(2), LESS_VICTIM, exact=False))
 
 
-def test_a_home_that_is_enrolled_after_an_opening_waits_for_the_next_interval():
+def test_a_new_directory_brings_back_no_home_that_was_left_out_but_may_enrol_one():
     auditor = Replica(FLEET)
-    auditor.open(auditor.announce(1), EVERYONE, exact=False)
+    auditor.open(auditor.announce(1), LESS_VICTIM, exact=False)
     auditor.fleet = newer = fleet_of(3001, version=2)
     assert refused(auditor.open(auditor.announce(2), newer.active)) == "set_grew"
-    assert not refused(auditor.open(auditor.announce(2), np.append(EVERYONE, False)))
+    assert not refused(auditor.open(auditor.announce(2), without(newer.active, 7)))
 
 
 @pytest.mark.parametrize("leader_dies", [False, True])

@@ -320,9 +320,8 @@ class Judge:
                 self.hold("D17", s["homes"] >= fewest, "a set has enough homes", t, which)
             for a, b in itertools.pairwise(sets):
                 shrinks = set(a["left_out"]) - self.generators <= set(b["left_out"])
-                self.hold("D17", shrinks and a["homes"] >= b["homes"], "sets only shrink", t, which)
-            is_least = all(s["homes"] == sets[-1]["homes"] for s in exact)
-            self.hold("D17", is_least, "the exact set is the smallest", t, which)
+                self.hold("D17", shrinks, "sets only shrink", t, which)
+            self.hold("D17", exact in ([], sets[-1:]), "the exact set is the last", t, which)
             if page["countersigned"] and r and r["status"] == "fresh":
                 named = [(s["homes"], {r["price_lo"], r["price_hi"]} <= set(s["prices"])) for s in exact]
                 self.hold("D17", named == [(r["homes"], True)], "the record is of what was opened", t, which)

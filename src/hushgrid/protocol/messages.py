@@ -485,7 +485,7 @@ class Muster(_Message, frozen=True):
     may_find_imbalance: bool = False
     """Then a generator that was late once is asked again."""
     too_late: ByAgent = b""
-    """A bit by agent: the homes that were not in a set that the auditor has opened in this interval."""
+    """A bit by agent: the homes that were left out of a set that the auditor has opened in this interval."""
 
 
 class Mustered(_Message, frozen=True):
@@ -844,8 +844,8 @@ class AuditStanding(_Message, frozen=True):
     """The body of the countersigned record."""
     outlooks: Annotated[list[SignedOutlook], msgspec.Meta(max_length=2)] = []
     """The newest that it has signed, for a ledger that lacks them."""
-    last_set: ByAgent | None = None
-    """The last that was opened in the interval. No other home may be in a later one."""
+    left_out: ByAgent = b""
+    """Of any set that it has opened in the interval. The homes among them may be in no later one."""
 
 
 class AskCanarySeals(_AuditRequest, frozen=True):

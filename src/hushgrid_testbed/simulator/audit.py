@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterator
 from functools import partial
-from itertools import pairwise
+from itertools import combinations
 
 import msgspec
 import numpy as np
@@ -87,8 +87,9 @@ def _audit_history(cluster: Cluster) -> Iterator[str]:
         if len(exact) > MAX_EXACT or len(log.openings) > min(MAX_OPENINGS, len(exact) + MAX_BLURRED):
             yield f"interval {log.interval}: too many columns were opened"
         sets = {each.pass_number: unpack_flags(each.participants, fleet.agents) for each in log.sets}
-        in_turn = [sets[each.pass_number] & ~fleet.generator for each in log.openings]
-        if any((after & ~before).any() for before, after in pairwise(in_turn)):
+        lacked = {each.pass_number: unpack_flags(each.left_out, fleet.agents) for each in log.sets}
+        in_turn = combinations([each.pass_number for each in log.openings], 2)
+        if any((lacked[before] & sets[after] & ~fleet.generator).any() for before, after in set(in_turn)):
             yield f"interval {log.interval}: a set has a home that an earlier one lacked"
         if exact and log.openings[-1].pass_number != exact[0]:
             yield f"interval {log.interval}: another pass was opened after the exact one"

@@ -106,9 +106,7 @@ def test_a_repeat_is_answered_alike_by_any_replica_and_logged_once():
     first, entries = auditor.open(announce, EVERYONE, 2), list(auditor.log.entries)
     for replica in (auditor, Replica(FLEET, twin=auditor)):
         assert replica.open(announce, EVERYONE, 2) == first
-        standing = m.AuditStanding(
-            1, announce.token, [m.OpenedPrice(1, LADDER[2], exact=True)], last_set=pack_flags(EVERYONE)
-        )
+        standing = m.AuditStanding(1, announce.token, [m.OpenedPrice(1, LADDER[2], exact=True)])
         assert replica.standing() == standing
     assert auditor.log.entries == entries
 

@@ -28,7 +28,7 @@ from hushgrid.protocol.auditor.jobs import AppendToLog, GrantClaim, ReadLog
 from hushgrid.protocol.auditor.log import Countersigned, Entry, IntervalLog, Newest, Restarted
 from hushgrid.protocol.auditor.recall import Recall
 from hushgrid.protocol.ledger import Conflict
-from hushgrid.protocol.record import VERSION, BadRecord, Record, parse_record, unpack_flags
+from hushgrid.protocol.record import VERSION, BadRecord, Record, pack_agents, parse_record, unpack_flags
 from hushgrid.protocol.signing import is_signed_outlook
 from hushgrid.protocol.step import Context, Done, Event, Received, Senses, Step, Tick
 from hushgrid.protocol.world import Membership
@@ -417,5 +417,5 @@ def _log_end(nonce: int, newest: Newest) -> m.LogEnd:
 
 def _standing(nonce: int, audit: IntervalLog) -> m.AuditStanding:
     openings = [m.OpenedPrice(each.pass_number, each.price, each.exact) for each in audit.openings]
-    outlooks, last_set = list(audit.outlooks[-2:]), audit.sets[-1].participants if audit.sets else None
-    return m.AuditStanding(nonce, audit.begun.token, openings, audit.record, outlooks, last_set)
+    outlooks, left_out = list(audit.outlooks[-2:]), pack_agents(audit.left_out)
+    return m.AuditStanding(nonce, audit.begun.token, openings, audit.record, outlooks, left_out)

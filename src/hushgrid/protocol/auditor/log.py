@@ -14,7 +14,7 @@ from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.outlook import DAY, NO_DAYS, SignedOutlook, UsualDay, with_price
 from hushgrid.market.units import Flags, Index
 from hushgrid.protocol.messages import Announce, Claim
-from hushgrid.protocol.record import pack_flags, parse_record
+from hushgrid.protocol.record import pack_flags, parse_record, unpack_agents
 
 OUTLOOKS_KEPT = 3
 """The next, the one that applies, and the one before, which still serves if that one was never committed."""
@@ -133,6 +133,12 @@ class IntervalLog:
     @property
     def sets(self) -> list[SetFixed]:
         return [entry for entry in self.entries if isinstance(entry, SetFixed)]
+
+    @property
+    def left_out(self) -> Index:
+        """Of any set, in ascending order."""
+        each = (unpack_agents(fixed.left_out) for fixed in self.sets)
+        return np.unique(np.concatenate([np.empty(0, np.int32), *each]))
 
     @property
     def openings(self) -> list[Opened]:

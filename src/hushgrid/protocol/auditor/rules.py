@@ -43,7 +43,7 @@ from hushgrid.protocol.auditor.log import (
     SetFixed,
 )
 from hushgrid.protocol.messages import OVERRIDES_KEPT, Announce, AskToWrite, AuditRefusalReason, Claim
-from hushgrid.protocol.record import Record, unpack_agents, unpack_flags
+from hushgrid.protocol.record import Record, unpack_flags
 
 MAX_OPENINGS = 24
 MAX_EXACT = 16
@@ -127,7 +127,7 @@ def open_column(
     check_count(log, fleet.limits, exact)
     check_enough_homes(fleet, participants)
     check_one_exact_pass(log, announce)
-    check_shrinks(log, fleet, participants)
+    check_shrinks(log, fleet, announce, participants)
     return [opened] if fixed else [SetFixed.of(fleet, announce, participants), opened]
 
 
@@ -147,10 +147,13 @@ def check_enough_homes(fleet: Fleet, participants: Flags) -> None:
         raise Refused("too_few_homes")
 
 
-def check_shrinks(log: IntervalLog, fleet: Fleet, participants: Flags) -> None:
-    """Rule 1. So the record lists every home that any total has lacked. Generators may come and go."""
-    homes = fleet.agent_numbers[participants & fleet.homes]
-    if log.sets and not among(homes, unpack_agents(log.sets[-1].participants)).all():
+def check_shrinks(log: IntervalLog, fleet: Fleet, announce: Announce, participants: Flags) -> None:
+    """Rule 1. No home comes back, so the record lists every one that was left out of any total.
+
+    Generators may come and go. A home that the board has only just enrolled was never left out.
+    """
+    is_earlier = any(each.pass_number == announce.number for each in log.sets[:-1])
+    if is_earlier or among(fleet.agent_numbers[participants & fleet.homes], log.left_out).any():
         raise Refused("set_grew")
 
 

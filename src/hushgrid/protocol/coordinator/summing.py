@@ -83,8 +83,8 @@ class Summing:
 
     def run(self, standing: m.AuditStanding) -> Work[SealedTotals | None]:
         self.passes = max([self.passes, *(each.pass_number for each in standing.openings)])
-        if standing.last_set is not None:
-            late = self._fleet.homes & ~among(self._fleet.agent_numbers, unpack_agents(standing.last_set))
+        if standing.left_out:
+            late = self._fleet.homes & among(self._fleet.agent_numbers, unpack_agents(standing.left_out))
             cells = map(self._fleet.cell, self._fleet.cells)
             self._too_late = {cell.cell_number: to_bitmap(late[cell.agent_numbers]) for cell in cells}
         forgive = False
