@@ -19,7 +19,7 @@ Generators may still come and go.
 
 **Test.** `tests/findings/test_n37_openings.py`. Four tests of the old limits now hold the new ones. Those that opened a set that grew are [replaced](tests-replaced.md). The game `unrecorded blurred absence` wins only without the rule.
 
-**Cost.** A change of protocol. A home that comes back between two passes waits for the next interval, as at 567e67d. If the first set was thin and more homes are then lost, those that are back can't make up the number.
+**Cost.** A change of protocol. A home that comes back between two passes waits for the next interval, as at 567e67d. So does a whole cell that was cut off for an opened pass, as it always did if that pass was the only one. If the first set was thin and more homes are then lost, those that are back can't make up the number.
 
 For the 24 openings: by `python -m benchmarks.clearing.ladder 3000 50000 --markets jumps inelastic stairs --intervals 48`, no interval became stale, and none took another pass. But a third pass now more often sums the whole grid.
 In the inelastic market at 50,000 homes, the mean columns an interval rose from 1,554 to 1,774 at 10% churn, and from 1,231 to 2,199 when a tenth of the generators is lost. Elsewhere they rose by under 1%.

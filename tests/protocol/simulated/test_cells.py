@@ -263,16 +263,25 @@ def test_it_loses_them_too_if_the_interval_is_stale_without_them_and_their_links
     assert [record.status for record in cluster.ledger.records] == ["stale", "fresh", "fresh"]
 
 
-def test_a_cell_that_is_cut_off_for_one_pass_invites_its_hosts_to_the_next():
+@pytest.mark.parametrize(("homes", "was_opened"), [(900, False), (3000, True)])
+def test_a_cell_that_is_cut_off_for_one_pass_invites_its_hosts_to_the_next_unless_it_was_opened(
+    homes, was_opened
+):
+    """Sets only shrink. The larger fleet's first pass misses the price, and the smaller's is overtaken."""
+
     def lose_the_first(peer, message):
+        if not was_opened and isinstance(message, m.AskOpening) and message.announce.number == 1:
+            return replace(message, participants=b"")
+        if isinstance(message, m.AuditRefusal):
+            return replace(message, reason="set_grew")
         request = message.request if isinstance(message, m.Hurry) else message
         is_lost = isinstance(request, m.Announce) and request.number == 1 and peer.role == "host"
         return m.Ping() if is_lost and cluster.setup.fleet.cell_of(peer.number) == 2 else message
 
-    cluster = cluster_of(1, homes=3000, timetable=Timetable(None, intervals=1), wrap=altering(lose_the_first))
+    cluster = cluster_of(1, homes, timetable=Timetable(None, intervals=1), wrap=altering(lose_the_first))
     play_until(cluster, 2 * PERIOD_S)
     assert cluster.ledger.records[0].passes == 2
-    assert outcomes(cluster) == [FRESH]
+    assert outcomes(cluster) == [("fresh", {*range(2, HOSTS, 3)}) if was_opened else FRESH]
 
 
 @pytest.mark.parametrize(
