@@ -6,9 +6,9 @@ Status: open
 
 **Cause.** Only a home's own host holds its bid to its rating. Everyone else sees the input under masks and a seal. The liar's canaries are true, and it makes [a checksum](H12-damage-that-spares-the-canaries.md) to match.
 
-**Fix.** None ships. It needs a proof, or an opening, that bounds each home's input. An opening was built and tested, but it did not stand up to attack.
+**Fix.** None ships. It needs a proof, or an opening, that bounds each home's input. An opening was built and tested, but it did not stand up to attack. A proof stops large lies, but has two faults of its own.
 
-**What was built.** An inspection before every countersignature, after tree or gossip. Each host showed the sum of its sealed inputs at the record's two prices, under 400 kW of noise a link, which cancels over the cell.
+**The first attempt.** An inspection before every countersignature, after tree or gossip. Each host showed the sum of its sealed inputs at the record's two prices, under 400 kW of noise a link, which cancels over the cell.
 The auditor showed each host's seals under up to 5,000 kW of its own, once an interval and only for the exact set. A host beyond its ratings and the most that the noise can be was named, and kept out for a day.
 If the sums did not add up to the total, nobody was named, and for a day that cell made its total of such sums, at every probe. Either way the interval was stale.
 
@@ -23,8 +23,28 @@ If the sums did not add up to the total, nobody was named, and for a day that ce
 - A cell that lost its concentrator or its pass could not be inspected, and a price that had moved 10% was then stale. That befell 7 of 500 simulated stories of faults.
 - By the noise's size, a lie of 5 MW nearly always escapes, which still sets the price at 10,000 homes or fewer. So does any lie within a shared host's summed ratings, or by a generator with no rating.
 
-**Left to try.** Inspect far less often, at moments that a member can't foresee, under a yearly limit that the auditor keeps. When the sums don't add up, make the same pass's total of them and go on opening it, so that no interval is lost.
-Give the testbed's fleets ratings first: they have none, so its runs would skip an inspection.
+**A second attempt: a proof that shows nothing.** Every pass of a rated fleet ends with a repair, before anything is opened, and the total is made of the repair's rows.
+A host's row is its input, its seals and what passed on its links. It proves that the input is within its ratings, and the auditor and its neighbours confirm the other parts, under pads.
+The proof is 256 trials. Each adds the input at a random half of the probes, with alternating signs, and then noise that the host has committed to. The host withholds a trial that comes out near the edge of the noise's range.
+So what it shows is uniform, whatever the bid and the rating, and nothing need be rationed. A true bid can show seven trials in eight, and a large lie half at most. A host that fails, or is silent, is evicted from that same pass.
+
+| in the simulator | result |
+|---|---|
+| a liar of 5 GW, cheating in six ways, under tree, gossip and cells | named and left out of a fresh, right record. It cost one more pass at most, and no interval. Silence, and lies as a relay, gained nothing |
+| a liar of 20 MW among 50,000 homes, with the standard faults | without ratings the price was 75 for 65. With them it was 64.5 to 65, and the liar was named |
+| 240 stories of mixed faults, with ratings as tight as the bids | no promise broken, and no host's proof failed, of 6,503. 726 intervals were fresh, against 741 without ratings, and 17% of agents were left out of them, against 14% |
+| the largest lie that a home of 100 kW gets through half of the time, of four shapes | 0.7 MW as a step, and 1.4 MW as a slope. One that rises and then falls reaches 7 MW at 100 probes, 19 MW at 880, and 29 MW on the whole grid |
+| cost | two more steps a pass, and again whenever a host is lost in them. At 1,000 one-home hosts, 94 kB a home and pass against 55. At 50,000 homes the simulator took twice as long |
+
+**Why that is not in.** Nobody else has attacked it yet, and its developer found two faults. Both come of evicting a home that crashes in mid-pass, which today is recovered from its copy. A liar would use that copy.
+- **Operator and auditor together can read a home that crashes during the inspection,** by listening alone. The totals with it and without differ by its sealed input.
+- **Devices can't check the price once anybody has been evicted,** since their ratio still holds that home. At 50,000 homes under the standard faults, that was each of three intervals.
+
+It also does not hold a host with an unrated agent, and a shared host gets its summed ratings. Two neighbours that lie together were not tried. Nor was a fleet of many full cells, in which the auditor works through every host once more.
+
+**What would not do.** The total alone proves little: 400,000 homes of 100 kW may bid 40 GW, so a lie of 5 GW is well within it. An inspection only when the price moves would let a liar hold it still.
+
+**Left to try.** Have the proof come before the roll call. A home that crashes after it could then be recovered as it is today, and devices would keep their check.
 
 **Test.** `test_an_altered_home_moves_the_price_no_further_than_its_rating_allows`, in `tests/findings/test_h12_damaged_columns.py`, is expected to fail.
 
