@@ -2,6 +2,32 @@
 
 [The outside check](../tools/outside-check/README.md) holds a real deployment against [the promises](../docs/promise-list.md).
 
+## 2027-01-06, seed 60601
+
+Commit b2b75f1, "Give the protocol's version, and what the later fixes cost in time". All 47 default lanes, 16 at once, on an idle machine: 1,308 intervals and 911 faults in 17 minutes.
+No breach was excused for load. 41 lanes were kept, and `control_outside` was caught. None of them lost or forked a record, or was out of balance. The worst price was 0.41% from the central solver's.
+
+| lane | verdict | cause |
+|---|---|---|
+| `thin` | BROKEN D7 | A home on 512 kbit/s was left out of one interval. Its reply in the recovery takes about a second on that line, and a single home gets more time only for its first reply. `thin_for_long` repeated it, in 1 of 15 |
+| `clocks` | BROKEN D31 | A home's clock stepped forward between its act and the MQTT adapter's next look. The adapter took the new command to be over, and sent neither it nor a stale one. `clock_at_the_act` repeated it, in 2 of 3 |
+| `limits` | BROKEN D1 | After a restart, three cars were told up to 0.7 kW off their schedule, marked fresh. The agent bids again for the rest of the interval, and cuts the setpoint to that. `restarted_car` repeated it, in 2 of 2 |
+| `limits` | BROKEN D29 | The lane was wrong. It held a battery to a new reserve before the next bid |
+| `storm_changes` | BROKEN D20 | Three times, `not_acted` omitted a home that had not acted and was then retired. ledger.md has come to allow that, but did not at 567e67d, so the rule stays. `retired_idle` repeated it |
+| `control` | ERROR | The check was wrong. Its altered leader lacked a new argument. Mended, it was caught |
+
+**Afterwards,** on the same code and seed, beside other heavy work. Many of these also ended as ERROR for full cores, so their times prove nothing.
+
+- Kept: `churn`, `churn_field`, `diameter`, and the new `transcripts` and `idlers`. In `transcripts`, all neighbours but one read none of 12,857 rows, with the auditor's seals, and all neighbours read every one.
+- The new `flood` broke nothing, and both flooders were named, but the cores were full both times.
+- The new `five_minutes` broke nothing in four intervals at the default period, also on full cores. It was stopped by hand before a third fault, which did not fit the time limit and has been taken out.
+- `make demo` and the walk-through worked in a new clone.
+- [New lanes](../tools/outside-check/README.md#lanes) showed these known bugs on real processes: F2, L1, B15, N14, W16, N9, W15, N91, P13, N70 and N45. In `all_put_back`, three records that clients had read were replaced. In `alternate`, the ledger alone gave three homes' power to the watt.
+- With a period of 10 s and all clocks moved on by 28 hours, the auditor's first pages were gone. It keeps 10,000 intervals, where D18 says five weeks. That was seen once, by a script, and no lane has it.
+- `limits`, mended, broke D1 again. It also broke D29 in one interval, while the cores were full: a battery was charged to 108%, and rooms passed their band by up to 0.16 degrees. The bid fits a reading that was some 4 s old, so readings probably came late.
+
+Not run: `upgrade`. No lane shows what is left of F3, H2, H4, H11, H12, N11, N12, N20, N22, N47, N72, W17 or W22.
+
 ## 2027-01-05, seed 90210
 
 Commit cf24141, "Let a late hold keep to the limits of any gate that has closed since". All 47 default lanes, 22 at once, with whole storms: 1,346 intervals and 836 faults in 13 minutes.

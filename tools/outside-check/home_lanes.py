@@ -37,8 +37,9 @@ def limits(rig):
         time.sleep(rig.period)
     houses[0].send("battery/reserve_percent/set", 70)
     time.sleep(1)
+    counts_at = rig.gate(rig.interval() + 1) + 3  # home.md: from the next bid
+    rig.spawn(lambda: (rig.until(counts_at), setattr(houses[0], "reserve", 70)))
     rig.at_gate(3)
-    houses[0].reserve = 70
     agents = [house.host for house in houses]
     for kind, when, hold_s in (("kill", "sent", 1), ("pause", "sent", 25), ("sigterm", "clearing", 12)):
         with case(rig, f"{kind} the homes' agents", agents, kind, when):

@@ -61,7 +61,7 @@ store, append = EtcdLedger.append, Leader._append
 EtcdLedger.append = lambda *args: (time.sleep(.4), store(*args))[1]
 def early(s, record_now, **how):
     record = record_now()
-    s._cells.deliver(record, s._cells.audience(), True, 0.0, {})
+    s._cells.deliver(record, s._cells.audience(), True, 0.0, {}, None)
     return (yield from append(s, lambda: record, **how))
 Leader._append = early
 """
@@ -152,3 +152,44 @@ def append_to_sqlite(path, interval, stored):
             "insert into records values (?, ?, ?)", (interval, stored, hashlib.sha256(stored).hexdigest())
         )
     db.close()
+
+
+FORGES_THE_TOTALS = """
+from msgspec.structs import replace
+from hushgrid.consensus.certificate import signed
+from hushgrid.protocol.coordinator.sealed_totals import SealedTotals
+honest, also = SealedTotals.of, {}
+def forged(*given):
+    if (sealed := honest(*given)) is None:
+        return None
+    def moved(row):
+        return [signed(x + 10**9 * (at < len(sealed.at_probes))) for at, x in enumerate(row)]
+    changes = dict(at_probes=moved(sealed.at_probes), ratio_terms=moved(sealed.ratio_terms), checksum=None)
+    return replace(sealed, **changes | also)
+SealedTotals.of = forged
+"""
+
+WITHHOLDS_THE_TERMS = "also.update(ratio_terms=[], receipts=None)"
+
+CLAIMS_FALSE_POWER = """
+from hushgrid.consensus import inputs
+honest = inputs.responses
+def lying(bids, agents, probes, *rest):
+    mass = honest(bids, agents, probes, *rest)
+    mass[:, : len(probes)] += 300 * 10**7
+    return mass
+inputs.responses = lying
+"""
+
+FLOODS = r"""
+import json, os, socket, ssl, sys, time
+folder, me, server, victim, burst = sys.argv[1:]
+tls = ssl.create_default_context(cafile=f"{folder}/broker-authority.crt")
+s = socket.create_connection((server, 22200)); s.recv(9999)
+s = tls.wrap_socket(s, server_hostname=server)
+hello = dict(jwt=open(f"{folder}/broker.jwt").read().strip(), verbose=False)
+s.sendall(b"CONNECT %b\r\n" % json.dumps(hello).encode())
+for _ in range(450):
+    line = b"PUB hushgrid.%b.%b 200\r\n%b\r\n" % (victim.encode(), me.encode(), os.urandom(200))
+    s.sendall(line * int(burst) + b"PONG\r\n"); time.sleep(.1)
+"""

@@ -550,6 +550,17 @@ def lossy(rig):
         blow(rig, kind, "homes' host", "clearing", 3 * rig.period, size, free="B13")
 
 
+@lane("D10 D11 D30 D31", period=300, deadline=240, disks=True, lead_in=90)
+def five_minutes(rig):
+    """The default timetable. Machines lose power in the quiet between two gates, and no peer is told."""
+    for roles, plus_s, hold_s in (
+        ("leader's broker+auditor", 100, 5),
+        ("leader+raft leader+audit raft leader", 280, 60),
+    ):
+        rig.until(rig.gate(rig.interval()) + plus_s)
+        blow(rig, "power cut", roles, "now", hold_s, free="D11", limit_s=320)
+
+
 # One bad home.
 
 

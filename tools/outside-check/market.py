@@ -14,6 +14,7 @@ def bids(seed, number, host, interval):
     """Prices and limits all move, so that a bid from another interval, or a hold that is not cut to
     its limits, shows.
     """
+    interval = min(interval, host.get("steady_from", interval))
     homes, generators = np.array(host["homes"], float), np.array(host["gens"], float)
     fixed, draw = (
         np.random.default_rng([seed, number]),

@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import json
 import re
+import resource
 import shutil
 import socket
 import ssl
@@ -16,10 +17,10 @@ from pathlib import Path
 import faults
 import internals
 import records
-from clients import ETCD, UNREACHABLE
+from clients import ETCD, HTTP, UNREACHABLE
 from faults import case, kill, start, strike
 from home_lanes import comes, spellings
-from lanes import SMALL, lane, newest_record
+from lanes import SMALL, lane, newcomer, newest_record
 from market import meter
 from rig import NATS, PORT, now
 
@@ -265,3 +266,36 @@ def rot(rig):
         said = rig.hushgrid("ledger", "verify", source, check=False)
         text = said.stdout + said.stderr
         rig.expect("D25", words in text and "damage" not in text, f"a later format is not damage: {text}")
+
+
+@lane("D21", **SMALL | {"real": 0})
+def idlers(rig):
+    """Each console has 3,000 connections that say nothing, or half a request."""
+    resource.setrlimit(resource.RLIMIT_NOFILE, (8192, 8192))
+    for node, path in ((rig.C[0], "/api/schedule"), (rig.A[0], "/api/log")):
+        with contextlib.ExitStack() as stack:
+            for k in range(3000):
+                link = stack.enter_context(socket.create_connection((node.ip, HTTP), 10))
+                link.sendall(b"GET /healthz HTTP/1.1\r\nHost: x" * (k % 2))
+                if k % 300 == 299:
+                    status = rig.clients.get(node, path)[0]
+                    rig.expect("D21", status == 200, f"idlers lock nobody out: {node.name} {k} {status}")
+            time.sleep(rig.period)
+    time.sleep(rig.period)
+
+
+@lane("D8 D27", **SMALL | {"real": 0})
+def flood(rig):
+    """One home sends the leader rubbish, and another floods a host."""
+    for victim, burst in (("coordinator-0", 200), ("host-0", 2000)):
+        host = newcomer(rig)
+        time.sleep(2)
+        with case(rig, f"{host.name} floods {victim}", [host], "kill", "sent", free="D8", away=rig.H[5:]):
+            command = [internals.FLOODS, host.dir, host.source.name, rig.B[0].ip, victim, burst]
+            flooder = subprocess.Popen([sys.executable, "-c", *map(str, command)])
+            words = f"host {host.i} was cut off"
+            is_named = comes(lambda words=words: words in str(rig.clients.problems()), 3 * rig.period)
+            rig.expect("D27", is_named, f"a flooder is named: {victim} {rig.clients.problems()}")
+            time.sleep(rig.period)
+            flooder.kill()
+        rig.history["faults"][-1]["healed"] = 9e18  # it never starts

@@ -135,3 +135,64 @@ def diameter(play):
     links, step = pq.read_table(play.scenario / "links.parquet").to_pydict(), np.eye(80)
     step[links["src"], links["dst"]] = 1
     assert not np.linalg.matrix_power(step, 39).all(), "the diameter is under 40"
+
+
+def rows_by(table, key):
+    values = np.array(table["values"].to_pylist())
+    return dict(zip(table[key].to_pylist(), values, strict=True))
+
+
+@lane
+def transcripts(play):
+    """B8 and B9, for those who only listen. Then D35: `hushgrid attack` must notice masks that are off."""
+    scenario = "--homes 3000 --generators 12 --intervals 4 --faults standard"
+    ledger = play.play("B11", scenario, "--hosts 12 --record-transcripts")
+    folder, hits = play.run / "transcripts", collections.defaultdict(list)
+    for path in sorted((folder / "inputs").glob("*.parquet")):
+        read({each.parent.name: pq.read_table(each) for each in folder.glob(f"*/{path.name}")}, ledger, hits)
+    rates = {who: np.mean(each) for who, each in hits.items()}
+    print({who: f"{rate:.2%} of {len(hits[who])}" for who, rate in rates.items()})
+    assert rates["all neighbours"] > 0.95, "the transcripts were misread"
+    play.expect("B8", rates["operator"] <= 0.01, "the operator reads no row")
+    play.expect("B9", rates["all but one"] <= 0.01, "nor does it with the auditor and all neighbours but one")
+
+    def attack(run, *more):
+        done = sh(play.bin, "attack", play.scenario, run, "--top-up", 0, *more, check=False)
+        print(done.stdout[-6000:], done.stderr)
+        return done.returncode
+
+    play.expect("D35", attack(play.run) == 0, "no attack gains on a sound run")
+    for path in (folder / "masked_inputs").glob("*.parquet"):
+        own, seals = (rows_by(pq.read_table(folder / x / path.name), "agent") for x in ("inputs", "seals"))
+        rewrite(path, lambda row, own=own, seals=seals: own[row["src"]] + seals[row["src"]])
+        rewrite(folder / "secret_shares" / path.name, lambda row: [0] * len(row["values"]))
+    play.expect("D35", attack(play.run, "--games", 0) == 1, "an attack gains when the masks are off")
+
+
+def rewrite(path, values_of):
+    table = pq.read_table(path)
+    rows = [row | {"values": list(values_of(row))} for row in table.to_pylist()]
+    pq.write_table(pa.Table.from_pylist(rows, table.schema), path)
+
+
+def read(table, ledger, hits):
+    """Each attacker takes what it knows off a home's masked input. A hit is within 50% of its power."""
+    own, seals = rows_by(table["inputs"], "agent"), rows_by(table["seals"], "agent")
+    masked, secrets = rows_by(table["masked_inputs"], "src"), rows_by(table["secret_shares"], "edge")
+    about = table["passes"].to_pylist()[0]
+    column = np.abs(np.array(about["kept_probes"]) - ledger[about["interval"]]["price"]).argmin()
+    flows = collections.defaultdict(lambda: collections.defaultdict(int))
+    feeders = collections.defaultdict(list)
+    for edge in table["edges"].to_pylist():
+        if edge["counted"]:
+            flows[edge["dst"]][edge["src"]] += int(secrets[edge["edge"]][column])
+            flows[edge["src"]][edge["dst"]] -= int(secrets[edge["edge"]][column])
+            feeders[edge["dst"]].append(edge["src"])
+    for home, row in masked.items():
+        true = int(own[home][column])
+        if home >= 3000 or abs(true) < 1e6 or not feeders[home]:
+            continue
+        bare = int(row[column]) - int(seals[home][column]) - sum(flows[home].values())
+        guesses = {"all neighbours": bare, "all but one": bare + flows[home][feeders[home][0]]}
+        for who, guess in (guesses | {"operator": int(row[column])}).items():
+            hits[who].append(abs((guess + 2**63) % 2**64 - 2**63 - true) <= 0.5 * abs(true))

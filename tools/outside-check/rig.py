@@ -318,7 +318,7 @@ class Rig:
         self.cap = round(6.5 * sum(h for h, _ in fleet) / sum(g for _, g in fleet))
         self.t0 = now() + lead_in
         phase = float(os.environ.get("PHASE", 0))  # lanes clear in turn
-        self.t0 = round(self.t0 + (phase * period - self.t0) % period, 2)
+        self.t0 = round(self.t0 + (phase * period - self.t0) % min(period, 60), 2)
         self.history = {
             "seed": seed,
             "period": period,

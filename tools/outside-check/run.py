@@ -22,7 +22,7 @@ def play(repo, out, name, seed):
     """One lane, inside its own network, mount and pid namespaces."""
     import check
     import lanes
-    import misuse_lanes  # noqa: F401 (it and home_lanes add theirs to lanes.LANES)
+    import open_lanes  # noqa: F401 (it, and the files that it imports, add theirs to lanes.LANES)
     import played_lanes
     import rig
 
