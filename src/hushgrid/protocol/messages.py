@@ -142,7 +142,7 @@ class Claim(msgspec.Struct, frozen=True, array_like=True):
     interval: Count
     record: RecordBody
     took_part: ByAgent
-    """The participants of a fresh record, which names only the absent."""
+    """The last participant of a fresh record, packed. Any agent with a higher number was enrolled since."""
     is_appended: bool = False
     """A store has confirmed it, so nothing may take its place."""
     signer: Count = 0
@@ -429,9 +429,11 @@ class Commit(_Message, frozen=True):
 
 
 class AskGrant(_Message, frozen=True):
-    """From a leader that is about to write a stale record, or that has no answer from the auditor."""
+    """From a leader that is about to write a record."""
 
     claim: Claim
+    saved_pass: int | None = None
+    """Whose sealed totals its store holds. A claim that was made for that same store is no rival."""
 
 
 class Grant(_Message, frozen=True):
@@ -604,20 +606,28 @@ class Delivered(_Message, frozen=True):
 
 
 class PollHosts(_Message, frozen=True):
+    """It is no part of the orders, so a concentrator carries it out whichever leader it obeys."""
+
+    nonce: int
     request: AskGrant
-    waits_for_all: bool
-    """Or else only until hosts with most of the cell's agents have granted it."""
 
 
-class Polled(_Message, frozen=True):
-    """The counts are of agents."""
+class Votes(msgspec.Struct, frozen=True, array_like=True):
+    """So far. The counts are of agents."""
 
     granting: Count
     refusing: Count
+    is_complete: bool
+    """Every host that is connected has answered."""
 
 
-CellRequest = AwaitHosts | Muster | Sum | PollHosts | Deliver
-CellReply = Begun | Mustered | Summed | Polled | Delivered
+class Polled(_Message, frozen=True):
+    nonce: int
+    cells: ByNumber[Votes]
+
+
+CellRequest = AwaitHosts | Muster | Sum | Deliver
+CellReply = Begun | Mustered | Summed | Delivered
 
 
 class CellSettings(msgspec.Struct, frozen=True, array_like=True):
@@ -945,7 +955,7 @@ REPLIES: dict[type[Request], type[Reply]] = {
     RepairRequest: RepairReply,
 }
 Message = (
-    Request | Reply | Hurry | Refusal | Shares | Ratio | CellRatios | Orders | CellStates
+    Request | Reply | Hurry | Refusal | Shares | Ratio | CellRatios | Orders | CellStates | PollHosts | Polled
     | Summon | Hello | NewDirectory | Commit | Acted | AskGrant | Grant | Ping
     | AskTime | Time | AuditRequest | AuditReply
 )  # fmt: skip

@@ -82,7 +82,9 @@ GRANT_STANDS_S = 10.0  # a host's, from when it was last asked; longer than a po
 HEAD_START_S = 5.0  # that a leader with a healed store gives any other, after its first gate ...
 HEAD_START_SHARE = 0.25  # ... but at most this much of the deadline
 POLL_S = 3.0  # of the hosts, at most
-TELL_HOSTS_S = 0.5  # of a stale record that the auditor has granted, at most
+POLL_AGAIN_S = 0.1  # to the concentrators, which answer with their counts so far
+TELL_HOSTS_S = 0.5  # of a record that the auditor has granted, at most ...
+TELL_HOSTS_SHARE = 0.25  # ... and of a fresh one at most this much of what is left of its deadline
 CLAIM_OVERDUE_S = 5.0  # after a deadline; then a leader that stood aside takes the other to be gone
 
 # Between the leader and the concentrators.

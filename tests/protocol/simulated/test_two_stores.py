@@ -201,13 +201,7 @@ def _left(reason: str, *values):
 
 @pytest.mark.parametrize(
     ("layout", "status", "pause_s"),
-    [
-        *product(["one cell", "cells"], ["stale"], [2, 40]),
-        _left("F3: shared concentrators keep the first from most hosts", "concentrators", "stale", 2),
-        _left(
-            "F3: hosts are not asked about a fresh record that the auditor grants", "one cell", "fresh", 40
-        ),
-    ],
+    [*product(["one cell", "cells", "concentrators"], ["stale", "fresh"], [2, 40])],
 )
 def test_nor_if_one_has_no_auditor_and_the_other_is_slow_to_append(layout, status, pause_s):
     story = TwoStores(layout)

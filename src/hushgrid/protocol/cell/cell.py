@@ -22,7 +22,6 @@ from hushgrid.protocol.cell.delivery import Delivery, Standing
 from hushgrid.protocol.cell.exchange import FromHost
 from hushgrid.protocol.cell.inheritance import Inheritance, has_begun
 from hushgrid.protocol.cell.lost_records import LostRecords
-from hushgrid.protocol.cell.poll import Poll
 from hushgrid.protocol.cell.roster import Roster
 from hushgrid.protocol.cell.slow_hosts import SlowHosts
 from hushgrid.protocol.cell.waiting import Waiting
@@ -32,7 +31,7 @@ from hushgrid.system.errors import Rejected
 
 log = logging.getLogger(__name__)
 
-HostMessage = FromHost | m.Hello | m.Acted | m.Grant | m.Ratio
+HostMessage = FromHost | m.Hello | m.Acted | m.Ratio
 
 _DIRECTORIES_KEPT = 4
 _ASKED_FOR_DIRECTORY = 8  # hosts at most, since each sends all of it
@@ -77,7 +76,6 @@ class Cell:
         self._roster: Roster | None = None
         self._lacks_directory = False
         self._summing: CellSumming | None = None
-        self._poll: Poll | None = None
         self._complaints: dict[int, m.Complaint] = {}
         """From the latest interval."""
         self._readers_ratio: m.Ratio | None = None
@@ -176,9 +174,6 @@ class Cell:
             self._greet(host, message)
         elif isinstance(message, m.Acted):
             self._acted(host, message)
-        elif isinstance(message, m.Grant):
-            if self._poll:
-                self._poll.hear(host, message)
         elif isinstance(message, m.Ratio):
             if self._summing and host == self._summing.current.announce.reader:
                 self._readers_ratio = message
@@ -270,11 +265,6 @@ class Cell:
                 return partial(self._muster, request, is_first)
             case m.Sum():
                 return partial(self._sum, request, self._context.now() + request.begin_in_s)
-            case m.PollHosts():
-                self._poll = Poll(
-                    self._context, self._membership, self._fleets[-1], self.delivery.hosts.keys(), request
-                )
-                return self._poll.reply
             case m.Deliver():
                 return partial(self._deliver, self._broadcast(request))
 

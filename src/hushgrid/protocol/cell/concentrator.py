@@ -17,6 +17,7 @@ from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.attendance import Attendance
 from hushgrid.protocol.cell.cell import Cell, HostMessage
 from hushgrid.protocol.cell.cell_summing import Graphs
+from hushgrid.protocol.cell.poll import Poll
 from hushgrid.protocol.step import Connected, Context, Disconnected, Event, Received, Senses, Step, Tick
 from hushgrid.protocol.world import Membership
 from hushgrid.system.errors import Rejected
@@ -40,6 +41,8 @@ class Concentrator:
         self.cells: dict[int, Cell] = {}
         self._orders: m.Orders | None = None
         self._greetings = itertools.count(1)
+        self._polls: dict[Peer | None, tuple[int, dict[int, Poll]]] = {}
+        """By the coordinator that asks, or None for this node's own: its newest nonce, and each cell's."""
 
     def serve(self, cells: list[int]) -> None:
         for cell in {*cells} - {*self.served}:
@@ -61,6 +64,23 @@ class Concentrator:
 
     def stand_down(self) -> None:
         self.cells, self._orders = {}, None
+
+    def poll(self, asker: Peer | None, poll: m.PollHosts) -> None:
+        """The leader repeats it for as long as it waits."""
+        if asker not in self._polls or self._polls[asker][0] != poll.nonce:
+            self._polls[asker] = poll.nonce, {}
+        _, polls = self._polls[asker]
+        for cell in self.served:
+            if cell not in polls:
+                polls[cell] = Poll(self._context, self._membership, cell, poll.request)
+            forked = self.cells[cell].delivery.forked if cell in self.cells else set()
+            polls[cell].ask(self._attendance[cell].connected - forked)
+        if asker:
+            self._context.send([asker], self.polled(asker))
+
+    def polled(self, asker: Peer | None) -> m.Polled:
+        nonce, polls = self._polls[asker]
+        return m.Polled(nonce, {cell: poll.votes() for cell, poll in polls.items()})
 
     def tick(self) -> bool:
         """Returns whether a cell has just got a reply."""
@@ -98,6 +118,10 @@ class Concentrator:
         elif isinstance(event, Disconnected):
             self.connected.discard(host)
             self._leave(host, number)
+        elif isinstance(event.message, m.Grant):
+            for asker, (_, polls) in self._polls.items():
+                if number in polls and polls[number].hear(host, event.message) and asker:
+                    self._context.send([asker], self.polled(asker))
         elif not isinstance(event.message, HostMessage):
             raise Rejected("unexpected_message")
         elif cell:
@@ -161,6 +185,8 @@ class ConcentratorMachine:
             match event:
                 case Received(Peer("coordinator") as peer, m.Orders() as orders):
                     self._obey(peer, orders)
+                case Received(Peer("coordinator") as peer, m.PollHosts() as poll):
+                    self.concentrator.poll(peer, poll)
                 case Received(Peer("coordinator") as peer, m.Ping() as ping):
                     self._context.send([peer], ping)
                 case Received(_, m.NewDirectory()):  # the membership has it already

@@ -16,7 +16,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from hushgrid.fleet.names import Peer
-from hushgrid.market.units import Flags, among
+from hushgrid.market.units import Flags
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.delivery import BATCH
@@ -73,6 +73,9 @@ class Cells:
         self._moves: Counter[int] = Counter()
         self._turn = 0
         self.asked: dict[int, m.CellRequest] = {}
+        self._poll_nonce: int | None = None
+        self._votes: dict[int, dict[int, m.Votes]] = {}
+        """By concentrator, and then by cell."""
         self._catching_up = self._catch_up()
         self._cannot_read = False
         self._ratio: m.Ratio | None = None
@@ -99,6 +102,41 @@ class Cells:
     def have_replied(self) -> bool:
         self._run_own()
         return sum(state.reply is not None for state in self._current().values()) == len(self.asked)
+
+    def poll(self, request: m.AskGrant, within_s: float) -> Work[tuple[int, int]]:
+        """The agents whose hosts grant it, and refuse it. It ends once most have granted, or all answered.
+
+        Every concentrator is asked, since another leader may have taken them from this one.
+        """
+        poll, over_at = m.PollHosts(self._context.nonce(), request), self._context.now() + within_s
+        self._poll_nonce, self._votes, again_at = poll.nonce, {}, -math.inf
+        while True:
+            if (now := self._context.now()) >= again_at:
+                again_at = now + timeouts.POLL_AGAIN_S
+                self._own.poll(None, poll)
+                if connected := sorted(self._resources.election.connected["concentrator"]):
+                    self._context.send([Peer("concentrator", number) for number in connected], poll)
+            yield
+            self._votes[OWN] = self._own.polled(None).cells
+            fullest = {
+                cell: votes
+                for cell, votes in sorted(
+                    (pair for each in self._votes.values() for pair in each.items()),
+                    key=lambda pair: pair[1].granting + pair[1].refusing,
+                )
+            }
+            granting = sum(each.granting for each in fullest.values())
+            has_most = 2 * granting > self._membership.fleet.agent_count
+            if has_most or all(map(self._has_voted, self.numbers)) or self._context.now() >= over_at:
+                return granting, sum(each.refusing for each in fullest.values())
+
+    def hear_votes(self, number: int, polled: m.Polled) -> None:
+        if polled.nonce == self._poll_nonce:
+            self._votes[number] = polled.cells
+
+    def _has_voted(self, cell: int) -> bool:
+        votes = self._votes.get(self.runners[cell], {}).get(cell) if cell in self.runners else None
+        return votes is not None and votes.is_complete
 
     def audience(self) -> Audience:
         """Taken before the ledger is asked, since only those may be told that a record is its newest."""
@@ -199,12 +237,12 @@ class Cells:
     def _were_enrolled(self, record: Record) -> Flags:
         """When it was cleared. It is right for the agents that are enrolled now, and were not left out.
 
-        If the ledger's store has lost another leader's sealed totals, it is the least that the record's lists
-        and its count of homes prove: numbers rise, and are never reused.
+        Numbers rise, and are never reused. So the last participant says enough. If nobody knows that of
+        another leader's record, it is the least that the record's lists and its count of homes prove.
         """
         fleet, took_part = self._membership.fleet, self._resources.took_part
         if record.pass_id in took_part:
-            return among(np.arange(fleet.agents, dtype=np.int32), unpack_agents(took_part[record.pass_id]))
+            return np.arange(fleet.agents) <= unpack_agents(took_part[record.pass_id]).max(initial=-1)
         homes = np.setdiff1d(np.flatnonzero(~fleet.generator), record.left_out)
         named = [*homes[: record.homes][-1:], *record.left_out[-1:], *record.generators]
         return np.arange(fleet.agents) <= int(max(named, default=-1))

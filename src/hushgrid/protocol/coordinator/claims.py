@@ -9,7 +9,7 @@ The auditor and the hosts are the same for all.
    leader went on to say that it was appended, or had another store, where it may have been.
 3. If the auditor does not grant it in time, hosts with most of the agents may. So stale records go on.
    Hosts keep the claim as the auditor does, and a new leader reads theirs too. They are asked about every
-   stale record, since a leader without the auditor may be writing one at the same moment.
+   record, since a leader without the auditor may write another before this one has reached them.
 4. A leader that meets any other claim has been overtaken, and starts over. If it then finds that hosts have
    followed a record which its store lacks, the other leader has another store. It stands aside for that one.
 
@@ -25,9 +25,9 @@ from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.coordinator.auditor_link import Refused
 from hushgrid.protocol.coordinator.cells import Cells
-from hushgrid.protocol.coordinator.jobs import Work, sleep, until
+from hushgrid.protocol.coordinator.jobs import Work, sleep
 from hushgrid.protocol.coordinator.resources import Resources, StartOver
-from hushgrid.protocol.record import Record
+from hushgrid.protocol.record import Record, pack_agents, unpack_agents
 from hushgrid.protocol.signing import claimed_record, sign_claim
 
 log = logging.getLogger(__name__)
@@ -83,21 +83,23 @@ class Claims:
         """To some store, by this leader or the last. Or it may have been, to another store."""
         return record == self._appended
 
-    def make(self, record: Record, cells: Cells, overdue_s: float) -> Work[bool]:
-        """One attempt, so long after the deadline. Whether it may be appended. Raises `Overtaken`."""
+    def make(self, record: Record, cells: Cells, deadline_at: float) -> Work[bool]:
+        """One attempt. Whether it may be appended. Raises `Overtaken`."""
         if record is self._granted:
             return True
         if self._asking is None or self._asking[0] is not record:
             claim = self._claim_for(record)
             self._asking = record, claim, self._ask_the_auditor(claim)
         _, claim, of_auditor = self._asking
-        of_hosts = self._ask_the_hosts(claim, cells, overdue_s)
+        of_hosts = self._ask_the_hosts(claim, cells, self._context.now() - deadline_at)
         while next(of_auditor, True) is None:
             if (are_granting := next(of_hosts)) is not None:
                 return are_granting
             yield
-        if record.status == "stale":
-            yield from self._tell_the_hosts(claim, cells)
+        left_s = deadline_at - self._context.now()
+        can_be_late = record.status == "fresh" and not self.was_appended(record)
+        within_s = min(timeouts.TELL_HOSTS_S, timeouts.TELL_HOSTS_SHARE * left_s if can_be_late else math.inf)
+        yield from self._tell_the_hosts(claim, cells, within_s)
         self._granted, self.problem, self._has_gone_without = record, None, False
         return True
 
@@ -133,7 +135,7 @@ class Claims:
             self._attempts,
             record.interval,
             record.body,
-            took_part,
+            pack_agents(unpack_agents(took_part)[-1:]),
             is_appended=self.was_appended(record),
             overrides=self._overrides_with(record),
             is_pass_saved=record.status == "fresh" and record.pass_id in self._resources.saved_passes,
@@ -171,27 +173,26 @@ class Claims:
             return False
         return claimed_record(other, self._membership) is not None
 
-    def _tell_the_hosts(self, claim: m.Claim, cells: Cells) -> Work[None]:
+    def _tell_the_hosts(self, claim: m.Claim, cells: Cells, within_s: float) -> Work[None]:
         """The auditor has granted it, so hosts can neither hold it up nor make it start over twice."""
-        over_at = self._context.now() + timeouts.TELL_HOSTS_S
-        cells.ask(dict.fromkeys(cells.numbers, m.PollHosts(m.AskGrant(claim), waits_for_all=False)))
-        yield from until(lambda: cells.have_replied() or self._context.now() >= over_at)
+        granting, refusing = yield from self._poll(claim, cells, within_s)
         if not self._times_overtaken(claim) and not self._is_overridden:
-            self._count_grants(claim, cells)
+            self._check_refusals(claim, granting, refusing)
+
+    def _poll(self, claim: m.Claim, cells: Cells, within_s: float) -> Work[tuple[int, int]]:
+        return cells.poll(m.AskGrant(claim, min(self._resources.saved_passes, default=None)), within_s)
 
     def _times_overtaken(self, claim: m.Claim) -> int:
         return self._overtaken.times if self._overtaken and self._overtaken.interval == claim.interval else 0
 
-    def _count_grants(self, claim: m.Claim, cells: Cells) -> int:
-        """In agents. Raises `Overtaken` if it is refusals that leave it without most of them."""
-        replies, agents = cells.replies(m.Polled).values(), self._membership.fleet.agent_count
-        granting, refusing = sum(each.granting for each in replies), sum(each.refusing for each in replies)
+    def _check_refusals(self, claim: m.Claim, granting: int, refusing: int) -> None:
+        """Raises `Overtaken` if it is they that leave it without most of the agents."""
+        agents = self._membership.fleet.agent_count
         if 2 * granting <= agents < 2 * (granting + refusing):  # two that share the hosts must not meet again
             spread_s = self._context.nonce() % (2 * int(timeouts.GRANT_STANDS_S))
             raise Overtaken(
                 claim.interval, timeouts.LOOK_AGAIN_S + spread_s, self._times_overtaken(claim) + 1
             )
-        return granting
 
     def _ask_the_hosts(
         self, claim: m.Claim, cells: Cells, overdue_s: float
@@ -206,13 +207,12 @@ class Claims:
         if not is_late:
             wait_s *= 1 + self._times_overtaken(claim)
         yield from sleep(self._context, wait_s)
-        request = m.PollHosts(m.AskGrant(claim), waits_for_all=self.problem is not None)
         lapse_at = self._context.now() + timeouts.GRANT_STANDS_S
-        cells.ask(dict.fromkeys(cells.numbers, request))
-        yield from until(cells.have_replied)
+        granting, refusing = yield from self._poll(claim, cells, timeouts.POLL_S)
         if self._context.now() >= lapse_at:  # it was paused, and they may since have granted it to another
             yield False
-        granting, agents = self._count_grants(claim, cells), self._membership.fleet.agent_count
+        self._check_refusals(claim, granting, refusing)
+        agents = self._membership.fleet.agent_count
         if 2 * granting > agents:
             self.problem, self._has_gone_without = None, True
             yield True

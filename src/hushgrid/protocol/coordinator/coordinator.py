@@ -149,6 +149,9 @@ class CoordinatorMachine:
             case "concentrator", m.CellStates():
                 if self.leader and self.leader.cells:
                     self.leader.cells.hear(peer.number, message)
+            case "concentrator", m.Polled():
+                if self.leader and self.leader.cells:
+                    self.leader.cells.hear_votes(peer.number, message)
             case "auditor", m.Time():
                 if self.leader:
                     self.leader.time.hear_auditor(peer.number, message)

@@ -309,8 +309,9 @@ class Leader:
         def append() -> Work[Record | None]:
             record = to_try()
             while needs_a_claim:
-                overdue_s = self._context.now() - self._clearing.gate.deadline_at
-                is_granted = yield from self._claims.make(record, self._cells, overdue_s)
+                is_granted = yield from self._claims.make(
+                    record, self._cells, self._clearing.gate.deadline_at
+                )
                 claimed, record = record, to_try()
                 if is_granted and record is claimed:
                     break

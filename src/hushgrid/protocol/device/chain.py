@@ -96,13 +96,14 @@ class Chain:
             new.append(record)
         return new
 
-    def grant(self, claim: Claim) -> Grant:
+    def grant(self, claim: Claim, saved_pass: int | None) -> Grant:
         """To one record at a time, so that two leaders on different stores can't both have most hosts."""
         if claim.interval < self.next_interval:
             return Grant(claim.name, False, head=self._signed_head)
         stands = self._context.now() < self._lapses_at or not self._is_grant_told
-        if self._granted and stands and is_rival(self._granted, claim, self._membership):
-            return Grant(claim.name, False, rival=self._granted)
+        held = self._granted
+        if held and stands and is_rival(held, claim, self._membership) and not _gives_way(held, saved_pass):
+            return Grant(claim.name, False, rival=held)
         self._granted, self._is_grant_told = claim, False
         self._lapses_at = self._context.now() + timeouts.GRANT_STANDS_S
         return Grant(claim.name, True)
@@ -143,3 +144,8 @@ class Chain:
         if self._timetable.intervals is not None:
             overdue = min(overdue, self._timetable.intervals - 1)
         return overdue
+
+
+def _gives_way(held: Claim, saved_pass: int | None) -> bool:
+    """To a leader whose store has the record's pass. That is the same store, and it lacks the record."""
+    return held.is_pass_saved and not held.is_appended and parse_record(held.record).pass_id == saved_pass

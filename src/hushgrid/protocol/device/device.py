@@ -137,8 +137,8 @@ class Device:
                 self._follow(peer, message)
             case "leader", m.Summon():
                 self._context.do(GiveAccount(peer, self.next_interval, message))
-            case "leader", m.AskGrant(claim):
-                self._grant(peer, claim)
+            case "leader", m.AskGrant():
+                self._grant(peer, message)
             case "leader", m.Ping():
                 self._context.send([peer], message)
             case "leader", m.NewDirectory():  # the membership has it already
@@ -233,10 +233,10 @@ class Device:
                 self.current = None
             self._acknowledge()
 
-    def _grant(self, leader: Peer, claim: m.Claim) -> None:
-        answer = self._chain.grant(claim)
+    def _grant(self, leader: Peer, request: m.AskGrant) -> None:
+        answer = self._chain.grant(request.claim, request.saved_pass)
         if answer.is_given:
-            self._context.save(SaveGrant(claim, leader, answer))
+            self._context.save(SaveGrant(request.claim, leader, answer))
         else:
             self._context.send([leader], answer)
 
