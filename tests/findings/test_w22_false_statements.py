@@ -74,15 +74,7 @@ def test_so_does_its_successor_and_it_names_none_that_came_since(monkeypatch, mo
     assert second.not_acted.tolist() == [agent for agent in range(3, 103, 4) if founders[agent]]
 
 
-_NOR_THE_AUDITORS = pytest.param(
-    True,
-    marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="W22: a record does not name its directory"
-    ),
-)
-
-
-@pytest.mark.parametrize("log_is_lost_too", [False, _NOR_THE_AUDITORS])
+@pytest.mark.parametrize("log_is_lost_too", [False, True])
 def test_so_does_a_successor_that_finds_no_sealed_totals(log_is_lost_too):
     fleet = {"active": ~np.isin(AGENTS, range(40, 60))}
     cluster = cluster_for(steady(HOMES, 2), timetable=TIMETABLE, coordinators=2, fleet=fleet)
@@ -94,6 +86,31 @@ def test_so_does_a_successor_that_finds_no_sealed_totals(log_is_lost_too):
         cluster.audit_log.put_back(0)
     play_until(cluster, 58)
     assert cluster.ledger.records[1].not_acted.tolist() == cluster.setup.fleet.agents_of(3).tolist()
+
+
+_NOR_ANY_HOST = pytest.param(
+    "lose their disks",
+    marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="W22: a record does not name its directory"
+    ),
+)
+
+
+@pytest.mark.parametrize("hosts", ["restart", _NOR_ANY_HOST])
+def test_so_does_one_that_has_only_the_hosts_to_ask(hosts):
+    fleet = {"active": ~np.isin(AGENTS, range(40, 60))}
+    cluster = cluster_for(steady(HOMES, 2), timetable=TIMETABLE, coordinators=2, fleet=fleet)
+    once_at(cluster, "before appending", 0, lambda: cluster.kill(cluster.hosts[3], down_s=100))
+    play_until(cluster, 20)
+    cluster.kill(leader_of(cluster), down_s=100)
+    del cluster.ledger.notices["sealed_totals"]
+    cluster.audit_log.put_back(0)
+    for host in cluster.hosts[:3]:
+        cluster.kill(host, down_s=1)
+        if hosts == "lose their disks":
+            cluster.disks[host].become({})
+    play_until(cluster, 58)
+    assert {*cluster.ledger.records[1].not_acted} >= {*cluster.setup.fleet.agents_of(3)}
 
 
 @pytest.mark.parametrize("after", [np.ones_like(FOUNDERS), AGENTS < 90], ids=["enrolled", "retired"])

@@ -130,6 +130,8 @@ class Summon(_Message, frozen=True):
 
     records_from: Count
     nonce: int
+    wants_last_claim: bool = False
+    """Also that of the record before, since the leader does not know who took part in it."""
 
 
 class Claim(msgspec.Struct, frozen=True, array_like=True):
@@ -171,7 +173,7 @@ class Hello(_Message, frozen=True):
     has_run_since: bool = False
     """It followed its newest record in this life. Otherwise its journal may be an old copy."""
     granted: Claim | None = None
-    """The last that it granted, if that is for the interval asked about and it has no record to show."""
+    """The last that it granted, if that is for an interval asked about and it has no record to show."""
 
 
 class NewDirectory(_Message, frozen=True):
@@ -666,6 +668,8 @@ class Orders(_Message, frozen=True):
     catch_up: Deliver | None
     ratio: Ratio | None
     """The fleet's, for the newest record."""
+    wants_last_claim: bool
+    """As in `Summon`."""
 
 
 Complaint = Literal[
@@ -741,7 +745,7 @@ class Witnesses(msgspec.Struct, frozen=True, array_like=True):
     have_run_since: Count = 0
     """Of the agents in `nothing_newer`, those whose hosts have not restarted since their newest record."""
     granted: Annotated[list[tuple[Count, Claim]], msgspec.Meta(max_length=GRANTS_LISTED)] = []
-    """Claims for the next interval, each with the number of agents whose hosts granted it last."""
+    """Claims that were asked about, each with the number of agents whose hosts granted it last."""
 
 
 class ShownRecord(msgspec.Struct, frozen=True, array_like=True):

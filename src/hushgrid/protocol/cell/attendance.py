@@ -24,6 +24,7 @@ class Attendance:
     """It outlives a leader's spell, so that the next knows who has only just gone."""
 
     _settings: m.CellSettings
+    _wants_last_claim: bool
     """From the first `begin` on."""
 
     def __init__(self, context: Context) -> None:
@@ -39,8 +40,12 @@ class Attendance:
 
     def begin(self, orders: m.Orders) -> None:
         self._settings = orders.settings
+        self.obey(orders)
         self._began_at = self._ticked_at = self._context.now()
         self.summon_all(orders.next_interval)
+
+    def obey(self, orders: m.Orders) -> None:
+        self._wants_last_claim = orders.wants_last_claim
 
     def tick(self) -> None:
         now = self._context.now()
@@ -54,7 +59,7 @@ class Attendance:
         self.summon(sorted(self.connected), records_from)
 
     def summon(self, hosts: list[int], records_from: int) -> None:
-        message = m.Summon(records_from, self._context.nonce())
+        message = m.Summon(records_from, self._context.nonce(), self._wants_last_claim)
         self._unanswered |= {host: _Summons(message, self._context.now(), Resend()) for host in hosts}
         self._send(hosts)
 

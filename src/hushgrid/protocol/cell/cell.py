@@ -87,6 +87,7 @@ class Cell:
     def obey(self, orders: m.Orders) -> None:
         self.follow_directory()
         self.delivery.orders = orders
+        self._attendance.obey(orders)
         if (request := orders.requests.get(self._number)) and orders.turn > self._turn:
             self._turn, self._reply, self._lacks_directory = orders.turn, None, False
             self._request, self._work = request, self._begin(request)

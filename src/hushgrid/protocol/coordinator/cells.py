@@ -234,6 +234,10 @@ class Cells:
         waited_for[excused[excused < fleet.agents]] = False
         return waited_for
 
+    def _lacks_who_took_part(self) -> bool:
+        head = self.head
+        return head is not None and head.status == "fresh" and head.pass_id not in self._resources.took_part
+
     def _were_enrolled(self, record: Record) -> Flags:
         """When it was cleared. It is right for the agents that are enrolled now, and were not left out.
 
@@ -383,6 +387,7 @@ class Cells:
             ratio=self._ratio
             if self.head and self._ratio and self._ratio.pass_id == self.head.pass_id
             else None,
+            wants_last_claim=not self.is_serving and self._lacks_who_took_part(),
         )
         link.orders_at = now
         if number == OWN:

@@ -162,8 +162,7 @@ class Leader:
             and not self._check.is_overridden
         ):
             return LeaderPhase.RECOVERING
-        if claim and claimed and claimed.pass_id is not None and claim.took_part:
-            self._resources.took_part[claimed.pass_id] = claim.took_part
+        self._resources.took_part.update(self._check.took_part() | self._resources.took_part)
         self._committed_at = self._context.now()
         self._took_over_at, cells.is_serving = self.time.read(), True
         return LeaderPhase.WAITING

@@ -119,6 +119,16 @@ class LedgerCheck:
             default=None,
         )
 
+    def took_part(self) -> dict[int, bytes]:
+        """By pass id, as the claims say that the auditor and the hosts hold."""
+        granted = [claim for cell in self._cells.numbers for _, claim in self._witnesses_in(cell).granted]
+        pairs = ((claim, self._record_in(claim)) for claim in [*granted, self.claim] if claim)
+        return {
+            record.pass_id: claim.took_part
+            for claim, record in pairs
+            if record and record.pass_id is not None and claim.took_part
+        }
+
     # The records that hosts show.
 
     def _successors(self) -> list[Record]:

@@ -12,7 +12,7 @@ from hushgrid.market.units import Index
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.device.jobs import FollowRecord, Hold
 from hushgrid.protocol.device.market_clock import MarketClock
-from hushgrid.protocol.messages import Claim, Commit, Grant, SignedRecord
+from hushgrid.protocol.messages import Claim, Commit, Grant, SignedRecord, Summon
 from hushgrid.protocol.record import Record, parse_record
 from hushgrid.protocol.signing import is_rival, open_held_record, open_record
 from hushgrid.protocol.step import Context
@@ -108,9 +108,10 @@ class Chain:
         self._lapses_at = self._context.now() + timeouts.GRANT_STANDS_S
         return Grant(claim.name, True)
 
-    def tell_of_grant(self, interval: int) -> Claim | None:
+    def tell_of_grant(self, summons: Summon) -> Claim | None:
         self._is_grant_told = True
-        return self._granted if self._granted and self._granted.interval == interval else None
+        wanted = summons.records_from - summons.wants_last_claim, summons.records_from
+        return self._granted if self._granted and self._granted.interval in wanted else None
 
     def gate_closed(self) -> None:
         """With no period, that is when the wait for a record begins."""

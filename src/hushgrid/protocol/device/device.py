@@ -252,7 +252,7 @@ class Device:
             )
             return
         last = self._passes[-1] if self._passes else None
-        granted = self._chain.tell_of_grant(job.summons.records_from)
+        granted = self._chain.tell_of_grant(job.summons)
         hello = m.Hello(
             nonce=job.summons.nonce,
             standing=self._standing(self.next_interval, account),
