@@ -628,8 +628,20 @@ class Polled(_Message, frozen=True):
     cells: ByNumber[Votes]
 
 
-CellRequest = AwaitHosts | Muster | Sum | Deliver
-CellReply = Begun | Mustered | Summed | Delivered
+class TraceChain(_Message, frozen=True):
+    """Which of the records that the ledger has lost lead up to this one?"""
+
+    interval: Count
+    hash: Hash
+
+
+class Traced(_Message, frozen=True):
+    earlier: Annotated[dict[Hash, Hash | None], msgspec.Meta(max_length=256)]
+    """By hash, the `prev_hash` of that record and of those before it, as far as hosts have shown them."""
+
+
+CellRequest = AwaitHosts | Muster | Sum | TraceChain | Deliver
+CellReply = Begun | Mustered | Summed | Traced | Delivered
 
 
 class CellSettings(msgspec.Struct, frozen=True, array_like=True):

@@ -9,7 +9,14 @@ from hushgrid.protocol import messages as m
 from hushgrid.protocol.signing import sign_claim, sign_record
 from hushgrid_testbed.simulator.stores import FixedMembership, VirtualLedger
 from tests.findings.simulated import LEADER, once_at
-from tests.protocol.simulated.test_lost_records import INTERVALS, OLD_KEY, Story, gate_s, old_key  # noqa: F401
+from tests.protocol.simulated.test_lost_records import (
+    INTERVALS,
+    OLD_KEY,
+    Story,
+    gate_s,
+    in_any_layout,
+    old_key,
+)  # noqa: F401
 
 
 def plant(story: Story, interval: int, **fields) -> None:
@@ -51,18 +58,53 @@ def test_nor_does_a_revoked_thiefs_word_that_records_were_given_up(kept, old_key
     story.assert_one_chain_that_clears()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N22: the chain to the claim is not in sight")
 def test_nor_if_many_records_are_lost(old_key, more_lost_than_shown):  # noqa: F811
     test_nor_does_a_revoked_thiefs_word_that_records_were_given_up(1, old_key)
 
 
-def test_an_empty_log_ends_that(old_key, more_lost_than_shown):  # noqa: F811
-    story = Story()
+@in_any_layout
+@pytest.mark.parametrize("hosts", ["honest", "with little room", "mostly silent"])
+def test_nor_if_the_chain_to_the_claim_takes_several_batches(layout, hosts, old_key, monkeypatch):  # noqa: F811
+    monkeypatch.setattr("hushgrid.protocol.cell.lost_records.BATCH", 2)
+    story = Story(layout)
     story.play_to(1.5)
-    plant(story, 2, overrides={1: "0" * 64})
+    plant(story, 2, overrides={0: "0" * 64})
     old_key(1)
+    story.play_to(5.5)
+
+    def alter(peer, message):
+        if not isinstance(message, m.Hello) or hosts == "honest":
+            return message
+        is_silent = hosts == "mostly silent" and peer.number != 3 and len(message.records) < 6
+        return (
+            replace(message, nonce=0)
+            if is_silent and message.records
+            else replace(message, records=message.records[:1])
+        )
+
+    story.alter = alter
+    story.put_back(0)
+    story.play_to(6.5)
+    story.alter = lambda _, message: message
+    story.assert_one_chain_that_clears()
+
+
+def lost_just_after_the_thiefs_claim(old_key) -> Story:  # noqa: F811
+    story = Story()
     story.play_to(3.5)
+    plant(story, 4, overrides={1: "0" * 64})
+    old_key(3)
     story.put_back(1)
+    return story
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N22: the newest claim is the thief's own")
+def test_nor_if_they_are_lost_before_an_honest_leader_has_claimed_again(old_key):  # noqa: F811
+    lost_just_after_the_thiefs_claim(old_key).assert_one_chain_that_clears()
+
+
+def test_an_empty_log_ends_that(old_key):  # noqa: F811
+    story = lost_just_after_the_thiefs_claim(old_key)
     story.play_to(4.5)
     assert "was given up for another" in story.problem
     story.cluster.audit_log.put_back(0)

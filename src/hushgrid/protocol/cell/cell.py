@@ -21,7 +21,7 @@ from hushgrid.protocol.cell.cell_summing import CellSumming, Graphs
 from hushgrid.protocol.cell.delivery import Delivery, Standing
 from hushgrid.protocol.cell.exchange import FromHost
 from hushgrid.protocol.cell.inheritance import Inheritance, has_begun
-from hushgrid.protocol.cell.lost_records import LostRecords
+from hushgrid.protocol.cell.lost_records import LostRecords, Trace
 from hushgrid.protocol.cell.roster import Roster
 from hushgrid.protocol.cell.slow_hosts import SlowHosts
 from hushgrid.protocol.cell.waiting import Waiting
@@ -76,6 +76,7 @@ class Cell:
         self._roster: Roster | None = None
         self._lacks_directory = False
         self._summing: CellSumming | None = None
+        self._trace: Trace | None = None
         self._complaints: dict[int, m.Complaint] = {}
         """From the latest interval."""
         self._readers_ratio: m.Ratio | None = None
@@ -172,6 +173,8 @@ class Cell:
         if isinstance(message, m.Reply):
             self._slow_hosts.hear(host, message, self._context.now())
         if isinstance(message, m.Hello):
+            if self._trace:
+                self._trace.hear(host, message)
             self._greet(host, message)
         elif isinstance(message, m.Acted):
             self._acted(host, message)
@@ -266,6 +269,11 @@ class Cell:
                 return partial(self._muster, request, is_first)
             case m.Sum():
                 return partial(self._sum, request, self._context.now() + request.begin_in_s)
+            case m.TraceChain():
+                hosts = self._lost_records.hosts_ahead() & self._attendance.connected
+                first = self.delivery.orders.next_interval
+                self._trace = Trace(self._context, self._membership, hosts, request, first)
+                return self._trace.reply
             case m.Deliver():
                 return partial(self._deliver, self._broadcast(request))
 

@@ -4,15 +4,20 @@ A cell only gathers this. The leader adds up the cells and decides: see `coordin
 """
 
 import heapq
+import random
 from collections import Counter, defaultdict
+from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
+from itertools import islice, pairwise
 from typing import Literal
 
 from msgspec.structs import replace
 
 from hushgrid.fleet.fleet import Fleet
+from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
+from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.delivery import BATCH
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.signing import (
@@ -22,12 +27,14 @@ from hushgrid.protocol.signing import (
     is_countersigned,
     open_held_record,
 )
+from hushgrid.protocol.step import Context
 from hushgrid.protocol.world import Membership
 from hushgrid.system.errors import Rejected
 
 Answer = Literal["nothing_newer", "empty", "ahead", "forked"]
 
 _MISSING_NAMED = 5
+_ASKED_TO_TRACE = 8
 
 
 @dataclass(eq=False)
@@ -80,6 +87,9 @@ class LostRecords:
             self._offers[host] = hello.records[:BATCH]
             self._open(host)
         return answer
+
+    def hosts_ahead(self) -> set[int]:
+        return {host for host, answer in self._answers.items() if answer == "ahead"}
 
     def witnesses(self, cell: Fleet) -> m.Witnesses:
         if self._witnesses is None or self._witnesses[0] is not cell:
@@ -152,3 +162,53 @@ class LostRecords:
             if not shown.by_key_in_use:
                 shown.signed, shown.by_key_in_use = signed, by_key_in_use(signed, self._membership)
             shown.signed = replace(shown.signed, body=shown.record.body)  # only the header is signed
+
+
+class Trace:
+    """One batch of the chain that ends in a given hash. A few hosts are drawn, and none can falsify it."""
+
+    def __init__(
+        self, context: Context, membership: Membership, hosts: set[int], request: m.TraceChain, first: int
+    ) -> None:
+        self._context = context
+        self._membership = membership
+        self._request = request
+        self._first = max(first, request.interval + 1 - BATCH)
+        self._earlier: dict[str, str | None] = {}
+        self._asked: dict[int, m.Summon] = {}
+        self._over_at = context.now() + timeouts.PROMPT_HELLO_S
+        for host in random.Random(context.nonce()).sample(sorted(hosts), min(len(hosts), _ASKED_TO_TRACE)):
+            self._ask(host, self._first)
+
+    def hear(self, host: int, hello: m.Hello) -> None:
+        """One that had no room for the whole batch is asked for the rest."""
+        if host not in self._asked or hello.nonce != self._asked[host].nonce:
+            return
+        first = reached = self._asked.pop(host).records_from
+        with suppress(Rejected):
+            for signed in hello.records[:BATCH]:
+                record = open_held_record(signed, self._membership)
+                self._earlier[record.hash], reached = record.prev_hash, record.interval + 1
+        if first < reached <= self._request.interval:
+            self._ask(host, reached)
+
+    def reply(self) -> m.Traced | None:
+        chain = {
+            each: before for each, before in pairwise(leading_to(self._request.hash, self._earlier)) if each
+        }
+        is_whole = len(chain) > self._request.interval - self._first
+        if is_whole or not self._asked or self._context.now() >= self._over_at:
+            return m.Traced(dict(islice(chain.items(), BATCH)))
+        return None
+
+    def _ask(self, host: int, first: int) -> None:
+        self._asked[host] = m.Summon(first, self._context.nonce())
+        self._context.send([Peer("host", host)], self._asked[host])
+
+
+def leading_to(last: str | None, earlier: Mapping[str, str | None]) -> list[str | None]:
+    """Hashes, from `last` backwards. The list ends with the first that `earlier` lacks."""
+    chain = [last]
+    while (link := chain[-1]) is not None and link in earlier and len(chain) <= len(earlier):
+        chain.append(earlier[link])
+    return chain

@@ -28,6 +28,7 @@ import numpy as np
 from hushgrid.market.units import Index
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
+from hushgrid.protocol.cell.lost_records import leading_to
 from hushgrid.protocol.coordinator.auditor_link import Refused
 from hushgrid.protocol.coordinator.cells import Cells
 from hushgrid.protocol.coordinator.jobs import ReadHead, ReadOverride, Work, sleep, until
@@ -64,12 +65,16 @@ class LedgerCheck:
         self.claim_came_late = False
         """Its record may have reached hosts since they answered."""
         self.is_overridden = False
+        self._traced: dict[str, str | None] = {}
+        """By hash, the `prev_hash` of lost records that are too far on to be shown."""
 
     def run(self) -> Work[None]:
         """Until the ledger is known to be whole, or there is a `next_lost` record. Raises `StartOver`."""
         hearing, asking, watching = self._cells.hear_enough_hosts(), self._ask_the_auditor(), self._watch()
+        tracing = self._trace()
         while True:
             next(asking)
+            next(tracing)
             next(watching)
             has_heard_enough = next(hearing, True) or self.is_overridden
             knows_the_time = self._time.is_known or self._resources.timetable.period_s is None
@@ -141,12 +146,29 @@ class LedgerCheck:
         """Nobody signs the auditor's word for that, so the chain behind its newest claim outranks it."""
         if self.claim is None or self.claim.overrides.get(record.interval, record.hash) == record.hash:
             return False
+        return record.hash not in self._before_the_claim()
+
+    def _before_the_claim(self) -> list[str | None]:
+        """The hashes of the records before it, newest first, as far as they are known."""
         shown = (parse_record(each.signed.body) for copies in self._shown().values() for each in copies)
-        earlier = {each.hash: each.prev_hash for each in shown}
-        link = self.claimed.prev_hash if self.claimed else None
-        while link in earlier and link != record.hash:
-            link = earlier[link]
-        return link != record.hash
+        earlier = self._traced | {each.hash: each.prev_hash for each in shown}
+        return leading_to(self.claimed.prev_hash if self.claimed else None, earlier)
+
+    def _trace(self) -> Work[None]:
+        """Follow the chain back from the claim, if it must decide about a record and is out of sight."""
+        while True:
+            known = len(self._traced)
+            if self.claimed and not self.next_lost() and any(map(self._was_given_up, self._successors())):
+                chain = self._before_the_claim()
+                interval = self.claimed.interval - len(chain)
+                if chain[-1] and interval > self._cells.next_interval:
+                    self._cells.ask(dict.fromkeys(self._cells.numbers, m.TraceChain(interval, chain[-1])))
+                    yield from until(self._cells.have_replied)
+                    for reply in self._cells.replies(m.Traced).values():
+                        self._traced |= reply.earlier
+            if len(self._traced) == known:
+                yield from sleep(self._context, timeouts.SUMMON_EVERY_S)
+            yield
 
     def _shown(self) -> dict[int, list[m.ShownRecord]]:
         by_interval = defaultdict(list)
