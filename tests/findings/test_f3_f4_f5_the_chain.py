@@ -36,7 +36,7 @@ def deployed(folder: Path, *options: object, age: int = 0) -> Enrolled:
 
 
 def etcd_options(etcd: LedgerConfig) -> list[str]:
-    files = {"ca": etcd.ca_file, "cert": etcd.cert_file, "key": etcd.key_file, "prefix": etcd.prefix}
+    files = {"ca": etcd.ca_file, "prefix": etcd.prefix}
     return [f"--etcd={url}" for url in etcd.endpoints] + [f"--etcd-{k}={v}" for k, v in files.items()]
 
 
@@ -46,6 +46,12 @@ def edit(enrolled: Enrolled, name: str, table: str, **keys: object) -> None:
     config = tomllib.loads(path.read_text())
     config[table] = {key: value for key, value in (config[table] | keys).items() if value is not None}
     path.write_text(tomli_w.dumps(config))
+
+
+def let_in(enrolled: Enrolled, etcd: LedgerConfig) -> None:
+    """The members are running already, so coordinators get a key that they know."""
+    for name in (COORDINATOR, STANDBY):
+        edit(enrolled, name, "ledger", cert_file=str(etcd.cert_file), key_file=str(etcd.key_file))
 
 
 def said_for(table: str, printed: str) -> dict:
@@ -117,6 +123,7 @@ def test_no_coordinator_runs_on_another_ledger(tmp_path, keys):
 def test_a_mistyped_coordinator_writes_nothing_and_a_sound_one_takes_over(tmp_path, cluster, table, key):
     options = "--ledger", "etcd", *etcd_options(cluster.ledger), "--coordinator", f"127.0.0.1:{free_port()}"
     with deployed(tmp_path, *options) as enrolled:
+        let_in(enrolled, cluster.ledger)
         timetable = enrolled.config(STANDBY).timetable
         typo = {"first_gate_at": timetable.first_gate_at - 3600, "prefix": cluster.ledger.prefix[:-1]}
         edit(enrolled, STANDBY, table, **{key: typo[key]})
@@ -267,6 +274,7 @@ def test_a_standby_whose_endpoints_lead_to_another_store_writes_no_second_record
 def test_nor_does_one_with_a_mistyped_prefix_before_the_chain_is_listed(tmp_path, cluster):
     options = "--ledger", "etcd", *etcd_options(cluster.ledger), "--coordinator", f"127.0.0.1:{free_port()}"
     with deployed(tmp_path, *options) as enrolled:
+        let_in(enrolled, cluster.ledger)
         enrolled.sign_chain(None)
         edit(enrolled, STANDBY, "ledger", prefix=cluster.ledger.prefix[:-1] + "-typo/")
         enrolled.start(*NODES)

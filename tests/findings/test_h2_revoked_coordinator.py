@@ -6,6 +6,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from unittest import mock
 
 import httpx
 import psutil
@@ -13,6 +14,7 @@ import pytest
 from cryptography import x509
 from msgspec.structs import replace
 
+from hushgrid.cli.etcd_options import LEDGER_ETCD
 from hushgrid.fleet.identity import read_certificate
 from hushgrid.fleet.ledger_access import DIRECTORIES
 from hushgrid.ledger.etcd_store import connect
@@ -22,9 +24,11 @@ from hushgrid.transport.membership import KEPT_FILE
 from hushgrid_etcd import supervisor
 from hushgrid_etcd.clients import Clients
 from hushgrid_etcd.config import MemberConfig
+from hushgrid_etcd.provision import provision
 from hushgrid_etcd.rules import Status
-from tests.findings.enrolled import AUDITOR, COORDINATOR, Enrolled
-from tests.ledger.support import ALL, Cluster, contents
+from tests.findings.enrolled import AUDITOR, COORDINATOR, Enrolled, hushgrid
+from tests.findings.test_f3_f4_f5_the_chain import edit
+from tests.ledger.support import ALL, Cluster, chain, contents, fill
 from tests.support import eventually, free_port
 
 STOLEN, HONEST = COORDINATOR, "coordinator-1"
@@ -37,11 +41,14 @@ def cluster(tmp_path):
         yield cluster
 
 
-def deployment(tmp_path, cluster, *more, broker=False):
-    """As the walkthrough makes it."""
+def deployment(tmp_path, cluster, shares_a_key=False, broker=False):
+    """As the walkthrough makes it, or as an earlier release did."""
     etcd = [f"--etcd={url}" for url in cluster.ledger.endpoints] + [f"--etcd-ca={cluster.ledger.ca_file}"]
-    options = "--period-s", 3, "--ledger=etcd", *etcd, f"--coordinator=127.0.0.1:{free_port()}", *more
-    enrolled = Enrolled(tmp_path, len(HOSTS), *options, broker=broker)
+    options = "--period-s", 3, "--ledger=etcd", *etcd, f"--coordinator=127.0.0.1:{free_port()}"
+    with mock.patch("hushgrid.cli.init.LEDGER_ETCD", LEDGER_ETCD._replace(takes_a_key=shares_a_key)):
+        enrolled = Enrolled(
+            tmp_path, len(HOSTS), *options, *shared_key(cluster) * shares_a_key, broker=broker
+        )
     for name in (AUDITOR, STOLEN, HONEST, *HOSTS):
         enrolled.copy("directory.signed", name)
     for file in cluster.etcd.member_files:
@@ -74,7 +81,7 @@ def let_in_by(cluster, ledger):
 
 @pytest.mark.parametrize("shares_a_key", [False, True], ids=["own keys", "shared key"])
 def test_devices_leave_a_revoked_leader_once_a_follower_has_the_directory(tmp_path, cluster, shares_a_key):
-    with deployment(tmp_path, cluster, *shared_key(cluster) * shares_a_key, broker=True) as enrolled:
+    with deployment(tmp_path, cluster, shares_a_key, broker=True) as enrolled:
         enrolled.start("broker-0", AUDITOR, STOLEN, *HOSTS)
         enrolled.await_fresh(20)
         enrolled.start(HONEST)
@@ -152,15 +159,50 @@ def test_a_member_sees_a_revocation_although_a_thief_has_posted_more_than_it_can
     assert member.revoked
 
 
-@pytest.mark.xfail(strict=True, reason="H2: a key to etcd that all coordinators share can't be revoked")
+@pytest.mark.xfail(strict=True, reason="H2: an earlier release's shared key to etcd can't be revoked")
 def test_a_revoked_coordinator_that_shares_its_key_to_etcd_cant_write(tmp_path, cluster):
-    with deployment(tmp_path, cluster, *shared_key(cluster)) as enrolled:
+    with deployment(tmp_path, cluster, shares_a_key=True) as enrolled:
         enrolled.enroll(f"revoke {STOLEN}")
         enrolled.copy("directory.signed", HONEST)
         enrolled.start(AUDITOR, HONEST, *HOSTS)
         eventually(lambda: enrolled.generator().get("stale_for") == "0")
         enrolled.await_fresh(20)
         assert not let_in_by(cluster, enrolled.config(STOLEN).ledger)
+
+
+@pytest.mark.parametrize(
+    "command", ["init {0}/other --ledger=etcd", "enroll {0}/grid chain", "enroll {0}/grid new-chain"]
+)
+def test_no_command_gives_coordinators_a_key_to_share(tmp_path, command):
+    signed = Enrolled(tmp_path, 1, "--first-gate-at", 0).grid / "directory.signed"
+    before, etcd = signed.read_bytes(), "--etcd=https://a:1 --etcd-ca=a --etcd-cert=b --etcd-key=c"
+    code, printed = hushgrid(*f"{command.format(tmp_path)} {etcd}".split())
+    assert code == 2 and "can't be revoked" in printed
+    assert signed.read_bytes() == before and not (tmp_path / "other").exists()
+
+
+def test_the_pages_steps_end_an_earlier_releases_shared_key_and_keep_the_ledger(tmp_path, cluster):
+    with deployment(tmp_path, cluster, shares_a_key=True) as enrolled:
+        fill(cluster.ledger, records := chain(2))
+        enrolled.enroll(f"revoke {STOLEN}")
+        members = load_table(cluster.etcd.member_files[0], MemberConfig).members
+        new = provision(tmp_path / "new", members, cluster.disks, tls=True)
+        endpoints = " ".join(f"--etcd={url}" for url in new.ledger.endpoints)
+        enrolled.enroll(f"chain {endpoints} --etcd-ca={new.ledger.ca_file}")
+        enrolled.enroll(f"renew {HONEST}")
+        cluster.kill(*ALL)
+        for file, old in zip(new.member_files, cluster.etcd.member_files, strict=True):
+            for each in (*file.parent.glob("ledger*"), enrolled.grid / "coordinators.crt"):
+                shutil.copy(each, old.parent)
+        cluster.start(*ALL)
+        for file in ("directory.signed", "node.crt", "ledger-client.pem"):
+            enrolled.copy(file, HONEST)
+        own = dict.fromkeys(("cert_file", "key_file"), "ledger-client.pem")
+        edit(enrolled, HONEST, "ledger", ca_file=str(new.ledger.ca_file), **own)
+        honest = enrolled.config(HONEST).ledger
+        eventually(lambda: let_in_by(cluster, honest) == [*ALL], 90)
+        assert contents(honest) == records
+        assert not let_in_by(cluster, replace(enrolled.config(STOLEN).ledger, ca_file=honest.ca_file))
 
 
 def test_a_nodes_usual_certificate_does_not_open_the_ledger(tmp_path, cluster):

@@ -152,7 +152,7 @@ class Deployment:
 
     @property
     def issues_ledger_keys(self) -> bool:
-        """It does for an etcd with TLS, unless it was given a certificate for all coordinators to share."""
+        """It does for an etcd with TLS, unless an earlier release gave all coordinators one key to share."""
         etcd = self.settings.etcd
         return etcd is not None and etcd.ca_file is not None and etcd.cert_file is None
 

@@ -13,6 +13,8 @@ _FILES = {"ca": "etcd's authority", "cert": "a client certificate", "key": "its 
 class EtcdOptions(NamedTuple):
     option: str
     clients: str
+    takes_a_key: bool
+    """That all clients share. Nobody could revoke one of them."""
 
     def add_to(self, parser: argparse.ArgumentParser) -> None:
         parser.add_argument(self.option, action="append", metavar="URL", help="once for each member")
@@ -21,6 +23,7 @@ class EtcdOptions(NamedTuple):
         )
         for name, what in _FILES.items():
             summary = f"{what}, as a path on the {self.clients}"
+            summary = summary if name == "ca" or self.takes_a_key else argparse.SUPPRESS
             parser.add_argument(f"{self.option}-{name}", type=Path, metavar="FILE", help=summary)
 
     def read(
@@ -34,6 +37,11 @@ class EtcdOptions(NamedTuple):
         if not (endpoints or prefix or any(files)):
             return None
         ca_file, cert_file, key_file = (None if path is None else path.absolute() for path in files)
+        if (cert_file or key_file) and not self.takes_a_key:
+            raise BadInput(
+                f"leave out {self.option}-cert and {self.option}-key: a key that all {self.clients} share "
+                "can't be revoked, so each gets its own. See docs/ledger.md, under 'Who may write'"
+            )
         try:
             return LedgerConfig(
                 kind="etcd",
@@ -44,9 +52,10 @@ class EtcdOptions(NamedTuple):
                 key_file=key_file,
             )
         except ValueError as error:
-            options = ", ".join([self.option, *(f"{self.option}-{name}" for name in _FILES)])
+            names = _FILES if self.takes_a_key else ["ca"]
+            options = ", ".join([self.option, *(f"{self.option}-{name}" for name in names)])
             raise BadInput(f"{error} (the options {options})") from error
 
 
-LEDGER_ETCD = EtcdOptions("--etcd", "coordinators")
-AUDITOR_ETCD = EtcdOptions("--auditor-etcd", "auditor's replicas")
+LEDGER_ETCD = EtcdOptions("--etcd", "coordinators", takes_a_key=False)
+AUDITOR_ETCD = EtcdOptions("--auditor-etcd", "auditor's replicas", takes_a_key=True)
