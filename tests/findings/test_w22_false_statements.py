@@ -100,15 +100,15 @@ _NOR_ANY_HOST = pytest.param(
 def test_so_does_one_that_has_only_the_hosts_to_ask(hosts):
     fleet = {"active": ~np.isin(AGENTS, range(40, 60))}
     cluster = cluster_for(steady(HOMES, 2), timetable=TIMETABLE, coordinators=2, fleet=fleet)
-    once_at(cluster, "before appending", 0, lambda: cluster.kill(cluster.hosts[3], down_s=100))
+    once_at(cluster, "before appending", 0, lambda: cluster.kill(cluster.hosts[3], down_s=33))
     play_until(cluster, 20)
     cluster.kill(leader_of(cluster), down_s=100)
     del cluster.ledger.notices["sealed_totals"]
     cluster.audit_log.put_back(0)
     for host in cluster.hosts[:3]:
         cluster.kill(host, down_s=1)
-        if hosts == "lose their disks":
-            cluster.disks[host].become({})
+    for host in cluster.hosts * (hosts == "lose their disks"):
+        cluster.disks[host].become({})
     play_until(cluster, 58)
     assert {*cluster.ledger.records[1].not_acted} >= {*cluster.setup.fleet.agents_of(3)}
 

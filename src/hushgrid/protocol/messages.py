@@ -130,6 +130,8 @@ class Summon(_Message, frozen=True):
 
     records_from: Count
     nonce: int
+    spell: int | None = None
+    """Of a leader that is taking over. Only such a one acts on the claims that it is told of."""
     wants_last_claim: bool = False
     """Also that of the record before, since the leader does not know who took part in it."""
 
@@ -434,7 +436,8 @@ class AskGrant(_Message, frozen=True):
     """From a leader that is about to write a record."""
 
     claim: Claim
-    saved_pass: int | None = None
+    spell: int
+    saved_pass: int | None
     """Whose sealed totals its store holds. A claim that was made for that same store is no rival."""
 
 

@@ -15,8 +15,8 @@ from tests.protocol.simulated.test_lost_records import (
     Story,
     gate_s,
     in_any_layout,
-    old_key,
-)  # noqa: F401
+    old_key,  # noqa: F401
+)
 
 
 def plant(story: Story, interval: int, **fields) -> None:
@@ -206,6 +206,22 @@ def test_nor_if_that_store_is_put_back_before_the_append():
     once_at(story.cluster, "before appending", 2, strike)
     story.play_to(3.9)
     assert story.ledger.records[2].reason == "deadline"
+
+
+@pytest.mark.parametrize("auditor_is_away", [False, True])
+def test_nor_do_hosts_hold_up_the_stale_record_that_takes_its_place_a_moment_later(auditor_is_away):
+    story = Story()
+    story.play_to(1.5)
+    story.stop(story.auditors, until=2.7)
+
+    def strike():
+        story.stop([LEADER], until=2.85)
+        story.stop(story.auditors * auditor_is_away)
+
+    once_at(story.cluster, "before appending", 2, strike)
+    story.play_to(2.99)
+    assert story.cluster.audit_log.claims[-1].interval == 2
+    assert [record.reason for record in story.ledger.records] == [None, None, "deadline"]
 
 
 def test_an_earlier_claim_that_only_one_small_host_granted_does_not_outrank_the_auditors():

@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from hushgrid.protocol import messages as m
+from hushgrid.protocol.coordinator.cells import Cells
 from hushgrid_testbed.simulator.stores import SharedLedger
 from tests.findings.simulated import LEADER, once_at
 from tests.protocol.simulated.test_lost_records import FOR_EVER_S, INTERVALS, Story, in_any_layout
@@ -15,8 +16,8 @@ from tests.protocol.simulated.test_new_directories import leader_of
 
 
 class TwoStores(Story):
-    def __init__(self, layout: str = "one cell") -> None:
-        super().__init__(layout, coordinators=2)
+    def __init__(self, layout: str = "one cell", **setup) -> None:
+        super().__init__(layout, coordinators=2, **setup)
         self.other = SharedLedger()
         self.first, self.second = self.cluster.coordinators
 
@@ -213,6 +214,24 @@ def test_nor_if_one_has_no_auditor_and_the_other_is_slow_to_append(layout, statu
         story.alter = lambda _, said: replace(said, nonce=0) if isinstance(said, m.Opening) else said
     first = story.cluster.network.processes[story.first]
     story.cluster.on_moment = lambda *at: at == (story.first, "after appending") and first.pause(pause_s)
+    assert len(story.finish()) > 2
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_nor_if_that_other_has_given_up_on_the_concentrators_that_they_share(seed, monkeypatch):
+    story = TwoStores("concentrators", seed=seed)
+    story.play_to(1.2)
+    story.part(is_a_copy=True)
+    story.play_to(1.6)
+    story.cut(story.second, story.auditors)
+    is_live = Cells._is_live
+    monkeypatch.setattr(
+        Cells,
+        "_is_live",
+        lambda cells, at: cells._resources.number != story.first.number and is_live(cells, at),
+    )
+    first = story.cluster.network.processes[story.first]
+    story.cluster.on_moment = lambda *at: at == (story.first, "after appending") and first.pause(40)
     assert len(story.finish()) > 2
 
 

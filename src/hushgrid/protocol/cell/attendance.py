@@ -24,7 +24,7 @@ class Attendance:
     """It outlives a leader's spell, so that the next knows who has only just gone."""
 
     _settings: m.CellSettings
-    _wants_last_claim: bool
+    _orders: m.Orders
     """From the first `begin` on."""
 
     def __init__(self, context: Context) -> None:
@@ -45,7 +45,7 @@ class Attendance:
         self.summon_all(orders.next_interval)
 
     def obey(self, orders: m.Orders) -> None:
-        self._wants_last_claim = orders.wants_last_claim
+        self._orders = orders
 
     def tick(self) -> None:
         now = self._context.now()
@@ -59,7 +59,8 @@ class Attendance:
         self.summon(sorted(self.connected), records_from)
 
     def summon(self, hosts: list[int], records_from: int) -> None:
-        message = m.Summon(records_from, self._context.nonce(), self._wants_last_claim)
+        spell = None if self._orders.is_serving else self._orders.spell
+        message = m.Summon(records_from, self._context.nonce(), spell, self._orders.wants_last_claim)
         self._unanswered |= {host: _Summons(message, self._context.now(), Resend()) for host in hosts}
         self._send(hosts)
 

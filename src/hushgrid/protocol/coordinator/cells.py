@@ -103,11 +103,12 @@ class Cells:
         self._run_own()
         return sum(state.reply is not None for state in self._current().values()) == len(self.asked)
 
-    def poll(self, request: m.AskGrant, within_s: float) -> Work[tuple[int, int]]:
+    def poll(self, claim: m.Claim, within_s: float) -> Work[tuple[int, int]]:
         """The agents whose hosts grant it, and refuse it. It ends once most have granted, or all answered.
 
         Every concentrator is asked, since another leader may have taken them from this one.
         """
+        request = m.AskGrant(claim, self._spell, min(self._resources.saved_passes, default=None))
         poll, over_at = m.PollHosts(self._context.nonce(), request), self._context.now() + within_s
         self._poll_nonce, self._votes, again_at = poll.nonce, {}, -math.inf
         while True:
@@ -118,13 +119,8 @@ class Cells:
                     self._context.send([Peer("concentrator", number) for number in connected], poll)
             yield
             self._votes[OWN] = self._own.polled(None).cells
-            fullest = {
-                cell: votes
-                for cell, votes in sorted(
-                    (pair for each in self._votes.values() for pair in each.items()),
-                    key=lambda pair: pair[1].granting + pair[1].refusing,
-                )
-            }
+            counted = [pair for each in self._votes.values() for pair in each.items()]
+            fullest = dict(sorted(counted, key=lambda pair: pair[1].granting + pair[1].refusing))
             granting = sum(each.granting for each in fullest.values())
             has_most = 2 * granting > self._membership.fleet.agent_count
             if has_most or all(map(self._has_voted, self.numbers)) or self._context.now() >= over_at:

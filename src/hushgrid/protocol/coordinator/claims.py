@@ -175,12 +175,9 @@ class Claims:
 
     def _tell_the_hosts(self, claim: m.Claim, cells: Cells, within_s: float) -> Work[None]:
         """The auditor has granted it, so hosts can neither hold it up nor make it start over twice."""
-        granting, refusing = yield from self._poll(claim, cells, within_s)
+        granting, refusing = yield from cells.poll(claim, within_s)
         if not self._times_overtaken(claim) and not self._is_overridden:
             self._check_refusals(claim, granting, refusing)
-
-    def _poll(self, claim: m.Claim, cells: Cells, within_s: float) -> Work[tuple[int, int]]:
-        return cells.poll(m.AskGrant(claim, min(self._resources.saved_passes, default=None)), within_s)
 
     def _times_overtaken(self, claim: m.Claim) -> int:
         return self._overtaken.times if self._overtaken and self._overtaken.interval == claim.interval else 0
@@ -208,7 +205,7 @@ class Claims:
             wait_s *= 1 + self._times_overtaken(claim)
         yield from sleep(self._context, wait_s)
         lapse_at = self._context.now() + timeouts.GRANT_STANDS_S
-        granting, refusing = yield from self._poll(claim, cells, timeouts.POLL_S)
+        granting, refusing = yield from cells.poll(claim, timeouts.POLL_S)
         if self._context.now() >= lapse_at:  # it was paused, and they may since have granted it to another
             yield False
         self._check_refusals(claim, granting, refusing)

@@ -6,13 +6,14 @@ acts only on one that the leader says is the ledger's newest, and it judges the 
 
 import logging
 import math
+from collections import deque
 
 from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import Index
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.device.jobs import FollowRecord, Hold
 from hushgrid.protocol.device.market_clock import MarketClock
-from hushgrid.protocol.messages import Claim, Commit, Grant, SignedRecord, Summon
+from hushgrid.protocol.messages import AskGrant, Claim, Commit, Grant, SignedRecord, Summon
 from hushgrid.protocol.record import Record, parse_record
 from hushgrid.protocol.signing import is_rival, open_held_record, open_record
 from hushgrid.protocol.step import Context
@@ -20,6 +21,8 @@ from hushgrid.protocol.world import Membership
 from hushgrid.system.errors import Rejected
 
 log = logging.getLogger(__name__)
+
+_SPELLS_KEPT = 8
 
 
 class Chain:
@@ -40,8 +43,9 @@ class Chain:
         self.has_followed = False
         """Its head came from a leader, and not from its journal."""
         self._granted = granted
-        """The last claim. It stands until it has lapsed, and a new leader has been told of it."""
-        self._lapses_at, self._is_grant_told = -math.inf, False
+        """The last claim. It lapses only for a leader that was told of it as it took over."""
+        self._lapses_at = -math.inf
+        self._told: deque[int] = deque(maxlen=_SPELLS_KEPT)
         self._held_through = -1
         self._told_through = -1
         """The interval of the newest record that was given to the devices. One that is only saved is not."""
@@ -96,20 +100,22 @@ class Chain:
             new.append(record)
         return new
 
-    def grant(self, claim: Claim, saved_pass: int | None) -> Grant:
+    def grant(self, request: AskGrant) -> Grant:
         """To one record at a time, so that two leaders on different stores can't both have most hosts."""
+        claim, held = request.claim, self._granted
         if claim.interval < self.next_interval:
             return Grant(claim.name, False, head=self._signed_head)
-        stands = self._context.now() < self._lapses_at or not self._is_grant_told
-        held = self._granted
-        if held and stands and is_rival(held, claim, self._membership) and not _gives_way(held, saved_pass):
+        stands = self._context.now() < self._lapses_at or request.spell not in self._told
+        if held and stands and is_rival(held, claim, self._membership) and not _gives_way(held, request):
             return Grant(claim.name, False, rival=held)
-        self._granted, self._is_grant_told = claim, False
+        self._granted = claim
+        self._told.clear()
         self._lapses_at = self._context.now() + timeouts.GRANT_STANDS_S
         return Grant(claim.name, True)
 
     def tell_of_grant(self, summons: Summon) -> Claim | None:
-        self._is_grant_told = True
+        if summons.spell is not None and summons.spell not in self._told:
+            self._told.append(summons.spell)
         wanted = summons.records_from - summons.wants_last_claim, summons.records_from
         return self._granted if self._granted and self._granted.interval in wanted else None
 
@@ -147,6 +153,7 @@ class Chain:
         return overdue
 
 
-def _gives_way(held: Claim, saved_pass: int | None) -> bool:
+def _gives_way(held: Claim, request: AskGrant) -> bool:
     """To a leader whose store has the record's pass. That is the same store, and it lacks the record."""
-    return held.is_pass_saved and not held.is_appended and parse_record(held.record).pass_id == saved_pass
+    is_open = held.is_pass_saved and not held.is_appended
+    return is_open and parse_record(held.record).pass_id == request.saved_pass

@@ -234,7 +234,7 @@ class Device:
             self._acknowledge()
 
     def _grant(self, leader: Peer, request: m.AskGrant) -> None:
-        answer = self._chain.grant(request.claim, request.saved_pass)
+        answer = self._chain.grant(request)
         if answer.is_given:
             self._context.save(SaveGrant(request.claim, leader, answer))
         else:
