@@ -6,6 +6,7 @@ It keeps nothing that matters: its cells' hosts and the next orders tell it all 
 import itertools
 import math
 from collections import defaultdict
+from collections.abc import Iterable
 from functools import lru_cache
 
 from hushgrid.fleet.fleet import Fleet
@@ -49,16 +50,20 @@ class Concentrator:
             self._attendance[cell].listening_since = self._context.now()
         self.served = cells
 
-    def obey(self, orders: m.Orders) -> None:
-        """A cell that this node's directory lacks must wait for that."""
+    def obey(self, orders: m.Orders, others_cells: Iterable[int] = ()) -> None:
+        """A cell that this node's directory lacks must wait for that.
+
+        It keeps its links in `others_cells`, which another leader has just given it, so both can poll them.
+        """
         self.follow_directory()
         if self._orders is None or orders.spell != self._orders.spell:
             self.cells = {}
         elif orders.turn < self._orders.turn:
             return
         self._orders = orders
-        self.serve([cell for cell in orders.cells if cell in self._fleet.cells])
-        self.cells = {cell: self.cells.get(cell) or self._new_cell(cell, orders) for cell in self.served}
+        self.serve(sorted({*orders.cells, *others_cells} & {*self._fleet.cells}))
+        ordered = [cell for cell in orders.cells if cell in self.served]
+        self.cells = {cell: self.cells.get(cell) or self._new_cell(cell, orders) for cell in ordered}
         for cell in self.cells.values():
             cell.obey(orders)
 
@@ -178,6 +183,8 @@ class ConcentratorMachine:
         self._membership = membership
         self.concentrator = Concentrator(self._context, membership)
         self._leader: Peer | None = None
+        self._cells_given: dict[Peer, tuple[float, list[int]]] = {}
+        """By each coordinator's last orders, and when they came."""
         self._ordered_at = self._reported_at = self._directory_at = -math.inf
 
     def step(self, event: Event) -> Step:
@@ -213,7 +220,9 @@ class ConcentratorMachine:
         ):
             self._directory_at = now
             self._context.send([leader], m.NewDirectory(self._membership.signed))
-        self.concentrator.obey(orders)
+        self._cells_given[leader] = now, orders.cells
+        recent = (cells for at, cells in self._cells_given.values() if now - at <= timeouts.ORDERS_STAND_S)
+        self.concentrator.obey(orders, itertools.chain(*recent))
         self.concentrator.draw_graphs()
 
     def _tick(self) -> None:

@@ -242,7 +242,7 @@ class Cells:
         """
         fleet, took_part = self._membership.fleet, self._resources.took_part
         if record.pass_id in took_part:
-            return np.arange(fleet.agents) <= unpack_agents(took_part[record.pass_id]).max(initial=-1)
+            return np.arange(fleet.agents) <= int(unpack_agents(took_part[record.pass_id]).max(initial=-1))
         homes = np.setdiff1d(np.flatnonzero(~fleet.generator), record.left_out)
         named = [*homes[: record.homes][-1:], *record.left_out[-1:], *record.generators]
         return np.arange(fleet.agents) <= int(max(named, default=-1))
