@@ -33,10 +33,22 @@ And a fresh record whose leader died between its append and telling anybody gave
 - A claim says whether its pass's sealed totals were saved in its leader's store. A successor whose store lacks them has another store, and writes the claimed record, however late.
 
 The tests are `slow_to_append` and `dies_between_its_append`, which failed before. `its_own_store_lacks`, in `test_claims.py`, holds that one store still gets no fresh record after its deadline.
-Three cases are left, each with a test that is expected to fail.
-- With concentrators the first race still forks. Each obeys whichever leader gave orders last, so the leader with the auditor's grant reaches too few hosts in its half second, and must go on without them.
-- A leader stalls in the append of a *fresh* record until after the deadline, and the other has no auditor. Asking the hosts about fresh records too would end it. That was not built: it adds a round and a synced write at every host to every interval.
-- The store is copied between the saving of the sealed totals and the append. The copy then holds just what the first store would if its leader had died before the append, and then the record must not be committed after the deadline.
+
+**Two more races.** The developers and an independent attack had found both, in the simulator.
+- A leader stalled in the append of a *fresh* record until after the deadline, and the other had no auditor. Hosts are now asked about every record.
+  So that this holds up no failover, a fresh claim gives way at once to a leader whose store has its sealed totals, since that is the same store.
+- Each concentrator obeys whichever leader gave orders last, so the leader with the auditor's grant reached too few hosts. A poll is now no part of the orders: every concentrator carries it out for any coordinator.
+  It also keeps its links in the cells that either leader has given it. Without that, a leader that had given up on it made it drop its hosts.
+- That showed a third cause. Any summons let a host's grant lapse, though only a leader that is taking over reads the answer. Now it lapses only for that leader.
+
+The tests are `slow_to_append`, in every layout, and `given_up_on_the_concentrators`, which failed before. `a_moment_later` holds the failover.
+
+**Two cases that no rule can end.** Each has a test that is expected to fail. In both a leader dies at the append of a fresh record, and its successor comes after the deadline.
+Nothing but the first leader's store knows whether the append happened, and the successor can't read that store.
+- The successor's store lacks the sealed totals, since it is a stray or was put back. If the append happened, readers have seen the record, and it must be written again. If not, it is written late (`put_back_before_the_append`).
+  Writing a stale record in its place was tried: that test then passes, and `dies_between_its_append` forks the ledger. A late record is the lesser harm, since devices judge its age.
+- The store was copied between the saving of the sealed totals and the append. The copy holds just what the first store would if its leader had died before the append, and then the record must not be committed after the deadline.
+  Always writing the claimed record was tried: the fork ends, and a plain crash on one store then gives a late fresh record (`its_own_store_lacks`).
 
 **Afterwards.** An independent attack reproduced both races, and tried random orders of restarts, pauses and copies in the simulator, and an upgrade with an older auditor's log on real processes.
 A leader that was paused while it polled the hosts woke up and wrote with grants that had lapsed. It now asks again (`grants_that_have_lapsed`), and a successor now reads those grants.
@@ -46,8 +58,8 @@ The attack also found claims that stopped a market with one store: [N21](N21-cla
 - Every coordinator must spell the endpoints alike, and a change of them takes the authority. A SQLite ledger's path is not signed: it has one coordinator, for which a wrong path is a lost ledger.
 - Speed: one more exchange with the auditor, and one synced write of its log, before each append. A second follows it, and is not waited for.
 - Availability: without the auditor a record is a second later, and needs hosts with most of the agents. A failover in that moment waits up to 10 s for their grants to lapse. The first clearing after a store is healed begins up to 5 s late, so that a stray that began empty loses. A stray that is a whole copy may be the one that goes on.
-- A stale record is up to half a second later, and its claim, with the whole record, goes to every host and into its journal. That was not measured at scale. A host's grant waits for its disk.
+- Every record waits for a round to the hosts and a synced write at most of them, half a second at most. Its claim, with the whole record, goes to every host and into its journal, so a home gets each record once more, and not as an excerpt. That was not measured at scale.
 - If a leader dies just before its append and its store is then lost or put back, the fresh record is written after its deadline. Devices judge its age themselves.
-- Protocol: version 6. All nodes upgrade together. The head of the auditor's log has one more field, and older logs are read as they are.
+- Protocol: version 6, and then 8. All nodes upgrade together. The head of the auditor's log has one more field, and older logs are read as they are.
 
 An independent attack tried leaders that die around the append, with and without the auditor, and restarted hosts. It found that an earlier claim which one small host had granted outranked the auditor's, so a successor on another store wrote a different stale record. Hosts now outrank the auditor only with most of the agents (`one_small_host`, which failed before). The late fresh record has an expected failure, `put_back_before_the_append`.

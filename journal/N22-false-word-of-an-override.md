@@ -9,10 +9,11 @@ The ledger was put back later, and the leader would not restore the true records
 
 **Fix.** The auditor drops those of the claimed interval and later ones, unless the new claim names them. So the thief has no say about records that are written after it.
 And a record is not taken for given up if the records that hosts show lead from it to the auditor's newest claim, which a key in use has signed.
+A cell shows 64 records at once. If the ledger has lost more, the leader has each cell trace the chain back from the claim, 64 at a time, from eight hosts that it draws. Hashes link them, so no host can falsify that.
 
-**What is left.** A cell shows 64 records at once. If the ledger has lost more, the leader can't see that far, and a false hash still holds it up. An empty log for the auditor ends the wait.
-Signing each hash would end it, but a routine change of key would then withdraw the true ones too. That was not built.
+**What is left.** If the ledger loses the records while the thief's claim is still the newest, there is no honest claim to trace from. The developer found that while testing the trace. An empty log for the auditor ends the wait.
+Dropping the hashes of a claim whose key is not in use would end it, but a routine change of key would then withdraw the true ones too, and a record that was given up could come back. Waiting is the safe side.
 
-**Test.** `tests/protocol/simulated/test_claims.py`: `revoked_thiefs_word` and `an_empty_log_ends_that`. `many_records_are_lost` is expected to fail.
+**Test.** `tests/protocol/simulated/test_claims.py`: `revoked_thiefs_word`, `many_records_are_lost`, `several_batches` and `an_empty_log_ends_that`. `before_an_honest_leader` is expected to fail.
 
-**Cost.** None.
+**Cost.** Protocol: version 8. While a leader waits for such a chain, eight hosts in each cell send it a batch every 3 s.

@@ -91,3 +91,5 @@ A second review, again by someone who wrote none of them. It read every line tha
 | for N37: `test_sets_may_shrink_and_grow_from_pass_to_pass`, `test_one_pass_is_opened_exactly`, `test_a_new_directory_brings_no_second_exact_pass` | they asked that a set which grew, or a pass after the exact one, be opened. They now ask that it be refused | stricter. Not yet reviewed |
 | for N37: the two tests of P11 in `test_p9_p11_p13_a_chosen_home`, the sample logs in `test_openings`, and the games `blurred difference`, `new directory` and `after the record` | the larger set, or the blurred pass, comes first, since the other order is now refused. Counts and limits are the same. `unrecorded` counts blurred sets too | as strict. Not yet reviewed |
 | for N37: `test_a_cell_that_is_cut_off_for_one_pass_invites_its_hosts_to_the_next` | it asked for a set that grows, since its first pass was opened blurred. Its assertions stay for a first pass that is not opened. With its old fleet it now expects the cell to be left out | **asks less of the old case,** which promise D17 forbids. Not yet reviewed |
+| `an_empty_log_ends_that`, for N22 | the thief's claim is now the newest when the records are lost | as strict: its old story no longer waits, and is `many_records_are_lost`, which must now heal unaided |
+| the tests of F3 and H2 that gave `init` or `chain` a shared key | those of F3 put the key in the configs, and those of H2 lift the refusal, as an earlier release | as strict: no assertion changed |
