@@ -40,8 +40,9 @@ The tests are `slow_to_append` and `dies_between_its_append`, which failed befor
 - Each concentrator obeys whichever leader gave orders last, so the leader with the auditor's grant reached too few hosts. A poll is now no part of the orders: every concentrator carries it out for any coordinator.
   It also keeps its links in the cells that either leader has given it. Without that, a leader that had given up on it made it drop its hosts.
 - That showed a third cause. Any summons let a host's grant lapse, though only a leader that is taking over reads the answer. Now it lapses only for that leader.
+- A leader that stalled as it began to poll woke up with its half second gone, and went on. Its own pause no longer counts.
 
-The tests are `slow_to_append`, in every layout, and `given_up_on_the_concentrators`, which failed before. `a_moment_later` holds the failover.
+The tests are `slow_to_append`, in every layout, `given_up_on_the_concentrators` and `stalls_before`, which failed before. `a_moment_later` holds the failover.
 
 **Two cases that no rule can end.** Each has a test that is expected to fail. In both a leader dies at the append of a fresh record, and its successor comes after the deadline.
 Nothing but the first leader's store knows whether the append happened, and the successor can't read that store.

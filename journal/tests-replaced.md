@@ -93,3 +93,5 @@ A second review, again by someone who wrote none of them. It read every line tha
 | for N37: `test_a_cell_that_is_cut_off_for_one_pass_invites_its_hosts_to_the_next` | it asked for a set that grows, since its first pass was opened blurred. Its assertions stay for a first pass that is not opened. With its old fleet it now expects the cell to be left out | **asks less of the old case,** which promise D17 forbids. Not yet reviewed |
 | `an_empty_log_ends_that`, for N22 | the thief's claim is now the newest when the records are lost | as strict: its old story no longer waits, and is `many_records_are_lost`, which must now heal unaided |
 | the tests of F3 and H2 that gave `init` or `chain` a shared key | those of F3 put the key in the configs, and those of H2 lift the refusal, as an earlier release | as strict: no assertion changed |
+| `wakes_up_deposed`, for F3 | a leader that is paused as it asks the auditor no longer tries to append, since hosts refuse it | stricter: that case expects no try, and a new one, paused as it asks the hosts, expects the one try that is fenced |
+| `five_homes.txt`, and the kinds of message in the tests of S16 | they gain `AskGrant` and `Grant` | stricter: a home now also dawdles and lies in its `Grant` |

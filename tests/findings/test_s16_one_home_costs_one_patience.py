@@ -120,6 +120,7 @@ def spoiled(shares):
 # Dawdling.
 
 KINDS = [
+    "Grant",
     "secret",
     "Present",
     "masked_input",

@@ -217,6 +217,26 @@ def test_nor_if_one_has_no_auditor_and_the_other_is_slow_to_append(layout, statu
     assert len(story.finish()) > 2
 
 
+def test_nor_if_that_other_stalls_before_its_claim_has_reached_the_hosts():
+    story = TwoStores()
+    story.play_to(1.2)
+    story.part(is_a_copy=True)
+    story.play_to(1.6)
+    story.cut(story.second, story.auditors)
+    network, stalls = story.cluster.network, []
+
+    def alter(peer, said):
+        if isinstance(said, m.AskGrant) and peer == story.first:
+            if not stalls:
+                stalls.append(network.now)
+                network.processes[peer].pause(1.3)
+            return m.Ping() if network.now < stalls[0] + 1 else said
+        return replace(said, nonce=0) if isinstance(said, m.Opening) else said
+
+    story.alter = alter
+    assert len(story.finish()) > 2 and stalls
+
+
 @pytest.mark.parametrize("seed", range(3))
 def test_nor_if_that_other_has_given_up_on_the_concentrators_that_they_share(seed, monkeypatch):
     story = TwoStores("concentrators", seed=seed)

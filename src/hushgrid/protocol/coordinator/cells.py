@@ -118,6 +118,7 @@ class Cells:
                 if connected := sorted(self._resources.election.connected["concentrator"]):
                     self._context.send([Peer("concentrator", number) for number in connected], poll)
             yield
+            over_at += max(0.0, self._context.now() - now - timeouts.LONGEST_TICK_S)  # it was paused
             self._votes[OWN] = self._own.polled(None).cells
             counted = [pair for each in self._votes.values() for pair in each.items()]
             fullest = dict(sorted(counted, key=lambda pair: pair[1].granting + pair[1].refusing))
