@@ -129,6 +129,8 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N120](N120-other-types-of-number.md) | bids in other types of number came back from the journal as other bids | fixed |
 | [N121](N121-take-outlook-hangs.md) | a `take_outlook` that hung stopped its host for good | fixed |
 | [N122](N122-retired-at-the-host-first.md) | an agent that its host had seen retired first took part with a bid of zero | fixed |
+| [N123](N123-offers-near-a-limit.md) | an offer just under the cap was not dispatched, and a false excess was recorded | fixed |
+| [N124](N124-generators-alone.md) | `hushgrid.clear` failed if every agent was a generator | fixed |
 | [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
 | [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |
 | [T3](T3-fragile-tests.md) | other tests that failed now and then | fixed |

@@ -95,3 +95,4 @@ A second review, again by someone who wrote none of them. It read every line tha
 | the tests of F3 and H2 that gave `init` or `chain` a shared key | those of F3 put the key in the configs, and those of H2 lift the refusal, as an earlier release | as strict: no assertion changed |
 | `wakes_up_deposed`, for F3 | a leader that is paused as it asks the auditor no longer tries to append, since hosts refuse it | stricter: that case expects no try, and a new one, paused as it asks the hosts, expects the one try that is fenced |
 | `five_homes.txt`, and the kinds of message in the tests of S16 | they gain `AskGrant` and `Grant` | stricter: a home now also dawdles and lies in its `Grant` |
+| `test_a_price_off_the_grid`, for N123 | 2999.999999 in place of the cap, 3000 | the cap is now on the grid, and this is as near to it |

@@ -58,6 +58,10 @@ def test_the_smallest_markets_clear(rows):
     assert sorted(result.setpoints["setpoint_kw"].to_pylist()) == pytest.approx([-6, 6])
 
 
+def test_a_market_of_generators_alone_clears():
+    assert hushgrid.clear(table(LOAD, PLANT), [3, 70]).interpolated_price == pytest.approx(80)
+
+
 def test_a_shortage_gives_no_price():
     with pytest.raises(hushgrid.NotCleared, match="shortage of 3 kW"):
         hushgrid.clear(table(LOAD, PLANT), [3], price_cap=50)

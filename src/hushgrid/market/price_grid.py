@@ -2,7 +2,9 @@
 
 Neighbours are 1.8 tolerances apart, so a price in the middle is right for both. The steps are equal near
 zero, and grow in proportion to the price beyond it. The two ends lie a hair outside the floor and the cap,
-and stand for those limits seen from outside (see `bids`). The usual limits give 1,924 prices.
+and stand for those limits seen from outside (see `bids`). Their neighbours are a hair above the floor, and
+the cap itself. So a step at a limit, such as the grid connection's unlimited one, shares its fill with no
+other. The usual limits give 1,926 prices.
 """
 
 import math
@@ -30,7 +32,8 @@ def price_grid(limits: Limits) -> Floats:
     positive = np.array([float(f"{price:.{_DIGITS}g}") for price in (*linear, *grown)])
     prices = np.concatenate([-positive[::-1], positive])
     inside = prices[(prices > floor) & (prices < cap)]
-    grid: Floats = np.concatenate([[floor - _hair(floor)], inside, [cap + _hair(cap)]])
+    ends = [floor - _hair(floor), floor + _hair(floor), cap, cap + _hair(cap)]
+    grid: Floats = np.union1d(inside, ends)
     grid.flags.writeable = False
     return grid
 

@@ -27,7 +27,7 @@ from hushgrid_testbed.transcripts.recorder import NO_PASS, Entry, Recorder, thin
 
 _LIMIT_S = 300.0  # virtual, for each interval
 _LIMITS = 10.0, 160.0
-"""A narrow floor and cap make the grid 310 prices and not 1,924, and a pass so much the cheaper."""
+"""A narrow floor and cap make the grid 312 prices and not 1,926, and a pass so much the cheaper."""
 
 
 @dataclass(frozen=True, eq=False)

@@ -72,7 +72,7 @@ def test_a_set_can_not_be_padded_with_agents_that_have_left(exact):
 
 
 @either_way
-@pytest.mark.parametrize("price", [np.nextafter(LADDER[0], 0).item(), 0.0, 3000.0, GRID[-1] * 2])
+@pytest.mark.parametrize("price", [np.nextafter(LADDER[0], 0).item(), 0.0, 2999.999999, GRID[-1] * 2])
 def test_a_price_off_the_grid_is_not_opened_and_fixes_no_set(price, exact):
     auditor = Replica(FLEET)
     assert refused(auditor.open(auditor.announce(probes=[price]), EVERYONE, 0, exact)) == "off_the_grid"

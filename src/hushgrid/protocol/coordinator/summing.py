@@ -333,7 +333,8 @@ class Summing:
         agents = election.weighted(
             self._count("staying"), self._summed[0].staying if 0 in self._summed else 0
         )
-        took_s = max(each.waits_s[-1][-1] for each in self._summed.values() if each.answered_homes)
+        with_homes = [each for each in self._summed.values() if each.answered_homes]
+        took_s = max((each.waits_s[-1][-1] for each in with_homes), default=0.0)
         needed_s = max(timeouts.LONGEST_HOLD_S, 2 * (took_s + self._tuning.spread_s))
         hold_s = min(timeouts.LONGEST_HOLD_S, self._gate.deadline_at - needed_s - now)
         if agents >= _HELD_BELOW_SHARE * self._fleet.host_sizes.sum() or hold_s < timeouts.PING_ANSWER_S:
