@@ -238,7 +238,7 @@ class Summing:
             version=self._fleet.version,
             gate_closed_at=self._gate.closed_at,
             off_roster=[],
-            backups=self._ended["too_little_cover"] > 0,
+            backups=self._ended["too_little_cover"] + self._ended["sat_out_again"] > 0,
             probes=probes,
             fanout=(self._tuning.fanout or USUAL_FANOUT) if gossips else 0,
             silence_s=self._tuning.silence_s * min(silences, timeouts.MOST_SILENCE),
