@@ -40,7 +40,7 @@ class Roster:
         self._sat_out_before = sat_out
         self._is_trying_again = False
         self.sat_out: set[int] = set()
-        """Those that have lacked cover, though few enough to go ahead, by their numbers in the whole fleet."""
+        """The few agents that have lacked cover, by their numbers in the whole fleet."""
         self.offenders: dict[int, Complaint] = {}
         """The hosts that a repair has named, or whose generators have cost a pass."""
         self.excluded: Flags = fleet.generator & np.isin(fleet.agent_numbers, gate.generators_out)
@@ -92,7 +92,7 @@ class Roster:
         return MAY_SIT_OUT * (int(agents.sum()) + self.gate.agents_elsewhere)
 
     def would_sit_out_again(self, roll: Roll, counted: int) -> bool:
-        """Even one home is worth another pass if it sat out the last interval too, until that fails to help."""
+        """One home is worth another pass if it sat out the last interval too, until that fails to help."""
         lacking = set(self.fleet.agent_numbers[roll.answered & ~roll.present].tolist()) if counted else set()
         self.sat_out |= lacking
         if self._is_trying_again and lacking & self._sat_out_before:
