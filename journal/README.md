@@ -132,6 +132,10 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N122](N122-retired-at-the-host-first.md) | an agent that its host had seen retired first took part with a bid of zero | fixed |
 | [N123](N123-offers-near-a-limit.md) | an offer just under the cap was not dispatched, and a false excess was recorded | fixed |
 | [N124](N124-generators-alone.md) | `hushgrid.clear` failed if every agent was a generator | fixed |
+| [N130](N130-curtailment-ends.md) | a new connection or a restart ended an inverter's curtailment | fixed |
+| [N131](N131-restart-forgets-the-envelope.md) | after a restart, a home's devices could pass its envelope | fixed |
+| [N132](N132-restart-frees-a-generator-that-is-out.md) | a restart handed back a generator that was out, if it was paused or silent | fixed |
+| [N133](N133-cut-setpoint-called-fresh.md) | a setpoint that was cut after a restart was called fresh | partly fixed |
 | [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
 | [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |
 | [T3](T3-fragile-tests.md) | other tests that failed now and then | fixed |

@@ -15,6 +15,7 @@ Rules:
 - After two shortages running, or two surpluses, generators narrow the limits that they hold within, and never
   their offers: see `generator`. One whose limits are narrowed is commanded, even with nothing to hold.
 - A generator that the operator has taken out is commanded zero, whatever its limits and its readings.
+- After a restart, a setpoint is taken up under the terms of its interval. It is stale while it has to be cut.
 - Renewal stops when the host stops speaking. If this whole process dies, the last command runs out by itself.
 """
 
@@ -49,6 +50,7 @@ _GATE_JITTER_S = 0.5
 _GATE_OVERDUE_S = 5.0
 _PROMPT_CLEARING_S = GRACE_S / 2
 _MAX_SEGMENTS = 64
+_SAME_KW = 0.001
 _FUSE_SHARE_TO_PLAN_ON = 0.6
 """The rest is for the load that nobody steers."""
 _NO_READINGS = "no device has reported its power lately, or the meter has not; it joins once that has"
@@ -80,6 +82,8 @@ class _Device:
     bid: list[Segment] = field(default_factory=list)
     problem: str | None = None
     held_kw: float | None = None
+    is_resumed: bool = False
+    """Its setpoint was taken up after a restart, so `bid` is not the one that it came from."""
     paused: bool = False
     narrowed: list[Segment] | None = None
     """The part of a generator's bid that it may hold within, while a shortage or a surplus lasts."""
@@ -89,6 +93,11 @@ class _Device:
     @property
     def wanted_kw(self) -> float | None:
         return self.must_reach_kw if self.held_kw is None else self.held_kw
+
+    @property
+    def bid_or_guess(self) -> list[Segment]:
+        """After a restart it has no bid until it is taken up, but it counts towards its home's limits."""
+        return self.bid or [fixed(self.port.fixed_kw())]
 
     @property
     def is_unsteered(self) -> bool:
@@ -170,16 +179,26 @@ class Household:
             if self._resuming_kw is not None or self._bid_left_s() < 0:
                 self._rebid()
             for name, device in self._devices.items():
+                device.is_resumed = False
                 device.held_kw = None if device.is_unsteered else given_kw.get(_label(name, device))
             self._accept(setpoints, self._bid_left_s() if left_s is None else min(left_s, self._bid_left_s()))
             self._command()
 
-    def resume(self, setpoints: Setpoints, left_s: float) -> None:
-        """After a restart: take up setpoints with so long to run, as each device's limits become known."""
+    def resume(self, setpoints: Setpoints, left_s: float, bids: Bids | None = None) -> None:
+        """After a restart: take up setpoints with so long to run, as each device's limits become known.
+
+        `bids` are those of their interval, if the journal has them.
+        """
         with self._lock:
+            self._interval = setpoints.interval
             self._accept(setpoints, left_s)
             self._bid_at = self._now() + left_s - self._period_s
             self._resuming_kw = _given_kw(setpoints)
+            for name, device in self._devices.items():
+                device.held_kw = None
+                device.port.offered_kw = _offered_kw(bids, _label(name, device))
+            self._take_up(self._resuming_kw)
+            self._command()
 
     def tick(self) -> None:
         """Call often, to stand in for a gate that does not come."""
@@ -203,7 +222,8 @@ class Household:
             devices = {name: _status_of(device) for name, device in self._devices.items()}
             if (latest := self._latest) is None:
                 return HouseholdStatus(None, None, None, 0, devices)
-            stale_for = int(latest.stale_for.max(initial=0 if self._is_fresh() else 1))
+            is_fresh = self._is_fresh() and not any(map(_is_commanded_stale, self._devices.values()))
+            stale_for = int(latest.stale_for.max(initial=0 if is_fresh else 1))
             return HouseholdStatus(latest.interval, latest.hash, latest.price, stale_for, devices)
 
     def plans(self) -> tuple[Outlook, dict[str, list[float]]]:
@@ -229,12 +249,15 @@ class Household:
         if (latest := self._latest) and latest.interval != setpoints.interval:
             self._imbalance_before_kw = latest.imbalance_kw or 0.0
         self._latest, self._acted_at = setpoints, self._now()
+        if self._agent[0] < 0 and len(setpoints.agent):  # it has not bid since a restart
+            self._agent = setpoints.agent[:1]
         self._period_ends_at = self._wall() + left_s
         self._set_back = SetBack(self._now, self._wall)
         self._fresh_until = self._now() + left_s + _GATE_JITTER_S if _are_fresh(setpoints) else -math.inf
 
     def _take_up(self, resuming_kw: dict[str, float]) -> None:
         """Limits are for the rest of the interval, since some of its energy has been spent."""
+        awaited = len(resuming_kw)
         self._bid_room_kw = self._room_kw()
         outlook = self._outlook_over(max(1.0, self._bid_left_s()))._replace(room_kw=0.0)
         for name, device in self._devices.items():
@@ -243,7 +266,9 @@ class Household:
             with suppress(DeviceProblem):
                 device.bid = _checked_bid(device.port, outlook)
                 device.held_kw, device.problem = resuming_kw.pop(label), None
-                self._command()
+                device.is_resumed = True
+        if len(resuming_kw) < awaited:
+            self._command()
 
     def _rebid(self) -> None:
         self._resuming_kw = None
@@ -260,6 +285,7 @@ class Household:
             device.paused = device.port.paused and not isinstance(device.port.model, BaseLoad)
             if device.is_unsteered:
                 device.bid, device.held_kw = [fixed(device.port.fixed_kw())], None
+            device.port.offered_kw = -float(limits_kw(device.bid)[0])
             device.narrowed = device.must_reach_kw = None
         imbalance_kw = (self._latest.imbalance_kw or 0.0) if self._latest else 0.0
         if imbalance_kw * self._imbalance_before_kw > 0:
@@ -315,7 +341,7 @@ class Household:
             (
                 _label(name, device) + " (unsteered)" * device.is_unsteered,
                 self._agent,
-                device.narrowed if narrowed and device.narrowed else device.bid,
+                device.narrowed if narrowed and device.narrowed else device.bid_or_guess,
             )
             for name, device in self._devices.items()
         )
@@ -329,10 +355,7 @@ class Household:
         return self._now() <= self._fresh_until
 
     def _is_switched_off(self) -> bool:
-        """Until its first bid after a restart, only its setpoints say which agent this is."""
-        if (latest := self._latest) is None:
-            return False
-        return any(agent in self._agent or agent in latest.agent for agent in latest.switched_off)
+        return self._latest is not None and self._agent[0] in self._latest.switched_off
 
     def _command(self) -> None:
         host_is_silent = self._now() - self._acted_at > 2 * self._period_s + GRACE_S
@@ -351,7 +374,8 @@ class Household:
                 device.port.command = None
             else:
                 device.port.spare_kw = spare_kw
-                device.port.command = Command(power_kw, stale, ends_at, ends_at + GRACE_S)
+                is_stale = stale or _is_cut(device, power_kw)
+                device.port.command = Command(power_kw, is_stale, ends_at, ends_at + GRACE_S)
 
     def _spare_kw(self, powers_kw: list[float]) -> float:
         """Each solar device's share of what the home could give beyond those powers."""
@@ -373,6 +397,22 @@ def _label(name: str, device: _Device) -> str:
 
 def _is_commanded_afresh(device: _Device) -> bool:
     return device.port.command is not None and not device.port.command.stale
+
+
+def _is_commanded_stale(device: _Device) -> bool:
+    return device.port.command is not None and device.port.command.stale
+
+
+def _is_cut(device: _Device, power_kw: float) -> bool:
+    """Since a restart. A meter is never steered, so its power does not count."""
+    is_steered = device.is_resumed and not isinstance(device.port.model, BaseLoad)
+    return is_steered and abs(power_kw - (device.held_kw or 0.0)) > _SAME_KW
+
+
+def _offered_kw(bids: Bids | None, label: str) -> float:
+    if bids is None or label not in bids.names:
+        return 0.0
+    return -float(bids.physical_limits_kw[bids.device == bids.names.index(label), 0].sum())
 
 
 def _are_fresh(setpoints: Setpoints) -> bool:

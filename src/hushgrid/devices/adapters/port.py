@@ -82,6 +82,8 @@ class Port:
         self.paused = False
         self.spare_kw = math.inf
         """Set before each command: how much more solar may give, within its home's envelope and fuse."""
+        self.offered_kw = 0.0
+        """The most that its latest bid said it could give."""
         self.given: dict[str, float] = {}
         """Readings that its owner's choices stand in for."""
         self.kept: dict[str, float] = {}

@@ -5,7 +5,8 @@ Rules:
   handed back and reported.
 - A device that has dropped its setpoint, as after a restart, is given it again.
 - Solar that is to give all it can is limited only by its home's envelope and fuse, because the sun may grow.
-  While a limit binds, the panels are taken to have what they last had: no register says so.
+  While a limit binds, the panels are taken to have what they last had or were bid at: no register says so.
+- A reading may be low for a moment, under a cloud or as a limit ends. So the bid counts too.
 """
 
 import asyncio
@@ -120,7 +121,7 @@ class SunSpecLink:
         if self._is_battery:
             return command.setpoint_kw
         available_kw = self._port.latest("available_kw")
-        if available_kw is None or -command.setpoint_kw < _NEARLY * available_kw:
+        if available_kw is None or -command.setpoint_kw < _NEARLY * max(available_kw, self._port.offered_kw):
             return command.setpoint_kw
         most_kw = self._port.spare_kw - command.setpoint_kw
         return -most_kw if most_kw < -self._port.ranges["power_kw"][0] else -math.inf
@@ -133,8 +134,8 @@ class SunSpecLink:
         if self._is_battery:
             self._report("soc_percent", registers.soc_percent(), asked_at)
         else:
-            limit_kw = -self._told_kw if is_steered else math.inf
-            at_least_kw = self._available_kw if -power_kw >= _NEARLY * limit_kw - 0.05 else 0.0
+            is_at_limit = -power_kw >= _NEARLY * -self._told_kw - 0.05  # even one that has just been dropped
+            at_least_kw = max(self._available_kw, self._port.offered_kw) if is_at_limit else 0.0
             self._available_kw = max(-power_kw, at_least_kw)
             self._report("available_kw", self._available_kw, asked_at)
         if math.isfinite(self._told_kw) and not is_steered:

@@ -12,6 +12,7 @@ from hushgrid.devices.household import Household, HouseholdStatus
 from hushgrid.devices.models.generator import Generator
 from hushgrid.fleet.identity import date_problem
 from hushgrid.market.bids import Bids
+from hushgrid.market.outlook import FIRST_OUTLOOK
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.units import Index
 from hushgrid.protocol.timeouts import RECORD_SLACK_S
@@ -30,6 +31,7 @@ from hushgrid.services.home.status import (
     sitting_out,
 )
 from hushgrid.services.home.traffic import CountingWorld
+from hushgrid.services.host.frozen import Frozen
 from hushgrid.services.host.host import Host
 from hushgrid.services.host.journal import FileJournal
 from hushgrid.services.host.journal_entry import Damaged
@@ -53,7 +55,7 @@ def run_home(config: HomeConfig, show: Callable[[str], None]) -> bool:
             raise BadInput(f"{config.source}: `host` carries {agents} agents; enrol a host with just one")
         folder = host.journal_folder(runtime.membership.directory.chain_number)
         journal = FileJournal(folder, host.keep_intervals)
-        home = _Home(config, runtime, show)
+        home = _Home(config, runtime, show, lambda interval: _saved_bids(journal, interval))
         home.host = Host(
             home.world,
             host.number,
@@ -85,7 +87,13 @@ class _Home:
     host: Host
     """From before the adapters start."""
 
-    def __init__(self, config: HomeConfig, runtime: Runtime, show: Callable[[str], None]) -> None:
+    def __init__(
+        self,
+        config: HomeConfig,
+        runtime: Runtime,
+        show: Callable[[str], None],
+        saved_bids: Callable[[int], Frozen | None] = lambda _: None,
+    ) -> None:
         ports = {device.name: device.port for device in config.devices}
         membership = runtime.membership
         self.world = CountingWorld(runtime, config.host.peer)
@@ -111,6 +119,7 @@ class _Home:
         """No home is exempt, whatever its devices: the operator could tell which have nothing to steer."""
         self._timetable = config.host.timetable
         self._has_bid = False
+        self._saved_bids = saved_bids
         self._status_path, self._show = config.host.data_dir / STATUS_FILE, show
         self._membership = membership
         self._saved = b""
@@ -136,24 +145,33 @@ class _Home:
         self.world.close_interval()
         self.adapters.catch_up()
         left_s = self._left_s(setpoints.interval)
-        self._household.act(setpoints, left_s)
-        if left_s is None:
-            return
-        if not self._has_bid:  # it bid in an earlier life, and its devices may not have reported yet
-            self._household.resume(setpoints, left_s)
-        self._fresh_until.note(setpoints.interval, left_s)
+        bids = None if self._has_bid else self._recall_gate(setpoints.interval)
+        if self._has_bid or left_s is None:
+            self._household.act(setpoints, left_s)
+        else:  # it bid in an earlier life, and its devices may not have reported yet
+            self._household.resume(setpoints, left_s, bids)
+        if left_s is not None:
+            self._fresh_until.note(setpoints.interval, left_s)
 
     def resume_saved(self, setpoints: Setpoints) -> None:
         """After a restart, if their interval is not over. As stale, if only the wall clock says so."""
         if not self._fresh_until.vouches_for(setpoints.interval):
             setpoints = replace(setpoints, stale_for=setpoints.stale_for.clip(1))
         if (left_s := self._left_s(setpoints.interval)) is not None:
-            self._household.resume(setpoints, left_s)
+            self._household.resume(setpoints, left_s, self._recall_gate(setpoints.interval))
 
     def close(self) -> None:
         self._household.release()
         self.adapters.close()
         self._costs.save().result()
+
+    def _recall_gate(self, interval: int) -> Bids | None:
+        """Gives the household the outlook and terms that it had before a restart. Returns what it bid."""
+        saved = self._saved_bids(interval)
+        if self.take_outlook:
+            outlook = saved.outlook if saved and saved.outlook else FIRST_OUTLOOK
+            self.take_outlook(outlook, self._membership.fleet.terms_at(interval))
+        return saved.whole if saved else None
 
     def _left_s(self, interval: int) -> float | None:
         """None unless our clock, which may be wrong, says that this interval is under way."""
@@ -233,6 +251,13 @@ class _Home:
         forecast = [ForecastHour(gate_at + 3600 * hour.starts_in_h, hour.price) for hour in outlook.forecast]
         costs = self._costs.so_far(wall_s)
         return msgspec.structs.replace(status, costs=costs, fee=outlook.fee, forecast=forecast, plans=plans)
+
+
+def _saved_bids(journal: FileJournal, interval: int) -> Frozen | None:
+    with contextlib.suppress(Damaged, OSError):  # the host reports those
+        if saved := journal.load("bids", interval):
+            return Frozen.from_bytes(interval, saved)
+    return None
 
 
 def _newest_setpoints(journal: FileJournal) -> Setpoints | None:

@@ -76,4 +76,7 @@ def with_a_record(record: Record, fault: Contradiction | None, agents: Index, is
         )
     if is_over:
         return "The price of this interval has not come yet."
-    return "The record came too late to act on, or this home has since rebooted or lost its bid."
+    return (
+        "The record came too late to act on, or this home has since rebooted or lost its bid. "
+        "Or it has restarted, and a device can no longer keep to its setpoint."
+    )

@@ -1,0 +1,19 @@
+# N133: a setpoint that was cut after a restart was called fresh
+
+Status: partly fixed
+
+**How it showed.** The outside check found it on real processes. An agent was killed just after a record, and was back in 2 s. Its car was scheduled 4.0 kW, and was told 3.77 kW, marked fresh.
+
+**Cause.** A saved setpoint is cut to what the device can do in the rest of the interval. That is right, since the device ran on its own meanwhile. But the command kept the record's mark.
+
+**Fix.** While a setpoint that was taken up has to be cut by over 1 W, its command is stale, and so is the home's status. The other devices' commands stay fresh.
+
+**Test.** `tests/findings/test_n130_to_n133_taking_up_a_setpoint.py`: `has_to_be_cut`, which failed before.
+
+**What is left.** Promise D3 says "the same setpoint, or none". A cut one is neither, so the lane `restarted_car` still reports it. `same_setpoint_or_none` shows that, and is expected to fail.
+
+**Failed attempts.** Both were run, and both do more harm than a cut that says so.
+- The same setpoint, uncut. A battery that had reached its reserve meanwhile was told -5 kW, which breaks D29.
+- None, in place of a cut. A car that was scheduled 3.86 kW, and now needed 3.87, got no command. Its default is to charge flat out, whatever its envelope and fuse.
+
+**Cost.** A home shows as stale more often after a restart, as when the sun has fallen since its bid. Until the next gate, the status shows the limits for the rest of the interval as the device's bid.
