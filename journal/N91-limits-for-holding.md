@@ -2,7 +2,7 @@
 
 Status: partly fixed
 
-**How it showed.** In a review of [N89](N89-price-after-a-shortage.md)'s fix, which lets a bid state limits for holding.
+**How it showed.** In an independent review of [N89](N89-price-after-a-shortage.md)'s fix, which lets a bid state limits for holding.
 
 1. The judge took them from any device, at any width. It passed a home that was held beyond its bid, a home that moved, and a generator beyond its offer. Huge ones also widened its margin of rounding for fresh rows. The judge before that fix caught all four.
 2. The host never checked them. With one NaN in `physical_kw`, which only custom equipment could give, every device of that home was told NaN.
@@ -10,12 +10,15 @@ Status: partly fixed
 
 **Fix.** The judge takes such limits only from a generator, cuts them to its offer, and works out rounding from the offer alone. A bid with limits that are not finite, or are reversed, is refused, and the last known ones stand.
 
-**Open.** The third. Promise 4 and D5 say that a stale device holds as far as its present limits allow, and this one could. It has moved like that since [N10](N10-shortage-of-ramp.md)'s fix.
-While the records say `shortage` or `surplus`, it must either move or leave N10 open. In the first interval that is stale for another cause it need not, but its limits were narrowed at the gate.
-To mend that, a bid would have to carry both pairs of limits, and the host choose by the record. That has not been tried.
+For the third, the record now chooses between the two pairs of limits that a bid has anyway: those that it states, and the ends of its offer.
+A narrower one counts only if the generator took part, and the record shows an imbalance that this limit helps to end. With no record, a surplus after shortages, any other reason, or a refused bid, it holds.
+A generator with nothing to hold is also moved by the record, and no longer at the gate. The judge has the same rule, so it is stricter than before.
 
-The host still believes custom equipment that states sound limits beyond one device's rows, as long as the home's sum keeps to its bid, and for `base` in any case.
+**What can't be mended.** While the records say `shortage` or `surplus`, a generator moves, where promise 4 and D5 say that it holds. If it held, its next offer would be the same, and so would the next record.
+That is [N10](N10-shortage-of-ramp.md), which is worse. An offer beyond its ramp would instead give it a fresh setpoint that it can't reach.
 
-**Test.** `tests/findings/test_n91_limits_for_holding.py`. `when_no_record_follows_two_shortages` is expected to fail.
+The host still believes custom equipment that states sound limits wider than one device's rows, as long as the home's sum keeps to its bid, and for `base` in any case.
 
-**Cost.** None seen.
+**Test.** `tests/findings/test_n91_limits_for_holding.py`. `holds_in_a_third_shortage_too` is expected to fail.
+
+**Cost.** A generator with nothing to hold takes each step when the record comes, a few seconds after the gate. No format has changed.

@@ -13,7 +13,7 @@ from hushgrid.market.dispatch import Schedule, dispatch
 from hushgrid.market.setpoints import Setpoints
 from hushgrid_testbed.scenario.markets import Market
 from hushgrid_testbed.simulator.stores import VirtualEquipment
-from tests.findings.one_street import HOME, Street
+from tests.findings.one_street import GENERATOR, HOME, Street
 from tests.findings.test_shortage_of_ramp import LIMITS, PERIOD_S, UNIT
 from tests.testbed.check.correct_run import correct_run
 from tests.testbed.check.test_judge import ROLES, assert_breaks, bids
@@ -55,7 +55,6 @@ def test_ones_that_make_no_sense_are_refused_and_the_last_known_stand(monkeypatc
     assert street.told_kw(HOME) == {"base": 1, "car": 7, "battery": -5}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N91: it is moved by half a ramp")
 def test_a_generator_that_could_hold_does_so_when_no_record_follows_two_shortages():
     port, agents = Port(UNIT, 600), np.zeros(1, np.int32)
     household = Household({"unit": port}, PERIOD_S, limits=LIMITS)
@@ -63,7 +62,81 @@ def test_a_generator_that_could_hold_does_so_when_no_record_follows_two_shortage
     told = Setpoints(0, "ab", 60.0, ("unit",), *row)
     port.report("power_kw", -100.0)
     for interval, record_hash, imbalance_kw in (1, "cd", 50.0), (2, "ef", 50.0), (3, None, None):
-        schedule = Schedule(interval, record_hash, 60.0)
+        schedule = Schedule(interval, record_hash, 60.0, imbalance_kw=imbalance_kw or 0.0)
         told = dispatch(household.bids(interval, agents), schedule, agents, told, LIMITS, 12)
         household.act(replace(told, acted_at=np.zeros(1), imbalance_kw=imbalance_kw))
     assert port.command.setpoint_kw == pytest.approx(-100.0)
+
+
+def after_two_shortages(monkeypatch, then):
+    """What a generator is told in the third interval. It gives 12 kW, and states 20 as its least."""
+    street = Street(monkeypatch)
+    street.rows = street.rows[:2]
+    street.play_through(0)
+    street.load_kw = 50.0
+    street.play_through(2)
+    assert [record.reason for record in street.cluster.ledger.records] == [None, "shortage", "shortage"]
+    plain = VirtualEquipment.bids
+    monkeypatch.setattr(
+        VirtualEquipment, "bids", lambda *args: stating(plain(*args), GENERATOR, "unit", (-100, -20))
+    )
+    then(street)
+    street.play_through(3)
+    assert street.acts[-1].interval == 3 and street.stale_for(GENERATOR) == {3}
+    return street.told_kw(GENERATOR)["unit"]
+
+
+def a_surplus(street):
+    street.load_kw = -50.0
+
+
+def too_few_homes(street):
+    for host in street.cluster.hosts[1:]:
+        street.cluster.kill(host, down_s=100)
+
+
+def its_bid_is_refused(street):
+    street.rows[0] = street.rows[0]._replace(price_lo=math.nan)
+
+
+@pytest.mark.parametrize("then", [Street.lose_the_ledger, a_surplus, too_few_homes, its_bid_is_refused])
+def test_its_host_moves_it_for_no_other_stale_interval(monkeypatch, then):
+    assert after_two_shortages(monkeypatch, then) == pytest.approx(-12, abs=0.01)
+
+
+def test_but_does_for_a_third_shortage(monkeypatch):
+    assert after_two_shortages(monkeypatch, lambda _: None) == -20
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N91: if it held, the shortage would never end")
+def test_a_generator_holds_in_a_third_shortage_too(monkeypatch):
+    assert after_two_shortages(monkeypatch, lambda _: None) == pytest.approx(-12, abs=0.01)
+
+
+@pytest.mark.parametrize(("third_kw", "commanded_kw"), [(50.0, -110.0), (-50.0, None), (None, None)])
+def test_one_with_nothing_to_hold_is_moved_only_by_the_third_shortage(third_kw, commanded_kw):
+    port, agents = Port(UNIT, 600), np.zeros(1, np.int32)
+    household = Household({"unit": port}, PERIOD_S, limits=LIMITS)
+    row = agents, agents, np.full(1, -80.0), agents + 13, np.ones(1, np.bool_), np.zeros(1)
+    port.report("power_kw", -100.0)
+    for interval, imbalance_kw in enumerate([50.0, 50.0, third_kw]):
+        household.bids(interval, agents)
+        assert port.command is None
+        household.act(Setpoints(interval, "ab", None, ("unit",), *row, imbalance_kw=imbalance_kw))
+    assert (port.command and port.command.setpoint_kw) == commanded_kw
+
+
+@pytest.mark.parametrize(
+    ("load_kw", "limits_kw", "told_kw"),
+    [(30, (-5, 0), -5.0), (-9, (-20, -15), -15.0)],
+    ids=["down in a shortage", "up in a surplus"],
+)
+def test_the_judge_lets_a_generator_move_only_to_end_the_records_own_imbalance(
+    monkeypatch, load_kw, limits_kw, told_kw
+):
+    run = correct_run(Market(ROLES, [bids(1), bids(load_kw)]))
+    run.row(1, 0, "unit")["setpoint_kw"] = told_kw
+    plain = Market.bids
+    by_row_kw = tuple(kw / 2 for kw in limits_kw)
+    monkeypatch.setattr(Market, "bids", lambda *args: stating(plain(*args), 0, "unit", by_row_kw))
+    assert_breaks(run, 4, 1, "neither holds")

@@ -13,7 +13,7 @@ Rules:
   into its grace for a moment, since its successor is probably about to come.
 - Bids and held setpoints alike are clipped to the main fuse and to the home's envelope.
 - After two shortages running, or two surpluses, generators narrow the limits that they hold within, and never
-  their offers: see `generator`. One whose limits are narrowed is commanded, even with nothing to hold.
+  their offers: see `generator`. Those count once the next record says the same, even with nothing to hold.
 - A generator that the operator has taken out is commanded zero, whatever its limits and its readings.
 - After a restart, a setpoint is taken up under the terms of its interval. It is stale while it has to be cut.
 - Renewal stops when the host stops speaking. If this whole process dies, the last command runs out by itself.
@@ -89,10 +89,6 @@ class _Device:
     """The part of a generator's bid that it may hold within, while a shortage or a surplus lasts."""
     must_reach_kw: float | None = None
     """Of a generator whose limits are narrowed, or has left its power behind, in a shortage or a surplus."""
-
-    @property
-    def wanted_kw(self) -> float | None:
-        return self.must_reach_kw if self.held_kw is None else self.held_kw
 
     @property
     def bid_or_guess(self) -> list[Segment]:
@@ -178,10 +174,13 @@ class Household:
             given_kw = {} if self._awaits_fresh else _given_kw(setpoints)
             if self._resuming_kw is not None or self._bid_left_s() < 0:
                 self._rebid()
+            self._accept(setpoints, self._bid_left_s() if left_s is None else min(left_s, self._bid_left_s()))
             for name, device in self._devices.items():
                 device.is_resumed = False
-                device.held_kw = None if device.is_unsteered else given_kw.get(_label(name, device))
-            self._accept(setpoints, self._bid_left_s() if left_s is None else min(left_s, self._bid_left_s()))
+                otherwise_kw = device.must_reach_kw if self._lasting_imbalance_kw() else None
+                device.held_kw = given_kw.get(_label(name, device), otherwise_kw)
+                if device.is_unsteered:
+                    device.held_kw = None
             self._command()
 
     def resume(self, setpoints: Setpoints, left_s: float, bids: Bids | None = None) -> None:
@@ -287,10 +286,14 @@ class Household:
                 device.bid, device.held_kw = [fixed(device.port.fixed_kw())], None
             device.port.offered_kw = -float(limits_kw(device.bid)[0])
             device.narrowed = device.must_reach_kw = None
-        imbalance_kw = (self._latest.imbalance_kw or 0.0) if self._latest else 0.0
-        if imbalance_kw * self._imbalance_before_kw > 0:
+        if imbalance_kw := self._lasting_imbalance_kw():
             self._move_generators(outlook, is_short=imbalance_kw > 0)
         self._give_cars_the_room(outlook)
+
+    def _lasting_imbalance_kw(self) -> float:
+        """That of the latest setpoints, if the interval before theirs had one of the same kind."""
+        imbalance_kw = (self._latest.imbalance_kw or 0.0) if self._latest else 0.0
+        return imbalance_kw if imbalance_kw * self._imbalance_before_kw > 0 else 0.0
 
     def _move_generators(self, outlook: Outlook, is_short: bool) -> None:
         """Only into the room that fuse and envelope leave."""
@@ -364,13 +367,13 @@ class Household:
         ends_at = self._wall() + self._bid_left_s() if stale else period_ends_at
         is_out = self._is_switched_off()
         rows = self._rows()
-        held_kw = np.array([device.wanted_kw or 0.0 for device in self._devices.values()])
+        held_kw = np.array([device.held_kw or 0.0 for device in self._devices.values()])
         powers_kw = held_within(rows, rows.device, held_kw).tolist()
         spare_kw = self._spare_kw(powers_kw)
         for device, power_kw in zip(self._devices.values(), powers_kw, strict=True):
             if is_out and not host_is_silent:
                 device.port.command = Command(0.0, stale, ends_at, ends_at + GRACE_S)
-            elif device.wanted_kw is None or host_is_silent:
+            elif device.held_kw is None or host_is_silent:
                 device.port.command = None
             else:
                 device.port.spare_kw = spare_kw

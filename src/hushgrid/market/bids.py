@@ -59,7 +59,8 @@ class Bids:
     """The least and the most that each row may hold, if those are not its `p_min_kw` and `p_max_kw`.
 
     They are wider where an envelope has clipped the row, and narrower for a generator in a lasting shortage
-    or surplus. Neither the price nor a fresh setpoint depends on them.
+    or surplus. The narrower ones count only if this interval's record shows that it goes on. Neither the
+    price nor a fresh setpoint depends on them.
     """
 
     @classmethod

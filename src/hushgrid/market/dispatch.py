@@ -21,6 +21,8 @@ class Schedule:
     fill: float = 0.0
     switched_off: tuple[int, ...] = ()
     """Generators that hold zero, for as long as that takes."""
+    imbalance_kw: float = 0.0
+    """The participants' shortage, or below zero their surplus."""
 
 
 def row_setpoints_kw(bids: Bids, price_lo: float, price_hi: float, fill: float, limits: Limits) -> Floats:
@@ -58,7 +60,8 @@ def dispatch(
     if schedule.switched_off:
         expired &= ~np.isin(agent, schedule.switched_off)
     within_bid_kw = np.clip(setpoint_kw, by_device(bids.p_min_kw), by_device(bids.p_max_kw))
-    setpoint_kw = np.where(fresh, within_bid_kw, held_within(bids, owner, setpoint_kw))
+    imbalance_kw = np.where(among(agent, left_out), 0.0, schedule.imbalance_kw)
+    setpoint_kw = np.where(fresh, within_bid_kw, held_within(bids, owner, setpoint_kw, imbalance_kw))
     never = np.full(len(devices), np.nan)
     head = schedule.interval, schedule.hash, schedule.price, bids.names
     return Setpoints(*head, agent, device, setpoint_kw, stale_for, expired, never, schedule.switched_off)

@@ -92,11 +92,14 @@ def with_fee(bids: Bids, fee: float, chosen: Flags) -> Bids:
     return bids.select(~chosen).joined(importing).joined(exporting)
 
 
-def held_within(bids: Bids, seat: Ints | Index, wanted_kw: Floats) -> Floats:
+def held_within(
+    bids: Bids, seat: Ints | Index, wanted_kw: Floats, imbalance_kw: Floats | float = 0.0
+) -> Floats:
     """Each device's `wanted_kw`, cut to its own limits and then to its home's. `seat` is each row's device.
 
     Where a home's sum is too large, the devices above their power at its own price give way pro rata.
     One that is only on or off can't, so it keeps within its own row, and the others make up for it.
+    A limit that is narrower than a device's bid counts only against an `imbalance_kw` that it helps to end.
     """
 
     def by_device(row_kw: Floats) -> Floats:
@@ -105,7 +108,10 @@ def held_within(bids: Bids, seat: Ints | Index, wanted_kw: Floats) -> Floats:
     least_kw, most_kw = by_device(bids.p_min_kw), by_device(bids.p_max_kw)
     if bids.physical_kw is None:
         return np.clip(wanted_kw, least_kw, most_kw)
-    power_kw = np.clip(wanted_kw, by_device(bids.physical_kw[:, 0]), by_device(bids.physical_kw[:, 1]))
+    low_kw, high_kw = map(by_device, bids.physical_kw.T)
+    low_kw = np.where(imbalance_kw < 0, low_kw, np.minimum(low_kw, least_kw))
+    high_kw = np.where(imbalance_kw > 0, high_kw, np.maximum(high_kw, most_kw))
+    power_kw = np.clip(wanted_kw, low_kw, high_kw)
     whole = seat[_is_on_or_off(bids)]
     power_kw[whole] = np.clip(wanted_kw, least_kw, most_kw)[whole]
     home, counted = np.zeros(len(wanted_kw), np.int64), np.zeros(len(wanted_kw))

@@ -70,6 +70,8 @@ class Offers:
             self.curves = clip(bids, terms.envelopes, terms.price_floor, terms.price_cap)
         self.public = Curves(*np.empty((4, 0)))
         """The grid connection's rows."""
+        self.imbalance_kw: Floats = np.zeros(len(seating.agent))
+        """For a participant's device: the record's shortage, or below zero its surplus."""
         self.row_agent = bids.agent
         self.row_seat = seat
         self.agent = seating.agent
@@ -89,13 +91,17 @@ class Offers:
 
     @cached_property
     def limits_kw(self) -> tuple[Floats, Floats]:
-        """For holding, before any envelope: the ends of the bid. Only a generator may state narrower ones."""
+        """For holding, before any envelope: the ends of the bid.
+
+        Only a generator may state a narrower one, and only to help end the record's shortage or surplus.
+        """
         ends_kw = self._ends_kw
         if self._bids.physical_kw is None or self._terms is None:
             return ends_kw
         least_kw, most_kw = (np.clip(self.by_device(kw), *ends_kw) for kw in self._bids.physical_kw.T)
         counts = self._terms.generator[self.agent] & (least_kw <= most_kw)
-        return np.where(counts, least_kw, ends_kw[0]), np.where(counts, most_kw, ends_kw[1])
+        in_surplus, in_shortage = counts & (self.imbalance_kw < 0), counts & (self.imbalance_kw > 0)
+        return np.where(in_surplus, least_kw, ends_kw[0]), np.where(in_shortage, most_kw, ends_kw[1])
 
     def against_envelope(self, power_kw: Floats, side: int) -> tuple[Floats, Flags, Flags]:
         """Each device's power at its home's own price, and whether that home is at its limit, or beyond it.

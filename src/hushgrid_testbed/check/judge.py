@@ -95,6 +95,7 @@ class _Trial:
         conduct = seat_acts(acts, offers, entry.hash, blame)
         taking_part = terms.enrolled_in(interval)
         taking_part[entry.left_out] = False
+        offers.imbalance_kw = np.where(taking_part[offers.agent], entry.imbalance_kw or 0.0, 0.0)
         up, healthy = self._excuses.stayed_up_and_healthy(interval)
         healthy &= terms.enrolled_in(interval) & ~out
         disk_lost = self._excuses.disk_lost(interval)[offers.agent]

@@ -65,8 +65,14 @@ def _limits_kw(bids: Bids, names: tuple[str, ...], keys: Ints) -> tuple[Floats, 
     """The least and the most power of each device in `keys`. NaN where its rows don't say."""
     row_keys = _keys(bids.agent, shared_names(names, bids.names, bids.device)[1])
     wanted = np.isin(row_keys, keys)
-    seat, rows_kw = np.searchsorted(keys, row_keys[wanted]), bids.physical_limits_kw[wanted]
-    rows_kw = np.where(np.isfinite(rows_kw) & ~(rows_kw[:, :1] > rows_kw[:, 1:]), rows_kw, np.nan)
+    seat = np.searchsorted(keys, row_keys[wanted])
     has_rows = np.bincount(seat, minlength=len(keys)) > 0
-    least_kw, most_kw = (np.where(has_rows, np.bincount(seat, kw, len(keys)), np.nan) for kw in rows_kw.T)
-    return least_kw, most_kw
+
+    def by_device(rows_kw: Floats) -> list[Floats]:
+        rows_kw = np.where(np.isfinite(rows_kw) & ~(rows_kw[:, :1] > rows_kw[:, 1:]), rows_kw, np.nan)
+        return [np.where(has_rows, np.bincount(seat, kw, len(keys)), np.nan) for kw in rows_kw.T]
+
+    low_kw, high_kw = by_device(bids.physical_limits_kw[wanted])
+    least_kw, most_kw = by_device(np.column_stack([bids.p_min_kw, bids.p_max_kw])[wanted])
+    # Limits that are narrower than the bid are only for a participant.
+    return np.where(least_kw < low_kw, least_kw, low_kw), np.where(most_kw > high_kw, most_kw, high_kw)

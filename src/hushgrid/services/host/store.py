@@ -585,6 +585,7 @@ class Store:
         self._take_lines(bids)
         price = (self._last.price if self._last else None) if judged.fault else record.price
         schedule = Schedule(record.interval, record.hash, price, switched_off=self._switched_off(record))
+        schedule = replace(schedule, imbalance_kw=record.imbalance_kw or 0.0)
         by_line = np.array([agent for agent, named in self._lines.items() if named is record], np.int32)
         holding = record.left_out
         if judged.fresh and joined and frozen:
