@@ -23,6 +23,13 @@ That costs two more calls at each connection, and 10 s if one of them goes unans
 **Open.** A charger that has just booted, and says that it is suspended, is steered though it has told no time: it has had ours, and a boot as a rule ends its transaction. Not steering it lost chargers whose clocks were right.
 If it kept both its transaction and a fast clock, it charges until its first timestamp, and is bid as fixed load from the next gate (`through_a_boot`, expected to fail).
 
+At a limit of zero it gives itself away, by saying that it charges. After 3 s of that, its profile is put off by a day, which holds any clock that is fast by less.
+It is then bid as fixed load until it has told its time, even while suspended (`held_once_it_says_that_it_charges`). The cost: if the agent dies for good before the next gate, that charger stays at zero for up to a day.
+
+The rest can't be mended. What a charger does follows from its profiles and from what its own clock reads. A clock that is an hour fast reads now what a right one will in an hour.
+Until it does something that the other would not, both send the same messages and so get the same profiles. Whatever holds the first now then holds the second an hour after the agent has died.
+A `Relative` profile is no way out: it counts from the start of a transaction that we did not see. At a limit above zero both say `Charging`, and only a meter value, which has a timestamp, tells them apart.
+
 An independent attack, with `ocpp-rpc` against real processes, found that slow clocks held, but a charger an hour fast ran flat out again after each reconnection and each message from its queue.
 Its clock is now remembered (`fast_clock_is_not_forgotten`). A charge for part of an interval also ran on with a slow clock, and began again whenever its profile was sent again.
 It now counts from the command, and a new profile ends it (`part_of_an_interval`).

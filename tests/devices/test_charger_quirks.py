@@ -15,7 +15,7 @@ from websockets import WebSocketException
 from websockets.headers import build_authorization_basic
 from websockets.sync.client import connect
 
-from hushgrid.devices.adapters import charging_session
+from hushgrid.devices.adapters import charger, charging_session
 from hushgrid.devices.adapters.charging_session import ChargingSession
 from tests.devices.test_adapters import PASSWORD, command, reading, running
 from tests.devices.test_other_charger import PEER, car, needs_peer
@@ -350,6 +350,26 @@ def test_a_fast_charger_that_keeps_its_transaction_through_a_boot_and_tells_no_t
         box.amps(sent.ends_at) == 0
         or eventually(lambda: device.port.fault or reading(device)) == device.port.fault
     )
+
+
+@pytest.mark.parametrize("ahead_s", [60, 3600, 23 * 3600])
+def test_but_it_is_held_once_it_says_that_it_charges(box, device, monkeypatch, ahead_s):
+    monkeypatch.setattr(charger, "_OBEYS_WITHIN_S", 0.2, raising=False)
+    box.ahead_s = ahead_s
+    device.port.command = sent = command(0.0)
+    box.boot()
+    box.say("SuspendedEVSE")
+    eventually(lambda: box.profiles)
+    box.say("Charging")
+    eventually(lambda: box.amps(time.time()) == box.amps(sent.ends_at) == 0)
+    box.say("SuspendedEVSE")
+    box.profiles.clear()
+    device.port.command = sent = command(0.0)
+    eventually(lambda: box.profiles)
+    assert box.amps(sent.ends_at) == 0 and "has not told its time" in device.port.fault
+    box.meter(50_000)
+    eventually(lambda: box.amps(sent.valid_until + 3) == FLAT_OUT)
+    assert box.amps(sent.ends_at) == 0
 
 
 @pytest.fixture

@@ -7,6 +7,7 @@ police it: every tag is accepted.
 A profile's times are by the charger's clock, and outside them it runs flat out. So a profile starts long ago,
 for a clock that is slow, and is put off by as much as the charger's own timestamps show its clock to be fast.
 We ask for one before the first profile. A charger that gives none in the middle of a charge is not steered.
+One that has just booted is, and if it then charges at a limit of zero, its profile is put off by a whole day.
 A timestamp never shows a clock to be slow, since its message may have waited in the charger's queue.
 So a charge for part of an interval, which such a charger would end late, is also ended by a new profile.
 A charger that gives local time with no zone, east of Greenwich, may know its zone or take that time for UTC.
@@ -49,6 +50,7 @@ _HEARTBEAT_S = 60
 _MOST_CLOCK_ERROR_S = 86_400
 _CLOCK_SLACK_S = 2.0
 _RIGHT_WITHIN_S = 10.0  # a command lasts twice as long beyond its interval
+_OBEYS_WITHIN_S = 3.0
 _METERING = {
     "MeterValuesSampledData": "Energy.Active.Import.Register,Power.Active.Import",
     "MeterValueSampleInterval": "30",
@@ -113,6 +115,8 @@ class Charger(ChargePoint):
         self._sent: Command | None = None
         self._sent_ahead_s, self._sent_zone = 0, self._zone()
         self._turn_off_at = math.inf
+        self._obeyed_at = uptime()
+        self._has_ignored_a_profile = False
         session.connect(time.time())
 
     async def route_message(self, raw_msg: str) -> None:
@@ -157,6 +161,7 @@ class Charger(ChargePoint):
 
     async def _keep_on_command(self) -> None:
         self._session.report(time.time())
+        self._see_whether_it_obeys()
         self._port.fault = self._fault()
         command = self._port.command
         clock_has_moved = abs(self._ahead_s() - self._sent_ahead_s) > _CLOCK_SLACK_S
@@ -168,9 +173,19 @@ class Charger(ChargePoint):
             await self._follow(command or self._harmless_command())
         await self._start_a_waiting_car()
 
+    def _see_whether_it_obeys(self) -> None:
+        sent = self._sent
+        is_at_zero = sent and time.time() < sent.valid_until and self._current(sent)[1] <= 0
+        if not is_at_zero or self._refused_at is not None or self._session.status != "Charging":
+            self._obeyed_at = uptime()
+        elif uptime() - self._obeyed_at > _OBEYS_WITHIN_S:
+            self._has_ignored_a_profile, self._has_booted = True, False  # its transaction outlived the boot
+
     def _ahead_s(self) -> int:
         """Its clock, of ours. Never below zero, since it may keep its own time and not the one we told."""
         fast_by_s = self._session.fast_by_s
+        if self._has_ignored_a_profile and not self._session.knows_clock:
+            fast_by_s = _MOST_CLOCK_ERROR_S
         if self._session.is_in_local_time:  # summer time may have begun since its last timestamp
             fast_by_s = max(fast_by_s, time.localtime().tm_gmtoff)
         return max(0, round(self._told_offset_s - _clock_offset_s() + fast_by_s))
