@@ -6,12 +6,14 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from hushgrid.consensus import receipts
 from hushgrid.consensus.certificate import signed
 from hushgrid.fleet.names import Peer
 from hushgrid.market.units import UNITS_PER_KW
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.coordinator.sealed_totals import SealedTotals
 from hushgrid.protocol.coordinator.tuning import Tuning
+from hushgrid.protocol.coordinator.unsealing import Unsealing
 from hushgrid_testbed.faults.injection import Relay
 from hushgrid_testbed.simulator.audit import audit
 from tests.findings.simulated import play_until, sending_through, steady
@@ -20,6 +22,8 @@ from tests.protocol.simulated.support import cluster_for
 FORGED_PRICE = 700.0
 MARKET = steady(40, 1)
 HOSTS, A_HOME = len(MARKET.roles), Peer("host", 20)
+CELLS = np.where(np.array(MARKET.roles) == "generator", 0, 1 + np.arange(HOSTS) % 2).astype(np.int32)
+IN_CELLS = {"fleet": {"host_cell": CELLS, "cell_versions": (1, 1, 1)}, "concentrators": 1}
 
 in_both_modes = pytest.mark.parametrize("consensus", ["tree", "gossip"])
 
@@ -96,12 +100,7 @@ def test_nor_in_the_correction_of_one_of_several_cells(repair, caplog):
         elif repair:
             world.send([peer], replace(said, totals=m.pack(m.view(said.totals, np.int64) + 1)))
 
-    cells = np.where(np.array(MARKET.roles) == "generator", 0, 1 + np.arange(HOSTS) % 2).astype(np.int32)
-    setup = {
-        "fleet": {"host_cell": cells, "cell_versions": (1, 1, 1)},
-        "concentrators": 1,
-        "wrap": sending_through(A_HOME, send),
-    }
+    setup = IN_CELLS | {"wrap": sending_through(A_HOME, send)}
     honest = played(**setup)
     assert honest.ledger.records[0].consensus == ("sum" if repair else "tree")
     assert shares(honest) == (1, 0) and "may be forged" not in caplog.text
@@ -118,6 +117,8 @@ def test_nor_does_it_help_to_spoil_the_receipts(names):
 
 @pytest.mark.parametrize("false", [True, False], ids=["false", "none"])
 def test_a_hosts_bad_receipts_do_not_stop_the_market(false):
+    """A host that gives none has not answered, so all the others still confirm the price."""
+
     def send(world, peer, said):
         if isinstance(said, m.Shares) and said.phase == "open":
             return
@@ -126,12 +127,65 @@ def test_a_hosts_bad_receipts_do_not_stop_the_market(false):
         world.send([peer], said)
 
     cluster = played(wrap=sending_through(A_HOME, send))
-    (record,), (honest,) = cluster.ledger.records, played().ledger.records
-    assert (record.status, record.price, shares(cluster)) == ("fresh", honest.price, (0, false))
-    assert not any(each.stale_for.any() for each in cluster.setpoints(0))
+    (record,) = cluster.ledger.records
+    assert record.left_out.tolist() == ([] if false else [A_HOME.number])
+    assert (record.status, shares(cluster)) == ("fresh", (not false, false))
+    assert not any(each.stale_for[each.agent != A_HOME.number].any() for each in cluster.setpoints(0))
 
 
-@pytest.mark.xfail(strict=True, reason="B15: a record with no terms looks like one that needed a repair")
 def test_devices_raise_the_alarm_at_forged_totals_that_have_no_terms():
     agreeing, alarmed = shares(forged(also=lambda sealed: replace(sealed, ratio_terms=[], receipts=None)))
     assert (agreeing, alarmed) == (0, 1)
+
+
+def withholding_ratios(_, world, build):
+    class Withholding(Relay):
+        def send(self, peers, message):
+            self.world.send([] if isinstance(message, m.Ratio | m.CellRatios) else peers, message)
+
+    return build(Withholding(world))
+
+
+def true_terms(sealed, true):
+    return replace(sealed, ratio_terms=true.ratio_terms)
+
+
+def no_terms(sealed, _):
+    return replace(sealed, ratio_terms=[])
+
+
+def as_after_a_repair(sealed, true):
+    """The readers' true receipts stand for the whole total."""
+    return replace(sealed, ratio_terms=[], receipts=true.mass_receipts, mass_receipts=true.receipts)
+
+
+@pytest.mark.parametrize("mode", ["tree", "gossip", "cells"])
+@pytest.mark.parametrize("cover", [true_terms, no_terms, as_after_a_repair])
+def test_or_whose_ratios_are_kept_from_them(monkeypatch, mode, cover):
+    kept, honest = [], SealedTotals.of
+    monkeypatch.setattr(SealedTotals, "of", lambda *given: kept.append(honest(*given)) or kept[-1])
+    setup = {"wrap": withholding_ratios} | (IN_CELLS if mode == "cells" else {})
+    consensus = "gossip" if mode == "gossip" else "tree"
+    assert shares(played(consensus, **setup))[1] == 0
+    assert shares(forged(consensus, lambda sealed: cover(sealed, kept[-1]), **setup)) == (0, 1)
+
+
+def test_nor_does_it_help_to_show_the_auditor_other_totals_than_the_records(monkeypatch):
+    kept, honest, ask = [], SealedTotals.of, Unsealing.ask_to_countersign
+    monkeypatch.setattr(SealedTotals, "of", lambda *given: kept.append(honest(*given)) or kept[-1])
+
+    def with_true_totals(*given):
+        request = ask(*given)
+        return replace(request, totals=tuple(kept[-1].at_probes[at] for at in request.made_from.columns))
+
+    monkeypatch.setattr(Unsealing, "ask_to_countersign", with_true_totals)
+    assert shares(forged(also=lambda sealed: true_terms(sealed, kept[-1]), wrap=withholding_ratios)) == (0, 1)
+
+
+@in_both_modes
+def test_a_devices_own_ratio_shows_forged_totals_that_the_auditor_has_passed(monkeypatch, consensus):
+    kept, honest = [], SealedTotals.of
+    monkeypatch.setattr(SealedTotals, "of", lambda *given: kept.append(honest(*given)) or kept[-1])
+    monkeypatch.setattr(receipts, "bear_out", lambda *_: True)
+    cluster = forged(consensus, lambda sealed: true_terms(sealed, kept[-1]))
+    assert len(cluster.ledger.records[0].ratio_terms) > 1 and shares(cluster) == (0, 1)

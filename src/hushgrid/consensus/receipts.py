@@ -1,4 +1,4 @@
-"""Receipts: how the auditor can tell that a correction is a sum of rows that hosts really handed in.
+"""Receipts: how the auditor can tell that a correction, or a total, is a sum of rows that hosts handed in.
 
 With each row that it hands in, a host gives a *receipt* of as many columns:
 
@@ -29,7 +29,7 @@ from hushgrid.consensus.certificate import Columns
 from hushgrid.consensus.checksum import checksums
 from hushgrid.consensus.recovery import Fact
 from hushgrid.consensus.seals import SEAL_BITS, Seals
-from hushgrid.market.units import Index, Ints
+from hushgrid.market.units import Flags, Index, Ints
 
 Halves = NDArray[np.uint32]
 
@@ -99,8 +99,9 @@ def bear_out(
     named: Ints,
     key: int,
     seals_of: Callable[[int], Seals],
+    checked: Flags | bool = True,
 ) -> bool:
-    """Whether receipts with these `sums` are for rows that add up to `correction`, on some columns.
+    """Whether receipts with these `sums` are for rows that add up to `correction`, on the `checked` columns.
 
     `tops` are the sums of those rows' top halves, so the rest of the correction is that of their low halves.
     Each receipt has lost less than one to rounding. So a guess passes about once in 2**31 / rows times.
@@ -109,10 +110,10 @@ def bear_out(
         return False
     top = np.frombuffer(tops, np.int64)
     low, most = correction - (top << 32), len(named) << 32
-    if ((low < 0) | (low > most) | (top < -most // 2) | (top > most // 2)).any():
-        return False
+    fails = (low < 0) | (low > most) | (top < -most // 2) | (top > most // 2)
     due = _receipt(key, low, top, _pads_of(named, key, columns, seals_of).sum(axis=0))
-    return bool((due - np.frombuffer(sums, np.uint32) <= len(named)).all())
+    fails |= due - np.frombuffer(sums, np.uint32) > len(named)
+    return not (fails & checked).any()
 
 
 def pads_by_host(

@@ -51,7 +51,7 @@ _COMPLAINTS = {
     "no_seal_key": "holds no key that the directory lists for its seals; renew it, and copy the directory",
     "nonsense": "sent a reply that makes no sense",
     "spoiled_the_total": "spoiled a total",
-    "false_receipt": "gave a false receipt, or none, so devices could not confirm the price",
+    "false_receipt": "gave no receipt, or a false one, which makes devices dispute the price",
     "disputed_a_sum": "disagrees with a neighbour about what passed between them",
     "no_generator_row": "lost a generator in the middle of a pass, which had to be run again",
     "keeps_restarting": "says again and again that it has restarted",

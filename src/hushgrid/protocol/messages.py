@@ -525,7 +525,7 @@ class Sum(_Message, frozen=True):
 
 
 class SummedReceipts(msgspec.Struct, frozen=True, array_like=True):
-    """For the rows that a correction is made of: see `consensus.receipts`."""
+    """For the rows that a correction is made of, or the readers' mass: see `consensus.receipts`."""
 
     names: ByAgent
     sums: ByAgent
@@ -543,7 +543,9 @@ class ReceiptKey(msgspec.Struct, frozen=True, array_like=True):
     key: Int64
     columns: Annotated[list[Count], msgspec.Meta(max_length=_OTHER_COLUMNS)]
     pads: ByNumber[Annotated[bytes, msgspec.Meta(max_length=8 * _OTHER_COLUMNS)]]
-    """By host: int64 for each of those columns, summed over its rows in the correction."""
+    """By host: int64 for each of those columns, summed over its rows in the sum that failed."""
+    of_the_mass: bool = False
+    """That sum is the readers' mass, and not the correction."""
 
 
 class CellTotal(msgspec.Struct, frozen=True, array_like=True):
@@ -564,7 +566,8 @@ class CellTotal(msgspec.Struct, frozen=True, array_like=True):
     generators_checksum: Int64 = 0
     """Of the sum of those rows."""
     receipts: SummedReceipts | None = None
-    """For the correction. Without them, devices can't check the record."""
+    mass_receipts: SummedReceipts | None = None
+    """For the correction, and for the rest of the total. Without them, devices raise the alarm."""
 
 
 CellFailure = Literal[
@@ -922,11 +925,14 @@ class GeneratorSeals(_Message, frozen=True):
 class AskCountersignature(_AuditRequest, frozen=True):
     record: RecordBody
     made_from: AskGeneratorSeals | None = None
-    """It names the pass, the set and the two columns. A record that has `ratio_terms` needs it."""
+    """It names the pass, the set and the two columns. Without it, the totals are not confirmed."""
     seals: ByAgent = b""
     """int64, as the leader used them: the set's sums on those columns, and then two for each generator."""
     receipts: SummedReceipts | None = None
-    """On the columns of the record's `ratio_terms`, but for the weight."""
+    mass_receipts: SummedReceipts | None = None
+    """As in a `CellTotal`, but only on those two columns and the canaries, from the hidden one on."""
+    totals: tuple[Int64, Int64] = (0, 0)
+    """On those two columns: exact, and sealed."""
 
 
 class Countersignature(_Message, frozen=True):
@@ -934,7 +940,7 @@ class Countersignature(_Message, frozen=True):
     record: RecordBody
     """The body of the interval's one countersigned record. It may be an earlier leader's."""
     receipt_key: ReceiptKey | None = None
-    """If the receipts did not bear out its terms."""
+    """If the receipts did not bear it out."""
 
 
 AuditRefusalReason = Literal[

@@ -41,6 +41,7 @@ _SECOND_FIELDS = (
 _THIRD_FIELDS = (*_SECOND_FIELDS, "countersignature")
 _FOURTH_FIELDS = (*_THIRD_FIELDS, "outlooks", "lists_root")
 _GRID_FIELDS = ("wholesale_price", "residual_kw", "import_kw", "over_limit_kw", "meter_stale", "grid_terms")
+UNCONFIRMED = [0]
 FIELDS = {
     1: _FIRST_FIELDS,
     2: _SECOND_FIELDS,
@@ -99,7 +100,9 @@ class Record(msgspec.Struct, frozen=True, dict=True, kw_only=True):
     consensus: Literal["tree", "gossip", "sum"] | None = None
     """The weighting that gave the answer, or found the imbalance."""
     ratio_terms: list[Annotated[int, msgspec.Meta(ge=-(2**63), le=2**63 - 1)]] = []
-    """What turns a device's own ratio into the two totals: see `consensus.ratio`. Empty if nothing can."""
+    """What turns a device's own ratio into the two totals: see `consensus.ratio`. Empty if nothing can.
+
+    The auditor puts in `UNCONFIRMED` if receipts don't bear out the terms, or the totals."""
     countersignature: str | None = None
     """The auditor's, of `countersigned_part`, in hex. Without it no device takes a record as fresh."""
     outlooks: Annotated[list[SignedOutlook], msgspec.Meta(max_length=2)] = []
@@ -143,6 +146,10 @@ class Record(msgspec.Struct, frozen=True, dict=True, kw_only=True):
     @cached_property
     def tree(self) -> merkle.Tree:
         return merkle.Tree(_inflate(self.packed_left_out), _inflate(self.packed_not_acted), self.excerpt)
+
+    @property
+    def takes_a_ratio(self) -> bool:
+        return self.ratio_terms not in ([], UNCONFIRMED)
 
     def with_lists_root(self) -> "Record":
         return msgspec.structs.replace(self, lists_root=self.tree.root.hex())

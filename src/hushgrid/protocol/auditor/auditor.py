@@ -7,7 +7,7 @@ otherwise the request is taken again. A replica allows nothing new on a log that
 import logging
 import math
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from itertools import islice
 from typing import NamedTuple, Protocol
 
@@ -21,14 +21,15 @@ from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.names import Peer
 from hushgrid.market.outlook import DayAhead
 from hushgrid.market.timetable import Timetable
-from hushgrid.market.units import Flags
+from hushgrid.market.units import UNITS_PER_KW, Flags, Ints
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.auditor import rules
 from hushgrid.protocol.auditor.jobs import AppendToLog, GrantClaim, ReadLog
 from hushgrid.protocol.auditor.log import Countersigned, Entry, IntervalLog, Newest, Restarted
 from hushgrid.protocol.auditor.recall import Recall
+from hushgrid.protocol.contradiction import excused_kw
 from hushgrid.protocol.ledger import Conflict
-from hushgrid.protocol.record import VERSION, BadRecord, Record, pack_agents, parse_record, unpack_flags
+from hushgrid.protocol.record import UNCONFIRMED, VERSION, BadRecord, Record, pack_agents, parse_record, unpack_flags
 from hushgrid.protocol.signing import is_signed_outlook
 from hushgrid.protocol.step import Context, Done, Event, Received, Senses, Step, Tick
 from hushgrid.protocol.world import Membership
@@ -233,8 +234,7 @@ class AuditorMachine:
         rules.check_record(audit, record)
         if request.made_from:
             self._check_seals(audit, request.made_from, request.seals)
-        if record.ratio_terms:
-            record = replace(record, ratio_terms=self._true_terms(record, request))
+        record = replace(record, ratio_terms=self._true_terms(record, request))
         if outlook := rules.next_outlook(audit, self._day_ahead()):
             outlook = outlook._replace(signature=self._keys.countersign(outlook.signed_part).hex())
             applying = [each for each in record.outlooks if each.first_interval <= record.interval]
@@ -254,47 +254,52 @@ class AuditorMachine:
             raise rules.Refused("other_seals")
 
     def _true_terms(self, record: Record, request: m.AskCountersignature) -> list[int]:
-        """The record's own if receipts bear out their correction, and otherwise those that have none.
+        """The record's own if receipts bear out both them and its totals, and otherwise `UNCONFIRMED`.
 
-        Devices then raise the alarm. To refuse would let a host stop the market with a false receipt.
+        Devices then raise the alarm, though the operator keeps their ratios from them. To refuse would let a
+        host stop the market with a false receipt.
         """
-        if (asked := request.made_from) is None:
-            raise rules.Refused("malformed")
-        announce, sealed = asked.announce, self._sealed_set(asked)
+        asked, of_correction, of_mass = request.made_from, request.receipts, request.mass_receipts
+        if not (asked and of_correction and of_mass):
+            return _unconfirmed(record)
+        announce, sealed, terms = asked.announce, self._sealed_set(asked), record.ratio_terms
         fleet, secrets, seals = self._seals(announce)
         columns = Columns.of(len(announce.probes), announce.fanout, fleet.agents)
         needed = [*asked.columns, *range(columns.hidden, columns.checksum)]
         taken_off = np.zeros(columns.open, np.int64)
         taken_off[needed[:4]] = [*map(sealed.total, needed[:3]), sealed.canary_total]
         agents = np.flatnonzero(sealed.participants).astype(np.int32)
-        every_column = public_terms(columns, announce.pass_id, agents, -taken_off)
-        bare, terms = [every_column[column] for column in (*needed, -1)], record.ratio_terms
-        named = receipts.unpack_names(request.receipts.names) if request.receipts else None
-        readers = receipts.unpack_names(request.receipts.readers) if request.receipts else None
+        bare = np.array(public_terms(columns, announce.pass_id, agents, -taken_off), np.int64)[needed]
+        total = np.append(np.array(request.totals, np.int64), -bare[2:])
+        named, readers = _names(of_correction.names, fleet), _names(of_correction.readers, fleet)
+        holders = _names(of_mass.names, fleet)
+        claimed_kw = np.array([record.total_lo_kw, record.total_hi_kw], np.float64)
         if (
-            request.receipts
-            and named is not None
-            and readers is not None
-            and np.isin(receipts.hosts_of(np.append(named, readers)), fleet.host[fleet.active]).all()
-            and (record.price_lo, record.price_hi) == tuple(announce.probes[each] for each in asked.columns)
-            and len(terms) == len(bare)
+            named is None
+            or readers is None
+            or holders is None
+            or (record.price_lo, record.price_hi) != tuple(announce.probes[each] for each in asked.columns)
+            or len(terms) not in (0, len(needed) + 1)
+            or not (abs((total + bare)[:2] / UNITS_PER_KW - claimed_kw) <= excused_kw(record)).all()
         ):
-            key = receipts.draw_key(secrets.blur_key, announce.digest)
-            correction = np.array(terms[:-1], np.int64) - np.array(bare[:-1], np.int64)
+            return _unconfirmed(record)
+        correction, checked = total.copy(), np.arange(len(needed)) != 2  # only devices check the hidden canary
+        if terms:
+            correction = np.array(terms[:-1], np.int64) - bare
             correction[2] = terms[2]  # the leader is never told the hidden canary's seals
-            sums, tops = request.receipts.sums, request.receipts.tops
-            if receipts.bear_out(sums, tops, correction, needed, named, key, seals.of_host):
-                hiding = sum(receipts.hiding(each, seals.of_host) for each in (named, readers))
-                return [*terms[:2], signed(terms[2] + bare[2] - hiding), *terms[3:]]
-            pads = receipts.pads_by_host(named, key, needed, seals.of_host)
-            self._receipt_key = m.ReceiptKey(announce.pass_id, key, needed, pads)
-        hosts = [] if named is None else np.unique(receipts.hosts_of(named))[:_MOST_HOSTS_LISTED].tolist()
-        log.error(
-            "the totals of interval %d may be forged, unless one of these hosts gave a false receipt",
-            record.interval,
-            extra={"fields": {"hosts": hosts}},
-        )
-        return bare
+        key = receipts.draw_key(secrets.blur_key, announce.digest)
+        for of_the_mass, given, rows, claimed, on in (
+            (False, of_correction, named, correction, checked | bool(terms)),
+            (True, of_mass, holders, total - correction, checked),
+        ):
+            if not receipts.bear_out(given.sums, given.tops, claimed, needed, rows, key, seals.of_host, on):
+                pads = receipts.pads_by_host(rows, key, needed, seals.of_host)
+                self._receipt_key = m.ReceiptKey(announce.pass_id, key, needed, pads, of_the_mass)
+                return _unconfirmed(record, list(pads))
+        if not terms:
+            return terms
+        hiding = sum(receipts.hiding(each, seals.of_host) for each in (named, readers))
+        return [*terms[:2], signed(terms[2] + int(bare[2]) - hiding), *terms[3:]]
 
     def _answer(self, audit: IntervalLog) -> None:
         """The log shows that the request is granted."""
@@ -390,6 +395,21 @@ def _participants(request: m.AskOpening | m.AskGeneratorSeals, fleet: Fleet) -> 
         return unpack_flags(request.participants, fleet.agents)
     except BadRecord as error:
         raise rules.Refused("malformed") from error
+
+
+def _names(packed: bytes, fleet: Fleet) -> Ints | None:
+    named = receipts.unpack_names(packed)
+    is_sound = named is not None and np.isin(receipts.hosts_of(named), fleet.host[fleet.active]).all()
+    return named if is_sound else None
+
+
+def _unconfirmed(record: Record, hosts: Sequence[int] = ()) -> list[int]:
+    log.error(
+        "the totals of interval %d may be forged, unless one of these hosts gave a false receipt",
+        record.interval,
+        extra={"fields": {"hosts": list(hosts[:_MOST_HOSTS_LISTED])}},
+    )
+    return UNCONFIRMED
 
 
 def _parsed(request: m.AskCountersignature) -> Record:

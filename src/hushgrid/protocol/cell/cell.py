@@ -405,7 +405,7 @@ class Cell:
         for host, why in (roster.offenders | (summing.current.offenders if summing else {})).items():
             self._complaints[numbers[host]] = why
         for number in summing.current.false_receipts(receipt_key) if summing else ():
-            log.error("host %d gave a false receipt, or none", number)
+            log.error("host %d gave a false receipt", number)
             self._complaints.setdefault(number, "false_receipt")
 
     def _owes_a_word(self, host: int, standing: Standing, give_up_at: float) -> bool:

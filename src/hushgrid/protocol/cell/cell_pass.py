@@ -13,7 +13,7 @@ from hushgrid.consensus.checksum import checksums
 from hushgrid.consensus.cover import home_edges_needed
 from hushgrid.consensus.masks import SECRET_ROUNDS
 from hushgrid.consensus.open_rounds import gossip_rounds
-from hushgrid.consensus.receipts import REPAIRED, names
+from hushgrid.consensus.receipts import REPAIRED, Halves, names
 from hushgrid.consensus.recovery import Fact, Recovery, Reports
 from hushgrid.consensus.repair import Repair
 from hushgrid.consensus.roll_call import Roll, call_roll
@@ -57,6 +57,7 @@ class CellPass:
         self.keys: Ints | None = None
         """For receipts, by agent."""
         self._receipts = ReceiptBook(self._columns.checksum)
+        self._gave_no_receipt: set[int] = set()
         self._steps = 0
         self._readers_word: m.SignedRatio | None = None
         self._withholding: set[int] = set()
@@ -82,16 +83,16 @@ class CellPass:
 
     @property
     def offenders(self) -> dict[int, Complaint]:
-        """The hosts that a repair has named."""
+        """The hosts that gave a row with no receipt, or that a repair has named."""
+        named: dict[int, Complaint] = dict.fromkeys(self._gave_no_receipt, "false_receipt")
         if self.repair is None:
-            return {}
-        named: dict[int, Complaint] = dict.fromkeys(self.repair.disputants(), "disputed_a_sum")
+            return named
+        named |= dict.fromkeys(self.repair.disputants(), "disputed_a_sum")
         return named | dict.fromkeys(self.repair.guilty, "spoiled_the_total")
 
     def false_receipts(self, key: m.ReceiptKey | None) -> list[int]:
-        """The hosts, by their numbers in the whole fleet, that spoiled the receipts for the correction."""
-        is_for_this_pass = key and key.pass_id == self.announce.pass_id
-        return [] if self.keys is None else self._receipts.at_fault(key if is_for_this_pass else None)
+        """The hosts, by their numbers in the whole fleet, that spoiled the receipts."""
+        return self._receipts.at_fault(key) if key and key.pass_id == self.announce.pass_id else []
 
     # Announce, and Present.
 
@@ -243,14 +244,13 @@ class CellPass:
         for fact, asked in zip(Fact, self._asked[host], strict=True):
             if len(asked):
                 about = asked[view(reply.given[fact], np.bool_, len(asked))]
-                facts.append(
-                    (fact, about, view(reply.rows[fact], np.int64, len(about), fact.width(self._columns)))
-                )
-        self._count_step(host, sum(len(about) for _, about, _ in facts) < sum(map(len, self._asked[host])))
-        for fact, about, rows in facts:
+                rows = view(reply.rows[fact], np.int64, len(about), fact.width(self._columns))
+                given = reply.receipts[fact] if len(reply.receipts) == len(Fact) else None
+                facts.append((fact, about, rows, self._receipts_in(given, host, len(about))))
+        self._count_step(host, sum(len(about) for _, about, *_ in facts) < sum(map(len, self._asked[host])))
+        for fact, about, rows, receipts in facts:
             self.recovery.hand_in(fact, about, rows)
             named = names(self._fleet.host_numbers[host], fact, self._positions(fact)[about])
-            receipts = reply.receipts[fact] if len(reply.receipts) == len(Fact) else None
             self._receipts.enter(fact, host, self._steps, about, named, rows, receipts)
         if host == self._fleet.host[self._roll.reader]:
             self._readers_word = reply.ratio
@@ -275,11 +275,20 @@ class CellPass:
         row = view(reply.masked_inputs, np.int64, self._columns.secret)
         sent = view(reply.sent, np.int64, len(self.graph.out_of_host.of(host)), canaries)
         heard = view(reply.heard, np.int64, len(self.graph.into_host.of(host)), canaries)
+        receipt = self._receipts_in(reply.receipt, host, 1)
         self._count_step(host, bool((self.repair.live[agents] & ~alive).any()))
         self.repair.hand_in(host, alive, row.copy(), sent, heard)
         named = names(self._fleet.host_numbers[host], REPAIRED, [self._steps])
         about = np.array([host], np.int32)
-        self._receipts.enter(REPAIRED, host, self._steps, about, named, row[None], reply.receipt)
+        self._receipts.enter(REPAIRED, host, self._steps, about, named, row[None], receipt)
+
+    def _receipts_in(self, given: memoryview | None, host: int, rows: int) -> Halves:
+        """A reply without them does not count, or the operator could say that it had had none."""
+        try:
+            return view(given or b"", np.uint32, rows, self._columns.checksum)
+        except m.Malformed:
+            self._gave_no_receipt.add(host)
+            raise
 
     def _key_for(self, host: int) -> int | None:
         return None if self.keys is None else int(self.keys[self._fleet.agents_of(host)[0]])
@@ -306,6 +315,8 @@ class CellPass:
         if ratio and self._fleet.part and not (signed and signed[1].columns == ratio[0].tolist()):
             ratio = None
         correction = ratio[1] - seals if ratio else total
+        holders = self.recovery.counted_rows(Fact.MASS)[0]
+        in_the_ratio = {Fact.MASS.value: holders[self._readers()[holders]]} if ratio else {}
         readers = []
         if ratio and signed:
             readers = names(signed[0], Fact.MASS, [self.graph.local_index[self._roll.reader]]).tolist()
@@ -322,6 +333,7 @@ class CellPass:
             receipts=self._receipts.summed(
                 self._rows_of_the_correction(has_ratio=ratio is not None), readers
             ),
+            mass_receipts=self._receipts.summed(in_the_ratio, of_the_mass=True),
         )
 
     def _rows_of_the_correction(self, has_ratio: bool) -> dict[int, Index]:

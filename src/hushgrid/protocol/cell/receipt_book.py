@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from hushgrid.consensus.receipts import REPAIRED, Halves, are_true, as_counted, hosts_of, pack_names
-from hushgrid.market.units import Flags, Index, Ints
+from hushgrid.market.units import Index, Ints
 from hushgrid.protocol import messages as m
 
 
@@ -18,7 +18,6 @@ class _Given(NamedTuple):
     names: Ints
     rows: Ints
     receipts: Halves
-    has_receipt: Flags
 
 
 class ReceiptBook:
@@ -26,8 +25,8 @@ class ReceiptBook:
         self._columns = columns
         self._given: dict[tuple[int, int, int], _Given] = {}
         """By kind, host and step."""
-        self._counted: Mapping[int, Index] = {}
-        """As last summed."""
+        self._counted: dict[bool, Mapping[int, Index]] = {}
+        """As last summed, by whether they were the readers' mass."""
 
     def enter(
         self,
@@ -37,22 +36,18 @@ class ReceiptBook:
         about: Index,
         names: Ints,
         rows: Ints,
-        receipts: memoryview | None,
+        receipts: Halves,
     ) -> None:
-        """A row counts without its receipt too. Only a host's newest row in a repair does."""
-        try:
-            given, has_receipt = m.view(receipts or b"", np.uint32, len(about), self._columns), True
-        except m.Malformed:
-            given, has_receipt = np.zeros((len(about), self._columns), np.uint32), False
-        entry = _Given(about, names, rows[:, : self._columns], given, np.full(len(about), has_receipt))
+        """Only a host's newest row in a repair counts."""
+        entry = _Given(about, names, rows[:, : self._columns], receipts)
         self._given[kind, host, 0 if kind == REPAIRED else step] = entry
 
-    def summed(self, counted: Mapping[int, Index], readers: Sequence[int] = ()) -> m.SummedReceipts | None:
-        """For these rows, by kind. None if any has no receipt."""
-        self._counted = counted
-        given = self._as_counted()
-        if not given.has_receipt.all():
-            return None
+    def summed(
+        self, counted: Mapping[int, Index], readers: Sequence[int] = (), of_the_mass: bool = False
+    ) -> m.SummedReceipts:
+        """For these rows, by kind."""
+        self._counted[of_the_mass] = counted
+        given = self._as_counted(counted)
         return m.SummedReceipts(
             names=pack_names(given.names),
             sums=given.receipts.sum(axis=0, dtype=np.uint32).tobytes(),
@@ -60,30 +55,26 @@ class ReceiptBook:
             readers=pack_names(np.array(readers, np.int64)),
         )
 
-    def at_fault(self, key: m.ReceiptKey | None) -> list[int]:
-        """The hosts with a row in that sum that has no receipt, or one that the `key` shows to be false."""
-        if key is None and all(each.has_receipt.all() for each in self._given.values()):
+    def at_fault(self, key: m.ReceiptKey) -> list[int]:
+        """The hosts whose receipts the `key` shows to be false."""
+        if any(column >= self._columns for column in key.columns):
             return []
-        given = self._as_counted()
-        hosts = hosts_of(given.names)
-        found = set(hosts[~given.has_receipt].tolist())
-        if key and all(column < self._columns for column in key.columns):
-            order = hosts.argsort()
-            hosts = hosts[order]
-            receipts, rows = given.receipts[:, key.columns][order], given.rows[:, key.columns][order]
-            for host, pads in key.pads.items():
-                own = slice(*np.searchsorted(hosts, [host, host + 1]))
-                can_check = len(rows[own]) and len(pads) == rows[0].nbytes
-                if can_check and not are_true(receipts[own], rows[own], key.key, m.view(pads, np.int64)):
-                    found.add(host)
-        return sorted(found)
+        given = self._as_counted(self._counted.get(key.of_the_mass, {}))
+        order = hosts_of(given.names).argsort()
+        hosts = hosts_of(given.names)[order]
+        receipts, rows = given.receipts[:, key.columns][order], given.rows[:, key.columns][order]
+        found = []
+        for host, pads in sorted(key.pads.items()):
+            own = slice(*np.searchsorted(hosts, [host, host + 1]))
+            can_check = len(rows[own]) and len(pads) == rows[0].nbytes
+            if can_check and not are_true(receipts[own], rows[own], key.key, m.view(pads, np.int64)):
+                found.append(host)
+        return found
 
-    def _as_counted(self) -> _Given:
+    def _as_counted(self, counted: Mapping[int, Index]) -> _Given:
         none = np.empty((0, self._columns), np.int64)
-        parts = [
-            _Given(np.empty(0, np.int32), none[:, 0], none, none.astype(np.uint32), np.empty(0, np.bool_))
-        ]
-        for kind, wanted in self._counted.items():
+        parts = [_Given(np.empty(0, np.int32), none[:, 0], none, none.astype(np.uint32))]
+        for kind, wanted in counted.items():
             if of_kind := [each for key, each in self._given.items() if key[0] == kind and len(wanted)]:
                 given = _joined(of_kind)
                 counts = np.isin(given.about, wanted)

@@ -48,7 +48,8 @@ class SealedTotals(msgspec.Struct, frozen=True):
     generator_ratings_kw: list[float] = []
     """For each of those rows, by the pass's own directory."""
     receipts: SummedReceipts | None = None
-    """For the correction in `ratio_terms`."""
+    mass_receipts: SummedReceipts | None = None
+    """For the correction in `ratio_terms`, and for the rest of the total. With no terms, all is correction."""
     operator: AtGate = AtGate()
     """The window has the price only with this grid connection's bid."""
     took_part_before: dict[int, bytes] = {}
@@ -70,8 +71,7 @@ class SealedTotals(msgspec.Struct, frozen=True):
         columns = Columns.of(len(announce.probes), announce.fanout, fleet.agents)
         agents = np.flatnonzero(participants).astype(np.int32)
         generators = agents[fleet.generator[agents]]
-        receipts = _together([each.receipts for each in totals])
-        has_ratio = receipts and any(each.has_ratio for each in totals)
+        has_ratio = any(each.has_ratio for each in totals)
         return cls(
             announce=announce,
             window=window,
@@ -84,7 +84,8 @@ class SealedTotals(msgspec.Struct, frozen=True):
             ratio_terms=public_terms(columns, announce.pass_id, agents, correction) if has_ratio else [],
             generators=b"".join(each.generators for each in totals),  # they are all in cell 0
             generator_ratings_kw=np.minimum(fleet.rating_of(generators), MAX_AGENT_KW).tolist(),
-            receipts=receipts if has_ratio else None,
+            receipts=_together([each.receipts for each in totals]),
+            mass_receipts=_together([each.mass_receipts for each in totals]),
             checksum=signed(
                 int(checksum_of_first(columns.probes, total[:-1]))
                 + sum(each.generators_checksum for each in totals)
@@ -121,22 +122,23 @@ class SealedTotals(msgspec.Struct, frozen=True):
 
     def terms_for(self, bracket: Bracket, seals: dict[int, int], agents: int) -> list[int]:
         """The record's `ratio_terms`. `seals` are the auditor's openings, by column."""
-        needed = self._needed(bracket, agents)
+        needed = self._needed(bracket, agents) if self.ratio_terms else []
         return [signed(self.ratio_terms[column] - seals.get(column, 0)) for column in needed]
 
-    def receipts_for(self, bracket: Bracket, agents: int) -> SummedReceipts | None:
-        if self.receipts is None:
-            return None
+    def receipts_for(self, bracket: Bracket, agents: int) -> list[SummedReceipts | None]:
+        """For the correction, and for the readers' mass."""
         needed = self._needed(bracket, agents)[:-1]
-        sums, tops = view(self.receipts.sums, np.uint32), view(self.receipts.tops, np.int64)
-        return msgspec.structs.replace(
-            self.receipts, sums=sums[needed].tobytes(), tops=tops[needed].tobytes()
-        )
+        return [each and _on_columns(each, needed) for each in (self.receipts, self.mass_receipts)]
 
     def _needed(self, bracket: Bracket, agents: int) -> list[int]:
         columns = Columns.of(len(self.at_probes), self.announce.fanout, agents)
         needed = bracketing(columns, np.array(self.announce.probes), bracket.price_lo, bracket.price_hi)
-        return needed if needed and self.ratio_terms else []
+        return needed or []
+
+
+def _on_columns(receipts: SummedReceipts, columns: list[int]) -> SummedReceipts:
+    sums, tops = view(receipts.sums, np.uint32), view(receipts.tops, np.int64)
+    return msgspec.structs.replace(receipts, sums=sums[columns].tobytes(), tops=tops[columns].tobytes())
 
 
 def _together(cells: list[SummedReceipts | None]) -> SummedReceipts | None:

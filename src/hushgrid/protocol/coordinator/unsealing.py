@@ -139,9 +139,10 @@ class Unsealing:
         asked, bracket = self.ask_for_generators(nonce), self.finding()
         assert isinstance(bracket, Bracket)
         seals = np.array([self._seals[column] for column in asked.columns], np.int64).tobytes()
-        receipts = self.sealed.receipts_for(bracket, self._fleet.agents)
+        receipts, of_mass = self.sealed.receipts_for(bracket, self._fleet.agents)
+        low, high = (self.sealed.at_probes[column] for column in asked.columns)
         return m.AskCountersignature(
-            nonce, asked.interval, record.body, asked, seals + generator_seals, receipts
+            nonce, asked.interval, record.body, asked, seals + generator_seals, receipts, of_mass, (low, high)
         )
 
     def verdict(self, generator_seals: bytes = b"") -> Verdict:

@@ -45,7 +45,7 @@ class PriceChecks:
         if self.ratio and self.ratio.pass_id == record.pass_id:
             self.ratio.spread(record)
             self._pending = record, self.ratio
-            self._give_up_at = self._context.now() + self._wait_s * bool(record.ratio_terms)
+            self._give_up_at = self._context.now() + self._wait_s * record.takes_a_ratio
         self.ratio = None
 
     def tick(self) -> None:

@@ -2,19 +2,20 @@
 
 1. Has the auditor countersigned it, and does it agree with itself and with the ladder that the device bid on?
    If not, the device *holds*. See `protocol.contradiction`.
-2. Do its totals agree with the device's own ratio? If not, the device *acts, and raises an alarm*. It can't
-   tell a false record from a lying neighbour, and one lying home must not be able to halt the fleet.
+2. Has the auditor confirmed its totals, and do they agree with the device's own ratio? If not, the device
+   *acts, and raises an alarm*. It can't tell a false record from a lying neighbour, and one lying home must
+   not be able to halt the fleet.
 
 These catch bugs, and show forged totals. They don't stop an operator from moving the price.
 """
 
 import numpy as np
 
-from hushgrid.consensus.certificate import widest_bound_kw
 from hushgrid.consensus.ratio import OwnTotals
 from hushgrid.market.bracket import prices_between
 from hushgrid.market.connection import ends_kw
-from hushgrid.market.units import UNITS_PER_KW, Flags, Floats, Limits, balance_tolerance_kw
+from hushgrid.market.units import Flags, Floats, Limits, balance_tolerance_kw
+from hushgrid.protocol.contradiction import excused_kw
 from hushgrid.protocol.record import Record
 
 _ALARM_MARGIN = 2.0
@@ -27,8 +28,7 @@ def own_prices(record: Record, own: OwnTotals, exact: bool, limits: Limits) -> t
     assert claimed
     claimed_kw = np.array([claimed.total_lo_kw, claimed.total_hi_kw])
     own_doubt_kw = np.zeros_like(own.bound_kw) if exact else _ALARM_MARGIN * own.bound_kw
-    excused_kw = min(record.bound_kw or 0.0, widest_bound_kw(record.homes + len(record.generators)))
-    doubt_kw = own_doubt_kw + excused_kw + 1 / UNITS_PER_KW
+    doubt_kw = own_doubt_kw + excused_kw(record)
     differs = (np.abs(own.at_prices_kw - claimed_kw) > doubt_kw[:, None]).any(axis=1)
     if exact:
         differs |= own.bound_kw > 0
