@@ -13,9 +13,10 @@ from hushgrid.market.bracket import bracket_between
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.coordinator.sealed_totals import SealedTotals
 from hushgrid.protocol.coordinator.unsealing import Unsealing
-from tests.findings.simulated import sending_through
-from tests.findings.test_b15_forged_totals import A_HOME, HOSTS, MARKET, cut_off, forged, played, shares
+from tests.findings.simulated import outcomes, play_until, sending_through, steady
+from tests.findings.test_b15_forged_totals import A_HOME, HOSTS, IN_CELLS, MARKET, cut_off, forged, in_both_modes, played, shares
 from tests.findings.test_h7_h8_one_member import named
+from tests.protocol.simulated.support import cluster_for
 
 
 @pytest.mark.parametrize("setup", [{}, {"wrap": cut_off}], ids=["no correction", "a true correction"])
@@ -75,14 +76,41 @@ def test_a_wide_bound_in_a_gossiped_record_does_not_excuse_false_totals():
     assert shares(cluster) == (0, 1)
 
 
+def giving_false_receipts(world, peer, said):
+    if isinstance(said, m.RecoveryReply):
+        said = replace(said, receipts=[memoryview(bytes(len(each))) for each in said.receipts])
+    if not (isinstance(said, m.Shares) and said.phase == "open"):  # so that it has a row to hand in
+        world.send([peer], said)
+
+
 def with_false_receipts():
+    return played(wrap=sending_through(A_HOME, giving_false_receipts))
+
+
+@pytest.mark.parametrize("setup", [{}, IN_CELLS], ids=["one cell", "cells"])
+def test_a_host_raises_the_alarm_with_false_receipts_only_twice(setup):
+    cluster = cluster_for(steady(40, 5), HOSTS, wrap=sending_through(A_HOME, giving_false_receipts), **setup)
+    cluster.run()
+    play_until(cluster, cluster.network.now + 5)
+    alarms = [any(each.differs.any() for each in cluster.own_prices(at)) for at in range(5)]
+    assert alarms == [True] * 2 + [False] * 3
+    assert outcomes(cluster) == [("fresh", set())] * 2 + [("fresh", {A_HOME.number})] * 3
+    assert named(cluster) == {A_HOME.number: "false_receipt"}
+
+
+@in_both_modes
+def test_a_false_receipt_for_the_mass_that_is_read_is_named_too(consensus):
     def send(world, peer, said):
         if isinstance(said, m.RecoveryReply):
             said = replace(said, receipts=[memoryview(bytes(len(each))) for each in said.receipts])
-        if not (isinstance(said, m.Shares) and said.phase == "open"):  # so that it has a row to hand in
-            world.send([peer], said)
+        world.send([peer], said)
 
-    return played(wrap=sending_through(A_HOME, send))
+    def wrap(peer, *rest):
+        return sending_through(peer if MARKET.roles[peer.number] == "generator" else None, send)(peer, *rest)
+
+    cluster = played(consensus, wrap=wrap)
+    assert cluster.ledger.records[0].status == "fresh" and set(named(cluster).values()) == {"false_receipt"}
+    assert {MARKET.roles[host] for host in named(cluster)} == {"generator"}
 
 
 def test_the_auditor_lists_the_hosts_whose_receipts_may_be_false(caplog):
@@ -114,12 +142,10 @@ def test_only_a_host_that_spoils_its_receipts_is_named(mode, given):
         elif mode == "repair":
             world.send([peer], replace(said, totals=m.pack(m.view(said.totals, np.int64) + 1)))
 
-    cells = np.where(np.array(MARKET.roles) == "generator", 0, 1 + np.arange(HOSTS) % 2).astype(np.int32)
-    in_cells = {"fleet": {"host_cell": cells, "cell_versions": (1, 1, 1)}, "concentrators": 1}
     cluster = played(
         "gossip" if mode == "gossip" else "tree",
         wrap=sending_through(A_HOME, send),
-        **(in_cells if mode in ("cells", "repair") else {}),
+        **(IN_CELLS if mode in ("cells", "repair") else {}),
     )
     assert cluster.ledger.records[0].status == "fresh"
     assert named(cluster) == ({} if given == "true" else {A_HOME.number: "false_receipt"})

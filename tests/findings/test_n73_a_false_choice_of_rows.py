@@ -1,6 +1,7 @@
 """N73: rows with true receipts, chosen so that their canaries cancel, passed for a correction."""
 
 import numpy as np
+import pytest
 from msgspec.structs import replace
 
 from hushgrid.consensus.certificate import GOSSIP_CANARIES, signed
@@ -98,11 +99,23 @@ def forged_bracket(unsealing, found, true, cell_pass):
     raise LookupError("no choice of rows gives a bracket")
 
 
-def test_no_device_agrees_with_totals_that_are_forged_from_rows_with_true_receipts(monkeypatch, caplog):
+def forged_by_a_choice_of_rows(monkeypatch):
     alter_the_leader(monkeypatch)
     cluster = cluster_for(MARKET, hosts=4)
     cluster.run()
     play_until(cluster, cluster.network.now + 5)
+    return cluster
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="B15: it looks like a hidden canary that one host has spoiled"
+)
+def test_devices_raise_the_alarm_at_a_false_choice_of_rows(monkeypatch):
+    assert shares(forged_by_a_choice_of_rows(monkeypatch)) == (0, 1)
+
+
+def test_no_device_agrees_with_totals_that_are_forged_from_rows_with_true_receipts(monkeypatch, caplog):
+    cluster = forged_by_a_choice_of_rows(monkeypatch)
     (record,) = cluster.ledger.records
     agreeing, _ = shares(cluster)
     assert "may be forged" not in caplog.text, "the receipts were meant to pass"

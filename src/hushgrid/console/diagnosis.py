@@ -329,7 +329,7 @@ def _device_objections(checks: PriceChecks) -> Iterator[Problem]:
         message = (
             f"In interval {checks.interval}, {checks.differing:,} participants found other totals than "
             f"the record's, and {checks.agreeing:,} the same. They have acted on it. Many point to a "
-            "faulty leader, or to the host that read the tree; a few to a neighbour that lies."
+            "faulty leader, a false receipt, or the host that read the tree; a few to a neighbour that lies."
         )
         yield Problem(code="price_disputed", severity="critical", message=message)
     if checks.unknown > checks.agreeing + checks.differing:

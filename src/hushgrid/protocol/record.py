@@ -29,6 +29,8 @@ from hushgrid.market.units import UNITS_PER_KW, Flags, Index, balance_tolerance_
 from hushgrid.protocol import merkle
 
 VERSION = 5
+UNCONFIRMED = [0]
+"""In the place of `ratio_terms`, if the auditor can't confirm them or the totals. Devices raise the alarm."""
 _FIRST_FIELDS = (
     "interval", "status", "reason", "price", "homes_kw", "generators", "packed_left_out", "imbalance_kw",
     "passes", "rounds", "gate_closed_at", "committed_at", "prev_hash", "price_lo", "price_hi", "fill",
@@ -41,7 +43,6 @@ _SECOND_FIELDS = (
 _THIRD_FIELDS = (*_SECOND_FIELDS, "countersignature")
 _FOURTH_FIELDS = (*_THIRD_FIELDS, "outlooks", "lists_root")
 _GRID_FIELDS = ("wholesale_price", "residual_kw", "import_kw", "over_limit_kw", "meter_stale", "grid_terms")
-UNCONFIRMED = [0]
 FIELDS = {
     1: _FIRST_FIELDS,
     2: _SECOND_FIELDS,
@@ -100,9 +101,7 @@ class Record(msgspec.Struct, frozen=True, dict=True, kw_only=True):
     consensus: Literal["tree", "gossip", "sum"] | None = None
     """The weighting that gave the answer, or found the imbalance."""
     ratio_terms: list[Annotated[int, msgspec.Meta(ge=-(2**63), le=2**63 - 1)]] = []
-    """What turns a device's own ratio into the two totals: see `consensus.ratio`. Empty if nothing can.
-
-    The auditor puts in `UNCONFIRMED` if receipts don't bear out the terms, or the totals."""
+    """What turns a device's own ratio into the two totals: see `consensus.ratio`. Empty if nothing can."""
     countersignature: str | None = None
     """The auditor's, of `countersigned_part`, in hex. Without it no device takes a record as fresh."""
     outlooks: Annotated[list[SignedOutlook], msgspec.Meta(max_length=2)] = []

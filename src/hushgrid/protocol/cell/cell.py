@@ -5,7 +5,7 @@ Here hosts have their numbers in the whole fleet. The roster and the pass use th
 
 import logging
 import math
-from collections import Counter, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 
@@ -37,6 +37,7 @@ _DIRECTORIES_KEPT = 4
 _ASKED_FOR_DIRECTORY = 8  # hosts at most, since each sends all of it
 _GIVEN_THE_RATIO = 8
 _TROUBLED_LISTED = 20
+_FALSE_RECEIPTS_FORGIVEN = 1  # it may be a flipped bit, and perhaps one of ours
 
 
 class Cell:
@@ -80,6 +81,10 @@ class Cell:
         self._trace: Trace | None = None
         self._complaints: dict[int, m.Complaint] = {}
         """From the latest interval."""
+        self._false_receipts: defaultdict[int, set[int]] = defaultdict(set)
+        """By host: the intervals in which it gave one."""
+        self._barred: set[int] = set()
+        """For that, since each raises the alarm on every device."""
         self._readers_ratio: m.Ratio | None = None
         self._spread_ratio: m.Ratio | None = None
         attendance.begin(orders)
@@ -360,8 +365,8 @@ class Cell:
         return self._roster
 
     def _ready(self, gate: m.CellGate, cell: Fleet) -> set[int]:
-        own = cell.own_host
-        return {own[host] for host in self.delivery.ready(gate.interval, gate.version) if host in own}
+        own, ready = cell.own_host, self.delivery.ready(gate.interval, gate.version)
+        return {own[host] for host in ready if host in own and host not in self._barred}
 
     def _sum(self, request: m.Sum, begin_at: float) -> m.Summed | None:
         if self._context.now() < begin_at:
@@ -395,7 +400,7 @@ class Cell:
 
     def _note_complaints(self, receipt_key: m.ReceiptKey | None) -> None:
         """Against the hosts that lost their place, or whose agents did. A restart clears all but a lie."""
-        self._complaints = {}
+        self._complaints = dict.fromkeys(self._barred, "false_receipt")
         if (roster := self._roster) is None:
             return
         numbers, summing = roster.fleet.host_numbers, self._summing
@@ -407,6 +412,9 @@ class Cell:
         for number in summing.current.false_receipts(receipt_key) if summing else ():
             log.error("host %d gave a false receipt", number)
             self._complaints.setdefault(number, "false_receipt")
+            self._false_receipts[number].add(roster.gate.interval)
+            if len(self._false_receipts[number]) > _FALSE_RECEIPTS_FORGIVEN:
+                self._barred.add(number)
 
     def _owes_a_word(self, host: int, standing: Standing, give_up_at: float) -> bool:
         return (

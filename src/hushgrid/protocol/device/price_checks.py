@@ -12,7 +12,7 @@ import numpy as np
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.device.jobs import SaveOwnPrices
 from hushgrid.protocol.device.own_ratio import OwnRatio
-from hushgrid.protocol.record import Record
+from hushgrid.protocol.record import UNCONFIRMED, Record
 from hushgrid.protocol.step import Context
 
 log = logging.getLogger(__name__)
@@ -61,11 +61,10 @@ class PriceChecks:
             prices.interval, len(prices.agent) - differing - unknown, differing, unknown
         )
         if differing:
-            log.error(
-                "the totals of interval %d are not those that %d agents worked out",
-                prices.interval,
-                differing,
-            )
+            what = f"are not those that {differing} agents worked out"
+            if record.ratio_terms == UNCONFIRMED:
+                what = "have not been confirmed by the auditor"
+            log.error("the totals of interval %d %s", prices.interval, what)
             self.to_tell = self._newest
             self._raise_alarm()
         elif unknown:
