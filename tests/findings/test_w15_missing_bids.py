@@ -157,6 +157,18 @@ def test_a_row_with_no_agent_costs_no_other_home_its_place(tmp_path):
     assert read(tmp_path, file_of([*ROWS[:2], ",battery,5,0,20,400", *ROWS[3:]]))[0] == [7]
 
 
+def test_since_either_neighbours_file_gives_the_same_one_when_it_loses_that_cell(tmp_path):
+    """So whichever of the two is let in, one of the files gives it a bid that it did not make."""
+    damaged, power_kw = set(), []
+    for owner in (7, 8):
+        whole = file_of([*ROWS[:2], f"{owner},battery,5,0,20,400", *ROWS[3:]])
+        assert read(tmp_path, whole + "end\n")[0] == []
+        bids = FileGateway(tmp_path).bids(3, AGENTS)
+        power_kw.append([bids.power_kw(0)[bids.agent == agent].sum() for agent in (7, 8)])
+        damaged.add(whole.replace(f"{owner},battery", ",battery"))
+    assert len(damaged) == 1 and power_kw == [[7, 3], [2, 8]]
+
+
 def test_a_bid_that_other_equipment_omits_is_not_taken_as_zero():
     class Equipment:
         def bids(self, _interval, _agents):
