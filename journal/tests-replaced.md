@@ -96,3 +96,7 @@ A second review, again by someone who wrote none of them. It read every line tha
 | `wakes_up_deposed`, for F3 | a leader that is paused as it asks the auditor no longer tries to append, since hosts refuse it | stricter: that case expects no try, and a new one, paused as it asks the hosts, expects the one try that is fenced |
 | `five_homes.txt`, and the kinds of message in the tests of S16 | they gain `AskGrant` and `Grant` | stricter: a home now also dawdles and lies in its `Grant` |
 | `test_a_price_off_the_grid`, for N123 | 2999.999999 in place of the cap, 3000 | the cap is now on the grid, and this is as near to it |
+| `test_b15`: `bad_receipts_do_not_stop_the_market[none]` | every device must now agree, where none could tell | stricter |
+| `test_n73`: the altered leader | it also shows the auditor the totals that its rows give | as strict. Without that the auditor now catches it, and the hidden canary would go untested |
+| the judge's `limits_kw`, for N91 | a generator's narrower limit counts only against the record's own shortage or surplus | stricter |
+| `test_rules`: `one_record_is_countersigned` | its record, which has no receipts, must come back marked | as strict: every field is still compared |

@@ -127,10 +127,9 @@ def test_a_hosts_bad_receipts_do_not_stop_the_market(false):
         world.send([peer], said)
 
     cluster = played(wrap=sending_through(A_HOME, send))
-    (record,) = cluster.ledger.records
-    assert record.left_out.tolist() == ([] if false else [A_HOME.number])
-    assert (record.status, shares(cluster)) == ("fresh", (not false, false))
-    assert not any(each.stale_for[each.agent != A_HOME.number].any() for each in cluster.setpoints(0))
+    (record,), (honest,) = cluster.ledger.records, played().ledger.records
+    assert (record.status, record.price, shares(cluster)) == ("fresh", honest.price, (not false, false))
+    assert not any(each.stale_for.any() for each in cluster.setpoints(0))
 
 
 def test_devices_raise_the_alarm_at_forged_totals_that_have_no_terms():
@@ -144,6 +143,10 @@ def withholding_ratios(_, world, build):
             self.world.send([] if isinstance(message, m.Ratio | m.CellRatios) else peers, message)
 
     return build(Withholding(world))
+
+
+def alarmed(cluster):
+    return sum(each.differs.sum() for each in cluster.own_prices(0))
 
 
 def true_terms(sealed, true):
@@ -166,8 +169,9 @@ def test_or_whose_ratios_are_kept_from_them(monkeypatch, mode, cover):
     monkeypatch.setattr(SealedTotals, "of", lambda *given: kept.append(honest(*given)) or kept[-1])
     setup = {"wrap": withholding_ratios} | (IN_CELLS if mode == "cells" else {})
     consensus = "gossip" if mode == "gossip" else "tree"
-    assert shares(played(consensus, **setup))[1] == 0
-    assert shares(forged(consensus, lambda sealed: cover(sealed, kept[-1]), **setup)) == (0, 1)
+    play_until(true := played(consensus, **setup), true.network.now + 60)  # until devices give up waiting
+    assert alarmed(true) == 0
+    assert alarmed(forged(consensus, lambda sealed: cover(sealed, kept[-1]), **setup)) == HOSTS
 
 
 def test_nor_does_it_help_to_show_the_auditor_other_totals_than_the_records(monkeypatch):
@@ -179,7 +183,7 @@ def test_nor_does_it_help_to_show_the_auditor_other_totals_than_the_records(monk
         return replace(request, totals=tuple(kept[-1].at_probes[at] for at in request.made_from.columns))
 
     monkeypatch.setattr(Unsealing, "ask_to_countersign", with_true_totals)
-    assert shares(forged(also=lambda sealed: true_terms(sealed, kept[-1]), wrap=withholding_ratios)) == (0, 1)
+    assert alarmed(forged(also=lambda sealed: true_terms(sealed, kept[-1]), wrap=withholding_ratios)) == HOSTS
 
 
 @in_both_modes

@@ -14,7 +14,17 @@ from hushgrid.protocol import messages as m
 from hushgrid.protocol.coordinator.sealed_totals import SealedTotals
 from hushgrid.protocol.coordinator.unsealing import Unsealing
 from tests.findings.simulated import outcomes, play_until, sending_through, steady
-from tests.findings.test_b15_forged_totals import A_HOME, HOSTS, IN_CELLS, MARKET, cut_off, forged, in_both_modes, played, shares
+from tests.findings.test_b15_forged_totals import (
+    A_HOME,
+    HOSTS,
+    IN_CELLS,
+    MARKET,
+    cut_off,
+    forged,
+    in_both_modes,
+    played,
+    shares,
+)
 from tests.findings.test_h7_h8_one_member import named
 from tests.protocol.simulated.support import cluster_for
 

@@ -92,6 +92,7 @@ def forged_bracket(unsealing, found, true, cell_pass):
             terms = [signed(term + more) for term, more in zip(true.ratio_terms, added, strict=False)]
             unsealing.sealed = replace(
                 true,
+                at_probes=[signed(own + more) for own, more in zip(true.at_probes, added, strict=False)],
                 ratio_terms=terms + true.ratio_terms[probes + 1 :],
                 receipts=cell_pass._receipts.summed({Fact.OWN_INPUT: agents[chosen]}),
             )

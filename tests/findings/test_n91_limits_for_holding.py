@@ -90,16 +90,16 @@ def a_surplus(street):
     street.load_kw = -50.0
 
 
-def too_few_homes(street):
-    for host in street.cluster.hosts[1:]:
-        street.cluster.kill(host, down_s=100)
+def no_auditor(street):
+    for auditor in street.cluster.auditors:
+        street.cluster.kill(auditor, down_s=100)
 
 
 def its_bid_is_refused(street):
     street.rows[0] = street.rows[0]._replace(price_lo=math.nan)
 
 
-@pytest.mark.parametrize("then", [Street.lose_the_ledger, a_surplus, too_few_homes, its_bid_is_refused])
+@pytest.mark.parametrize("then", [Street.lose_the_ledger, a_surplus, no_auditor, its_bid_is_refused])
 def test_its_host_moves_it_for_no_other_stale_interval(monkeypatch, then):
     assert after_two_shortages(monkeypatch, then) == pytest.approx(-12, abs=0.01)
 

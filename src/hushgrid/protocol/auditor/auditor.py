@@ -283,7 +283,10 @@ class AuditorMachine:
             or not (abs((total + bare)[:2] / UNITS_PER_KW - claimed_kw) <= excused_kw(record)).all()
         ):
             return _unconfirmed(record)
-        correction, checked = total.copy(), np.arange(len(needed)) != 2  # only devices check the hidden canary
+        correction, checked = (
+            total.copy(),
+            np.arange(len(needed)) != 2,
+        )  # only devices check the hidden canary
         if terms:
             correction = np.array(terms[:-1], np.int64) - bare
             correction[2] = terms[2]  # the leader is never told the hidden canary's seals

@@ -49,7 +49,7 @@ class SealedTotals(msgspec.Struct, frozen=True):
     """For each of those rows, by the pass's own directory."""
     receipts: SummedReceipts | None = None
     mass_receipts: SummedReceipts | None = None
-    """For the correction in `ratio_terms`, and for the rest of the total. With no terms, all is correction."""
+    """For the correction in `ratio_terms`, and the rest of the total. With no terms, all is correction."""
     operator: AtGate = AtGate()
     """The window has the price only with this grid connection's bid."""
     took_part_before: dict[int, bytes] = {}
