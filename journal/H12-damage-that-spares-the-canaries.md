@@ -20,12 +20,14 @@ The checksum fills 64 bits, so its masks do too. Each edge's is then uniform by 
 - The auditor works out every sum of seals twice. If the two differ it forgets them, and the leader asks again.
 - With the record, the leader quotes the seals that it used, and the auditor compares. That covers the way between them, and the leader's memory of them.
 - A host takes its checksum from a second working of its input. It checks its frozen bids against a checksum of their own afterwards.
+- It takes a checksum of its bids as soon as the equipment has given them, and rewrites them twice for the fee and the envelopes. If anything differs, it sits that interval out.
+  That doubles the rewriting: for 50,000 homes of six rows it takes 1.1 s of CPU with a fee and envelopes, and under 0.05 s with neither.
 - The sealed totals and the generators' rows keep their checksum at the leader. It checks that, and the two totals that it has unsealed, once it has made the record. It then goes back to the copy that it saved, or else the interval is stale.
 - Flips of top bits in two columns can cancel in the checksum. They leave a total beyond all that the fleet can bid, and no answer may rest on one. That interval is stale.
 
 An independent review took out four of these checks in turn, and tests failed each time.
 
-**What is left.** Damage to a bid while the host reads it can't be told from another bid. That and a liar are [L1](L1-one-member-sets-the-price.md).
+**What is left.** Damage to a bid while the equipment reads it can't be told from another bid: no checksum exists yet, and a second reading may rightly differ. That and a liar are [L1](L1-one-member-sets-the-price.md).
 Two flips of a lower bit can cancel by chance: at bit 53 one time in 1,024, and half as often with each bit below. In a large fleet without ratings, only bits 62 and 63 are ruled out.
 
 **Cost.** One more column in each row, so 8 bytes. The protocol's version rose. Records are as before. Hosts work out their inputs twice, and the auditor its seals: 21 µs for each small host against 13, at 62 probes, in one run on a busy machine.

@@ -13,7 +13,9 @@ from hushgrid.fleet.names import Peer
 from hushgrid.market.units import UNITS_PER_KW
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.coordinator.unsealing import Unsealing
+from hushgrid.services.host import store
 from hushgrid.services.host.frozen import Frozen
+from hushgrid_testbed.simulator.stores import VirtualEquipment
 from tests.findings.simulated import sending_through
 from tests.findings.test_h12_damaged_columns import (
     AGENTS,
@@ -173,14 +175,41 @@ def test_flips_of_top_bits_that_cancel_in_the_checksum_give_no_wrong_record(bit,
     assert_right_or_stale(played(wrap=lambda peer, *rest: sending_through(peer, send)(peer, *rest)))
 
 
-@pytest.mark.xfail(strict=True, reason="H12: a bid that is damaged while it is read looks like another bid")
+def assert_damaged_bids_give_no_wrong_record(monkeypatch, owner, name, damage):
+    plain = getattr(owner, name)
+    monkeypatch.setattr(owner, name, lambda *given: damage(plain, *given))
+    (record,) = played().ledger.records
+    assert record.status == "fresh" and record.homes_kw < 121
+
+
+def spoiled(bids):
+    if len(bids.agent) == 1:
+        bids.p_max_kw[:] = bids.p_min_kw[:] = 9.0
+    return bids
+
+
 def test_a_fault_in_bids_before_they_are_frozen_gives_no_wrong_record(monkeypatch):
-    of = Frozen.of
+    def faulty(of, interval, bids, *rest):
+        return of(interval, spoiled(bids), *rest)
 
-    def faulty(interval, bids, *rest):
-        if len(bids.agent) == 1:
-            bids.p_max_kw[:] = bids.p_min_kw[:] = 9.0
-        return of(interval, bids, *rest)
+    assert_damaged_bids_give_no_wrong_record(monkeypatch, Frozen, "of", faulty)
 
-    monkeypatch.setattr(Frozen, "of", faulty)
-    assert played().ledger.records[0].homes_kw < 121
+
+def test_nor_does_one_while_they_are_rewritten(monkeypatch):
+    now = strikes()
+
+    def faulty(under_terms, bids, *rest):
+        copy = under_terms(bids.select(bids.agent >= 0), *rest)
+        return spoiled(copy) if len(copy.agent) == 1 and now() else copy
+
+    assert_damaged_bids_give_no_wrong_record(monkeypatch, store, "under_terms", faulty)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="H12: a bid that is damaged as it is read looks like another"
+)
+def test_nor_does_one_while_the_equipment_reads_them(monkeypatch):
+    def faulty(bids, *given):
+        return spoiled(bids(*given))
+
+    assert_damaged_bids_give_no_wrong_record(monkeypatch, VirtualEquipment, "bids", faulty)

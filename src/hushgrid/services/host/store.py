@@ -676,17 +676,26 @@ class Store:
         return outlook_for(interval, self._head, self._membership) if self._take_outlook else None
 
     def _read_bids(self, interval: int, agents: Index, outlook: SignedOutlook | None) -> Frozen:
-        """A bid that is too long or beyond its rating is made nonsense, so that it stays refused."""
+        """They are worked out twice, since until they are frozen nothing else shows a fault in memory."""
         fleet = self._membership.fleet
         terms = fleet.terms_at(interval)
         if outlook and self._take_outlook:
             self._take_outlook(outlook, terms)
-        bids = self._equipment.bids(interval, agents)
-        bids = bids.refusing(bids.agents_with_too_many_rows())
-        if fleet.rating_kw is not None:
-            bids = bids.refusing(bids.unsound_agents(fleet.rating_of))
-        bids = under_terms(bids, terms, fleet.generator_numbers, self._limits)
-        return Frozen.of(interval, bids, _past(agents), outlook, terms.version)
+        read = self._equipment.bids(interval, agents)
+        checksum = read.checksum()
+
+        def rewritten() -> Bids:
+            """A bid that is too long or beyond its rating is made nonsense, so that it stays refused."""
+            bids = read.refusing(read.agents_with_too_many_rows())
+            if fleet.rating_kw is not None:
+                bids = bids.refusing(bids.unsound_agents(fleet.rating_of))
+            return under_terms(bids, terms, fleet.generator_numbers, self._limits)
+
+        frozen, again = Frozen.of(interval, rewritten(), _past(agents), outlook, terms.version), rewritten()
+        sound = again.select(~among(again.agent, frozen.unsound))
+        if (read.checksum(), sound.checksum()) != (checksum, frozen.checksum):
+            raise OSError("two workings of the same bids differ; test this machine's memory")
+        return frozen
 
     def _saved_bids(self, interval: int) -> Frozen | None:
         if self._frozen and self._frozen.interval == interval:
