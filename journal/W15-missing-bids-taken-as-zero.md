@@ -17,7 +17,11 @@ those whose it may be: the agent whose number is part of the cell; or else, if e
 Agents whose rows came after all that are still there are left out, until a second file lacks just the same. That list also says whose a row with no agent is. And the rest of a row that a line break has split goes with its beginning.
 
 **What remains.** Without `end`, a file that lost only new rows is byte for byte that of a gateway which never had them. So is one that is cut twice at the same row. And a new row with no agent may be either neighbour's.
-Tests that are expected to fail show the first and the last. Demanding `end` of all would close the first two, and leave out every home of every existing gateway.
+Tests that are expected to fail show the first and the last. No reader can mend these, since it is given the same bytes in both cases.
+For the last, `either_neighbours_file` makes one damaged file from two whole ones: whichever neighbour is let in may bid what it did not.
+
+**Tried, and left out.** Demanding `end` of every file. That closed the first two, and made the comparison of files needless. But it left out every agent of every gateway that was written to the earlier documents,
+though their files were whole: the walkthrough's, the benchmarks' and the outside check's all lack that line. A gateway that writes it is safe already.
 
 **Cost.** The format is stricter: a row for every agent, and a final line break. Without `end`, an agent whose rows at the very end of the file are dropped on purpose sits out until the file is written again. Scenarios are unchanged.
 
