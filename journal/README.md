@@ -127,6 +127,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N93](N93-setpoints-of-another-chain.md) | devices were told the setpoints of an old chain, or of a fork | fixed |
 | [N94](N94-ended-call-keeps-a-lock.md) | ending a call of `act` could leave the equipment's lock taken for ever | fixed |
 | [N115](N115-no-cover-again-and-again.md) | a home whose neighbours stayed down was left out of every interval | partly fixed |
+| [N110](N110-a-false-receipt-in-a-repair.md) | a false receipt in a repair now raises the alarm too | open |
 | [N120](N120-other-types-of-number.md) | bids in other types of number came back from the journal as other bids | fixed |
 | [N121](N121-take-outlook-hangs.md) | a `take_outlook` that hung stopped its host for good | fixed |
 | [N122](N122-retired-at-the-host-first.md) | an agent that its host had seen retired first took part with a bid of zero | fixed |

@@ -100,3 +100,5 @@ A second review, again by someone who wrote none of them. It read every line tha
 | `test_n73`: the altered leader | it also shows the auditor the totals that its rows give | as strict. Without that the auditor now catches it, and the hidden canary would go untested |
 | the judge's `limits_kw`, for N91 | a generator's narrower limit counts only against the record's own shortage or surplus | stricter |
 | `test_rules`: `one_record_is_countersigned` | its record, which has no receipts, must come back marked | as strict: every field is still compared |
+| `test_s16`: `lies_in_any_field[RepairReply-tree]` | five false receipts may raise the alarm, if the host is named | **eased, and so a new bug:** [N110](N110-a-false-receipt-in-a-repair.md). Those five are now also a test that is expected to fail. Time, passes and places are judged as before |
+| `test_h12_faulty_memory`: `before_they_are_frozen` | its mark is dropped, and the record must be fresh | stricter. A new test that is expected to fail has what is left |

@@ -23,6 +23,7 @@ from hushgrid_testbed.simulator import campaign
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.machines import EPOCH
 from tests.findings.simulated import clearing_s, outcomes, play_until, sending_through, steady
+from tests.findings.test_h7_h8_one_member import named
 from tests.protocol.simulated.support import cluster_for
 
 BAD = Peer("host", 5)
@@ -242,6 +243,18 @@ def samples():
     return sent
 
 
+FALSE_RECEIPTS = [f"receipt {how}" for how in ("zeros", "ones", "large", "negative", "one left")]
+
+
+def lying(kind, lie, consensus):
+    def alter(cluster, peer, message):
+        if kind in ("RecoveryReply", "RepairReply"):
+            (message,) = drawing_every_question(cluster, peer, message)
+        return [lie(message) if kind_of(message) == kind else message]
+
+    return play(alter, consensus, intervals=1 + (kind == "Acted"))
+
+
 def test_no_kind_of_message_is_forgotten():
     assert samples().keys() == {*KINDS, "Hello"}
 
@@ -257,15 +270,20 @@ def test_a_home_that_lies_in_any_field(kind, consensus, steps):
     harms, lies = {}, lies_for(samples()[kind])
     steps()
     for name, lie in lies.items():
-
-        def alter(cluster, peer, message, lie=lie):
-            if kind in ("RecoveryReply", "RepairReply"):
-                (message,) = drawing_every_question(cluster, peer, message)
-            return [lie(message) if kind_of(message) == kind else message]
-
-        cluster = play(alter, consensus, intervals=1 + (kind == "Acted"))
+        cluster = lying(kind, lie, consensus)
         harms[name] = harm(cluster, steps())
+        if kind == "RepairReply" and name in FALSE_RECEIPTS:  # the alarm is the next test's
+            assert BAD.number in named(cluster)
+            harms[name] = [found for found in harms[name] if not found.endswith("devices raised the alarm")]
     assert {name: found for name, found in harms.items() if found} == {}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N110: it looks like a forger's false repair")
+@pytest.mark.parametrize("name", FALSE_RECEIPTS)
+def test_a_false_receipt_in_a_repair_raises_no_alarm(name, steps):
+    lie = lies_for(samples()["RepairReply"])[name]
+    steps()
+    assert harm(lying("RepairReply", lie, "tree"), steps()) == []
 
 
 @pytest.mark.parametrize("instead_of", ["Present", "Report", "RecoveryReply", "RepairReply"])

@@ -29,7 +29,15 @@ from hushgrid.protocol.auditor.log import Countersigned, Entry, IntervalLog, New
 from hushgrid.protocol.auditor.recall import Recall
 from hushgrid.protocol.contradiction import excused_kw
 from hushgrid.protocol.ledger import Conflict
-from hushgrid.protocol.record import UNCONFIRMED, VERSION, BadRecord, Record, pack_agents, parse_record, unpack_flags
+from hushgrid.protocol.record import (
+    UNCONFIRMED,
+    VERSION,
+    BadRecord,
+    Record,
+    pack_agents,
+    parse_record,
+    unpack_flags,
+)
 from hushgrid.protocol.signing import is_signed_outlook
 from hushgrid.protocol.step import Context, Done, Event, Received, Senses, Step, Tick
 from hushgrid.protocol.world import Membership
