@@ -326,6 +326,7 @@ class Household:
 
     def _outlook_over(self, seconds: float) -> Outlook:
         outlook = Outlook.of(self._outlook, self._interval, self._period_s / 3600)
+        outlook = outlook._replace(starts_at=self._bid_at + self._period_s - seconds)
         import_kw = min(self._envelope_kw()[0], _FUSE_SHARE_TO_PLAN_ON * self._main_fuse_kw)
         return outlook._replace(interval_h=seconds / 3600, fee=self._terms.fee, import_kw=import_kw)
 
@@ -429,6 +430,7 @@ def _given_kw(setpoints: Setpoints) -> dict[str, float]:
 
 
 def _checked_bid(port: Port, outlook: Outlook) -> list[Segment]:
+    outlook = outlook._replace(read_at=port.read_at())
     reading = port.reading()
     try:
         bid = [Segment(*map(float, segment)) for segment in port.model.bid(reading, outlook)]

@@ -148,6 +148,10 @@ class Port:
             reading[name] = sample.value
         return reading
 
+    def read_at(self) -> dict[str, float]:
+        """When each reading was taken. Ask before `reading`, so that none passes for newer than it is."""
+        return {name: sample.at for name, sample in self._samples.copy().items() if name not in self.given}
+
     def latest(self, name: str) -> float | None:
         """None if it is missing, old or nonsense."""
         sample, (low, high) = self._samples.get(name), self.ranges[name]

@@ -45,8 +45,11 @@ class Battery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         one_way = np.sqrt(self.round_trip_percent / 100)
         room_kwh = (100 - reading["soc_percent"]) / 100 * self.capacity_kwh
         usable_kwh = (100 - self.reserve_percent) / 100 * self.capacity_kwh
-        charge_kw = np.clip(room_kwh / one_way / outlook.interval_h, 0, self.max_kw)
-        discharge_kw = np.clip((usable_kwh - room_kwh) * one_way / outlook.interval_h, 0, self.max_kw)
+        unseen_kwh = self.max_kw * outlook.age_h("soc_percent")
+        may_take_kwh = room_kwh / one_way - unseen_kwh
+        may_give_kwh = (usable_kwh - room_kwh) * one_way - unseen_kwh
+        charge_kw = np.clip(may_take_kwh / outlook.interval_h, 0, self.max_kw)
+        discharge_kw = np.clip(may_give_kwh / outlook.interval_h, 0, self.max_kw)
         buys_below, sells_above = self._prices(self._worth(room_kwh / usable_kwh, outlook))
         return [
             Segment(charge_kw, 0.0, buys_below - outlook.ramp, buys_below),

@@ -1,7 +1,8 @@
 """A generator, offering only what it can ramp to within the interval.
 
 Settings give output as a positive number, as a data sheet does. Its reading and its setpoint are negative,
-like all generation. A unit that is outside its range is bid straight back towards it.
+like all generation. A unit that is outside its range is bid straight back towards it. It may have
+ramped either way since it was read, so the age of its reading comes off the time that it has to ramp.
 
 In a shortage every device holds, so a unit that could hold anywhere in its reach would never get any further.
 Given `shortage_at`, it answers with only the top of its reach, and what it holds is cut upward to that. The
@@ -68,7 +69,7 @@ class Generator(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     def bid(self, reading: Reading, outlook: Outlook) -> list[Segment]:
         output_kw = np.maximum(-reading["power_kw"], 0.0)
-        reach_kw = self.ramp_kw_per_min * 60 * outlook.interval_h
+        reach_kw = self.ramp_kw_per_min * 60 * max(0.0, outlook.interval_h - outlook.age_h("power_kw"))
         low_kw = np.clip(self.min_kw, output_kw - reach_kw, output_kw + reach_kw)
         high_kw = np.clip(self.max_kw, output_kw - reach_kw, output_kw + reach_kw)
         if outlook.shortage_at is not None:

@@ -47,8 +47,7 @@ class HeatPump(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return {"power_kw": (0, METER_SLACK * self.max_kw), "indoor_c": (-10, 50), "outdoor_c": (-60, 60)}
 
     def bid(self, reading: Reading, outlook: Outlook) -> list[Segment]:
-        least_kw = self._power_to_reach(self.min_c + _MARGIN_C, reading, outlook.interval_h)
-        most_kw = self._power_to_reach(self.max_c - _MARGIN_C, reading, outlook.interval_h)
+        least_kw, most_kw = self._limits_kw(reading, outlook, outlook.interval_h)
         worth = self._worth(reading, outlook)
         return [Segment(most_kw, least_kw, worth - outlook.ramp, worth + outlook.ramp)]
 
@@ -71,10 +70,23 @@ class HeatPump(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
         return planned_worth(outlook, (reading["indoor_c"] - coldest_c) / band_c, course)
 
-    def _power_to_reach(self, target_c: Numbers, reading: Reading, interval_h: Numbers) -> Numbers:
-        moved = -np.expm1(-interval_h * self.loss_kw_per_c / self.mass_kwh_per_c)
-        steady_c = reading["indoor_c"] + (target_c - reading["indoor_c"]) / moved
-        heat_kw = (steady_c - reading["outdoor_c"]) * self.loss_kw_per_c
+    def _limits_kw(self, reading: Reading, outlook: Outlook, hours: Numbers) -> tuple[Numbers, Numbers]:
+        """Since the room was read, the pump may have been off, or flat out. If in doubt, keep it warm."""
+        indoor_c, outdoor_c = reading["indoor_c"], reading["outdoor_c"]
+        moved = self._share_moved(outlook.age_h("indoor_c"))
+        coldest_c = indoor_c + (outdoor_c - indoor_c) * moved
+        warmest_c = coldest_c + self.max_kw * self.cop / self.loss_kw_per_c * moved
+        least_kw = self._power_to_reach(self.min_c + _MARGIN_C, coldest_c, outdoor_c, hours)
+        most_kw = self._power_to_reach(self.max_c - _MARGIN_C, warmest_c, outdoor_c, hours)
+        return least_kw, np.maximum(least_kw, most_kw)
+
+    def _share_moved(self, hours: Numbers) -> Numbers:
+        """Of the way to the temperature at which the house would settle."""
+        return -np.expm1(-hours * self.loss_kw_per_c / self.mass_kwh_per_c)
+
+    def _power_to_reach(self, to_c: Numbers, from_c: Numbers, outdoor_c: Numbers, hours: Numbers) -> Numbers:
+        steady_c = from_c + (to_c - from_c) / self._share_moved(hours)
+        heat_kw = (steady_c - outdoor_c) * self.loss_kw_per_c
         power_kw: Numbers = np.clip(heat_kw / self.cop, 0, self.max_kw)
         return power_kw
 
@@ -92,9 +104,8 @@ class SwitchedHeatPump(HeatPump, frozen=True, forbid_unknown_fields=True):
         return {**super().readings(), "held": (-1, 1)}
 
     def bid(self, reading: Reading, outlook: Outlook) -> list[Segment]:
-        ahead_h = outlook.interval_h + self.least_run_min / 60
-        gets_cold = self._power_to_reach(self.min_c + _MARGIN_C, reading, ahead_h) > 0
-        gets_hot = self._power_to_reach(self.max_c - _MARGIN_C, reading, ahead_h) < self.max_kw
+        least_kw, most_kw = self._limits_kw(reading, outlook, outlook.interval_h + self.least_run_min / 60)
+        gets_cold, gets_hot = least_kw > 0, most_kw < self.max_kw
         must_run = np.where(reading["held"] == 0, gets_cold, reading["held"] > 0)
         may_run = must_run | ((reading["held"] == 0) & np.logical_not(gets_hot))
         worth = self._worth(reading, outlook)

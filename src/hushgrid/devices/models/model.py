@@ -1,7 +1,8 @@
 """The interface of a device: readings in, a bid out.
 
 The rule for every model: *any* power within its bid, held for the whole interval, keeps the device within
-its limits and its duties. The market can then do no harm, whatever price it finds.
+its limits and its duties. The market can then do no harm, whatever price it finds. That must hold
+whatever the device has done since it was read: see `Outlook.age_h`.
 
 A model holds settings only, and does no I/O. Its numbers are floats for one home and arrays for a fleet, so
 it uses NumPy and never branches on them. Consumption is positive, generation negative.
@@ -33,6 +34,8 @@ Ranges = Mapping[str, tuple[Numbers, Numbers]]
 METER_SLACK = 1.2
 """A meter may read this many times a device's rating before we call it nonsense."""
 _RAMP_SHARE = 0.25
+_PRESENT_S = 1.0
+"""A reading this young is of the present: its way to us may have taken as long."""
 
 
 class Segment(NamedTuple):
@@ -70,6 +73,9 @@ class Outlook(NamedTuple):
     """The price cap, while a shortage lasts."""
     surplus_at: float | None = None
     """The price floor, while a surplus lasts."""
+    starts_at: float = 0.0
+    read_at: Mapping[str, float] = {}
+    """When each reading was taken, in seconds on the same clock as `starts_at`."""
 
     @classmethod
     def of(cls, signed: SignedOutlook, interval: int, interval_h: float) -> "Outlook":
@@ -82,6 +88,11 @@ class Outlook(NamedTuple):
             price = signed.forecast[(hours_old + ahead) % len(signed.forecast)]
             forecast.append(Hour(starts * interval_h, lasts * interval_h, price))
         return cls(interval_h, signed.usual_price, signed.spread, tuple(forecast))
+
+    def age_h(self, name: str) -> float:
+        """Of that reading, when the interval starts. The device may have done anything since."""
+        age_s = self.starts_at - self.read_at.get(name, self.starts_at)
+        return age_s / 3600 if age_s > _PRESENT_S else 0.0
 
     def worth(self, urgency: Numbers) -> Numbers:
         """The price of energy to a device that is sated (0), in need (1), or between.
