@@ -137,7 +137,10 @@ def test_choices_that_no_longer_fit_or_are_damaged_do_not_stop_the_home(home, tm
     changed = {"battery": TABLES["battery"], "heat_pump": {"max_kw": 3, "max_c": 21}}
     assert Home(tmp_path, changed).must_kw() == {"battery": 0, "heat_pump": 0}
     (tmp_path / "choices.json").write_text("{")
-    assert Home(tmp_path).must_kw()["battery"] == -5
+    damaged = Home(tmp_path)
+    assert damaged.choices.values()["pause"] and damaged.must_kw()["battery"] != -5
+    damaged.choices.choose({"pause": "off"})
+    assert damaged.must_kw()["battery"] == -5
 
 
 def test_home_assistant_is_offered_each_control_and_a_retained_command_is_ignored(home, tmp_path):

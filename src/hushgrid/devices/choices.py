@@ -3,16 +3,20 @@
 A choice is on disk before it counts, and changes only what the next bid is made from. So a device never
 leaves a setpoint that the market has balanced, and everything that keeps a bid safe still holds.
 Beside the choices, it saves what each device's port keeps, such as the departure that a car is late for.
+
+Both files have a checksum. If either is damaged, the home is paused until its owner ends the pause, since
+it no longer knows all of the limits that it must keep.
 """
 
 import datetime
 import logging
 import math
 import threading
+import zlib
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
-from typing import Literal, NamedTuple
+from typing import Literal, NamedTuple, TypeVar
 
 import msgspec
 
@@ -27,6 +31,8 @@ from hushgrid.system.kept_file import KeptFile
 
 Value = bool | float | str
 """Of a switch, a number, or a time of day such as "07:30"."""
+
+T = TypeVar("T")
 
 _KEPT_FILE = "devices.json"
 
@@ -74,10 +80,25 @@ class Choices:
             own = (control._replace(device=name) for control in offered)
             self.controls |= {control.key: control for control in own}
         self._chosen: dict[str, Value] = {}
-        KeptFile(path).load(self._restore)
+        chosen_file = KeptFile(path)
+        chosen_file.load(self._restore)
         self._kept_file = KeptFile(path.with_name(_KEPT_FILE), private=True)
         self._kept_file.load(self._restore_kept)
         self._saved = self._kept()
+        files = chosen_file, self._kept_file
+        self._damaged = [file.aside for file in files if file.was_damaged or file.aside.exists()]
+        """The copies that were set aside. They keep the home paused through a restart."""
+        if self._damaged:
+            self._adopt(self._chosen | {PAUSE.key: True}, self._models(self._chosen))
+
+    @property
+    def problem(self) -> str | None:
+        if not (names := " and ".join(aside.stem for aside in self._damaged)):
+            return None
+        return (
+            f"this home has paused itself, because its disk damaged {names}. "
+            "Check your choices, and then turn the pause off"
+        )
 
     def values(self) -> dict[str, Value]:
         """Of every control. A car that tells its own departure has an empty one."""
@@ -94,7 +115,11 @@ class Choices:
                     raise BadInput(f"{control.device} is not plugged in, or has had all of its energy")
             models = self._models(chosen)
             try:
-                replace_file(self._path, msgspec.json.encode(chosen), private=True)
+                replace_file(self._path, _with_checksum(msgspec.json.encode(chosen)), private=True)
+                if PAUSE.key not in chosen:
+                    for aside in self._damaged:
+                        aside.unlink(missing_ok=True)
+                    self._damaged = []
             except OSError as error:
                 raise BadInput(f"it can't be saved in {self._path}: {error.strerror}") from error
             self._adopt(chosen, models)
@@ -107,7 +132,7 @@ class Choices:
             if control.name == "charge_now" and control.key in self._chosen:
                 self._end_if_charged(control)
         if (kept := self._kept()) != self._saved:
-            self._kept_file.save(kept)
+            self._kept_file.save(_with_checksum(kept))
             self._saved = kept
         self._kept_file.retry()
 
@@ -116,10 +141,7 @@ class Choices:
         return msgspec.json.encode(kept, order="sorted")
 
     def _restore_kept(self, path: Path) -> None:
-        try:
-            saved = msgspec.json.decode(path.read_bytes(), type=dict[str, dict[str, float]])
-        except (msgspec.DecodeError, UnicodeDecodeError) as error:
-            raise BadInput(str(error)) from error
+        saved = _checked(path, dict[str, dict[str, float]])
         for name, device in self._devices.items():
             device.port.kept = saved.get(name, {})
 
@@ -192,10 +214,7 @@ class Choices:
 
     def _restore(self, path: Path) -> None:
         """The home's file may have changed since. A device's choices go if they no longer fit it."""
-        try:
-            saved = msgspec.json.decode(path.read_bytes(), type=dict[str, Value])
-        except (msgspec.DecodeError, UnicodeDecodeError) as error:
-            raise BadInput(str(error)) from error
+        saved = _checked(path, dict[str, Value])
         by_device: dict[str, dict[str, str]] = {}
         for key, value in saved.items():
             by_device.setdefault(key.rpartition("/")[0], {})[key] = "on" if value is True else str(value)
@@ -205,6 +224,28 @@ class Choices:
                 self._adopt(chosen, self._models(chosen))
             except BadInput as error:
                 log.warning("forgot what was chosen for %s: %s", name, error)
+
+
+def _with_checksum(data: bytes) -> bytes:
+    """A list, so that no flipped bit makes it look like a file of an earlier release: a bare table."""
+    return b"[%d,%b]" % (zlib.crc32(data), data)
+
+
+def _checked(path: Path, kind: type[T]) -> T:
+    """Raises `BadInput` if it is damaged. A file of an earlier release is given its checksum."""
+    whole = path.read_bytes()
+    is_old = whole.startswith(b"{")
+    data = whole if is_old else whole.partition(b",")[2][:-1]
+    if not is_old and whole != _with_checksum(data):
+        raise BadInput("its checksum is wrong")
+    try:
+        saved = msgspec.json.decode(data, type=kind)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise BadInput(str(error)) from error
+    if is_old:
+        with suppress(OSError):  # the next save does it
+            replace_file(path, _with_checksum(data), private=True)
+    return saved
 
 
 def next_time(time_of_day: datetime.time, wall_s: float) -> float:

@@ -19,6 +19,8 @@ class KeptFile:
 
     def __init__(self, path: Path, *, private: bool = False) -> None:
         self._path = path
+        self.aside = path.with_name(f"{path.name}.damaged")
+        self.was_damaged = False
         self._private = private
         self._unsaved: bytes | None = None
 
@@ -36,7 +38,7 @@ class KeptFile:
         try:
             return read(self._path)
         except (OSError, BadInput, Rejected) as error:
-            aside = self._path.with_name(f"{self._path.name}.damaged")
+            aside, self.was_damaged = self.aside, True
             log.error("set aside a damaged file", extra={"fields": {"file": aside, "error": str(error)}})
             with contextlib.suppress(OSError):
                 self._path.replace(aside)

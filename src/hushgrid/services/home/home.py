@@ -217,11 +217,13 @@ class _Home:
             reason=self._reason(household, sitting_out(bid_problem, clock_problem)),
             check=reasons.own_check(*self.host.newest_record, self.host.own_prices),
             choices=self._choices.values(),
+            choices_problem=self._choices.problem,
         )
 
     def _reason(self, household: HouseholdStatus, own_problems: list[str]) -> str | None:
         if household.interval is not None and not household.stale_for:
-            return reasons.PAUSED if any(device.paused for device in household.devices.values()) else None
+            is_paused = any(device.paused for device in household.devices.values())
+            return (self._choices.problem or reasons.PAUSED) if is_paused else None
         if not len(agents := self.host.device.agents):
             return reasons.RETIRED
         if key_problem := self._membership.key_problem:

@@ -41,6 +41,7 @@ class HomeStatus(msgspec.Struct, frozen=True):
     plans: dict[str, list[float]] = {}
     """By device, its power in each hour of the forecast."""
     choices: dict[str, Value] = {}
+    choices_problem: str | None = None
 
 
 def rating_problem(bids: Bids, rating_of: Callable[[Index], Floats]) -> str | None:
@@ -69,6 +70,8 @@ def warnings(status: HomeStatus) -> list[str]:
             f"this home has missed {status.missed_records} of the last {HOUR} prices, so its bid may stand "
             "out from the others. If nothing is wrong here or with its connection, tell the board"
         )
+    if status.choices_problem and status.choices_problem != status.reason:
+        found.append(status.choices_problem)
     if status.broker_problem:
         found.append(f"no MQTT broker: {status.broker_problem}")
     return found

@@ -18,6 +18,7 @@ from typing import Generic, TypeVar
 import numpy as np
 
 from hushgrid.market.bids import Bids
+from hushgrid.market.device_names import shared_names
 from hushgrid.market.outlook import SignedOutlook
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.terms import HomeTerms
@@ -205,5 +206,7 @@ def _for_each(agents: Index, bids: Bids) -> Bids:
     bids = bids.select(among(bids.agent, agents))
     if not ((bids.device >= 0) & (bids.device < len(bids.names))).all():
         raise ValueError("a bid's `device` must index its `names`")
+    names, device = shared_names((), bids.names, bids.device)  # a held setpoint is found by its name
+    bids = replace(bids, names=names, device=device)
     missing = agents[~among(agents, bids.agent)]
     return bids.joined(Bids.missing(missing)) if len(missing) else bids
