@@ -17,7 +17,9 @@ AGENTS = np.array([1], np.int32)
 @pytest.mark.parametrize("frozen", [(47, 48), (47, 48, 47)], ids=["two gates", "then a late pass"])
 def test_equipment_that_has_bid_for_a_gate_is_not_asked_to_bid_for_the_one_before(tmp_path, frozen):
     equipment = mock.Mock(**{"bids.return_value": Bids.from_rows([Row(1, "battery", 5, 0, 0, 10)])})
-    fleet = mock.Mock(limits=(-10, 100), rating_kw=None, generator_numbers=AGENTS[:0])
+    fleet = mock.Mock(
+        limits=(-10, 100), rating_kw=None, generator_numbers=AGENTS[:0], active=np.ones(2, bool)
+    )
     fleet.terms_at.return_value = NO_TERMS
     senses, membership = mock.Mock(now=float, wall=float), mock.Mock(fleet=fleet)
     store = Store(FileJournal(tmp_path, None), equipment, senses, membership, 12, equipment.take_outlook)
