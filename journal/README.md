@@ -140,6 +140,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N150](N150-old-readings.md) | a reading that was old, but not yet silent, took a device past its limits | fixed |
 | [N134](N134-damaged-choices-served.md) | a flipped bit in a home's choices was served with no report | fixed |
 | [N135](N135-repeated-names.md) | devices did not hold if custom equipment repeated a name | fixed |
+| [N160](N160-damaged-posts.md) | one flipped bit beside the ledger became a fresh, wrong price | fixed |
 | [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
 | [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |
 | [T3](T3-fragile-tests.md) | other tests that failed now and then | fixed |

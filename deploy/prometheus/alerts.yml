@@ -30,6 +30,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The posted wholesale prices have run out or been lost, so the config's price is in use.
+      - alert: HushgridPostsDamaged
+        expr: max by (job) (hushgrid_problem{code="posts_damaged"}) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The posted prices and pending controls were damaged, and have been dropped. Post them again.
       - alert: HushgridControlFailed
         expr: max by (job) (hushgrid_problem{code="control_failed"}) == 1
         labels: {severity: critical}

@@ -45,6 +45,8 @@ def main(arguments: argparse.Namespace) -> int:
 def _read(path: Path) -> ClusterHealth:
     board = Board(load_config(path, CoordinatorConfig))
     board.records.poll()
+    if board.records.recent.error is None:
+        board.poll_notices()
     board.damage.look(_LOOK_FOR_DAMAGE_S)
     board.poll_health()
     board.close()

@@ -84,7 +84,7 @@ class Board:
     def _diagnose(self, now: float) -> ClusterHealth:
         recent, report = self.records.recent, self._report
         health = diagnose(recent, self.damage, report, self.timetable, self.names, now, self._started_at)
-        health.problems.extend(control_problems(recent.head, self.orders.lost))
+        health.problems.extend(control_problems(recent.head, self.posted, self.orders.lost))
         if self.grid and not self.grid.island:
             health.problems.extend(price_problems(recent.records, self.posted, self.grid.wholesale_price))
         health.problems.sort(key=lambda problem: problem.severity != "critical")

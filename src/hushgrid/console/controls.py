@@ -5,6 +5,7 @@ That is in no backup, so a control is answered with 202: only a record confirms 
 """
 
 import asyncio
+import logging
 import math
 import time
 from collections.abc import Callable
@@ -40,6 +41,8 @@ _LONGEST_STEP_S = 86_400
 """One post can replace every price that waits, since none may be further ahead than a post can reach."""
 _LAST_INTERVAL = 2**40
 _CHANGES_SHOWN = 100
+
+_log = logging.getLogger(__name__)
 
 Number = Annotated[float, Field(strict=True)]
 Edit = Callable[[Posted, Record | None], Posted]
@@ -133,10 +136,13 @@ class _Writer:
     def _post(self, edit: Edit) -> Posted:
         board = self._board
         head = board.reader.head()
-        changed = board.notices.change(
-            "grid", lambda data: edit(Posted.for_chain(data, board.timetable), head).to_bytes()
-        )
-        board.posted = posted = Posted.from_bytes(changed)
+
+        def change(data: bytes) -> bytes:
+            if not Posted.is_intact(data):  # this post may end the alarm before it is raised
+                _log.warning("what was posted beside the ledger is damaged, and this post replaces it")
+            return edit(Posted.for_chain(data, board.timetable), head).to_bytes()
+
+        board.posted = posted = Posted.from_bytes(board.notices.change("grid", change))
         return posted
 
 

@@ -35,7 +35,13 @@ def grid_problems(head: Record, meter_problem: str | None) -> Iterator[Problem]:
         yield Problem(code="meter_stale", severity="warning", message=message)
 
 
-def control_problems(head: Record | None, lost: list[Order]) -> Iterator[Problem]:
+def control_problems(head: Record | None, posted: Posted, lost: list[Order]) -> Iterator[Problem]:
+    if posted.was_damaged:
+        message = (
+            "What was posted beside the ledger was damaged, and has been dropped. "
+            "Post the wholesale prices again, and any control that no record lists."
+        )
+        yield Problem(code="posts_damaged", severity="critical", message=message)
     changes = head.controls.changes if head and head.controls else ()
     failed = [f"lost: {order.describe()}" for order in lost]
     failed += [change.what for change in changes if change.what.startswith(REFUSED)]

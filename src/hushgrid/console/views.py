@@ -22,6 +22,7 @@ ProblemCode = Literal[
     "over_limit",
     "meter_stale",
     "prices_missing",
+    "posts_damaged",
     "control_failed",
     "participation_low",
     "coordinator_silent",

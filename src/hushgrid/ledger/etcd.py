@@ -19,6 +19,7 @@ member's answer is damaged, the next is asked.
 """
 
 import base64
+import logging
 import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
@@ -32,8 +33,11 @@ from hushgrid.ledger.gateway import encoded
 from hushgrid.ledger.lease import GRACE_S, Lease, exists
 from hushgrid.ledger.location import LedgerConfig
 from hushgrid.ledger.stored import EMPTY, Fetch, Head, read_checked, read_newest
+from hushgrid.market.controls import Posted
 from hushgrid.protocol.ledger import Conflict, Damaged, Topic, Unavailable
 from hushgrid.protocol.record import Record, parse_record
+
+log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
@@ -48,7 +52,7 @@ class EtcdReader(EtcdStore):
     ) -> None:
         super().__init__(client, endpoints, prefix, first_endpoint)
         self._newest: Record | None = None
-        self._agreed: dict[str, bytes] = {}
+        self._agreed: dict[str, Any] = {}
 
     def head(self) -> Record | None:
         return self._checked(self._read_newest)
@@ -57,20 +61,23 @@ class EtcdReader(EtcdStore):
         return self._checked(partial(read_checked, first=first, limit=limit))
 
     def notice(self, topic: Topic = "notice") -> bytes:
-        return self._get(encoded(self._prefix + topic))
+        return value_of(self._find_notice(topic))
 
     def change(self, topic: Topic, change: Callable[[bytes], bytes]) -> bytes:
         """See `notices`. It compares revisions, so a write whose answer was lost is not made twice."""
         key = encoded(self._prefix + topic)
         for _ in range(_TRIES_TO_CHANGE):
-            (found,) = self._gateway.call("kv/range", {"key": key}).get("kvs", [{}])
+            try:
+                found = self._find_notice(topic)
+            except Damaged:  # members also seem to disagree while others are making changes
+                continue
             changed = change(value_of(found))
             unchanged = {"key": key, "target": "MOD", "mod_revision": found.get("mod_revision", 0)}
             look = {"request_range": {"key": key}}
             transaction = {"compare": [unchanged], "success": [put(key, changed), look], "failure": [look]}
             if _read_back(self._gateway.call("kv/txn", transaction)) == changed:
                 return changed
-        raise Unavailable("too many changes were made at once")
+        raise Unavailable("too many changes were made at once, or etcd's members disagree")
 
     def _checked(self, read: Callable[[Head, Fetch], T]) -> T:
         return self._from_an_intact_member(lambda mark, at: read(_head(mark), partial(self._fetch, at)))
@@ -93,20 +100,33 @@ class EtcdReader(EtcdStore):
                 break
         return bodies
 
-    def _get(self, key: str) -> bytes:
-        """A new value is believed once two members in a row give it.
+    def _find_notice(self, topic: Topic) -> Any:
+        key = encoded(self._prefix + topic)
+        return self._find(key, Posted.is_intact) if topic == "grid" else self._find(key)
+
+    def _find(self, key: str, is_intact: Callable[[bytes], bool] = lambda _: True) -> Any:
+        """A key's value and revision. New ones are believed once two members in a row give them.
 
         Each member judges a transaction for itself. One that compared with a damaged value would succeed on
         the damaged member alone, which would then confirm records that the others do not hold.
+        A value that is not intact is passed over, and is given only if no member has a better one.
         """
         before = self._agreed.get(key)
+        damaged: list[Any] = []
         for _ in range(2 * self._members):
-            value = only_value(self._gateway.call("kv/range", {"key": key}))
-            if value == before:
-                self._agreed[key] = value
-                return value
-            before = value
+            (found,) = self._gateway.call("kv/range", {"key": key}).get("kvs", [{}])
+            if found == before:
+                if damaged:
+                    log.warning("an etcd member's copy of %r is damaged", base64.b64decode(key))
+                self._agreed[key] = found
+                return found
+            if is_intact(value_of(found)):
+                before = found
+            else:
+                damaged.append(found)
             self._gateway.pass_over()
+        if len(damaged) == 2 * self._members:
+            return damaged[0]
         raise Damaged(f"etcd: the members disagree about {base64.b64decode(key)!r}")
 
     def _record_key(self, interval: int) -> str:
@@ -125,7 +145,7 @@ class EtcdLedger(EtcdReader):
     def lead(self) -> bool:
         if self._lease is not None:
             self._lease.still_wanted()
-        leader = self._get(self._leader_key)
+        leader = value_of(self._find(self._leader_key))
         if self._lease is not None and leader == self._claim(self._lease):
             return True
         self._drop_lease()

@@ -8,6 +8,7 @@ it posts an `Order`, which says only what to alter. The leader applies to the la
 order that was made after that record's newest change, and the next record lists each as a `Change`.
 """
 
+import zlib
 from typing import Annotated, Any, Self
 
 import msgspec
@@ -23,6 +24,10 @@ REFUSED = "refused: "
 """Begins the `what` of a change that could not be made."""
 _MOST_SPANS = 2000
 _BETWEEN_ORDERS_S = 0.001
+_MARK = b"HGP1"
+"""Then come a checksum and a msgpack map. Earlier releases wrote the map alone. No flipped bit makes the mark
+begin a map, so it can't hide the checksum."""
+_HEADER_BYTES = len(_MARK) + 4
 
 
 class Change(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -137,6 +142,8 @@ class Posted(msgspec.Struct, frozen=True):
     """The newest to be posted is last, and wins."""
     first_gate_at: float | None = None
     """Of the chain that all this is for. None if gates have no period, or if an earlier release posted it."""
+    was_damaged: bool = False
+    """So all before was dropped. It outlasts new readings, and stands until the next prices or order."""
 
     @classmethod
     def for_chain(cls, data: bytes, timetable: Timetable) -> Self:
@@ -147,14 +154,19 @@ class Posted(msgspec.Struct, frozen=True):
 
     @classmethod
     def from_bytes(cls, data: bytes) -> Self:
-        """What is missing or damaged is as if nothing had been posted."""
+        """What is missing or damaged is as if nothing had been posted, but for `was_damaged`."""
+        body = data[_HEADER_BYTES:]
         try:
-            return msgspec.msgpack.decode(data, type=cls)
+            return msgspec.msgpack.decode(body if data == _with_checksum(body) else data, type=cls)
         except (msgspec.DecodeError, UnicodeDecodeError):
-            return cls()
+            return cls(was_damaged=bool(data))
+
+    @classmethod
+    def is_intact(cls, data: bytes) -> bool:
+        return data == _with_checksum(data[_HEADER_BYTES:]) or not cls.from_bytes(data).was_damaged
 
     def to_bytes(self) -> bytes:
-        return msgspec.msgpack.encode(self)
+        return _with_checksum(msgspec.msgpack.encode(self))
 
     def with_reading(self, reading: Reading) -> Self:
         """One that comes late does not displace a later interval's."""
@@ -173,7 +185,7 @@ class Posted(msgspec.Struct, frozen=True):
         kept = [old for old in (*before, *after) if old.end > max(old.first, interval)]
         if len(kept) + len(spans) > _MOST_SPANS:
             raise OverflowError(f"At most {_MOST_SPANS} prices can wait for their gates")
-        return msgspec.structs.replace(self, wholesale=(*kept, *spans))
+        return msgspec.structs.replace(self, wholesale=(*kept, *spans), was_damaged=False)
 
     def wholesale_price(self, interval: int) -> float | None:
         covering = (span.price for span in reversed(self.wholesale) if span.first <= interval < span.end)
@@ -190,7 +202,7 @@ class Posted(msgspec.Struct, frozen=True):
         earlier: list[Order | Change] = [*self.orders, *(recorded.changes if recorded else ())]
         at = max([order.at, *(each.at + _BETWEEN_ORDERS_S for each in earlier)])
         orders = (*self.orders, msgspec.structs.replace(order, at=at))
-        return msgspec.structs.replace(self, orders=orders[-MOST_CHANGES:])
+        return msgspec.structs.replace(self, orders=orders[-MOST_CHANGES:], was_damaged=False)
 
     def controls_after(self, recorded: Controls | None, configured: Terms | None) -> Controls | None:
         """Those of the next record."""
@@ -221,6 +233,10 @@ class Posted(msgspec.Struct, frozen=True):
             scheduled_kw,
         )
         return AtGate(bid, controls)
+
+
+def _with_checksum(body: bytes) -> bytes:
+    return _MARK + zlib.crc32(body).to_bytes(4) + body
 
 
 def terms_in_force(configured: Terms, controls: Controls | None) -> Terms:

@@ -1,0 +1,18 @@
+# N160: one flipped bit beside the ledger became a fresh, wrong price
+
+Status: fixed
+
+**How it showed.** Two independent testers found it, on real processes. One flipped bit in `ledger.db.grid` turned a posted price of 60 into 120, and "generator 120 out" into 121.
+Records were fresh, and nothing was reported. On etcd, the next reading copied one member's damaged value to all three.
+
+**Cause.** What is posted had no checksum. What could not be decoded was taken as empty, in silence. A change read one member, where a plain read wants two to agree.
+
+**Fix.** It is stored as a mark, a CRC-32 and the msgpack map. A bare map is an earlier release's, and no flipped bit turns the mark into the start of a map.
+Damaged posts count as none, and raise `posts_damaged`. That is noted in what is posted next, so a reading does not end the alarm. New prices or a control do.
+On etcd a change reads as everything else does, and a copy that fails its checksum is passed over.
+
+**Test.** `tests/findings/test_n160_damaged_posts.py`. Three of its four tests failed before. The other reads an earlier release's posts.
+
+**Cost.** A new format, 21 bytes longer, which earlier releases read as empty. So upgrade all coordinators together, and post the prices again after going back.
+An earlier release's posts have no checksum until the next post. A change on etcd may read twice. With one copy, damage loses the prices, and the config's stands in until they are posted again.
+A file that is cut to nothing looks wiped. Acknowledgements of alarms still have no checksum.
