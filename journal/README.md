@@ -146,6 +146,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [T3](T3-fragile-tests.md) | other tests that failed now and then | fixed |
 | [T4](T4-starved-etcd-runs.md) | two tests with etcd fail on a machine that is three times overloaded | open |
 | [T5](T5-flood-stalls-the-emulator.md) | a flood at one cell made every emulated home miss two gates | fixed |
+| [T6](T6-two-more-fragile-tests.md) | a test sent more than a guard allows, and another took a port too soon | fixed |
 
 Suspected, and tried without harm: anonymous handshakes have no limit on CPU. Two processes replayed a TLS greeting as fast as they could, from one address or 5,000, at the coordinator, a host or the auditor of 300 homes
 on direct links. Clearing took up to 1.2 s instead of 0.2. Every interval was fresh with nobody left out, even when a host was restarted during the flood.

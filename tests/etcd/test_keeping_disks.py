@@ -159,7 +159,11 @@ def relay(port, bytes_per_s):
             while True:
                 threading.Thread(target=carry, args=(server.accept()[0],), daemon=True).start()
 
-    with socket.create_server(("127.0.0.1", port)) as server:
+    def listen():
+        with contextlib.suppress(OSError):  # an etcd that was killed may give up its lock before its port
+            return socket.create_server(("127.0.0.1", port))
+
+    with eventually(listen) as server:
         threading.Thread(target=accept, daemon=True).start()
         try:
             yield

@@ -89,13 +89,15 @@ class Client:
 
 
 @pytest.fixture
-def net(tmp_path):
-    network = Brokered(tmp_path)
+def net(tmp_path, request):
+    network = Brokered(tmp_path, **getattr(request, "param", {}))
     yield network
     network.close()
 
 
+@pytest.mark.parametrize("net", [{"agents": 120}], indirect=True, ids=["40 agents a host"])
 def test_frames_of_any_size_arrive_in_order_and_a_small_one_overtakes_for_another_peer(net):
+    """A guard would close the connection of a smaller host that had 40 MB to read."""
     sender, receiver = (net.start(host, limits=Limits(frame_bytes=64 << 20)) for host in (HOST_0, HOST_2))
     coordinator = net.start(COORDINATOR)
     for other in (receiver, coordinator):
