@@ -104,3 +104,4 @@ A second review, again by someone who wrote none of them. It read every line tha
 | `test_h12_faulty_memory`: `before_they_are_frozen` | its mark is dropped, and the record must be fresh | stricter. A new test that is expected to fail has what is left |
 | for N134: `test_choices_that_no_longer_fit_or_are_damaged_do_not_stop_the_home` | it asked that a home with damaged choices offer its whole battery, though its owner had chosen a reserve. It now asks for a pause first, and the same offer once that is ended | stricter. Not yet reviewed |
 | `test_frames_of_any_size`, and the relay in `test_keeping_disks`, for T6 | larger hosts; it waits for its port | only the set-up changed |
+| `test_adapters`: `follows_profiles_that_end_by_themselves`, for [N151](N151-meter-values.md) | the register rises by 25 kWh in two steps, where it took one | as strict. To believe one step of over `energy_kwh` in no time was the bug |

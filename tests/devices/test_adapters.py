@@ -164,7 +164,9 @@ def test_a_charger_follows_profiles_that_end_by_themselves(port, car):
             eventually(lambda: box.amps() == 6)
             assert box.amps(sent.ends_at - 160) == 6 and box.amps(sent.ends_at - 100) == 0
 
-            box.register_wh += 25_000
+            box.register_wh += 12_500
+            eventually(lambda: 6 < reading(car)["needed_kwh"] <= 7.5)
+            box.register_wh += 12_500
             eventually(lambda: reading(car)["needed_kwh"] == 0)
             car.port.command = None
         assert box.profile is None

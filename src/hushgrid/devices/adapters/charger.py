@@ -309,10 +309,14 @@ class Charger(ChargePoint):
     def _on_meter(
         self, connector_id: int, meter_value: list[dict[str, Any]], transaction_id: int | None = None
     ) -> object:
+        """Those with one timestamp are one reading: each phase may have its own."""
+        by_stamp: dict[str, list[dict[str, Any]]] = {}
         for sampled in meter_value:
-            self._read_clock(stamp := sampled["timestamp"])
+            by_stamp.setdefault(sampled["timestamp"], []).extend(sampled["sampled_value"])
+        for stamp, samples in by_stamp.items():
+            self._read_clock(stamp)
             if connector_id == self._connector:
-                self._session.read_meter(sampled["sampled_value"], _seconds(stamp), transaction_id)
+                self._session.read_meter(samples, _seconds(stamp), transaction_id)
         return call_result.MeterValues()
 
 

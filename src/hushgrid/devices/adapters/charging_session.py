@@ -7,9 +7,11 @@ unless the charger then shows that it has another.
 """
 
 import math
-from typing import Any
+from collections import defaultdict
+from dataclasses import dataclass
+from typing import Any, NamedTuple
 
-from hushgrid.devices.adapters.port import Port
+from hushgrid.devices.adapters.port import Port, uptime
 from hushgrid.devices.adapters.settings import ChargerConfig
 from hushgrid.devices.choices import next_time
 from hushgrid.devices.models.model import METER_SLACK
@@ -22,6 +24,29 @@ _LEAST_SPAN_S = 20.0
 _POWER_KEPT_S = 60.0
 _QUEUE_EMPTIED_S = 60.0
 _JITTER_S = 2.0  # timestamps may be in whole seconds, and take a while to come
+
+
+class _Meter(NamedTuple):
+    location: str
+    phase: str
+    """Empty for the total of all phases."""
+
+    @property
+    def group(self) -> tuple[str, bool]:
+        """The meters of a group add up to all that the car takes."""
+        return self.location, bool(self.phase)
+
+
+_OUTLET = _Meter("Outlet", "")
+
+
+@dataclass
+class _Register:
+    first_kwh: float
+    last_kwh: float
+    """The last that was a number, and not below the first."""
+    last_at: float
+    delivered_kwh: float = 0.0
 
 
 class ChargingSession:
@@ -40,7 +65,7 @@ class ChargingSession:
         self._full_kw = port.ranges["power_kw"][1] / METER_SLACK
         self._average_kw = self._full_kw
         self._span_start: tuple[float, float] | None = None
-        """The charger's time, and its register."""
+        """The charger's time, and the energy delivered by then."""
         self._count_afresh()
 
     def _start_afresh(self) -> None:
@@ -62,8 +87,17 @@ class ChargingSession:
         self._leaves_at = 0.0
         self._transaction = self._port.kept.get("transaction")
         self._meter_start_kwh = 0.0
-        self._first_kwh: float | None = None
-        self._delivered_kwh = 0.0
+        self._counts_since = uptime()
+        self._registers: dict[_Meter, _Register] = {}
+        self._span_start = None
+
+    @property
+    def _delivered_kwh(self) -> float:
+        """By the group that has counted most, since a charger may stop giving another. NaN for nonsense."""
+        groups: defaultdict[tuple[str, bool], float] = defaultdict(float)
+        for meter, register in self._registers.items():
+            groups[meter.group] += register.delivered_kwh
+        return math.nan if any(map(math.isnan, groups.values())) else max(groups.values(), default=0.0)
 
     def connect(self, wall_s: float) -> None:
         """A charger does not repeat the statuses that we missed, and may have lost its other messages."""
@@ -103,15 +137,28 @@ class ChargingSession:
             self._start_afresh()
         self._has_car = self.status in _PLUGGED_IN
 
-    def read_register(self, register_kwh: float) -> None:
-        """Some chargers start from 0, or in another unit, and go on with the total of their whole life."""
-        if self._first_kwh is None:
+    def read_register(self, register_kwh: float, meter: _Meter = _OUTLET) -> None:
+        """Some chargers start from 0, or in another unit, and go on with the total of their whole life.
+
+        So a step is not counted if it is over the car's whole energy, and there was no time to give it.
+        A smaller one may be of a coarse register, or from a queue of messages that come all at once.
+        """
+        if meter not in self._registers:
             if not self._has_car or not 0 < register_kwh < math.inf:
                 return
-            continues = self._meter_start_kwh <= register_kwh <= 2 * self._meter_start_kwh
-            self._first_kwh = self._meter_start_kwh if continues else register_kwh
-        delivered_kwh = register_kwh - self._first_kwh
-        self._delivered_kwh = delivered_kwh if 0 <= delivered_kwh < math.inf else math.nan
+            continues = not meter.phase and self._meter_start_kwh <= register_kwh <= 2 * self._meter_start_kwh
+            first_kwh = self._meter_start_kwh if continues else register_kwh
+            self._registers[meter] = _Register(first_kwh, first_kwh, self._counts_since)
+        register = self._registers[meter]
+        if not register.first_kwh <= register_kwh < math.inf:
+            register.delivered_kwh = math.nan
+            return
+        step_kwh = register_kwh - register.last_kwh
+        possible_kwh = METER_SLACK * self._full_kw * (uptime() - register.last_at) / 3600
+        if step_kwh > max(possible_kwh, self._config.energy_kwh):
+            register.first_kwh = register_kwh - (register.last_kwh - register.first_kwh)
+        register.last_kwh, register.last_at = register_kwh, uptime()
+        register.delivered_kwh = max(0.0, register_kwh - register.first_kwh)
 
     def read_meter(self, samples: list[dict[str, Any]], at_s: float, transaction: int | None = None) -> None:
         """`at_s` is by the charger's clock."""
@@ -119,13 +166,14 @@ class ChargingSession:
             if self._transaction not in (None, transaction):
                 self._start_afresh()
             self._transaction = transaction
-        if (power_kw := _total(samples, _POWER)) is not None:
-            self._metered = at_s, power_kw
-            self._port.report("power_kw", power_kw)
-        if (register_kwh := _total(samples, _ENERGY)) is not None:
-            self.read_register(register_kwh)
+        if powers_kw := _values(samples, _POWER):
+            self._metered = at_s, sum(powers_kw.values())
+            self._port.report("power_kw", self._metered[1])
+        if registers_kwh := _values(samples, _ENERGY):
+            for meter, register_kwh in registers_kwh.items():
+                self.read_register(register_kwh, meter)
             if self.status == "Charging":
-                self._average(register_kwh, at_s)
+                self._average(self._delivered_kwh, at_s)
                 self._port.report("power_kw", self._power_kw(at_s))
 
     def _power_kw(self, at_s: float) -> float:
@@ -140,15 +188,15 @@ class ChargingSession:
             noted_at = self._leaves_at or self._port.kept.get("leaves_at", math.inf)
             self._leaves_at = min(noted_at, next_time(self._config.departure, wall_s))
 
-    def _average(self, register_kwh: float, at_s: float) -> None:
+    def _average(self, delivered_kwh: float, at_s: float) -> None:
         """A register may count in coarse steps, so that a short span shows more than the charger can give."""
         if self._span_start is not None:
             from_s, from_kwh = self._span_start
             if at_s - from_s >= _LEAST_SPAN_S:
-                self._average_kw = min(3600 * (register_kwh - from_kwh) / (at_s - from_s), self._full_kw)
+                self._average_kw = min(3600 * (delivered_kwh - from_kwh) / (at_s - from_s), self._full_kw)
             elif at_s >= from_s:
                 return
-        self._span_start = at_s, register_kwh
+        self._span_start = at_s, delivered_kwh
 
     def report(self, wall_s: float) -> None:
         """Call often while connected. A charger speaks only of changes, so its silence means none."""
@@ -165,14 +213,23 @@ class ChargingSession:
             self._port.report("power_kw", 0.0)
 
 
-def _total(samples: list[dict[str, Any]], measurand: str) -> float | None:
-    """In kW or kWh. Chargers give a total, or each phase, or both."""
-    wanted = [
-        s for s in samples if s.get("measurand", _ENERGY) == measurand and s.get("format") != "SignedData"
-    ]
-    parts = [sample for sample in wanted if "phase" not in sample][:1] or wanted
+def _values(samples: list[dict[str, Any]], measurand: str) -> dict[_Meter, float]:
+    """In kW or kWh, at one location. Chargers give a total, or each phase, or both.
+
+    An inlet may be the whole house's connection to the grid, so it says nothing of the car.
+    """
+    values: dict[_Meter, float] = {}
+    for sample in samples:
+        meter = _Meter(sample.get("location", _OUTLET.location), sample.get("phase", "").removesuffix("-N"))
+        is_wanted = sample.get("measurand", _ENERGY) == measurand and sample.get("format") != "SignedData"
+        if is_wanted and meter.location != "Inlet":
+            values.setdefault(meter, _number(sample))
+    best = min(values, key=lambda meter: (meter.location != _OUTLET.location, meter.phase), default=_OUTLET)
+    return {meter: value for meter, value in values.items() if meter.group == best.group}
+
+
+def _number(sample: dict[str, Any]) -> float:
     try:
-        values = [float(s["value"]) / (1 if s.get("unit", "").startswith("k") else 1000) for s in parts]
+        return float(sample["value"]) / (1 if sample.get("unit", "").startswith("k") else 1000)
     except ValueError:
         return math.nan
-    return sum(values) if values else None

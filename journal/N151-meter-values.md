@@ -1,0 +1,22 @@
+# N151: lawful OCPP meter values held a car at 0 A, far short of its energy
+
+Status: partly fixed
+
+**How it showed.** An independent tester found it, on real processes. A charger that also gave its inlet's register left its car with 64% of `energy_kwh`. One that gave the inlet, or each phase,
+in a `meterValue` of its own left it with 4%. No problem was shown. A step from a session's register to that of the charger's whole life did the same.
+
+**Cause.** Every register was taken for the same one, and any rise for energy that the car had had.
+
+**Fix.** The inlet is ignored. Each other location and phase is counted from its own first reading. Values with one timestamp are one reading.
+A step of over `energy_kwh` is not counted, unless the charger had the time to give it.
+
+**Test.** `tests/devices/test_meter_values.py`.
+
+**Open.** A charger that mixes the two registers, and whose life's total is still under `energy_kwh`, leaves its car short by up to that total. So does one that changes
+register across a gap in which it could have given as much.
+
+**Failed attempt.** Counting no step of over 1 kWh beyond what there was time for. That closed the first case. But readings that come all at once, as from a charger's queue, were then lost,
+and a car that had had its energy went on hurrying. Five older tests failed.
+
+**Cost.** A charger that calls its only meter the inlet is silent while it charges, and so runs on its own default. One that goes back and forth between two registers
+is reported as nonsense at some gates. Either car gets more, never less.
