@@ -208,3 +208,26 @@ def test_a_clock_that_is_put_right_at_last_does_not_free_a_charger_with_a_right_
         device.port.command = sent = command(0.0)
         eventually(lambda: box.profiles)
         assert box.amps(sent.ends_at) == 0 and box.amps(sent.valid_until + 2) == FLAT_OUT
+
+
+def test_a_clock_that_is_set_forward_just_after_the_act_loses_no_command(tmp_path, clock, monkeypatch):
+    """N152. It steps before the adapter has seen the command, and before the household has given it."""
+    port, device, agent = free_port(), battery(), np.zeros(1, np.int32)
+    household = Household({"battery": device.port}, 300, wall=clock)
+    rows, columns = household._rows, ([0], [2.0], [0], [False], [0.0])
+
+    def step_and_rows():
+        clock.back_s = -3600
+        return rows()
+
+    with mosquitto(tmp_path, port), MqttPeer(port, {POWER: 0, SOC: 50}) as peer, running(device, port):
+        eventually(lambda: reading(device))
+        household.bids(0, agent)
+        device.port.command = before = command(2.0, lasts_s=100)
+        eventually(lambda: peer.last_json(SETPOINT).get("valid_until") == before.valid_until)
+        monkeypatch.setattr(household, "_rows", step_and_rows)
+        household.act(Setpoints(0, "hash", 80.0, ("battery",), agent, *map(np.array, columns)))
+        eventually(lambda: peer.last_json(SETPOINT)["valid_until"] != before.valid_until)
+        sent = peer.last_json(SETPOINT)
+    assert (sent["setpoint_kw"], sent["stale"]) == (2.0, False)
+    assert 200 < sent["valid_for_s"] <= 320 and 200 < sent["valid_until"] - clock.true() <= 320

@@ -132,6 +132,8 @@ class Household:
         self._fresh_until = -math.inf
         self._period_ends_at = 0.0
         """Unix seconds. Of the latest setpoints."""
+        self._period_over_at = -math.inf
+        """The same, in uptime."""
         self._set_back = SetBack(now, wall)
         """Since they came."""
         self._resuming_kw: dict[str, float] | None = None
@@ -250,7 +252,7 @@ class Household:
         self._latest, self._acted_at = setpoints, self._now()
         if self._agent[0] < 0 and len(setpoints.agent):  # it has not bid since a restart
             self._agent = setpoints.agent[:1]
-        self._period_ends_at = self._wall() + left_s
+        self._period_ends_at, self._period_over_at = self._wall() + left_s, self._now() + left_s
         self._set_back = SetBack(self._now, self._wall)
         self._fresh_until = self._now() + left_s + _GATE_JITTER_S if _are_fresh(setpoints) else -math.inf
 
@@ -371,15 +373,16 @@ class Household:
         held_kw = np.array([device.held_kw or 0.0 for device in self._devices.values()])
         powers_kw = held_within(rows, rows.device, held_kw).tolist()
         spare_kw = self._spare_kw(powers_kw)
+        left_s = self._bid_left_s() if stale else self._period_over_at - self._now()
         for device, power_kw in zip(self._devices.values(), powers_kw, strict=True):
             if is_out and not host_is_silent:
-                device.port.command = Command(0.0, stale, ends_at, ends_at + GRACE_S)
+                device.port.give(Command(0.0, stale, ends_at, ends_at + GRACE_S), left_s)
             elif device.held_kw is None or host_is_silent:
                 device.port.command = None
             else:
                 device.port.spare_kw = spare_kw
                 is_stale = stale or _is_cut(device, power_kw)
-                device.port.command = Command(power_kw, is_stale, ends_at, ends_at + GRACE_S)
+                device.port.give(Command(power_kw, is_stale, ends_at, ends_at + GRACE_S), left_s)
 
     def _spare_kw(self, powers_kw: list[float]) -> float:
         """Each solar device's share of what the home could give beyond those powers."""

@@ -197,14 +197,16 @@ class Bridge:
             await backlog.clear(client, f"{self._config.prefix}/{_UNUSED_TOPIC}")
             stopping = stop.is_set()
             if time.monotonic() >= repeat_at:
-                sent = {name: sent[name] for name in sent if _is_running_out(self._ports[name].command)}
+                commands = {name: self._ports[name].command_and_left_s() for name in sent}
+                sent = {name: sent[name] for name in sent if _is_running_out(*commands[name])}
                 sent_status, repeat_at = b"", time.monotonic() + _REPEAT_S
                 switched.clear()
             await self._switch(client, switched)
             for name, port in self._ports.items():
-                command = port.command
-                if name not in sent or _is_news(command, sent[name]):
-                    payload = _payload(command, is_over=name not in sent and _is_running_out(command))
+                command, left_s = port.command_and_left_s()
+                if name not in sent or _is_news(command, left_s, sent[name]):
+                    is_over = name not in sent and _is_running_out(command, left_s)
+                    payload = _payload(command, left_s, is_over)
                     await client.publish(f"{self._config.prefix}/{name}/setpoint", payload, qos=1)
                 sent[name] = command
             if (status := self._status()) != sent_status:
@@ -230,19 +232,19 @@ def _own_sources(config: MqttConfig, device: Device) -> list[tuple[str, Source]]
     return [(reading, Source(f"{config.prefix}/{device.name}/{reading}")) for reading in readings]
 
 
-def _is_running_out(command: Command | None) -> bool:
+def _is_running_out(command: Command | None, left_s: float) -> bool:
     """Its period is over, so to repeat it would pass it off as fresh."""
-    return command is not None and not command.stale and time.time() > command.ends_at
+    return command is not None and not command.stale and left_s < 0
 
 
-def _is_news(command: Command | None, sent: Command | None) -> bool:
+def _is_news(command: Command | None, left_s: float, sent: Command | None) -> bool:
     """The times of one that is running out change only with the clock, and it is about to be replaced."""
-    if command and sent and _is_running_out(command):
+    if command and sent and _is_running_out(command, left_s):
         return (command.setpoint_kw, command.stale) != (sent.setpoint_kw, sent.stale)
     return command != sent
 
 
-def _payload(command: Command | None, is_over: bool = False) -> bytes:
+def _payload(command: Command | None, left_s: float, is_over: bool) -> bytes:
     """`is_over` is for a new connection, which after a pause can come before the command is marked stale."""
     if command is None:
         return msgspec.json.encode({"setpoint_kw": None})
@@ -251,6 +253,6 @@ def _payload(command: Command | None, is_over: bool = False) -> bytes:
             "setpoint_kw": command.setpoint_kw,
             "stale": command.stale or is_over,
             "valid_until": command.valid_until,
-            "valid_for_s": round(max(0.0, command.valid_until - time.time()), 1),
+            "valid_for_s": round(max(0.0, left_s + command.valid_until - command.ends_at), 1),
         }
     )

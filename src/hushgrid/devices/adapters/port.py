@@ -61,6 +61,14 @@ class Command(NamedTuple):
     """Unix seconds. Unless renewed by then, the device must go back to its own default."""
 
 
+class _Given(NamedTuple):
+    command: Command
+    set_back: SetBack
+    at: float
+    lasts_s: float
+    """From then until its `ends_at`."""
+
+
 class _Sample(NamedTuple):
     value: float
     at: float
@@ -76,7 +84,7 @@ class Port:
     ) -> None:
         self.model = model
         self.ranges = {name: (float(low), float(high)) for name, (low, high) in model.readings().items()}
-        self._given_command: tuple[Command, SetBack, float] | None = None
+        self._given_command: _Given | None = None
         self.fault: str | None = None
         """Set by an adapter while the device won't do as it is told."""
         self.paused = False
@@ -95,19 +103,31 @@ class Port:
     @property
     def command(self) -> Command | None:
         """None leaves the device to its own default. Its times are by the clock as it is set now."""
-        if (given := self._given_command) is None:
-            return None
-        command, back_s = given[0], given[1].seconds()
-        return command._replace(ends_at=command.ends_at - back_s, valid_until=command.valid_until - back_s)
+        return self.command_and_left_s()[0]
 
     @command.setter
     def command(self, command: Command | None) -> None:
-        self._given_command = None if command is None else (command, SetBack(), self._now())
+        if command is None:
+            self._given_command = None
+        else:
+            self.give(command, command.ends_at - time.time())
+
+    def give(self, command: Command, left_s: float) -> None:
+        """`left_s` until its `ends_at`, which the clock no longer shows if it has been set forward."""
+        self._given_command = _Given(command, SetBack(), self._now(), left_s)
+
+    def command_and_left_s(self) -> tuple[Command | None, float]:
+        """With the seconds until its `ends_at`, however the clock has been set."""
+        if (given := self._given_command) is None:
+            return None, math.inf
+        command, back_s = given.command, given.set_back.seconds()
+        command = command._replace(ends_at=command.ends_at - back_s, valid_until=command.valid_until - back_s)
+        return command, given.at + given.lasts_s - self._now()
 
     @property
     def command_age_s(self) -> float:
         given = self._given_command
-        return 0.0 if given is None else self._now() - given[2]
+        return 0.0 if given is None else self._now() - given.at
 
     @property
     def has_reported_power(self) -> bool:
