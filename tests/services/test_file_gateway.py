@@ -82,3 +82,22 @@ def test_setpoints_are_written_out(tmp_path):
         ["3", "4", "ev", "0.1", "0", "0", "41.5", "ab", "1200.0", "7.5"],
         ["3", "7", "heat, pump", "-2.5", "2", "1", "41.5", "ab", "", "7.5"],
     ]
+
+
+@pytest.mark.parametrize("parquet", [False, True])
+@pytest.mark.parametrize("name", ["Interval", "interval ", "intervall", "intreval", "interval_id"])
+def test_a_mistyped_interval_column_does_not_add_up_all_intervals(tmp_path, name, parquet):
+    """N153."""
+    path = tmp_path / "bids.csv"
+    rows = "".join(f"{interval},{agent},base,1,1,0,0\n" for interval in (2, 3) for agent in AGENTS)
+    path.write_text(f"{name},{HEADER}\n{rows}")
+    if parquet:
+        pyarrow.parquet.write_table(pyarrow.csv.read_csv(path), tmp_path / "bids.parquet")
+        path.unlink()
+    assert FileGateway(tmp_path).bids(3, AGENTS).unsound_agents().tolist() == [4, 7]
+    assert f"column {name!r} looks like interval" in (tmp_path / "problems.txt").read_text()
+
+
+def test_other_columns_are_ignored(tmp_path):
+    (tmp_path / "bids.csv").write_text(f"{HEADER},note\n4,base,1,1,0,0,a\n7,base,1,1,0,0,b\n")
+    assert not len(FileGateway(tmp_path).bids(3, AGENTS).unsound_agents())

@@ -7,6 +7,7 @@ import csv
 import os
 from collections import Counter
 from collections.abc import Sequence
+from difflib import get_close_matches
 from itertools import takewhile
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -53,6 +54,15 @@ def read_table(path: Path) -> BidTable:
     return table
 
 
+def _refuse_mistyped_interval(names: list[str]) -> None:
+    """Without that column, the rows of all intervals would add up to one bid."""
+    if "interval" in names:
+        return
+    for name in names:
+        if "interval" in name.lower() or get_close_matches(name.lower(), ["interval"], cutoff=0.75):
+            raise ValueError(f"column {name!r} looks like interval: name it just that, or something else")
+
+
 def _read_csv(path: Path) -> BidTable:
     with path.open(encoding="utf-8-sig", errors="replace") as file:
         every_line = file.read().split("\n")
@@ -61,6 +71,7 @@ def _read_csv(path: Path) -> BidTable:
     if has_end := bool(lines) and lines[-1].strip() == END:
         lines.pop()
     header = _cells(lines.pop(0)) if lines else []
+    _refuse_mistyped_interval(header)
     rows, broken, widths = [], {}, []
     numbers = _worth_reading(header, lines)
     for number, line in enumerate(map(lines.__getitem__, numbers)):
@@ -134,7 +145,9 @@ def _read_parquet(path: Path) -> BidTable:
             return np.array([text.decode(errors="replace") for text in texts], object)
 
     try:
-        table = pq.ParquetFile(path).read(["interval", *_REQUIRED], use_threads=False)
+        file = pq.ParquetFile(path)
+        _refuse_mistyped_interval(file.schema_arrow.names)
+        table = file.read(["interval", *_REQUIRED], use_threads=False)
         return BidTable({name: cells(table[name]) for name in table.column_names}, {}, range(len(table)))
     except pa.ArrowException as error:
         raise ValueError(f"not a readable Parquet file: {error}") from error
