@@ -141,6 +141,10 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N134](N134-damaged-choices-served.md) | a flipped bit in a home's choices was served with no report | fixed |
 | [N135](N135-repeated-names.md) | devices did not hold if custom equipment repeated a name | fixed |
 | [N160](N160-damaged-posts.md) | one flipped bit beside the ledger became a fresh, wrong price | fixed |
+| [N151](N151-meter-values.md) | lawful OCPP meter values held a car at 0 A, far short of its energy | partly fixed |
+| [N152](N152-clock-forward-at-the-act.md) | a clock that stepped forward just after the act lost the new command | fixed |
+| [N153](N153-mistyped-interval.md) | a mistyped `interval` column added up the rows of all intervals | fixed |
+| [N154](N154-blueprint-and-late-setpoints.md) | the Home Assistant blueprint followed a late setpoint past its end | fixed |
 | [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
 | [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |
 | [T3](T3-fragile-tests.md) | other tests that failed now and then | fixed |

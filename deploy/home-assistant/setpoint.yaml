@@ -40,7 +40,9 @@ trigger:
   - { platform: mqtt, topic: !input availability, payload: offline }
   - { platform: homeassistant, event: start }
 action:
-  - if: "{{ trigger.id == 'setpoint' and trigger.payload_json.setpoint_kw is not none }}"
+  - if: >-
+      {{ trigger.id == 'setpoint' and trigger.payload_json.setpoint_kw is not none
+         and trigger.payload_json.valid_until > now().timestamp() }}
     then:
       - choose: []
         default: !input take_over
@@ -53,6 +55,8 @@ action:
             {% set factor = 1000 if state_attr(number, 'unit_of_measurement') == 'W' else 1 %}
             {% set wanted = trigger.payload_json.setpoint_kw * factor * (-1 if opposite_sign else 1) %}
             {{ ([state_attr(number, 'min'), wanted, state_attr(number, 'max')] | sort)[1] | round(3) }}
-      - delay: { seconds: "{{ trigger.payload_json.valid_for_s }}" }
+      - delay:  # the message may have come late, and either clock may be wrong
+          seconds: >-
+            {{ max(0, min(trigger.payload_json.valid_for_s, trigger.payload_json.valid_until - now().timestamp())) }}
   - choose: []
     default: !input hand_back
