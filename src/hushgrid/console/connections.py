@@ -17,6 +17,7 @@ import uvicorn
 from starlette.types import Scope
 from uvicorn.protocols.http.h11_impl import H11Protocol
 
+from hushgrid.system.tcp import silent_for_s
 from hushgrid.transport.places import Places
 
 _STRANGERS = 1024
@@ -43,6 +44,12 @@ def protected(scope: Scope) -> Iterator[None]:
     finally:
         if connection:
             connection.identify(scope["state"]["token"].name)
+
+
+def waited_s(scope: Scope) -> float | None:
+    """Since this request came, even if the process stood still meanwhile. None if its client has left."""
+    connection = _connection_of(scope)
+    return silent_for_s(connection.caller) if connection else 0.0
 
 
 def _connection_of(scope: Scope) -> "_Connection | None":
@@ -85,6 +92,7 @@ class Server(uvicorn.Server):
 class _Connection(H11Protocol):
     def __init__(self, server: Server, caller: socket.socket) -> None:
         super().__init__(server.config, server.server_state, app_state={_STATE_KEY: self})
+        self.caller = caller
         self._server = server
         self._life = self.loop.create_task(self._live(caller))
 

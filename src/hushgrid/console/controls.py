@@ -2,6 +2,9 @@
 
 Each writes beside the ledger, where the leader looks at its next gate, so any coordinator's console will do.
 That is in no backup, so a control is answered with 202: only a record confirms it.
+
+A client that gets no answer turns to another console, and may post something newer there. So a post is made
+only while it is young and its client still waits. That is checked within the store's compare-and-swap.
 """
 
 import asyncio
@@ -18,6 +21,7 @@ from pydantic import AwareDatetime, BaseModel, ConfigDict, Field
 
 from hushgrid.console.alarms import with_acknowledgement
 from hushgrid.console.board import Board
+from hushgrid.console.connections import waited_s
 from hushgrid.console.replies import Slots, refusals
 from hushgrid.console.views import (
     Acknowledgement,
@@ -34,6 +38,7 @@ from hushgrid.market.timetable import NOMINAL_PERIOD_S, Timetable
 from hushgrid.market.units import MAX_PRICE
 from hushgrid.protocol.ledger import Unavailable
 from hushgrid.protocol.record import Record
+from hushgrid.protocol.timeouts import POST_STANDS_S
 from hushgrid.services.coordinator.config import GridConfig
 
 _MOST_PRICES = 1000
@@ -96,22 +101,36 @@ class FiledPrices(View):
     last_interval: int
 
 
+class _Wait:
+    """A client's, for the answer to its post."""
+
+    def __init__(self, request: Request) -> None:
+        self._scope = request.scope
+        self._began_at = time.monotonic() - (waited_s(request.scope) or 0.0)
+
+    def check(self) -> None:
+        if waited_s(self._scope) is None or time.monotonic() - self._began_at > POST_STANDS_S:
+            raise HTTPException(
+                424, "This was held up for too long, so send it again, or to another console."
+            )
+
+
 class _Writer:
     def __init__(self, board: Board) -> None:
         self._board = board
         self._slots = Slots(8, "changes")
 
-    async def post(self, edit: Edit) -> Posted:
+    async def post(self, request: Request, edit: Edit) -> Posted:
         with self._slots.take():
             try:
-                return await asyncio.to_thread(self._post, edit)
+                return await asyncio.to_thread(self._post, _Wait(request), edit)
             except OverflowError as error:
                 raise HTTPException(429, f"{error}. Try again later.") from error
             except Unavailable as error:
                 message = f"The ledger did not confirm this, so send it again, or to another console: {error}"
                 raise HTTPException(424, message) from error
 
-    async def order(self, order: Order) -> ControlsState:
+    async def order(self, request: Request, order: Order) -> ControlsState:
         """Even one that seems to alter nothing is posted, since this ledger may lack its newest records."""
 
         def edit(posted: Posted, head: Record | None) -> Posted:
@@ -121,11 +140,12 @@ class _Writer:
                 raise HTTPException(400, f"{what}.")
             return posted
 
-        posted = await self.post(edit)
+        posted = await self.post(request, edit)
         self._board.orders.accept(posted.orders[-1])
         return _state(self._board, posted)
 
-    async def acknowledge(self, code: str, acknowledgement: Acknowledgement) -> None:
+    async def acknowledge(self, request: Request, code: str, acknowledgement: Acknowledgement) -> None:
+        _Wait(request).check()  # or it could silence a problem that its sender never saw
         alarms, notices = self._board.alarms, self._board.notices
         alarms.own = alarms.own | {code: acknowledgement}
         with self._slots.take(), suppress(Unavailable):  # the alarm may be that the ledger is away
@@ -133,11 +153,12 @@ class _Writer:
                 notices.change, "acknowledged", lambda data: with_acknowledgement(data, code, acknowledgement)
             )
 
-    def _post(self, edit: Edit) -> Posted:
+    def _post(self, wait: _Wait, edit: Edit) -> Posted:
         board = self._board
         head = board.reader.head()
 
         def change(data: bytes) -> bytes:
+            wait.check()
             if not Posted.is_intact(data):  # this post may end the alarm before it is raised
                 _log.warning("what was posted beside the ledger is damaged, and this post replaces it")
             return edit(Posted.for_chain(data, board.timetable), head).to_bytes()
@@ -157,7 +178,7 @@ def routes(board: Board) -> APIRouter:
 
 def _add_inputs(router: APIRouter, board: Board, writer: _Writer) -> None:
     @router.post("/meter", responses=refusals(409, 424, 429))
-    async def post_reading(body: NewReading) -> FiledReading:
+    async def post_reading(body: NewReading, request: Request) -> FiledReading:
         """The grid connection's import. The last reading before a gate counts."""
         grid = _connection(board)
         filed = []
@@ -172,11 +193,11 @@ def _add_inputs(router: APIRouter, board: Board, writer: _Writer) -> None:
             filed.append(FiledReading(interval=interval, plausible=terms.is_plausible(body.import_kw)))
             return posted.with_reading(Reading(interval, body.import_kw, came_at=came_at))
 
-        await writer.post(edit)
+        await writer.post(request, edit)
         return filed[-1]
 
     @router.post("/prices", responses=refusals(409, 424, 429))
-    async def post_prices(body: NewPrices) -> FiledPrices:
+    async def post_prices(body: NewPrices, request: Request) -> FiledPrices:
         """Wholesale prices. An interval takes the one that covers its gate. Later posts win."""
         _connection(board)
         spans = _spans(body, board.timetable)
@@ -193,7 +214,7 @@ def _add_inputs(router: APIRouter, board: Board, writer: _Writer) -> None:
                 )
             return posted.with_prices(spans, next_interval)
 
-        await writer.post(edit)
+        await writer.post(request, edit)
         return FiledPrices(first_interval=spans[0].first, last_interval=spans[-1].end - 1)
 
 
@@ -209,14 +230,16 @@ def _add_controls(router: APIRouter, board: Board, writer: _Writer) -> None:
         _connection(board)
         if not (given := body.model_dump(exclude_none=True)):
             raise HTTPException(400, "Give at least one of the terms.")
-        return await writer.order(Order(request.state.token.name, board.records.clock.now(), terms=given))
+        return await writer.order(
+            request, Order(request.state.token.name, board.records.clock.now(), terms=given)
+        )
 
     @router.delete("/controls/terms", status_code=202, responses=refusals(409, 424, 429))
     async def restore_terms(request: Request) -> ControlsState:
         """Goes back to the terms in the leader's config. Pending until it is `recorded`."""
         _connection(board)
         return await writer.order(
-            Order(request.state.token.name, board.records.clock.now(), restores_terms=True)
+            request, Order(request.state.token.name, board.records.clock.now(), restores_terms=True)
         )
 
     @router.post("/controls/generators/{agent}", status_code=202, responses=refusals(404, 424, 429))
@@ -228,7 +251,7 @@ def _add_controls(router: APIRouter, board: Board, writer: _Writer) -> None:
         if agent not in board.generators and not (controls and agent in controls.generators_out):
             raise HTTPException(404, f"This coordinator knows no generator that is agent {agent}.")
         return await writer.order(
-            Order(request.state.token.name, board.records.clock.now(), {agent: body.out})
+            request, Order(request.state.token.name, board.records.clock.now(), {agent: body.out})
         )
 
 
@@ -239,13 +262,13 @@ def _add_alarms(router: APIRouter, board: Board, writer: _Writer) -> None:
         ended = board.alarms.ended
         return ended if request.state.token.role == "operator" else list(map(without_names_of_homes, ended))
 
-    @router.post("/alarms/{code}/acknowledge", responses=refusals(404, 429))
+    @router.post("/alarms/{code}/acknowledge", responses=refusals(404, 424, 429))
     async def acknowledge(code: ProblemCode, request: Request) -> Acknowledgement:
         """On every console, until the problem ends or gets worse. Metrics go on reporting it."""
         if all(problem.code != code for problem in board.health.problems):
             raise HTTPException(404, f"There is no problem {code} at the moment.")
         acknowledgement = Acknowledgement(by=request.state.token.name, at=time.time())
-        await writer.acknowledge(code, acknowledgement)
+        await writer.acknowledge(request, code, acknowledgement)
         return acknowledgement
 
 

@@ -96,6 +96,10 @@ CELL_PATIENCE = 2 * LONGEST_SILENCE  # likewise: the least patience for a cell's
 ORDERS_STAND_S = 5.0  # then a concentrator stops its cells' work, but keeps their links
 STRAYS_EVERY_S = 2.0  # a host that has come to the wrong cell is sent its own cell's directory
 
+# A console.
+
+POST_STANDS_S = 5.0  # a post that has waited longer is refused: a newer one may have gone to another console
+
 # Clocks.
 
 CLOCK_SLACK_S = 10.0  # clocks further apart than this disagree

@@ -9,6 +9,7 @@ import contextlib
 import ipaddress
 import socket
 import ssl
+import struct
 
 from hushgrid.system.addresses import parse_address
 
@@ -16,6 +17,8 @@ _BACKLOG = 2048  # a few seconds of handshakes: in a longer queue, callers give 
 _CONNECT_S = 2.5  # the kernel's own retries grow too far apart after this
 _KEEPALIVE_IDLE_S = 2
 _TCP_RTO_MAX_MS = 44  # Linux 6.15
+_TCP_INFO = struct.Struct("B51xI")  # of `struct tcp_info`: tcpi_state and tcpi_last_data_recv
+_ESTABLISHED = 1
 
 
 def listen(host: str, port: int) -> socket.socket:
@@ -25,6 +28,17 @@ def listen(host: str, port: int) -> socket.socket:
     listener = socket.create_server((host, port), family=family, backlog=_BACKLOG, dualstack_ipv6=both)
     listener.setblocking(False)
     return listener
+
+
+def silent_for_s(tcp: socket.socket) -> float | None:
+    """Since the peer's last bytes reached this machine, read or not. None if either end has closed."""
+    try:
+        state, silent_ms = _TCP_INFO.unpack(
+            tcp.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+        )
+    except OSError:
+        return None
+    return float(silent_ms) / 1000 if state == _ESTABLISHED else None
 
 
 def default_listen(advertised: str) -> tuple[str, int]:
