@@ -29,7 +29,7 @@ groups:
         expr: max by (job) (hushgrid_problem{code="prices_missing"}) == 1
         labels: {severity: warning}
         annotations:
-          summary: The posted wholesale prices have run out or been lost, so the config's price is in use.
+          summary: The posted wholesale prices have run out or been lost, so the config's price or a backup's is in use.
       - alert: HushgridPostsDamaged
         expr: max by (job) (hushgrid_problem{code="posts_damaged"}) == 1
         labels: {severity: critical}

@@ -17,7 +17,7 @@ from hushgrid.ledger.chain import BrokenChain
 from hushgrid.ledger.export import csv_lines, jsonl_lines, write_parquet
 from hushgrid.ledger.location import LedgerFile, open_ledger, open_reader
 from hushgrid.ledger.notices import open_notices
-from hushgrid.ledger.source import locate, records_at
+from hushgrid.ledger.source import locate, posts_at, records_at
 from hushgrid.protocol.ledger import Conflict, Override, Unavailable
 from hushgrid.protocol.record import Record
 from hushgrid.system.addresses import parse_address
@@ -124,13 +124,15 @@ def _export(arguments: argparse.Namespace) -> None:
 def _backup(arguments: argparse.Namespace) -> None:
     if arguments.out.suffix in (".toml", ".jsonl"):
         raise BadInput(f"--out {arguments.out}: a backup is a SQLite file; name it .db")
-    print(f"Backed up to {arguments.out}: {_summary(back_up(records_at(arguments.source), arguments.out))}")
+    head = back_up(records_at(arguments.source), arguments.out, posts_at(arguments.source))
+    print(f"Backed up to {arguments.out}: {_summary(head)}")
 
 
 def _restore(arguments: argparse.Namespace) -> None:
-    with closing(open_ledger(locate(arguments.into), _NOT_A_COORDINATOR)) as ledger:
+    source, into = arguments.source, locate(arguments.into)
+    with closing(open_ledger(into, _NOT_A_COORDINATOR)) as ledger, closing(open_notices(into)) as notices:
         try:
-            added = restore(lambda: records_at(arguments.source), ledger)
+            added = restore(lambda: records_at(source), posts_at(source), ledger, notices)
         except Unavailable as error:
             raise Unavailable(f"{error}. What was restored stays: run this again to carry on") from error
         print(f"Added {added} records. The ledger now holds {_summary(ledger.head())}")

@@ -1,7 +1,7 @@
 """The routes that change something: readings, prices, the operator's controls and acknowledgements.
 
 Each writes beside the ledger, where the leader looks at its next gate, so any coordinator's console will do.
-That is in no backup, so a control is answered with 202: only a record confirms it.
+Hosts hold no copy of that, so a control is answered with 202: only a record confirms it.
 
 A client that gets no answer turns to another console, and may post something newer there. So a post is made
 only while it is young and its client still waits. That is checked within the store's compare-and-swap.
@@ -212,7 +212,7 @@ def _add_inputs(router: APIRouter, board: Board, writer: _Writer) -> None:
                 raise HTTPException(
                     400, f"These prices end over {_MOST_PRICES} days ahead. Check their start."
                 )
-            return posted.with_prices(spans, next_interval)
+            return posted.with_prices(spans, next_interval, board.records.clock.now())
 
         await writer.post(request, edit)
         return FiledPrices(first_interval=spans[0].first, last_interval=spans[-1].end - 1)

@@ -52,6 +52,12 @@ def control_problems(head: Record | None, posted: Posted, lost: list[Order]) -> 
 
 def price_problems(records: tuple[Record, ...], posted: Posted, tariff: float) -> Iterator[Problem]:
     """`tariff` is the config's price. A market that has used no other needs none posted."""
+    if (restored := posted.restored) and any(
+        record.interval >= restored.interval and record.committed_at < restored.at for record in records
+    ):
+        message = "The posted prices are from an old backup, so any that were posted after it are lost."
+        yield Problem(code="prices_missing", severity="warning", message=message)
+        return
     if not records or records[-1].wholesale_price != tariff:
         return
     had_others = any(record.wholesale_price not in (None, tariff) for record in records)

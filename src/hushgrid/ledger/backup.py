@@ -2,7 +2,7 @@
 
 A backup is a SQLite ledger in a single file, so whatever reads a ledger reads a backup. A restore is a series
 of ordinary appends under the lead. It therefore can't overwrite or fork anything, and one that was
-interrupted carries on where it stopped.
+interrupted carries on where it stopped. A backup also holds what was posted beside the ledger.
 """
 
 import itertools
@@ -12,7 +12,9 @@ from contextlib import closing
 from pathlib import Path
 
 from hushgrid.ledger.chain import last, linked, walk
+from hushgrid.ledger.notices import Notices
 from hushgrid.ledger.sqlite import SqliteReader, write_database
+from hushgrid.market.controls import Posted, Restored
 from hushgrid.protocol.ledger import Conflict, Ledger
 from hushgrid.protocol.record import Record
 from hushgrid.system.files import new_file
@@ -21,23 +23,22 @@ _LEAD_WAIT_S = 5.0
 """Longer than a dead leader's lease."""
 
 
-def back_up(records: Iterable[Record], path: Path) -> Record | None:
+def back_up(records: Iterable[Record], path: Path, posts: bytes = b"") -> Record | None:
     """Returns the backup's head, after reading the whole file back."""
     with new_file(path) as draft:
-        write_database(draft, linked(records))
+        write_database(draft, linked(records), posts)
         with closing(SqliteReader(draft)) as reader:
             return last(walk(reader))
 
 
-def restore(source: Callable[[], Iterable[Record]], ledger: Ledger) -> int:
+def restore(source: Callable[[], Iterable[Record]], posts: bytes, ledger: Ledger, notices: Notices) -> int:
     """Returns how many records were added. All of the source is verified before any is written."""
     newest = last(linked(source()))
     _take_lead(ledger)
     head = ledger.head()
-    if newest is None:
-        return 0
-    present = 0 if head is None else min(head.interval, newest.interval) + 1
-    records, added = itertools.islice(linked(source()), newest.interval + 1), 0
+    end, held = (record.interval + 1 if record else 0 for record in (newest, head))
+    present = min(held, end)
+    records, added = itertools.islice(linked(source()), end), 0
     shared = last(itertools.islice(records, present))
     if shared is not None and ledger.read(shared.interval, 1) != [shared]:
         raise Conflict(
@@ -49,6 +50,9 @@ def restore(source: Callable[[], Iterable[Record]], ledger: Ledger) -> int:
             _take_lead(ledger)  # reading past what is there already may have outlasted the lease
         ledger.append(record)
         added += 1
+    if posts and held <= end:  # a ledger that has gone further has left them behind
+        backup, restored = Posted.from_bytes(posts), Restored(time.time(), end)
+        notices.change("grid", lambda data: Posted.from_bytes(data).with_backup(backup, restored).to_bytes())
     return added
 
 

@@ -42,6 +42,15 @@ class SqliteReader:
     def read(self, first: int, limit: int) -> list[Record]:
         return self._checked(partial(read_checked, first=first, limit=limit))
 
+    def backed_up_posts(self) -> bytes:
+        """What was posted beside the ledger when this backup was made. Empty if the file holds none."""
+        with self._file.snapshot() as database:
+            if not database.execute("SELECT 1 FROM sqlite_master WHERE name = 'posted'").fetchall():
+                return b""
+            return b"".join(
+                data or b"" for (data,) in database.execute("SELECT CAST(data AS BLOB) FROM posted")
+            )
+
     def reports(self) -> list[str]:
         return [f"a damaged ledger was set aside as {copy}" for copy in self._file.copies_set_aside()]
 
@@ -138,7 +147,7 @@ class SqliteLedger(SqliteReader):
         return self._lock is not None and os.fstat(self._lock).st_ino == inode(self._lock_path)
 
 
-def write_database(path: Path, records: Iterable[Record]) -> None:
+def write_database(path: Path, records: Iterable[Record], posts: bytes) -> None:
     """A new ledger file in one go, with no log beside it. The caller syncs it, or discards it on failure."""
     try:
         with closing(connect(path, "rwc")) as database:
@@ -146,6 +155,8 @@ def write_database(path: Path, records: Iterable[Record]) -> None:
             _update_schema(database)
             database.execute("BEGIN")
             database.executemany(_INSERT, map(_row, records))
+            database.execute("CREATE TABLE posted (data BLOB NOT NULL)")
+            database.execute("INSERT INTO posted VALUES (?)", (posts,))
             database.execute("COMMIT")
     except sqlite3.Error as error:
         raise Unavailable(f"{path}: {error}") from error

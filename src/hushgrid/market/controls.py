@@ -23,7 +23,7 @@ MOST_CHANGES = 100
 REFUSED = "refused: "
 """Begins the `what` of a change that could not be made."""
 _MOST_SPANS = 2000
-_BETWEEN_ORDERS_S = 0.001
+_BETWEEN_POSTS_S = 0.001
 _MARK = b"HGP1"
 """Then come a checksum and a msgpack map. Earlier releases wrote the map alone. No flipped bit makes the mark
 begin a map, so it can't hide the checksum."""
@@ -134,6 +134,13 @@ class AtGate(msgspec.Struct, frozen=True):
         )
 
 
+class Restored(msgspec.Struct, frozen=True):
+    """When prices were taken from a backup, and the first interval that it had no record of."""
+
+    at: float
+    interval: int
+
+
 class Posted(msgspec.Struct, frozen=True):
     orders: Annotated[tuple[Order, ...], msgspec.Meta(max_length=MOST_CHANGES)] = ()
     """The newest, oldest first, whether or not a record has listed them."""
@@ -144,6 +151,10 @@ class Posted(msgspec.Struct, frozen=True):
     """Of the chain that all this is for. None if gates have no period, or if an earlier release posted it."""
     was_damaged: bool = False
     """So all before was dropped. It outlasts new readings, and stands until the next prices or order."""
+    priced_at: float = 0.0
+    """When prices were last posted. A restore goes by it."""
+    restored: Restored | None = None
+    """Until prices are next posted."""
 
     @classmethod
     def for_chain(cls, data: bytes, timetable: Timetable) -> Self:
@@ -177,7 +188,7 @@ class Posted(msgspec.Struct, frozen=True):
         came_at = self.reading.came_at if self.reading else None
         return msgspec.structs.replace(self, reading=None) if came_at and came_at > wall_s else self
 
-    def with_prices(self, spans: list[Span], interval: int) -> Self:
+    def with_prices(self, spans: list[Span], interval: int, now: float = 0.0) -> Self:
         """`spans` have no gaps. Forgets what they cover, and what ended before `interval`. May overflow."""
         first, end = spans[0].first, spans[-1].end
         before = (Span(old.first, min(old.end, first), old.price) for old in self.wholesale)
@@ -185,7 +196,28 @@ class Posted(msgspec.Struct, frozen=True):
         kept = [old for old in (*before, *after) if old.end > max(old.first, interval)]
         if len(kept) + len(spans) > _MOST_SPANS:
             raise OverflowError(f"At most {_MOST_SPANS} prices can wait for their gates")
-        return msgspec.structs.replace(self, wholesale=(*kept, *spans), was_damaged=False)
+        at = max(now, self.priced_at + _BETWEEN_POSTS_S)
+        return msgspec.structs.replace(
+            self, wholesale=(*kept, *spans), was_damaged=False, priced_at=at, restored=None
+        )
+
+    def with_backup(self, backup: Self, restored: Restored) -> Self:
+        """The orders of both, the later reading, and the prices of whichever had prices posted last."""
+        is_one_chain = len({self.first_gate_at, backup.first_gate_at} - {None}) < 2
+        own = self if is_one_chain else type(self)()
+        if (backup.priced_at, bool(backup.wholesale)) > (own.priced_at, bool(own.wholesale)):
+            own = msgspec.structs.replace(
+                own, wholesale=backup.wholesale, priced_at=backup.priced_at, restored=restored
+            )
+        orders = {order.at: order for order in (*backup.orders, *own.orders)}
+        readings = filter(None, (own.reading, backup.reading))
+        return msgspec.structs.replace(
+            own,
+            orders=tuple(orders[at] for at in sorted(orders))[-MOST_CHANGES:],
+            reading=max(readings, key=lambda each: (each.interval, each.came_at or 0.0), default=None),
+            first_gate_at=own.first_gate_at if backup.first_gate_at is None else backup.first_gate_at,
+            was_damaged=own.was_damaged or backup.was_damaged,
+        )
 
     def wholesale_price(self, interval: int) -> float | None:
         covering = (span.price for span in reversed(self.wholesale) if span.first <= interval < span.end)
@@ -200,7 +232,7 @@ class Posted(msgspec.Struct, frozen=True):
         if len(self.waiting(recorded)) >= MOST_CHANGES:
             raise OverflowError(f"{MOST_CHANGES} changes are waiting for the next gate")
         earlier: list[Order | Change] = [*self.orders, *(recorded.changes if recorded else ())]
-        at = max([order.at, *(each.at + _BETWEEN_ORDERS_S for each in earlier)])
+        at = max([order.at, *(each.at + _BETWEEN_POSTS_S for each in earlier)])
         orders = (*self.orders, msgspec.structs.replace(order, at=at))
         return msgspec.structs.replace(self, orders=orders[-MOST_CHANGES:], was_damaged=False)
 
