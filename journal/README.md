@@ -147,6 +147,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N154](N154-blueprint-and-late-setpoints.md) | the Home Assistant blueprint followed a late setpoint past its end | fixed |
 | [N161](N161-abandoned-posts.md) | a console that woke from a pause made abandoned posts, over newer ones | fixed |
 | [N162](N162-moved-posts.md) | moving the ledger dropped the posted prices, and moving back revived old ones | fixed |
+| [N163](N163-stream-of-a-new-chain.md) | after a new chain, a client that resumed the stream got no records | fixed |
 | [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
 | [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |
 | [T3](T3-fragile-tests.md) | other tests that failed now and then | fixed |

@@ -34,7 +34,8 @@ def routes(board: Board, keyring: Keyring) -> APIRouter:
     async def stream(request: Request, last_event_id: Annotated[int | None, Header(ge=0)] = None) -> Response:
         """A `record` event (a Summary) for each interval from the newest on, and a `health` event (a
         ClusterHealth) every 5 s and when the problems change. A record's id is its interval; a client that
-        comes back with `Last-Event-ID` gets what it missed of the newest 288."""
+        comes back with `Last-Event-ID` gets what it missed of the newest 288. An id that this
+        chain can't have reached is from an earlier chain, and gets all of them."""
         first = board.records.recent.end - 1 if last_event_id is None else last_event_id + 1
         return LongResponse(_events(board, keyring, request.state.token, first), _MEDIA_TYPE, slots)
 
@@ -45,6 +46,9 @@ async def _events(board: Board, keyring: Keyring, token: Token, first: int) -> A
     told, told_at = None, 0.0
     while token in keyring.tokens:
         recent, health = board.records.recent, board.health
+        present = board.timetable.interval_at(board.records.clock.now())
+        if present is not None and recent.error is None and first - 1 > max(present, recent.end):
+            first = 0
         for record in recent.records[max(0, first - recent.first) :]:
             summary = Summary.of(record, board.clearing_s.get(record.interval))
             yield format_sse_event(
