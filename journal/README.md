@@ -148,6 +148,8 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N161](N161-abandoned-posts.md) | a console that woke from a pause made abandoned posts, over newer ones | fixed |
 | [N162](N162-moved-posts.md) | moving the ledger dropped the posted prices, and moving back revived old ones | fixed |
 | [N163](N163-stream-of-a-new-chain.md) | after a new chain, a client that resumed the stream got no records | fixed |
+| [N164](N164-export-outlives-its-token.md) | an export went on after its token was revoked | fixed |
+| [N165](N165-token-opens-a-config.md) | `hushgrid token` made a private config readable by all | fixed |
 | [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
 | [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |
 | [T3](T3-fragile-tests.md) | other tests that failed now and then | fixed |

@@ -79,6 +79,6 @@ def _write_tokens(path: Path, entries: list[dict[str, Any]]) -> None:
         http = document.setdefault("http", tomlkit.table())
         http.pop("tokens", None)
         http["tokens"] = entries
-        replace_file(path, tomlkit.dumps(document).encode())
+        replace_file(path, tomlkit.dumps(document).encode(), like=path.stat())
     except OSError as error:
         raise BadInput(f"{path}: can't be rewritten: {error.strerror}") from error

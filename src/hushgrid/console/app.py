@@ -44,7 +44,7 @@ def build_app(board: Board, keyring: Keyring, http: HttpConfig) -> ASGIApp:
     app.include_router(api.routes(board, archive))
     app.include_router(controls.routes(board))
     app.include_router(stream.routes(board, keyring))
-    app.include_router(audit.routes(board))
+    app.include_router(audit.routes(board, keyring))
     feed = openadr.Feed(board.timetable, http.currency, board.records.clock.now)
     app.include_router(openadr.feed_routes(feed, archive))
     app.include_router(openadr.auth_routes(keyring))

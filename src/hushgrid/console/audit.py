@@ -1,17 +1,19 @@
 """The two routes that read the whole ledger on request: verification and export. One runs at a time.
 
 An export is sent as it is made and never touches the disk, which it would share with the ledger. If the
-chain breaks or the ledger goes away meanwhile, the connection is cut, so the download visibly fails.
+chain breaks, the ledger goes away or the token is revoked meanwhile, the connection is cut, so the download
+visibly fails.
 """
 
 import asyncio
 import socket
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import suppress
 from typing import Literal
 
-from fastapi import APIRouter, Response
+from fastapi import APIRouter, Request, Response
 
+from hushgrid.console.access import Keyring
 from hushgrid.console.board import Board
 from hushgrid.console.replies import LongResponse, Slots, bodies, refusals
 from hushgrid.console.views import Verification
@@ -25,7 +27,7 @@ _MEDIA_TYPES = {"csv": "text/csv", "parquet": "application/vnd.apache.parquet"}
 _CHUNK_BYTES = 1 << 18
 
 
-def routes(board: Board) -> APIRouter:
+def routes(board: Board, keyring: Keyring) -> APIRouter:
     router = APIRouter(prefix="/api")
     walks = Slots(1, "verifications and exports")
 
@@ -38,18 +40,21 @@ def routes(board: Board) -> APIRouter:
     @router.get(
         "/export", response_class=Response, responses=bodies(*_MEDIA_TYPES.values()) | refusals(424, 429)
     )
-    async def export(format: Format = "csv") -> Response:
+    async def export(request: Request, format: Format = "csv") -> Response:
         """Every record, with its generators' setpoints and who was left out."""
         if error := board.records.recent.error:
             raise Unavailable(error)
-        response = LongResponse(_exported(board.reader, format), _MEDIA_TYPES[format], walks)
+        chunks = _exported(board.reader, format, lambda: request.state.token in keyring.tokens)
+        response = LongResponse(chunks, _MEDIA_TYPES[format], walks)
         response.headers["Content-Disposition"] = f'attachment; filename="ledger.{format}"'
         return response
 
     return router
 
 
-async def _exported(reader: LedgerReader, format: Format) -> AsyncIterator[bytes]:
+async def _exported(
+    reader: LedgerReader, format: Format, is_allowed: Callable[[], bool]
+) -> AsyncIterator[bytes]:
     """The socket pair holds the writing thread to the client's pace, and stops it if the client leaves."""
     loop = asyncio.get_running_loop()
     ours, theirs = socket.socketpair()
@@ -57,6 +62,8 @@ async def _exported(reader: LedgerReader, format: Format) -> AsyncIterator[bytes
         ours.setblocking(False)
         writing = loop.run_in_executor(None, _write, reader, format, theirs)
         while chunk := await loop.sock_recv(ours, _CHUNK_BYTES):
+            if not is_allowed():
+                raise PermissionError("an export was cut off, since its token has been revoked")
             yield chunk
         await writing
 

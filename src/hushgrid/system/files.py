@@ -2,8 +2,9 @@
 
 import itertools
 import os
+import stat
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from hushgrid.system.errors import BadInput
@@ -15,17 +16,24 @@ def replace_file(
     *,
     durable: bool = True,
     private: bool = False,
+    like: os.stat_result | None = None,
     last_check: Callable[[], None] = lambda: None,
 ) -> None:
     """Readers see the old contents or the new, never a part. If it fails, the old contents stay.
 
+    With `like`, the file gets that mode, and that owner and group as far as this user may give them.
     `last_check` comes after the slow part, and may raise `OSError` to call it off.
     """
     draft = path.with_name(f".{path.name}.draft")
     draft.unlink(missing_ok=True)
     try:
-        descriptor = os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600 if private else 0o644)
+        descriptor = os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600 if private or like else 0o644)
         with os.fdopen(descriptor, "wb") as file:
+            if like:
+                with suppress(PermissionError):
+                    os.fchown(descriptor, -1, like.st_gid)
+                    os.fchown(descriptor, like.st_uid, -1)
+                os.fchmod(descriptor, stat.S_IMODE(like.st_mode))
             file.write(data)
             file.flush()
             if durable:
