@@ -150,6 +150,10 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N163](N163-stream-of-a-new-chain.md) | after a new chain, a client that resumed the stream got no records | fixed |
 | [N164](N164-export-outlives-its-token.md) | an export went on after its token was revoked | fixed |
 | [N165](N165-token-opens-a-config.md) | `hushgrid token` made a private config readable by all | fixed |
+| [N140](N140-old-directory-has-no-witnesses.md) | a leader on an old directory took "no hosts" for proof, and wrote over confirmed records | fixed |
+| [N141](N141-claims-in-a-key-change.md) | during a change of key a leader's claims counted for nothing, and two stores forked | fixed |
+| [N142](N142-standby-misses-the-directory.md) | a standby that missed one directory never got it, and could not take over | fixed |
+| [N143](N143-host-forgets-its-brokers.md) | after a change of brokers, a host that lost its `data_dir` never rejoined | fixed |
 | [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
 | [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |
 | [T3](T3-fragile-tests.md) | other tests that failed now and then | fixed |

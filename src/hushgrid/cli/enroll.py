@@ -430,7 +430,7 @@ def _place_brokers(deployment: Deployment, arguments: argparse.Namespace) -> str
     if had_brokers:
         return f"Before you do, copy {folders} to the servers of pair {pair}, and start those that are new."
     return (
-        f"Then copy {folders} to the servers, and start them. Copy {TOKEN_FILE} and "
+        f"Then copy {folders} to the servers, and start them. Copy the directory, {TOKEN_FILE} and "
         f"{BROKER_AUTHORITY_FILE} to each host and coordinator, and restart them all between two gates."
     )
 

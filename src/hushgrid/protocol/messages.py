@@ -155,6 +155,8 @@ class Claim(msgspec.Struct, frozen=True, array_like=True):
     """By interval, the first record after the operator gave up others. The auditor adds the earlier ones."""
     is_pass_saved: bool = False
     """Its leader's store holds the sealed totals of the record's pass. So one without them is another."""
+    certificate: Annotated[bytes, msgspec.Meta(max_length=2048)] = b""
+    """That of the key which signed it."""
 
     @property
     def name(self) -> tuple[int, int]:

@@ -59,13 +59,21 @@ def by_key_that_had_ended(signed: SignedRecord, membership: Membership) -> bool:
 
 
 def sign_claim(claim: Claim, coordinator: int, membership: Membership) -> Claim:
-    signature = membership.sign(_claim_statement(claim))
-    return msgspec.structs.replace(claim, signer=coordinator, signature=signature)
+    signature = membership.sign(_claim_statement(claim), as_certified=True)
+    return msgspec.structs.replace(
+        claim, signer=coordinator, signature=signature, certificate=membership.certificate
+    )
+
+
+def claimed_by_key_in_use(claim: Claim, membership: Membership) -> bool:
+    return membership.verify(claim.signer, END_OF_TIME, _claim_statement(claim), claim.signature, True)
 
 
 def claimed_record(claim: Claim, membership: Membership) -> Record | None:
-    """None unless a key that is in use has signed the claim."""
-    if not membership.verify(claim.signer, END_OF_TIME, _claim_statement(claim), claim.signature, True):
+    """None unless its signer's newest key has signed the claim, or another with which it could still lead."""
+    if not claimed_by_key_in_use(claim, membership) and not membership.verify_coordinator(
+        claim.signer, claim.certificate, _claim_statement(claim), claim.signature
+    ):
         return None
     try:
         record = parse_record(claim.record)

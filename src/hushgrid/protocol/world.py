@@ -80,10 +80,13 @@ class Membership(Protocol):
 
     @property
     def certificate(self) -> bytes:
-        """What lets others verify a host's signature."""
+        """What lets others verify a host's signature, or a coordinator's on a claim."""
 
     def verify_host(self, host: int, certificate: bytes, data: bytes, signature: bytes) -> bool:
         """Whether the authority issued that certificate to that host, it stands, and its key signed."""
+
+    def verify_coordinator(self, coordinator: int, certificate: bytes, data: bytes, signature: bytes) -> bool:
+        """Likewise, and that it has not expired. Those are the terms on which a link is let in."""
 
     @property
     def seal_key(self) -> bytes | None:
@@ -96,7 +99,8 @@ class Membership(Protocol):
     def verify_auditor(self, interval: int, data: bytes, signature: bytes) -> bool:
         """Whether a key of the auditor signed it, and the directory lets that key sign that interval."""
 
-    def sign(self, data: bytes) -> bytes: ...
+    def sign(self, data: bytes, as_certified: bool = False) -> bytes:
+        """With `as_certified`, by the key of its `certificate`, even if the directory does not list that."""
 
     def verify(
         self, coordinator: int, interval: int, data: bytes, signature: bytes, any_place: bool = False

@@ -8,7 +8,8 @@ Nobody else is let in. There is at most one link each way for a peer: a new one 
 be the remains of a machine that lost power.
 
 A host can dial only the coordinators that its directory lists. While none of them answers, it asks its
-neighbours in turn for a newer directory.
+neighbours in turn for a newer directory. An auditor gives its own to each coordinator that dials it, since a
+standby may have missed one, and nobody else would tell it.
 """
 
 import asyncio
@@ -162,6 +163,8 @@ class Links:
             self._answered[peer] = link
         else:
             self._retry_s.pop(peer, None)
+        if self._config.role == "auditor":
+            self.send(peer, encode(NewDirectory(self._membership.signed)))
         if peer.role != self._config.role:
             self._events.connected(peer)
 

@@ -4,10 +4,12 @@ A node starts from the newer of the directory that it was given and the one kept
 never goes back. If the disk is full the directory is adopted all the same, and saved when there is room.
 It refuses a genuine directory that conflicts with its own, and raises an alarm.
 It does not run under a directory whose timetable or ledger is not that of its config.
+A host hears of directories only through its brokers. So when those change it keeps a spare copy beside its
+keys, by which it finds them even if its `data_dir` is lost.
 
 A new key, its certificate and the directory that lists it may arrive in any order, with restarts in between.
-So a node keeps a copy of the last key that the directory listed. A coordinator signs with that one, and a
-host seals with it.
+So a node keeps a copy of the last key that the directory listed. A coordinator signs records with that one,
+and a host seals with it.
 
 The authority *offers* the auditor each directory itself. The leader usually passes the same one on soon, and
 between two intervals, where it costs nothing. If it has not done so in a day, the auditor adopts the offer.
@@ -46,6 +48,7 @@ from hushgrid.system.kept_file import KeptFile
 from hushgrid.transport.config import CONFIG_FILE, DIRECTORY_FILE, NodeConfig
 
 KEPT_FILE = "adopted-directory.signed"
+SPARE_FILE = "spare-directory.signed"
 OFFER_FILE = "offered-directory.signed"
 OFFER_DUE_AFTER_S = 86_400.0
 COUNTERSIGNATURE_CONTEXT = b"hushgrid countersignature 1\0"
@@ -83,7 +86,12 @@ class FileMembership:
         """Why a directory of the authority's was refused, until a newer one is adopted."""
         self.must_stop: str | None = None
         """Why the node can't go on under the newest directory, which it has kept for its next start."""
-        given = self.signed
+        self._spare_path = config.keys / SPARE_FILE
+        with contextlib.suppress(OSError, Rejected):
+            spare = self._if_newer(self._spare_path.read_bytes())
+            self.signed, self.directory = spare or (self.signed, self.directory)
+        given, self._fallback_brokers = self.signed, self.directory.brokers
+        """Those that it would dial without its `data_dir`."""
         kept = self._kept_directory.load(self._go_back_to)
         with contextlib.suppress(Rejected):
             self.signed, self.directory = self._if_newer(given) or (self.signed, self.directory)
@@ -95,6 +103,7 @@ class FileMembership:
             self._kept_directory.save(self.signed)
         if problem := self._wrong_settings(self.directory):
             raise BadInput(problem)
+        self._keep_spare()
         self._keep_listed_key()
 
     @property
@@ -147,6 +156,7 @@ class FileMembership:
             (self.signed, self.directory), self.conflict = newer, None
             log.info("adopted a directory", extra={"fields": {"version": self.fleet.version}})
             self._kept_directory.save(signed)
+            self._keep_spare()
             self._keep_listed_key()
             if seal_key is None or seal_key != self.seal_key:
                 self.seal_key_since = self.fleet.version
@@ -171,12 +181,13 @@ class FileMembership:
         except OSError:
             return b""
 
-    def sign(self, data: bytes) -> bytes:
+    def sign(self, data: bytes, as_certified: bool = False) -> bytes:
         """A coordinator's signature is held against the directory, and a host's against its certificate."""
         if self._config.role != "coordinator":
             return self.identity.key.sign(SIGNATURE_CONTEXT + data)
         label = self.directory.labels(END_OF_TIME)[0]
-        return (self._listed or self.identity).key.sign(SIGNATURE_CONTEXT + label + data)
+        signer = self.identity if as_certified else self._listed or self.identity
+        return signer.key.sign(SIGNATURE_CONTEXT + label + data)
 
     def verify(
         self, coordinator: int, interval: int, data: bytes, signature: bytes, any_place: bool = False
@@ -215,6 +226,16 @@ class FileMembership:
             case (credential, key) if credential.serial not in self.directory.revoked:
                 return _signed_by(key.public_bytes_raw(), SIGNATURE_CONTEXT + data, signature)
         return False
+
+    def verify_coordinator(self, coordinator: int, certificate: bytes, data: bytes, signature: bytes) -> bool:
+        if (vouched := self.identity.vouched_for(certificate, Peer("coordinator", coordinator))) is None:
+            return False
+        credential, key = vouched[0], vouched[1].public_bytes_raw()
+        is_revoked = credential.serial in self.directory.revoked or key in self.revoked_keys
+        if is_revoked or credential.expires_at < time.time():
+            return False
+        labels = self.directory.labels(NO_INTERVAL)
+        return any(_signed_by(key, SIGNATURE_CONTEXT + label + data, signature) for label in labels)
 
     def refresh(self) -> None:
         """Pick up a directory or a certificate that has been put in place since the last call."""
@@ -259,6 +280,22 @@ class FileMembership:
             log.error("going on with the previous key", extra={"fields": {"error": str(error)}})
             return kept, kept
         return given, self._kept_key.load(self._read_identity)
+
+    def _keep_spare(self) -> None:
+        if self._config.role != "host" or self.directory.brokers == self._fallback_brokers:
+            return
+        try:
+            replace_file(self._spare_path, self.signed)
+        except OSError as error:
+            log.warning(
+                "the brokers have changed, and it would not find them if its data_dir were lost; "
+                "copy the newest %s to %s",
+                DIRECTORY_FILE,
+                self._config.directory,
+                extra={"fields": {"error": str(error)}},
+            )
+        else:
+            self._fallback_brokers = self.directory.brokers
 
     def _keep_listed_key(self) -> None:
         if not self._is_current(self.identity):

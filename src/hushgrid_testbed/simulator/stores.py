@@ -180,7 +180,7 @@ class FixedMembership:
     def adopt(self, signed: bytes) -> None:
         """There is never a newer one."""
 
-    def sign(self, data: bytes) -> bytes:
+    def sign(self, data: bytes, as_certified: bool = False) -> bytes:
         return _stamp(self.number, data)
 
     def verify(
@@ -190,6 +190,10 @@ class FixedMembership:
 
     def verify_host(self, host: int, certificate: bytes, data: bytes, signature: bytes) -> bool:
         return signature == _stamp(host, data)
+
+    def verify_coordinator(self, coordinator: int, certificate: bytes, data: bytes, signature: bytes) -> bool:
+        """A virtual coordinator has no certificate, and no key but its newest."""
+        return False
 
 
 class FixedAuditorKeys:

@@ -253,3 +253,28 @@ def test_an_earlier_claim_that_only_one_small_host_granted_does_not_outrank_the_
     story.play_to(3.5)
     assert (len(story.ledger.records), story.ledger.confirmed[-1].interval) == (2, 2)
     story.assert_one_chain_that_clears()
+
+
+@pytest.mark.parametrize(
+    ("host", "showing", "is_finished"), [(None, 1, False), ([0] * 14 + [1, 2], 1, False), (None, 9, True)]
+)
+def test_a_replaced_keys_claim_is_finished_only_on_the_word_of_several_hosts_with_half_of_the_agents(
+    host,
+    showing,
+    is_finished,
+    monkeypatch,
+    old_key,  # noqa: F811
+):
+    """Its certificate still stands (N141)."""
+    monkeypatch.setattr(FixedMembership, "verify_coordinator", lambda _, signer, *__: signer == OLD_KEY)
+    story = Story(host=host)
+    story.play_to(1.5)
+    claim = sign_claim(m.Claim(99, 1, 2, story.forgery().body, b""), OLD_KEY, FixedMembership(None, OLD_KEY))
+    story.alter = lambda peer, message: (
+        replace(message, granted=claim)
+        if peer in story.hosts[:showing] and isinstance(message, m.Hello)
+        else message
+    )
+    story.restart_the_leader()
+    story.play_to(2.9)
+    assert (story.ledger.records[2].reason == "forged") == is_finished

@@ -1,7 +1,7 @@
 """`hushgrid enroll DIR serve`: the enrolment service. It dials every broker, and listens on nothing.
 
-It also hands each new directory to the coordinators. That is at most once an interval and between two
-clearings, so however many homes join, a cell gets one directory an interval and no pass is repeated for it.
+It also hands the newest directory to the coordinators. That is once an interval and between two clearings,
+so however many homes join, a cell gets one directory an interval and no pass is repeated for it.
 """
 
 import argparse
@@ -160,7 +160,7 @@ class _Service:
                     await server.send(subject(ENROLMENT, name), signed)
 
     def _news(self) -> tuple[list[str], bytes]:
-        """Who is to be sent which directory. The auditor gets it from the leader, and so shows that it came.
+        """Who is to be sent which directory. Any coordinator may have missed it, or lost it since.
 
         The auditor is offered it too, as after any `enroll`, so that the operator can't keep it back.
         """
@@ -169,11 +169,9 @@ class _Service:
         if books.signed != self._taken:
             replicas = deployment.nodes("auditor")
             held = ask_for_directories(deployment.authority_folder, books.register, replicas, books.signed)
-            if not any(directory.fleet.version >= version for directory in held.values()):
-                return [*map(peer_name, deployment.nodes("coordinator"))], books.signed
-            if len(held) == len(replicas):
+            if len(held) == len(replicas) and any(each.fleet.version >= version for each in held.values()):
                 self._taken = books.signed
-        return [], b""
+        return [*map(peer_name, deployment.nodes("coordinator"))], books.signed
 
     async def _work(self, work: Callable[..., T], *arguments: object) -> T:
         return await asyncio.get_running_loop().run_in_executor(self._worker, work, *arguments)

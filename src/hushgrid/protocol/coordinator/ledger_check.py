@@ -7,7 +7,8 @@ undone. So silence proves nothing: a new leader writes no record until witnesses
 2. The auditor's log is at no later interval, and nor is its newest claim. It is waited for, unless every host
    has answered, and most have run since their newest record: any other's journal may have been put back too.
 3. Hosts with most of the agents hold nothing newer. A host that says it does, and can't show it, counts as
-   silent. So does one on another chain.
+   silent. So does one on another chain, and so do agents that the ledger counts and the directory lacks.
+   A directory with no agents may be an old one too, and offers no witness.
 4. If the auditor has countersigned the next record, some of its participants are among those hosts.
 
 A key that has been replaced or has expired may have been stolen, and its thief may date a record as it likes.
@@ -36,7 +37,7 @@ from hushgrid.protocol.coordinator.market_time import MarketTime
 from hushgrid.protocol.coordinator.resources import Resources, StartOver
 from hushgrid.protocol.ledger import Override
 from hushgrid.protocol.record import Record, parse_record, unpack_agents
-from hushgrid.protocol.signing import by_key_in_use, claimed_record, is_countersigned
+from hushgrid.protocol.signing import by_key_in_use, claimed_by_key_in_use, claimed_record, is_countersigned
 from hushgrid.system.errors import Rejected
 
 log = logging.getLogger(__name__)
@@ -112,12 +113,11 @@ class LedgerCheck:
         head, claimed = self._cells.head, self.claimed
         found = [(self.claim, claimed)] if self.claim and claimed and claimed.follows(head) else []
         agents = Counter({claim.record: self._membership.fleet.agent_count // 2 for claim, _ in found})
-        for cell in self._cells.numbers:
-            for count, claim in self._witnesses_in(cell).granted:
-                record = self._record_in(claim)
-                if record and self._succeeds(record) and not self._was_given_up(record):
-                    found.append((claim, record))
-                    agents[claim.record] += count
+        for count, claim in self._granted_by_hosts():
+            record = self._record_in(claim)
+            if record and self._succeeds(record) and not self._was_given_up(record):
+                found.append((claim, record))
+                agents[claim.record] += count
         return max(
             found,
             key=lambda pair: (pair[0].is_appended, pair[1].status == "stale", agents[pair[0].record]),
@@ -126,13 +126,26 @@ class LedgerCheck:
 
     def took_part(self) -> dict[int, bytes]:
         """By pass id, as the claims say that the auditor and the hosts hold."""
-        granted = [claim for cell in self._cells.numbers for _, claim in self._witnesses_in(cell).granted]
+        granted = [claim for _, claim in self._granted_by_hosts()]
         pairs = ((claim, self._record_in(claim)) for claim in [*granted, self.claim] if claim)
         return {
             record.pass_id: claim.took_part
             for claim, record in pairs
             if record and record.pass_id is not None and claim.took_part
         }
+
+    def _granted_by_hosts(self) -> list[tuple[int, m.Claim]]:
+        """With their agents. As for a record, any key but one in use needs several hosts, with half."""
+        fleet = self._membership.fleet
+        granted = [pair for cell in self._cells.numbers for pair in self._witnesses_in(cell).granted]
+        several = int(fleet.host_sizes.max(initial=0)) + (len(fleet.carrying) > 1)
+        return [
+            (count, claim)
+            for count, claim in granted
+            if claimed_by_key_in_use(claim, self._membership)
+            or sum(n for n, each in granted if each.record == claim.record)
+            >= max(several, self._agents() / 2)
+        ]
 
     # The records that hosts show.
 
@@ -218,23 +231,24 @@ class LedgerCheck:
             return f"hosts hold newer records than the ledger, but not {first}; restore a backup"
         if self.is_overridden:
             return None
-        missing_hosts = sum(cell.missing_hosts for cell in cells)
+        answered = sum(cell.nothing_newer + cell.empty for cell in cells)
+        have_all_answered = 0 < self._agents() <= answered and not any(cell.missing_hosts for cell in cells)
         claimed = self.claimed
         reached = max(log_end.next_interval - 1 if log_end else 0, claimed.interval if claimed else 0)
         if reached > first:
             return (
                 f"the auditor's log has reached interval {reached}, so the ledger has lost "
-                f"record {first}; {self._awaited(cells) if missing_hosts else 'no host can give it back'}"
+                f"record {first}; {'no host can give it back' if have_all_answered else self._awaited(cells)}"
             )
         if claimed and claimed.interval == first and not self._succeeds(claimed):
             return f"the auditor's record {first} is on another chain: is this the right ledger?"
         has_had_a_moment = self._context.now() > self._began_at + timeouts.AUDITOR_ANSWERS_WITHIN_S
         have_run = self._has_never_cleared() or 2 * sum(c.have_run_since for c in cells) > self._agents()
-        if not missing_hosts and (log_end or (has_had_a_moment and have_run)):
+        if have_all_answered and (log_end or (has_had_a_moment and have_run)):
             return None
         unknown = f"it can't tell whether interval {first} has a record already"
         if log_end is None:
-            hosts = f", and {self._awaited(cells)}" if missing_hosts else ""
+            hosts = "" if have_all_answered else f", and {self._awaited(cells)}"
             return f"{unknown}; it waits for the auditor{hosts}"
         return None if self._are_enough(cells, log_end) else f"{unknown}; {self._awaited(cells)}"
 
@@ -275,7 +289,16 @@ class LedgerCheck:
         return max(each, key=len, default=np.empty(0, np.int32))
 
     def _agents(self) -> int:
-        return self._membership.fleet.agent_count
+        return self._membership.fleet.agent_count + self._unlisted()
+
+    def _unlisted(self) -> int:
+        """At least so many agents were enrolled after this directory, which keeps even those that left."""
+        fleet, head = self._membership.fleet, self._cells.head
+        if head is None:
+            return 0
+        homes_ever = fleet.agents - int(np.count_nonzero(fleet.generator))
+        generators = sum(agent >= fleet.agents for agent in head.generators)
+        return max(0, head.homes_enrolled - homes_ever) + generators
 
     def _has_never_cleared(self) -> bool:
         return self._cells.head is None or self._cells.head.price is None
@@ -289,6 +312,10 @@ class LedgerCheck:
 
     def _awaited(self, cells: list[m.Witnesses]) -> str:
         fleet = self._membership.fleet
+        if unlisted := self._unlisted():
+            return f"its directory lacks {unlisted} of the ledger's agents, so it waits for the newest"
+        if not fleet.agent_count:
+            return "its directory lists no agents, so it waits for one that does"
         named = sorted((host for cell in cells for host in cell.missing), key=lambda h: -fleet.size_of(h))
         hosts = ", ".join(map(str, sorted(named[:_HOSTS_NAMED])))
         more = sum(cell.missing_hosts for cell in cells) - len(named[:_HOSTS_NAMED])

@@ -1,0 +1,16 @@
+# N140: a leader on an old directory took "no hosts" for proof, and wrote over confirmed records
+
+Status: fixed
+
+**How it showed.** An independent tester, on real processes. Homes had joined by invitation, so the given `directory.signed` of the coordinator and of the auditor listed none. Both lost their `data_dir`, and a backup was restored.
+The leader wrote stale records over three fresh ones, while all eight homes were up and held them.
+
+**Cause.** The witnesses were the hosts of the leader's own directory. With none, none was missing. The homes could not correct it, since it let in no host that it did not list.
+
+**Fix.** Agents that the ledger's newest record counts, and the directory lacks, are witnesses that have not answered. A directory with no agents offers no witness at all. The leader says so, and waits. [N142](N142-standby-misses-the-directory.md) brings it the directory.
+
+**Test.** `tests/protocol/simulated/test_old_directory.py`. All three cases failed before. The tester's case now keeps every record.
+
+**Cost.** A new deployment writes no record until its first agent is enrolled, and then writes the stale ones that it owes. It can't tell itself from one that has lost everything. The same goes for a new leader after every agent is retired.
+
+**Limit.** If the backup is as old as the directory, nothing shows that the directory is old. Its own hosts must then vouch. They can be wrong only as in the rest of [F2](F2-silence-taken-for-proof.md): they missed the lost records, and the auditor's log is lost too.
