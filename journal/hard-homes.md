@@ -3,7 +3,7 @@
 Promise 5 says that no healthy home is left out again and again. A wait that is too tight breaks it in the worst way, because it
 leaves out the same homes every time. Before the lean pass, a home with a 2 Mbit/s uplink never took part in a fleet under 5,000.
 
-A host of one home has about 3.1 s for its first reply in a pass, and 1.1 s for each later one ([the timing rule](../docs/protocol.md#timing)).
+A host of one home has about 3.1 s for its first reply in a pass, and 1.1 s for each later one, or more if it [has rows to send](N172-thin-line-in-the-recovery.md) ([the timing rule](../docs/protocol.md#timing)).
 
 | home | what it needs | what makes it fit |
 |---|---|---|
@@ -50,6 +50,6 @@ The machine was shared: the first had 8 cores at a load of 5 to 56, and the seco
 
 ## What is left
 
-The thin home's secret messages reach some neighbours too late, so those edges are void, and it hands its mass to the leader itself. That is two rows, 0.54 s of the
-1.1 s that it has. Each evicted neighbour would add a row, so with two of those it would be at the limit. We did not play that. It also sends that reply two or three times, because
-it is asked again while the first is still on its way: 190 to 250 kB an interval, where other homes send 125.
+The thin home's secret messages reach some neighbours too late, so those edges are void, and it hands its mass to the leader itself. That is two rows. Receipts have since made them
+half as large again, which led to [N172](N172-thin-line-in-the-recovery.md). It also sends that reply several times, because
+it is asked again while the first is still on its way: 190 to 250 kB an interval before receipts, and up to 400 kB with them, where other homes send 125.

@@ -15,6 +15,8 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping
 from typing import Any
 
+import numpy as np
+
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
@@ -165,6 +167,8 @@ class Exchange:
             if now - step.late_since > stall_s and not had_refused:
                 self._known.stalled_in[number] = self.announce.interval
             self._overdue_s[host] += max(0.0, self._extra_s(step, now))
+            if self._overdue_s[host] and self._fleet.host_sizes[host] == self._fleet.host_homes[host] == 1:
+                self._known.slow.add(number)
 
     def lose(self, host: int, complaint: Complaint) -> None:
         if host in self.roster:
@@ -175,8 +179,8 @@ class Exchange:
     def _give_up(self, step: "_Step", now: float) -> None:
         """On those that have had their time.
 
-        A single agent gets more for its `Present` even if unknown: as much as its secret messages may take on
-        a thin line, or all that it can have if it is one of a crowd.
+        A single agent gets more even if unknown: as much as what it must send may take on a thin line. For
+        its `Present` that is all that it can have, if it is one of a crowd.
         """
         fleet, wait = self._fleet, step.wait
         is_crowd = fleet.host_sizes[list(wait.missing)].sum() > timeouts.CROWD
@@ -184,9 +188,6 @@ class Exchange:
             return
         affordable_s = timeouts.SLOWEST_REPLY_SHARE * (self._deadline_in_s - step.began_s)
         left_s = wait.began_at + min(timeouts.SLOWEST_REPLY_S, affordable_s) - now
-        may_be_sending = step.reply is m.Present and self._extra_s(step, now) < (
-            math.inf if is_crowd else timeouts.THIN_LINE_S_A_PROBE * len(self.announce.probes)
-        )
         may_be_resending = self._is_lossy and self._extra_s(step, now) < timeouts.LOSSY_EXTRA_S
         for host in sorted(wait.missing):
             number, is_single = fleet.host_numbers[host], fleet.host_sizes[host] == 1
@@ -198,10 +199,19 @@ class Exchange:
             may_have_stalled = may_be_resending and not reason and number not in self._known.silent
             if not (
                 ((is_known or may_have_stalled) and more_s > 0)
-                or (is_single and may_be_sending and spare_s > 0)
+                or (is_single and spare_s > 0 and self._may_be_sending(step, host, now, is_crowd))
             ):
                 self._known.give_up(number, step.requests[host], self._context.now() + more_s, is_known)
                 self.lose(host, "refused" if reason and not is_saving else "silent")
+
+    def _may_be_sending(self, step: "_Step", host: int, now: float, is_crowd: bool) -> bool:
+        """Whether a single agent's messages may still be on a thin line."""
+        request, probes = step.requests[host], len(self.announce.probes)
+        if isinstance(request, m.RecoveryRequest):
+            rows = sum(len(m.view(positions, np.int32)) for positions in request.wanted)
+            return now - step.wait.began_at < timeouts.THIN_ROW_S_A_PROBE * probes * rows
+        is_first = step.reply is m.Present
+        return is_first and (is_crowd or self._extra_s(step, now) < timeouts.THIN_LINE_S_A_PROBE * probes)
 
     def _extra_s(self, step: "_Step", now: float) -> float:
         """How long the missing have had beyond the least patience."""

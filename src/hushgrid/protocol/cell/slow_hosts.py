@@ -1,7 +1,8 @@
 """Which hosts are worth more time than `wait` gives, from what they did before.
 
 A host on a slow line and one that has stalled look alike until the reply comes. So the first is left out
-once, and known by its late reply from then on. Hosts have their numbers in the whole fleet.
+once, and known by its late reply from then on. A single home has some more time even if unknown, and is known
+once it has used that. Hosts have their numbers in the whole fleet.
 
 Links that lose packets stall any host now and then, until TCP has sent them again. Most such stalls end in
 time, so once many hosts have had one, all get more time, except those that have just been given up on.
