@@ -154,6 +154,10 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N141](N141-claims-in-a-key-change.md) | during a change of key a leader's claims counted for nothing, and two stores forked | fixed |
 | [N142](N142-standby-misses-the-directory.md) | a standby that missed one directory never got it, and could not take over | fixed |
 | [N143](N143-host-forgets-its-brokers.md) | after a change of brokers, a host that lost its `data_dir` never rejoined | fixed |
+| [N170](N170-a-cut-hold-goes-back.md) | in an outage, a hold that was cut went back to the older setpoint | fixed |
+| [N171](N171-before-a-new-chains-first-gate.md) | before a new chain's first gate, the old setpoints never expired | fixed |
+| [N172](N172-thin-line-in-the-recovery.md) | a home on a thin line was left out in the recovery | partly fixed |
+| [N173](N173-rows-go-back-an-interval.md) | a wiped host's rows went back an interval | fixed |
 | [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
 | [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |
 | [T3](T3-fragile-tests.md) | other tests that failed now and then | fixed |

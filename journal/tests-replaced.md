@@ -105,3 +105,4 @@ A second review, again by someone who wrote none of them. It read every line tha
 | for N134: `test_choices_that_no_longer_fit_or_are_damaged_do_not_stop_the_home` | it asked that a home with damaged choices offer its whole battery, though its owner had chosen a reserve. It now asks for a pause first, and the same offer once that is ended | stricter. Not yet reviewed |
 | `test_frames_of_any_size`, and the relay in `test_keeping_disks`, for T6 | larger hosts; it waits for its port | only the set-up changed |
 | `test_adapters`: `follows_profiles_that_end_by_themselves`, for [N151](N151-meter-values.md) | the register rises by 25 kWh in two steps, where it took one | as strict. To believe one step of over `energy_kwh` in no time was the bug |
+| the judge's rule for holding, for N170 | a device may no longer go back to its last fresh setpoint after a cut. In an interval in which it acted on no row, it may or may not have been cut | stricter for a device that acts. Looser after an interval with no row, within that interval's cut. Not yet reviewed |

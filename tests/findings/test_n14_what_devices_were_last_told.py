@@ -282,3 +282,14 @@ def test_w16_a_machine_that_another_stood_in_for_sends_no_device_back(monkeypatc
     (tmp_path / "note").write_bytes(note)
     street.play_through(2)
     assert output_kw(street) != pytest.approx(14)
+
+
+def test_n173_nor_do_a_wiped_hosts_when_the_deadline_is_close_to_the_next_gate(monkeypatch, tmp_path):
+    monkeypatch.setattr("tests.findings.one_street.DEADLINE_S", 19.5)
+    street = Street(monkeypatch, note=tmp_path / "note")
+    street.play_to(gate_s(2) - 1.9)
+    street.cluster.kill(LEADER, down_s=1000)
+    before = restart_with(street, {})
+    street.play_to(gate_s(3) + 3)
+    ages = {(each.interval, *set(each.stale_for.tolist())) for each in street.acts[before:]}
+    assert ages == {(1, 1), (2, 1)}

@@ -1,7 +1,8 @@
 """What each device must remember from one interval to the next: what to hold, and what it last acted on.
 
-A device without a fresh setpoint holds its last one, clipped to its present limits. That may be its last
-fresh setpoint or the last that it held. It may go to its default, the power nearest zero, when it has
+A device without a fresh setpoint holds its last one, clipped to its present limits. Once cut, it stays cut.
+In an interval in which it acted on no row, it may have been cut or not, so what it holds is in general a
+range. It may go to its default, the power nearest zero, when it has
 nothing to hold or its setpoint is older than `expire_after`, and must once it has held for that many rows.
 (The two differ when its host was down and skipped intervals.) After its disk was lost or rolled back,
 nobody can say what it remembers, so only its limits bind it until its next fresh setpoint.
@@ -24,8 +25,9 @@ class Memory:
     def __init__(self, expire_after: int, has_envelopes: bool) -> None:
         self._expire_after = expire_after
         self._sides = (1, -1) if has_envelopes else ()
-        self._fresh_kw: Floats = np.empty(0)
-        self._held_kw: Floats = np.empty(0)
+        self._low_kw: Floats = np.empty(0)
+        self._high_kw: Floats = np.empty(0)
+        """The ends of what it may hold."""
         self._fresh_in: Floats = np.empty(0)
         """The interval of its last fresh setpoint, or minus infinity if it may have nothing to hold."""
         self._held_rows: Ints = np.empty(0, np.int64)
@@ -36,8 +38,8 @@ class Memory:
 
     def make_room(self, before: Ints) -> None:
         if len(before):
-            self._fresh_kw = np.insert(self._fresh_kw, before, 0.0)
-            self._held_kw = np.insert(self._held_kw, before, 0.0)
+            self._low_kw = np.insert(self._low_kw, before, 0.0)
+            self._high_kw = np.insert(self._high_kw, before, 0.0)
             self._fresh_in = np.insert(self._fresh_in, before, -np.inf)
             self._held_rows = np.insert(self._held_rows, before, 0)
             self._confused = np.insert(self._confused, before, False)
@@ -49,8 +51,10 @@ class Memory:
         holding = conduct.has_row & ~conduct.fresh
         if holding.any():
             self._judge_held(np.flatnonzero(holding), offers, conduct, blame)
-        np.copyto(self._held_kw, conduct.setpoint_kw, where=conduct.has_row)
-        np.copyto(self._fresh_kw, conduct.setpoint_kw, where=conduct.fresh)
+        is_certain = conduct.fresh | (conduct.has_row & ~np.isnan(conduct.acted_at))
+        for end_kw, widen in ((self._low_kw, np.minimum), (self._high_kw, np.maximum)):
+            cut_kw = np.where(conduct.has_row, conduct.setpoint_kw, np.clip(end_kw, *offers.limits_kw))
+            np.copyto(end_kw, np.where(is_certain, cut_kw, widen(end_kw, cut_kw)), where=offers.made)
         self._fresh_in[conduct.fresh] = blame.interval
         self._fresh_in[~offers.made] = -np.inf  # an unplugged car need not remember
         self._held_rows += holding
@@ -92,7 +96,7 @@ class Memory:
 
         may_hold = self._held_rows[seats] < self._expire_after
         may_default = blame.interval - self._fresh_in[seats] > self._expire_after
-        right = may_hold & (is_at(self._held_kw[seats]) | is_at(self._fresh_kw[seats]))
+        right = may_hold & is_at(np.clip(power_kw, self._low_kw[seats], self._high_kw[seats]))
         right |= (may_default & is_at(0.0)) | (self._confused[seats] & is_at(power_kw))
         wrong = np.zeros(len(offers.agent), np.bool_)
         wrong[seats] = ~right
@@ -101,7 +105,7 @@ class Memory:
             wrong,
             "a stale device neither holds its last setpoint within its limits, nor is rightly at its default",
             setpoint_kw=conduct.setpoint_kw,
-            last_kw=self._held_kw,
+            last_kw=np.clip(conduct.setpoint_kw, self._low_kw, self._high_kw),
             least_kw=offers.limits_kw[0],
             most_kw=offers.limits_kw[1],
         )

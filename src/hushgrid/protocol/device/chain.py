@@ -8,7 +8,7 @@ import logging
 import math
 from collections import deque
 
-from hushgrid.market.timetable import Timetable
+from hushgrid.market.timetable import NOMINAL_PERIOD_S, Timetable
 from hushgrid.market.units import Index
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.device.jobs import FollowRecord, Hold
@@ -33,6 +33,7 @@ class Chain:
         timetable: Timetable,
         clock: MarketClock,
         granted: Claim | None = None,
+        holds_an_old_chains: bool = False,
     ) -> None:
         self._context = context
         self._membership = membership
@@ -46,7 +47,8 @@ class Chain:
         """The last claim. It lapses only for a leader that was told of it as it took over."""
         self._lapses_at = -math.inf
         self._told: deque[int] = deque(maxlen=_SPELLS_KEPT)
-        self._held_through = -1
+        self._holds_early = holds_an_old_chains and (timetable.interval_at(clock.own()) or 0) < 0
+        self._held_through: int | None = None
         self._told_through = -1
         """The interval of the newest record that was given to the devices. One that is only saved is not."""
         self._started_at = self._waiting_since = context.now()
@@ -95,7 +97,7 @@ class Chain:
             if newest and not superseded:
                 self._told_through = record.interval
             if newest or self._timetable.period_s is None:
-                self._held_through = -1
+                self._held_through = None
                 self._waiting_since = self._context.now()
             new.append(record)
         return new
@@ -127,12 +129,14 @@ class Chain:
         if self._context.now() - self._waiting_since <= timeouts.RECORD_SLACK_S:
             return  # just after a start, give the leader a moment to bring us up to date
         overdue = self._overdue()
-        if overdue > self._told_through and overdue != self._held_through:
+        is_due = overdue > self._told_through or (self._holds_early and self.head is None)
+        if is_due and overdue != self._held_through:
             self._held_through = overdue
             log.warning("no record for interval %d: holding the last setpoints, marked stale", overdue)
             running_s = self._context.now() - self._started_at
             started_in = self._timetable.interval_at(self._clock.read() - running_s)
-            self._context.do(Hold(overdue, agents, math.inf if started_in is None else started_in))
+            period_s = self._timetable.period_s or NOMINAL_PERIOD_S
+            self._context.do(Hold(overdue, agents, math.inf if started_in is None else started_in, period_s))
 
     def _fresh_until(self, record: Record) -> float:
         gate_at = self._timetable.gate_at(record.interval)

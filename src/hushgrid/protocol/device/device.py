@@ -45,7 +45,9 @@ class Device:
         self._life = self._context.nonce()
         self.clock = MarketClock(self._context, timeouts.clock_slack_s(timetable.period_s))
         self._gates = Gates(self._context, timetable, self.clock)
-        self._chain = Chain(self._context, membership, timetable, self.clock, recovered.granted)
+        self._chain = Chain(
+            self._context, membership, timetable, self.clock, recovered.granted, recovered.holds_an_old_chains
+        )
         self._chain.start_from(recovered.head)
         self._last_commit: tuple[Peer, int, bool, list[m.SignedRecord]] | None = None
         self._commit_at = -math.inf

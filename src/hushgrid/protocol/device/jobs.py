@@ -8,6 +8,7 @@ from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.names import Peer
 from hushgrid.market.bids import Bids
 from hushgrid.market.own_prices import OwnPrices
+from hushgrid.market.timetable import NOMINAL_PERIOD_S
 from hushgrid.market.units import Index
 from hushgrid.protocol.messages import Announce, Claim, Contradiction, Grant, SignedRecord, Summon
 from hushgrid.protocol.record import Record
@@ -20,6 +21,8 @@ class Recovered(NamedTuple):
     passes: list[Announce]
     """Those of the newest interval."""
     granted: Claim | None = None
+    holds_an_old_chains: bool = False
+    """Its devices have setpoints that must be held even before the first gate."""
 
 
 class FrozenBids(NamedTuple):
@@ -132,9 +135,11 @@ class Hold(Job[None]):
     """No record came in time: the devices mark their last setpoint stale themselves."""
 
     interval: int
+    """Negative before the first gate."""
     agents: Index
     started_in: float
     """The interval that was under way when the host started. Infinite with no period: it may be any."""
+    period_s: float = NOMINAL_PERIOD_S
 
 
 @dataclass(eq=False)

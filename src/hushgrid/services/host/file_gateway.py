@@ -166,8 +166,9 @@ class FileGateway:
 
     def told(self) -> Setpoints | None:
         """Read back from the file. Raises `ValueError` if that is not as a host left it."""
+        path = self._folder / SETPOINTS_FILE
         try:
-            text = (self._folder / SETPOINTS_FILE).read_text()
+            text, written_at = path.read_text(), path.stat().st_mtime
         except FileNotFoundError:
             return None
         if not (rows := list(csv.reader(io.StringIO(text)))[1:]):
@@ -187,7 +188,7 @@ class FileGateway:
             setpoint_kw,
             np.array(stale_for, np.int32),
             np.array(expired, np.int32) > 0,
-            np.full(len(rows), np.nan),
+            np.full(len(rows), written_at),
         )
 
     def _cut_off(self, table: BidTable, rows: Ints, bids: Bids, agents: Index) -> Index:

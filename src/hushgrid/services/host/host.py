@@ -38,8 +38,10 @@ class Host(Driver):
         self.own_prices: OwnPrices | None = None
         """The newest that its devices worked out."""
         self._store = Store(journal, equipment, world, membership, expire_after, take_outlook, last_told)
-        self.device = Device(world, number, membership, timetable, self._store.recover())
+        recovered = self._store.recover()
         self._store.recall()
+        recovered = recovered._replace(holds_an_old_chains=self._store.holds_an_old_chains)
+        self.device = Device(world, number, membership, timetable, recovered)
         super().__init__(world, membership, self.device, self._run_and_log)
         self._retried_at = world.now()
         self._wiring = self.device.wiring

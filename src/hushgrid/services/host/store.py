@@ -14,7 +14,7 @@ After construction every method runs on the worker thread, in the order submitte
 - The record is saved before the equipment moves, so a restart never falls back to an older setpoint.
 - A record's age is judged at the last moment. One that is too old is never fresh: its devices hold.
 - Devices also hold if the record is not countersigned, or contradicts itself or what they bid.
-- Whatever is held is cut to the limits that the host knows: see `limits`.
+- Whatever is held is cut to the limits that the host knows, and stays cut: see `limits`.
 - Setpoints are offered to the equipment until it takes them or newer ones come, and saved only then. So after
   a crash their record is sent again. Once their time is over they are offered as stale.
 - After a start, the journal may be an old copy. What the devices were told since outranks it: see
@@ -27,7 +27,7 @@ After construction every method runs on the worker thread, in the order submitte
 import logging
 import math
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import replace
 from functools import partial
 from typing import NamedTuple, TypeVar
@@ -48,6 +48,7 @@ from hushgrid.protocol.messages import HELLO_RECORDS_BYTES, Announce, Claim, Con
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.signing import is_countersigned, open_held_record, outlook_for
 from hushgrid.protocol.step import Senses
+from hushgrid.protocol.timeouts import CLOCK_SLACK_S
 from hushgrid.protocol.world import Membership
 from hushgrid.services.host.equipment import Equipment, TakeOutlook
 from hushgrid.services.host.frozen import Frozen
@@ -157,7 +158,7 @@ class Store:
         self._unfinished: Setpoints | None = None
         """Of a record that was saved just before a crash. It may or may not have been acted on."""
         self._held: Setpoints | None = None
-        """For want of the next record. They may have been cut to newer limits than its bids have."""
+        """For want of records, until those catch up. They may be cut to limits that no gate's bids have."""
         self._undelivered: Undelivered | None = None
         self._offered: Undelivered | None = None
         """The newest, taken or not."""
@@ -228,6 +229,14 @@ class Store:
         granted = self._newest_grant()
         self._journal.prepare()  # again, since setting an entry aside uses up its drafts
         return Recovered(head[1] if head else None, passes, granted)
+
+    @property
+    def holds_an_old_chains(self) -> bool:
+        """Whether the devices' setpoints are an earlier chain's, if the first gate is still to come."""
+        told = self._told
+        if told is None or (self._told_is_of_this_chain and told.interval >= 0):
+            return False
+        return not (told.acted_at > self._senses.wall() + CLOCK_SLACK_S).any()  # or this clock is wrong
 
     def recall(self) -> None:
         """Once, after the first `recover`."""
@@ -374,30 +383,53 @@ class Store:
         self._journal.prepare()
 
     def hold(self, job: Hold) -> None:
-        if (told := self._told) and job.interval <= told.interval:
-            if told.interval <= job.started_in < math.inf and self._senses.now() <= self._told_stands_until:
-                return  # the devices have had that record, which only the journal lacks
-            if job.interval < told.interval:  # by a clock that is behind, or on another chain
+        if (told := self._told) and job.interval < 0 and not self._told_is_of_this_chain:
+            ages_s = np.nan_to_num(self._senses.wall() - told.acted_at)
+            age = min(int(ages_s.max(initial=0.0) // job.period_s), self._expire_after + 1)
+            self._told = replace(told, interval=job.interval - age, hash=None)
+            self._told_is_of_this_chain = True
+        elif told and job.interval <= told.interval:
+            if told.interval <= job.started_in < math.inf:
+                if self._senses.now() <= self._told_stands_until:
+                    return  # the devices have had that record, which only the journal lacks
+                job = replace(job, interval=told.interval)
+            elif job.interval < told.interval:  # by a clock that is behind, or on another chain
                 as_if_now = replace(told, interval=job.interval, hash=None)
                 self._told = as_if_now if self._told_is_of_this_chain else None
         self._stop_delivering()
         newest = self._told or self._last
         price = newest.price if newest else None
         schedule = Schedule(job.interval, None, price, switched_off=self._switched_off(self._head))
-        at_the_gate = self._saved_pass(job.interval, None)[0]
         now = self._bids_now(job.interval, job.agents)
         self._take_lines(now)
         # A device that the newer setpoints lack must not go back to the journal's.
         last = self._told if self._told and self._complete_through < math.inf else self._remembered()
-        for bids in (self._limits_of(at_the_gate), now) if at_the_gate else (now,):
-            held = dispatch(bids, schedule, job.agents, last, self._limits, self._expire_after)
+        if self._held and self._held.interval <= job.interval:
+            last = self._held.remembering(last)
+        fresh = last.agent[last.stale_for <= last.interval - job.interval] if last else _NOBODY
+        for bids in self._limits_since(last, job.interval):
+            last = dispatch(bids, schedule, job.agents, last, self._limits, self._expire_after).remembering(
+                last
+            )
+        held = dispatch(now, schedule, job.agents, last, self._limits, self._expire_after)
+        if last and job.interval <= job.started_in < math.inf:  # a device with no row may have yet to report
+            stale_for = np.maximum(1, last.stale_for + np.int32(job.interval - last.interval))
+            last = cut_to(now, replace(last, interval=job.interval, stale_for=stale_for), self._limits)
+        else:
             last = held.remembering(last)
         if job.started_in > self._complete_through and self._remembered() and not self._told_is_newest:
             log.warning("the journal may be an old copy, so devices have no setpoint until a record comes")
             held = held.select(held.expired | np.isin(held.agent, held.switched_off))
-        else:
-            self._held = held
+        else:  # one that was fresh in this very interval is no older for being held
+            self._held = replace(last, stale_for=last.stale_for * ~among(last.agent, fresh))
         self._deliver(Undelivered(held, None))
+
+    def _limits_since(self, last: Setpoints | None, interval: int) -> Iterator[Bids]:
+        """At this interval's gate and those between. After a boot, nothing else shows how holds were cut."""
+        missed = interval - last.interval - 1 if last else 0
+        for gate in range(interval - missed if 0 < missed < self._expire_after else interval, interval + 1):
+            if frozen := self._saved_pass(gate, None)[0]:
+                yield self._limits_of(frozen)
 
     def save_prices(self, prices: OwnPrices) -> None:
         self._save("prices", prices.interval, prices.to_bytes())
@@ -465,16 +497,20 @@ class Store:
 
     def _apply(self, job: FollowRecord, judged: Judged) -> None:
         record = job.record
-        held, self._held = self._held, None
+        is_for_devices = job.newest and not job.superseded
         told = self._told if self._told and self._told.interval <= record.interval else None
         if told:
             self._told = None
             if told.interval < record.interval or told.hash is None:
                 self._last = told.remembering(self._last)
-        if held and held.interval == record.interval:
-            self._last = held.remembering(self._last)
+        if self._held and self._held.interval <= record.interval:
+            self._last, self._held = self._held.remembering(self._last), None
+        elif is_for_devices or self._senses.now() <= job.fresh_until:
+            self._held = None  # it was for an interval that has not come
         if judged.fresh and not judged.joined:
             self._forget_participants(record)
+            if self._held:
+                self._held = self._held.select(among(self._held.agent, record.left_out))
             self._note_lines(judged)
         if told and told.hash == record.hash:
             self._last = told.remembering(self._last)
@@ -494,7 +530,7 @@ class Store:
         if record.imbalance_kw and not among(job.agents, record.left_out).all():
             setpoints = replace(setpoints, imbalance_kw=record.imbalance_kw)
         self._unfinished = None
-        if job.newest and not job.superseded:
+        if is_for_devices:
             self._told = None
             self._deliver(Undelivered(setpoints, (job, judged), job.fresh_until))
         else:
@@ -664,8 +700,9 @@ class Store:
         """
         if self._take_outlook and (newest := self._of_newest_gate) and newest.interval > interval:
             return self._limits_of(newest)
+        gate = max(0, interval)
         try:
-            read = self._read_bids(interval, agents, self._outlook_for(interval))
+            read = replace(self._read_bids(gate, agents, self._outlook_for(gate)), interval=interval)
         except Exception as error:  # equipment can be anyone's code
             log.error("the bids can't be read, so setpoints are held within the last known limits: %r", error)
             read = Frozen(interval, Bids.from_rows([]), Bids.from_rows([]), agents, _past(agents))

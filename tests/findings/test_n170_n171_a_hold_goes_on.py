@@ -1,0 +1,136 @@
+"""N170: in an outage, a hold that was cut went back to the older setpoint.
+
+N171: before a new chain's first gate, the old chain's setpoints were neither cut nor expired.
+"""
+
+import os
+from dataclasses import replace
+
+import pytest
+
+from hushgrid.services.host.file_gateway import SETPOINTS_FILE, FileGateway
+from hushgrid_testbed.scenario.markets import Market
+from hushgrid_testbed.simulator.machines import EPOCH
+from tests.findings import one_street
+from tests.findings.one_street import BASE, BATTERY, CAR, GENERATOR, HOME, PERIOD_S, UNIT, Street, gate_s
+from tests.findings.simulated import LEADER
+from tests.findings.test_w16_old_and_lost_disks import output_kw, restart_with
+from tests.testbed.check.correct_run import correct_run
+from tests.testbed.check.test_judge import ROLES, assert_breaks, assert_clean, bids
+
+AS_AT_FIRST = [UNIT, BASE, CAR, BATTERY]
+CUT = [UNIT._replace(p_min_kw=-5), BASE, BATTERY]
+"""The generator can give only 5 kW, and the car has left."""
+
+
+def outputs_kw(street: Street, since: int) -> set[float]:
+    return {-street.told_kw(GENERATOR, each)["unit"] for each in street.acts[since:]}
+
+
+@pytest.mark.parametrize("cut", ["at the gate", "after the gate"])
+@pytest.mark.parametrize("then", ["nothing", "a restart", "the leader is back"])
+def test_n170_a_hold_that_was_cut_stays_cut(monkeypatch, tmp_path, cut, then):
+    street = Street(monkeypatch, note=tmp_path / "note")
+    street.play_through(0)
+    street.cluster.kill(
+        LEADER, down_s=gate_s(3) - 3 - street.cluster.network.now if "leader" in then else 1000
+    )
+    for auditor in street.cluster.auditors:
+        street.cluster.kill(auditor, down_s=1000)
+    street.play_to(gate_s(2) + (3 if cut == "after the gate" else -1))
+    street.rows = CUT
+    street.play_through(2)
+    since, street.rows = len(street.acts) - 1, AS_AT_FIRST
+    if then == "a restart":
+        restart_with(street, dict(street.disk.entries))
+    street.play_through(5)
+    assert (street.acts[-1].hash is not None) == ("leader" in then)
+    assert (outputs_kw(street, since), street.stale_for(GENERATOR)) == ({5}, {5})
+    assert street.told_kw(HOME) == {"base": 1, "car": 0, "battery": -5}
+
+
+def test_n170_a_host_that_has_booted_cuts_it_at_each_gate_that_it_saved(monkeypatch):
+    street = Street(monkeypatch)
+    street.play_through(0)
+    street.cluster.kill(LEADER, down_s=1000)
+    street.rows = CUT
+    street.play_through(1)
+    street.rows = AS_AT_FIRST
+    street.play_through(2)
+    since = restart_with(street, dict(street.disk.entries))
+    street.play_through(3)
+    assert (outputs_kw(street, since), street.stale_for(GENERATOR)) == ({5}, {3})
+
+
+def test_n170_a_device_that_has_yet_to_report_after_a_restart_keeps_its_hold(monkeypatch, tmp_path):
+    street = Street(monkeypatch, note=tmp_path / "note")
+    street.play_through(0)
+    street.cluster.kill(LEADER, down_s=1000)
+    street.play_through(1)
+    street.rows = CUT
+    restart_with(street, dict(street.disk.entries))
+    street.play_to(gate_s(2) - 1)
+    street.rows = AS_AT_FIRST
+    street.play_through(2)
+    assert (output_kw(street), street.told_kw(HOME)["car"], street.stale_for(HOME)) == (5, 7, {2})
+
+
+def on_a_new_chain(monkeypatch, tmp_path, first_gate_in: int, stopped_for: float = 0) -> Street:
+    """Both are in periods. The gateway's file has the old chain's 14 kW, as the host's stop left them."""
+    with monkeypatch.context() as patch:
+        old = Street(patch)
+        old.play_through(0)
+    gateway, last = FileGateway(tmp_path), old.acts[-1]
+    gateway.act(replace(last, interval=3, stale_for=last.stale_for + 1))
+    os.utime(tmp_path / SETPOINTS_FILE, (EPOCH - stopped_for * PERIOD_S,) * 2)
+    monkeypatch.setattr(one_street, "gate_s", lambda interval: gate_s(first_gate_in + interval))
+    street = Street(monkeypatch, note=tmp_path / "note")
+    street.ask_the_equipment = gateway.told
+    street.play_to(0.5)
+    restart_with(street, {})
+    street.ask_the_equipment = lambda: street.acts[-1] if street.acts else gateway.told()
+    return street
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_n171_the_old_chains_setpoints_are_held_and_cut_until_they_expire(monkeypatch, tmp_path, restarts):
+    street = on_a_new_chain(monkeypatch, tmp_path, first_gate_in=25)
+    street.play_through(-24)
+    assert (output_kw(street), street.stale_for(GENERATOR)) == (pytest.approx(14), {3})
+    if restarts:
+        restart_with(street, {})
+    street.rows = CUT
+    street.play_through(-15)
+    assert (output_kw(street), street.stale_for(GENERATOR)) == (5, {12})
+    street.play_through(-14)
+    assert street.acts[-1].expired.all() and output_kw(street) == 0
+    street.rows = AS_AT_FIRST
+    street.play_through(0)
+    assert (street.acts[-1].interval, street.stale_for(GENERATOR)) == (0, {0})
+
+
+def test_n171_they_are_held_if_no_bids_can_be_read_yet(monkeypatch, tmp_path):
+    street = on_a_new_chain(monkeypatch, tmp_path, first_gate_in=25)
+    street.before_reading = one_street.failing(OSError("no bids"))
+    street.play_through(-24)
+    assert output_kw(street) == pytest.approx(14)
+
+
+def test_n171_the_time_for_which_the_host_was_stopped_counts(monkeypatch, tmp_path):
+    street = on_a_new_chain(monkeypatch, tmp_path, first_gate_in=5, stopped_for=12)
+    street.play_through(-4)
+    assert street.acts and all(each.expired.all() for each in street.acts)
+
+
+def test_n171_a_clock_that_is_behind_the_rows_takes_none_of_them_away(monkeypatch, tmp_path):
+    street = on_a_new_chain(monkeypatch, tmp_path, first_gate_in=5, stopped_for=-100)
+    street.play_through(-2)
+    assert not street.acts
+
+
+def test_n170_the_judge_lets_no_cut_be_undone():
+    run = correct_run(Market(ROLES, [bids(1), bids(1, battery_kw=1.5), bids(1)]), late=range(1, 3))
+    assert [run.row(interval, 2, "battery")["setpoint_kw"] for interval in range(3)] == [2, 1.5, 1.5]
+    assert_clean(run)
+    run.row(2, 2, "battery")["setpoint_kw"] = 2.0
+    assert_breaks(run, 4, 2, "neither holds")
