@@ -16,6 +16,7 @@ Status: fixed
 1. `renew --csr` refuses a key that the node has had, and `request --new-key` makes another. `--compromised-since` is refused
    if it would spare the same key. Without that option, `revoke --superseded` says that the key stays in force.
 2. The file `authority/unfinished` exists while a change is written out. Any later command, `list` too, finishes the change first.
+   It left out the keys until [N191](N191-finished-without-its-keys.md).
 3. `token` locks the config from reading it to writing it, and follows links.
 
 **Test.** `tests/findings/test_h3_revocations_take_effect.py`. All its cases failed before, but for the one that guards a

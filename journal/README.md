@@ -137,6 +137,12 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N131](N131-restart-forgets-the-envelope.md) | after a restart, a home's devices could pass its envelope | fixed |
 | [N132](N132-restart-frees-a-generator-that-is-out.md) | a restart handed back a generator that was out, if it was paused or silent | fixed |
 | [N133](N133-cut-setpoint-called-fresh.md) | a setpoint that was cut after a restart was called fresh | partly fixed |
+| [N190](N190-revoke-misses-a-new-key.md) | after `recover`, `revoke` missed a certificate for a new key | fixed |
+| [N191](N191-finished-without-its-keys.md) | `enroll list` finished an interrupted change without its keys | fixed |
+| [N192](N192-a-replica-with-a-log-of-its-own.md) | a replica of the auditor with a mistyped `[log]` served from a log of its own | fixed |
+| [N193](N193-five-weeks-of-log.md) | the auditor's log kept 10,000 intervals, and not five weeks | fixed |
+| [N194](N194-an-invitation-used-twice.md) | `recover --drop-unknown` made a used invitation usable again | fixed |
+| [N195](N195-another-chains-backup.md) | `ledger restore` accepted another chain's backup | fixed |
 | [N150](N150-old-readings.md) | a reading that was old, but not yet silent, took a device past its limits | fixed |
 | [N134](N134-damaged-choices-served.md) | a flipped bit in a home's choices was served with no report | fixed |
 | [N135](N135-repeated-names.md) | devices did not hold if custom equipment repeated a name | fixed |

@@ -16,6 +16,7 @@ from hushgrid.ledger.chain import BrokenChain
 from hushgrid.ledger.etcd_store import connect, only_value
 from hushgrid.ledger.gateway import Gateway, encoded
 from hushgrid.ledger.location import LedgerConfig
+from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.auditor.log import Begun, Countersigned, IntervalLog, Newest, Opened, SetFixed
 from hushgrid.protocol.ledger import Conflict, Unavailable
 from hushgrid.protocol.messages import Claim
@@ -113,6 +114,17 @@ def test_old_intervals_are_deleted(config, opened):
     for interval in (0, 1, 2, KEPT_INTERVALS + 1):
         add(log, entries_of(interval))
     assert [page.interval for page in log.read(0, 9)] == [2, KEPT_INTERVALS + 1]
+
+
+@pytest.mark.parametrize("period_s", [10, 300])
+def test_five_weeks_are_kept_whatever_the_period(config, opened, period_s):
+    """N193: it kept 10,000 intervals."""
+    timetable = Timetable(period_s, first_gate_at=-1e9, deadline_s=period_s)
+    log = opened(config, lambda config: open_audit_log(config, timetable=timetable))
+    five_weeks_on = 1 + 35 * 86_400 // period_s
+    for interval in (0, 1, five_weeks_on):
+        add(log, entries_of(interval))
+    assert [page.interval for page in log.read(0, 9)] == [1, five_weeks_on]
 
 
 def test_a_log_begun_by_a_clock_that_was_ahead_serves_once_that_is_put_right(config, opened, monkeypatch):

@@ -74,6 +74,18 @@ def test_a_tampered_export_is_found_out(run, tmp_path, change, complaint):
     assert code == bool(complaint) and (complaint or "12 records") in said
 
 
+@pytest.mark.parametrize("off_by_s", [0, 60])
+def test_a_backup_of_another_chain_is_not_restored(run, tmp_path, target, off_by_s):
+    """N195: it filled an empty ledger, which then took no backup of its own chain."""
+    write_table(tmp_path / "plain.toml", LedgerFile(target))
+    first_gate_at = RECORDS[-1].gate_closed_at - 300 * RECORDS[-1].interval + off_by_s
+    with (tmp_path / "target.toml").open("a") as config:
+        config.write(f"\n[timetable]\nfirst_gate_at = {first_gate_at}\n")
+    code, printed = run("restore source.db --into target.toml")
+    assert (code, "another chain" in printed) == ((1, True) if off_by_s else (0, False))
+    assert f"Added {len(RECORDS) if off_by_s else 0} " in run("restore source.db --into plain.toml")[1]
+
+
 def test_a_damaged_ledger_gives_no_backup_and_restores_nothing(run, tmp_path):
     with closing(sqlite3.connect("source.db")) as database, database:
         database.execute("DELETE FROM records WHERE interval = 7")

@@ -34,7 +34,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def main(arguments: argparse.Namespace) -> int:
     selection = Selection(arguments.first, arguments.last, arguments.agent, arguments.warnings)
-    with closing(open_audit_reader(load_config(arguments.config, AuditorConfig).log)) as reader:
+    config = load_config(arguments.config, AuditorConfig)
+    with closing(open_audit_reader(config.log, config.timetable)) as reader:
         audited = selected(_reviewed(reader, selection), selection)
         try:
             with suppress(BrokenPipeError):  # as under `head`

@@ -1,4 +1,4 @@
-"""`hushgrid enroll DIR chain` and `new-chain`: the board signs the timetable and the ledger's place."""
+"""`hushgrid enroll DIR chain` and `new-chain`: the board signs the timetable, and the stores' places."""
 
 import argparse
 import math
@@ -9,7 +9,7 @@ from dataclasses import replace
 import msgspec
 
 from hushgrid.cli.deployment import Deployment, place_of
-from hushgrid.cli.etcd_options import LEDGER_ETCD
+from hushgrid.cli.etcd_options import AUDITOR_ETCD, LEDGER_ETCD
 from hushgrid.fleet.chain_listing import ChainListing
 from hushgrid.fleet.identity import AUDITOR_KEY_FILE
 from hushgrid.ledger.location import LedgerConfig
@@ -29,6 +29,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--deadline-s", type=float, help="default: the same share of the period as before")
     add("--ledger", choices=("sqlite", "etcd"), help="default: as it is, or etcd with --etcd")
     LEDGER_ETCD.add_to(parser)
+    AUDITOR_ETCD.add_to(parser)
 
 
 def timetable_of(period_s: float, first_gate_at: float | None, deadline_s: float | None) -> Timetable:
@@ -50,7 +51,7 @@ def timetable_of(period_s: float, first_gate_at: float | None, deadline_s: float
 
 
 def change(deployment: Deployment, arguments: argparse.Namespace) -> str:
-    """The deadline, or the ledger's place. The first use in an older deployment lists its chain."""
+    """The deadline, or a store's place. The first use in an older deployment lists its chain."""
     chain, before = deployment.register.directory.chain, deployment.settings.timetable
     given, fixed = (arguments.period_s, arguments.first_gate_at), (before.period_s, before.first_gate_at)
     if chain is None and (given != fixed or None in given):
@@ -70,7 +71,9 @@ def change(deployment: Deployment, arguments: argparse.Namespace) -> str:
         moved_after = (*listed.moved_after, deployment.last_closed_interval())
         listed = listed._replace(ledger=place_of(etcd), moved_after=moved_after)
     deployment.list_chain(listed, etcd)
-    return _what_configs_must_say(listed)
+    if log := _log(deployment, arguments):
+        deployment.place_auditor_log(log)
+    return _what_configs_must_say(deployment)
 
 
 def begin(deployment: Deployment, arguments: argparse.Namespace) -> str:
@@ -87,16 +90,17 @@ def begin(deployment: Deployment, arguments: argparse.Namespace) -> str:
         terms=tuple(replace(t, first_interval=0) for t in register.directory.fleet.terms[-1:])
     )
     etcd = _for_chain(etcd, number)
-    deployment.list_chain(listed := ChainListing(timetable, place_of(etcd), number), etcd)
-    log = _for_chain(deployment.settings.auditor_etcd, number)
-    deployment.change_settings(auditor_etcd=log)
+    log = _for_chain(_log(deployment, arguments), number)
+    deployment.list_chain(ChainListing(timetable, place_of(etcd), number), etcd)
+    if log:
+        deployment.place_auditor_log(log)
     for peer in deployment.nodes("auditor"):
         deployment.touch(peer)
     new_ledger = "" if etcd else " Move the coordinator's `data_dir`, with its ledger, to the archive."
     new_log = f'set `prefix = "{log.prefix}"` under [log]' if log else "move its log to the archive"
     return (
         f"Chain {number} is signed. Keep {archive} with the old ledger, which verifies against it.\n"
-        f"{_what_configs_must_say(listed)}\n"
+        f"{_what_configs_must_say(deployment)}\n"
         f"Copy {deployment.folder / DIRECTORY_FILE} to every node.{new_ledger}\n"
         f"Copy the new {AUDITOR_KEY_FILE} from its folder to each replica of the auditor, and {new_log}."
     )
@@ -127,6 +131,12 @@ def _etcd(deployment: Deployment, arguments: argparse.Namespace) -> LedgerConfig
     return given or before
 
 
+def _log(deployment: Deployment, arguments: argparse.Namespace) -> LedgerConfig | None:
+    """Where the auditor's log is to be. None is SQLite."""
+    before = deployment.settings.auditor_etcd
+    return AUDITOR_ETCD.read(arguments, (before or LedgerConfig()).prefix) or before
+
+
 def _for_chain(etcd: LedgerConfig | None, number: int) -> LedgerConfig | None:
     """A prefix of its own, so that the old chain's keys can stay where they are."""
     if etcd is None:
@@ -135,12 +145,17 @@ def _for_chain(etcd: LedgerConfig | None, number: int) -> LedgerConfig | None:
     return msgspec.structs.replace(etcd, prefix=f"{stem}chain-{number}/")
 
 
-def _what_configs_must_say(chain: ChainListing) -> str:
+def _what_configs_must_say(deployment: Deployment) -> str:
     def lines(table: dict[str, object]) -> str:
         return "".join(f"\n    {k} = {msgspec.json.encode(v).decode()}" for k, v in table.items() if v)
 
+    chain = deployment.register.directory.chain
+    assert chain is not None
+    log = (
+        f"\nUnder [log], each replica of the auditor needs:{lines(chain.log._asdict())}" if chain.log else ""
+    )
     return (
         f"Under [timetable], each host, coordinator and auditor needs this, or it stops:"
         f"{lines(msgspec.structs.asdict(chain.timetable))}\n"
-        f"Under [ledger], each coordinator needs:{lines(chain.ledger._asdict())}"
+        f"Under [ledger], each coordinator needs:{lines(chain.ledger._asdict())}{log}"
     )

@@ -16,6 +16,7 @@ import contextlib
 import math
 import os
 import time
+from collections import defaultdict
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Any
@@ -23,7 +24,9 @@ from typing import Any
 import msgspec
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.serialization import Encoding
 
+from hushgrid.cli.unfinished import UNFINISHED_FILE, Certified, Writes, read_unfinished, write_unfinished
 from hushgrid.fleet.authority import PublicKeys, certificate_pem
 from hushgrid.fleet.broker_access import BrokerAccess
 from hushgrid.fleet.broker_servers import Server, server_name, write_configs, write_servers
@@ -59,7 +62,6 @@ _AUTHORITY_FOLDER = "authority"
 _SERVICE_FOLDER = "service"
 _NODES_FOLDER = "nodes"
 _SETTINGS_FILE = "settings.toml"
-_UNFINISHED_FILE = "unfinished"
 _AGENTS_FILE = "agents.csv"
 _WHOLE_DIRECTORY_ROLES: tuple[Role, ...] = ("coordinator", "auditor", "concentrator")
 _MOST_SYNCED_ONE_BY_ONE = 100  # folders
@@ -86,7 +88,10 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             etcd = None
         elif place_of(etcd) != chain.ledger:
             etcd = _etcd_at(chain.ledger, etcd or _SQLITE_LEDGER)
-        return msgspec.structs.replace(self, timetable=chain.timetable, etcd=etcd)
+        log = self.auditor_etcd
+        if chain.log and place_of(log) != chain.log:
+            log = _etcd_at(chain.log, log or _SQLITE_LOG)
+        return msgspec.structs.replace(self, timetable=chain.timetable, etcd=etcd, auditor_etcd=log)
 
 
 def place_of(etcd: LedgerConfig | None) -> LedgerPlace:
@@ -118,11 +123,10 @@ class Deployment:
         self.register = register
         self._settings = settings
         self._saved_settings = settings
-        self._new_keys: dict[Peer, tuple[x509.Certificate, Ed25519PrivateKey | None]] = {}
-        self._touched: set[Peer] = set()
-        self._placed_pair: int | None = None
+        self.cut_short, self.not_made = read_unfinished(self.authority_folder)
+        """`save` writes out the changes that were cut short, before this one."""
+        self._writes = Writes()
         self._kept_directories: dict[Path, bytes] = {}
-        self._had_brokers = self.has_brokers
 
     @property
     def settings(self) -> Settings:
@@ -163,7 +167,7 @@ class Deployment:
     @property
     def is_unfinished(self) -> bool:
         """The last `save` was cut short, so the register may hold a change that the other files lack."""
-        return (self.authority_folder / _UNFINISHED_FILE).exists()
+        return (self.authority_folder / UNFINISHED_FILE).exists()
 
     def nodes(self, role: Role) -> list[Peer]:
         return self.register.nodes(role)
@@ -227,7 +231,8 @@ class Deployment:
         if len(set(taken)) < len(taken):
             raise BadInput("a broker takes its own port and the next, and two of these would share one")
         self.register.place_pair(pair, addresses)
-        self._placed_pair = pair
+        self._writes.placed_pair = pair
+        self._writes.first_tokens |= not pairs
         return pair
 
     def add_host(self, address: str | None) -> Peer:
@@ -253,11 +258,11 @@ class Deployment:
         return self.register.add_node("coordinator", address)
 
     def place_auditor_log(self, etcd: LedgerConfig) -> None:
-        if self.nodes("auditor"):
-            raise BadInput("the first replica fixed where the auditor's log is; leave out --auditor-etcd")
         if self.settings.etcd and set(etcd.endpoints) & set(self.settings.etcd.endpoints):
             raise BadInput("the auditor needs an etcd of its own, since the operator holds the ledger's")
         self.change_settings(auditor_etcd=etcd)
+        if chain := self.register.directory.chain:
+            self.register.list_chain(chain._replace(log=etcd.place))
 
     def add_auditor(self, address: str) -> Peer:
         if self.settings.auditor_etcd is None and self.nodes("auditor"):
@@ -279,7 +284,8 @@ class Deployment:
                 )
         requests = {peer: keys or PublicKeys.of(made[peer]) for peer, keys in nodes.items()}
         for peer, certificate in zip(requests, self.register.issue_all(requests, days, serials), strict=True):
-            self._new_keys[peer] = certificate, made.get(peer)
+            key = made[peer].private_bytes_raw() if peer in made else None
+            self._writes.certified.append(Certified(peer, certificate.public_bytes(Encoding.DER), key))
             self.touch(peer)
 
     def last_closed_interval(self, chain: ChainListing | None = None) -> int:
@@ -289,18 +295,29 @@ class Deployment:
 
     def touch(self, peer: Peer) -> None:
         """Have `save` update this node's folder. All but hosts always get a directory."""
-        self._touched.add(peer)
+        self._writes.touched.add(peer)
 
-    def save(self) -> None:
-        """In the order that nodes need things: the auditor's key, the directory, and then their own keys."""
+    def save(self, action: str = "", report: str = "") -> None:
+        """If it is cut short, the command that finishes it gives the `report` of this `action`."""
         authority = self.authority_folder
         for path, kept in self._kept_directories.items():
             replace_file(path, kept)
         if self.settings != self._saved_settings:
             write_table(authority / _SETTINGS_FILE, self.settings)
-        replace_file(authority / _UNFINISHED_FILE, b"")
-        signed = self.register.save(authority)
-        for peer in self._touched.intersection(self.nodes("auditor")):
+        changes = [*self.cut_short, msgspec.structs.replace(self._writes, action=action, report=report)]
+        write_unfinished(authority, changes)
+        self._write_out(changes, self.register.save(authority))
+        (authority / UNFINISHED_FILE).unlink()
+
+    def _write_out(self, changes: list[Writes], signed: bytes) -> None:
+        """In the order that nodes need things: the auditor's key, the directory, and then their own keys."""
+        address = self.register.directory.address  # `recover` may have dropped a node
+        touched = {peer for change in changes for peer in change.touched if address(peer) is not None}
+        certified = defaultdict(list)
+        for change in changes:
+            for each in change.certified:
+                certified[each.peer].append(each)
+        for peer in touched.intersection(self.nodes("auditor")):
             write_auditor_key(self.node_folder(peer), self.register.auditor_key)
         replace_file(self.folder / DIRECTORY_FILE, signed)
         if self.issues_ledger_keys and not (self.folder / COORDINATORS_FILE).exists():
@@ -308,20 +325,23 @@ class Deployment:
             replace_file(self.folder / COORDINATORS_FILE, certificate_pem(certificate))
         revoked = self.register.revoked_before_expiry(time.time())
         access = BrokerAccess(self.register.authority, revoked)
-        peers = sorted(self._touched.union(*map(self.nodes, _WHOLE_DIRECTORY_ROLES)))
+        peers = sorted(touched.union(*map(self.nodes, _WHOLE_DIRECTORY_ROLES)))
         durable = len(peers) < _MOST_SYNCED_ONE_BY_ONE
         written: dict[bytes, Path] = {}
-        map_in_forks(lambda peer: self._write_node(peer, signed, access, written, durable), peers)
+
+        def write_node(peer: Peer) -> None:
+            self._write_directory(peer, signed, written, durable)
+            for each in certified.get(peer, ()):
+                self._write_keys(each, access, durable)
+
+        map_in_forks(write_node, peers)
         if not durable:
             os.sync()
-        self._write_brokers(access, anew=bool(revoked))
-        if self.has_brokers and not self._had_brokers:
+        self._write_brokers(access, {change.placed_pair for change in changes}, anew=bool(revoked))
+        if self.has_brokers and any(change.first_tokens for change in changes):
             self._write_first_tokens(access)
-        (authority / _UNFINISHED_FILE).unlink()
 
-    def _write_node(
-        self, peer: Peer, signed: bytes, access: BrokerAccess, written: dict[bytes, Path], durable: bool
-    ) -> None:
+    def _write_directory(self, peer: Peer, signed: bytes, written: dict[bytes, Path], durable: bool) -> None:
         """New hosts in bulk share their directory's file by hard links, as it is most of a folder."""
         folder, directory = self.node_folder(peer), self.register.directory
         path, in_bulk = folder / DIRECTORY_FILE, not (durable or folder.exists())
@@ -334,9 +354,11 @@ class Deployment:
             path.hardlink_to(written[signed])
         else:
             replace_file(path, signed, durable=durable)
-        if peer not in self._new_keys:
-            return
-        certificate, key = self._new_keys[peer]
+
+    def _write_keys(self, certified: Certified, access: BrokerAccess, durable: bool) -> None:
+        peer, folder = certified.peer, self.node_folder(certified.peer)
+        certificate = x509.load_der_x509_certificate(certified.certificate)
+        key = Ed25519PrivateKey.from_private_bytes(certified.key) if certified.key else None
         write_keys(folder, self.register.authority, certificate, key, durable=durable)
         if peer.role == "coordinator" and self.issues_ledger_keys:
             write_ledger_key(
@@ -350,11 +372,11 @@ class Deployment:
                 folder, peer, certificate.serial_number, expires_at, self._size_of(peer), durable
             )
 
-    def _write_brokers(self, access: BrokerAccess, anew: bool) -> None:
+    def _write_brokers(self, access: BrokerAccess, placed: set[int | None], anew: bool) -> None:
         """`anew`, every server's config is written again."""
         for pair, addresses in enumerate(self.register.directory.brokers):
-            if pair == self._placed_pair or anew:
-                write = write_servers if pair == self._placed_pair else write_configs
+            if pair in placed or anew:
+                write = write_servers if pair in placed else write_configs
                 servers = [*map(Server.at, addresses)]
                 write(self.folder / _NODES_FOLDER, access, servers, self.brokers_of(pair)[0])
 
@@ -478,6 +500,5 @@ def _writing(folder: Path) -> Iterator[None]:
     except OSError as error:
         raise BadInput(
             f"{error.filename or folder}: {error.strerror}. Fix that, and run `hushgrid enroll DIR list`, "
-            "which finishes the change if it was made. If a node's folder lacks its keys, renew it with "
-            "--new-key"
+            "which finishes the change if it was made"
         ) from error

@@ -75,7 +75,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     rate = action("rate", _rate, "change the most that agents may bid, either way")
     rules = action("rules", _change_rules, "change the least share of homes that a fresh interval needs")
     terms.add_arguments(action("terms", terms.change, "change the fee or the envelopes, from midnight"))
-    chain.add_arguments(action("chain", chain.change, "change the deadline, or move the ledger"))
+    chain.add_arguments(action("chain", chain.change, "change the deadline, or move the ledger or the log"))
     chain.add_arguments(action("new-chain", chain.begin, "give up the chain of records, and begin another"))
     renew = action("renew", _renew, "issue a node a new certificate")
     revoke = action("revoke", _revoke, "cut off everyone who holds a node's certificates")
@@ -163,12 +163,14 @@ def _change(arguments: argparse.Namespace) -> int:
         if arguments.change is not _recover and (register.changed or deployment.is_unfinished or not listing):
             _check_against_nodes(deployment)
         report = _listing(deployment) if listing else arguments.change(deployment, arguments)
+        cut_short = [change for change in deployment.cut_short if change.report]
         changed = register.changed or deployment.is_unfinished  # `list` too upgrades, and finishes
         cells_before = len(register.directory.fleet.cells)
         if changed or not listing:
-            deployment.save()
+            deployment.save(arguments.action, "" if listing else report)
             _tell_auditor(deployment)
-    if changed and arguments.change is not _replace_auditor_key:  # which needs the other order
+    actions = arguments.action, *(change.action for change in cut_short)
+    if changed and "replace-auditor-key" not in actions:  # which needs the other order
         # Said first, because other nodes must know of a node or a key before they meet it.
         print(
             f"The directory is now at version {register.directory.fleet.version}. First copy "
@@ -176,6 +178,10 @@ def _change(arguments: argparse.Namespace) -> int:
         )
     if (cells := len(register.directory.fleet.cells)) > cells_before:
         print(f"The fleet now has {cells} cells. Hosts that have moved are told so by the nodes.")
+    if (lost := deployment.not_made) and lost.report and lost.action != arguments.action:
+        print(f"An earlier `{lost.action}` was cut short before it had changed anything. Run it again.")
+    for change in cut_short:
+        print(f"An earlier `{change.action}` was cut short, and is now finished:\n{change.report}")
     print(report, *_left_to_upgrade(deployment), *_left_to_grow(deployment), sep="\n")
     return 0
 
@@ -224,8 +230,8 @@ def _recover(deployment: Deployment, arguments: argparse.Namespace) -> str:
         f"Recovered from version {max(directory.fleet.version for directory in held)}. Every revocation "
         "stands. Any other change that the nodes never took is dropped: make it again."
     ]
-    if holders := sorted({parse_peer(issued.node) for issued in unlisted}):
-        lines.append(f"Revoked the certificates for keys that the nodes do not list, of: {_names(holders)}.")
+    if unlisted:
+        lines.append(f"Revoked the certificates for keys that the nodes do not list, of: {_names(unlisted)}.")
     if register.directory.auditor_salt != newest_whole(held).auditor_salt:
         for peer in deployment.nodes("auditor"):
             deployment.touch(peer)
@@ -283,6 +289,8 @@ def _add_coordinator(deployment: Deployment, arguments: argparse.Namespace) -> s
 
 def _add_auditor(deployment: Deployment, arguments: argparse.Namespace) -> str:
     if etcd := AUDITOR_ETCD.read(arguments):
+        if deployment.nodes("auditor"):
+            raise BadInput("the first replica fixed where the auditor's log is; leave out --auditor-etcd")
         deployment.place_auditor_log(etcd)
     return _certify_new(deployment, deployment.add_auditor(arguments.address), arguments)
 
@@ -461,6 +469,11 @@ def _left_to_upgrade(deployment: Deployment) -> Iterator[str]:
         yield (
             "To do: the timetable and the ledger are not signed, so a mistyped config can fork the chain. "
             f"With a running coordinator's values: {enroll} chain --period-s S --first-gate-at UNIX_S"
+        )
+    elif deployment.settings.auditor_etcd and not deployment.register.directory.chain.log:
+        yield (
+            "To do: the place of the auditor's log is not signed, so a mistyped replica can keep its own. "
+            f"With a running replica's values: {enroll} chain --auditor-etcd URL ..."
         )
     if not deployment.nodes("auditor"):
         yield f"To do: with no auditor every interval is stale. Add one: {enroll} auditor --address HOST:PORT"

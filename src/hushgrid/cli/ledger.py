@@ -18,6 +18,7 @@ from hushgrid.ledger.export import csv_lines, jsonl_lines, write_parquet
 from hushgrid.ledger.location import LedgerFile, open_ledger, open_reader
 from hushgrid.ledger.notices import open_notices
 from hushgrid.ledger.source import locate, posts_at, records_at
+from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.ledger import Conflict, Override, Unavailable
 from hushgrid.protocol.record import Record
 from hushgrid.system.addresses import parse_address
@@ -30,6 +31,10 @@ from hushgrid_etcd.supervisor import Supervisor
 
 _SOURCE = "a config with a [ledger] table (.toml), an export (.jsonl), a backup, or a SQLite ledger"
 _NOT_A_COORDINATOR = -1
+
+
+class _TimetableFile(msgspec.Struct):
+    timetable: Timetable | None = None
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -130,9 +135,11 @@ def _backup(arguments: argparse.Namespace) -> None:
 
 def _restore(arguments: argparse.Namespace) -> None:
     source, into = arguments.source, locate(arguments.into)
+    is_config = arguments.into.suffix == ".toml"
+    timetable = load_table(arguments.into, _TimetableFile).timetable if is_config else None
     with closing(open_ledger(into, _NOT_A_COORDINATOR)) as ledger, closing(open_notices(into)) as notices:
         try:
-            added = restore(lambda: records_at(source), posts_at(source), ledger, notices)
+            added = restore(lambda: records_at(source), posts_at(source), ledger, notices, timetable)
         except Unavailable as error:
             raise Unavailable(f"{error}. What was restored stays: run this again to carry on") from error
         print(f"Added {added} records. The ledger now holds {_summary(ledger.head())}")

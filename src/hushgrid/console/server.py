@@ -64,7 +64,7 @@ def _start(
     config: CoordinatorConfig | AuditorConfig, keyring: Keyring, http: HttpConfig
 ) -> tuple[ASGIApp, Board | None]:
     if isinstance(config, AuditorConfig):
-        copy = Copy(open_audit_reader(config.log))
+        copy = Copy(open_audit_reader(config.log, config.timetable))
         threading.Thread(target=copy.follow, daemon=True).start()
         return build_members_app(copy, keyring, http), None
     board = Board(config)

@@ -28,6 +28,8 @@ class ChainListing(NamedTuple):
     """How many chains the deployment had before this one."""
     moved_after: tuple[int, ...] = ()
     """For each place that the ledger has left, the last interval that may be signed for there."""
+    log: LedgerPlace | None = None
+    """Where the auditor's replicas share their log. None for SQLite, which serves only one."""
 
     def labels(self, interval: int) -> Iterator[bytes]:
         """What a signature of that interval's record may start with. New signatures take the first.
@@ -52,6 +54,9 @@ class ChainListing(NamedTuple):
 
     def wrong_in_ledger(self, given: LedgerPlace) -> list[str]:
         return _differences("ledger", given._asdict(), self.ledger._asdict())
+
+    def wrong_in_log(self, given: LedgerPlace) -> list[str]:
+        return _differences("log", given._asdict(), self.log._asdict()) if self.log else []
 
 
 def age_of(chain: ChainListing | None) -> tuple[int, int]:

@@ -29,8 +29,9 @@ from hushgrid.market.units import MAX_PRICE, Flags, Floats, Index
 from hushgrid.system.addresses import parse_address
 from hushgrid.system.errors import Rejected
 
-FORMAT = 6
-"""Format 5 listed no chain, and no date for a key. Format 4 also had no fee or envelopes. Format 3 also had
+FORMAT = 7
+"""Format 6 had no other keys, no used invitations, and no place for the auditor's log.
+Format 5 also listed no chain, and no date for a key. Format 4 also had no fee or envelopes. Format 3 also had
 no cells, concentrators or brokers. Format 2 also had no auditor and no exchange keys. Format 1 also had no
 ratings, no least share of homes, and no last interval for a key.
 """
@@ -74,6 +75,15 @@ class RecordKey(NamedTuple):
     def ending_by(self, last_interval: int) -> Self:
         """A key's range can shrink, but never grows again."""
         return self._replace(last_interval=last_interval) if self.covers(last_interval) else self
+
+
+class OtherKey(NamedTuple):
+    """A certified key that signs no record and makes no seal. It serves only that node's links."""
+
+    node: str
+    public: _PublicKey
+    serial: int
+    """Of its oldest certificate that stands."""
 
 
 class AuditorListing(NamedTuple):
@@ -131,6 +141,10 @@ class Directory:
     """The auditor's newest key is derived with it. It is drawn by lot, so no key is ever issued twice."""
     keys_expire_at: tuple[float, ...] = ()
     """By coordinator: when its newest key's last certificate ends, in Unix seconds. A cell's has none."""
+    other_keys: tuple[OtherKey, ...] = ()
+    """Of replicas and concentrators, and hosts' next keys. For a restored authority, so a cell's has none."""
+    used_invitations: bytes = b""
+    """Their numbers, end to end. Likewise."""
 
     def __post_init__(self) -> None:
         _check_fleet(self.fleet)
@@ -225,6 +239,8 @@ class Directory:
             revoked_hosts={},
             signed_cells=(),
             keys_expire_at=(),
+            other_keys=(),
+            used_invitations=b"",
         )
 
     def conflict_with(self, held: "Directory") -> str | None:
@@ -313,6 +329,8 @@ class _Body(msgspec.Struct, array_like=True):
     chain: ChainListing | None = None
     auditor_salt: bytes = b""
     keys_expire_at: tuple[float, ...] = ()
+    other_keys: tuple[OtherKey, ...] = ()
+    used_invitations: bytes = b""
 
 
 def sign_cells(directory: Directory, authority: Ed25519PrivateKey) -> Directory:
@@ -381,6 +399,8 @@ def encode_directory(directory: Directory) -> bytes:
         chain=directory.chain,
         auditor_salt=directory.auditor_salt,
         keys_expire_at=directory.keys_expire_at,
+        other_keys=directory.other_keys,
+        used_invitations=directory.used_invitations,
     )
     return msgspec.msgpack.encode(body)
 
@@ -429,6 +449,8 @@ def decode_directory(data: bytes) -> Directory:
             chain=body.chain,
             auditor_salt=body.auditor_salt,
             keys_expire_at=body.keys_expire_at,
+            other_keys=body.other_keys,
+            used_invitations=body.used_invitations,
         )
     except (msgspec.DecodeError, ValueError, RecursionError, zlib.error) as error:
         raise BadDirectory(str(error)) from error

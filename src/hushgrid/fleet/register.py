@@ -9,7 +9,8 @@ takes over only when the old is revoked, by which time the host has it.
 
 Hosts get their cells as the change is saved, by a lot that nobody can foresee.
 
-A register that was restored from a backup can be behind the nodes. `recover` brings it up to date.
+A register that was restored from a backup can be behind the nodes. `recover` brings it up to date. For that
+the directory lists every key that is certified, and every invitation that has been used.
 
 The file holds a checksum: with one wrong digit in a serial number, a revocation would miss.
 """
@@ -36,6 +37,7 @@ from hushgrid.fleet.directory import (
     NO_INTERVAL,
     BadDirectory,
     Directory,
+    OtherKey,
     RecordKey,
     open_directory,
     sign_cells,
@@ -44,6 +46,7 @@ from hushgrid.fleet.directory import (
 from hushgrid.fleet.exchange import NO_KEY
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.identity import AUTHORITY_FILE, holder_of, public_key, read_authority, read_key_of
+from hushgrid.fleet.invitations import is_an_invitations
 from hushgrid.fleet.names import Peer, Role, parse_peer, peer_name
 from hushgrid.market.units import Floats, Index
 from hushgrid.system.addresses import parse_address
@@ -54,6 +57,7 @@ from hushgrid.system.forks import map_in_forks
 AUTHORITY_KEY_FILE = "authority.key"
 REGISTER_FILE = "register.json"
 _SALT_BYTES = 16
+_SERIAL = ">u8"
 
 
 class Issued(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -145,11 +149,11 @@ class Register:
 
     def recover(
         self, held: Sequence[Directory], found: Iterable[x509.Certificate], last_interval: int
-    ) -> list[Issued]:
+    ) -> list[Peer]:
         """Go on from the newest directory that nodes hold, and learn of certificates issued since a backup.
 
         No revocation is undone, whichever directory has it. Any other change that the nodes lack is dropped,
-        so certificates for keys that their directory does not list are revoked. Returns those.
+        so certificates for keys that their directory does not list as current are revoked. Returns whose.
 
         At least one must be whole. One cell's gives only its revocations, and a version to stay above. Every
         cell is signed anew, since its hosts may hold a later version than the whole directory knows of.
@@ -158,7 +162,9 @@ class Register:
         self.directory = newest_whole(held)
         self.change_fleet(version=max(directory.fleet.version for directory in every))
         revoked = {serial for directory in every for serial in directory.revoked}
-        unlisted = [one for one in self.issued if one.serial not in revoked and not self._is_listed(one)]
+        unlisted: list[Issued | OtherKey] = [one for one in self.issued if not self._is_listed(one)]
+        unlisted += [key for key in self.directory.other_keys if parse_peer(key.node).role == "host"]
+        unlisted = [one for one in unlisted if one.serial not in revoked]
         revoked |= {issued.serial for issued in unlisted}
         self.issued = [issued for issued in self.issued if self._is_enrolled(issued.node)]
         self.directory = dataclasses.replace(self.directory, revoked=frozenset(revoked), signed_cells=())
@@ -168,7 +174,7 @@ class Register:
             self.directory = self.directory.with_key_ends_of(directory)
         if any(key.last_interval is not None for key in self.directory.auditor.record_keys[-1:]):
             self._add_auditor_key()
-        return unlisted
+        return sorted({parse_peer(one.node) for one in unlisted})
 
     def without_certificate(self) -> list[Peer]:
         """Nodes whose key is in use, but has no certificate here. `revoke` could not cut them off."""
@@ -183,7 +189,10 @@ class Register:
             if any(key.last_interval is None and key.public not in known for key in keys)
         ]
         others = self.nodes("auditor") + self.nodes("concentrator")
-        return hosts + coordinators + [peer for peer in others if not self.certificates(peer)]
+        standing = (key for key in directory.other_keys if key.serial not in directory.revoked)
+        with_new_key = {parse_peer(key.node) for key in standing if key.public not in known}
+        others = [peer for peer in others if peer in with_new_key or not self.certificates(peer)]
+        return hosts + coordinators + others
 
     def nodes(self, role: Role) -> list[Peer]:
         """But for retired concentrators, which have no address."""
@@ -197,7 +206,14 @@ class Register:
         return [peer for peer in nodes if peer_name(peer) not in standing]
 
     def drop_unknown_keys(self, last_interval: int) -> None:
-        """A host whose key has no standing certificate here can't seal, and such a coordinator can't sign."""
+        """A host whose key has no standing certificate here can't seal, and such a coordinator can't sign.
+
+        A serial number that only the directory knows is revoked, since no later command could name it.
+        """
+        serials = {key.serial for key in self.directory.other_keys}
+        serials.update(np.frombuffer(self.directory.used_invitations, _SERIAL).tolist())
+        serials.difference_update(issued.serial for issued in self.issued)
+        self.directory = dataclasses.replace(self.directory, revoked=self.directory.revoked | serials)
         standing = [issued for issued in self.issued if issued.serial not in self.directory.revoked]
         known = {key for issued in standing for key in (issued.key, issued.exchange_key)}
         listed = map(self.directory.exchange_key, range(self.directory.fleet.hosts))
@@ -250,6 +266,7 @@ class Register:
             replace_file(folder / AUTHORITY_FILE, certificate_pem(self.authority.certificate))
         if self.changed:
             self._list_expiry()
+            self._list_certificates()
             self.change_fleet(version=self.directory.fleet.version + 1)
             directory = dataclasses.replace(self.directory, revoked_hosts=self._revoked_hosts())
             directory = divide(directory, np.random.default_rng(secrets.randbits(256)))
@@ -435,6 +452,7 @@ class Register:
                 self.directory = dataclasses.replace(self.directory, record_keys=tuple(record_keys))
             self.issued.append(issued)
         self._list_exchange_keys()
+        self._list_certificates()
         if any(peer.role == "coordinator" for peer in requests):
             self._list_expiry()
         return [x509.load_pem_x509_certificate(pem) for pem, _ in certified]
@@ -478,6 +496,20 @@ class Register:
         listed = b"".join(standing.get(host) or self.directory.exchange_key(host) for host in hosts)
         if listed != self.directory.exchange_keys:
             self.directory = dataclasses.replace(self.directory, exchange_keys=listed)
+
+    def _list_certificates(self) -> None:
+        """What no other field would tell a restored authority. A renewal of a key changes nothing."""
+        directory, others = self.directory, dict[bytes, OtherKey]()
+        standing = [issued for issued in self.issued if issued.serial not in directory.revoked]
+        for issued in standing:
+            role, number = parse_peer(issued.node)
+            is_next = role == "host" and issued.exchange_key not in (b"", directory.exchange_key(number))
+            if is_next or role in ("auditor", "concentrator"):
+                others.setdefault(issued.key, OtherKey(issued.node, issued.key, issued.serial))
+        keys = tuple(others.values())
+        used = np.array([one.serial for one in standing if is_an_invitations(one.serial)], _SERIAL).tobytes()
+        if (keys, used) != (directory.other_keys, directory.used_invitations):
+            self.directory = dataclasses.replace(directory, other_keys=keys, used_invitations=used)
 
     def _list_expiry(self) -> None:
         """Of each coordinator's newest key. One that has no standing certificate here counts as expired."""

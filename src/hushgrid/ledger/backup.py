@@ -15,6 +15,7 @@ from hushgrid.ledger.chain import last, linked, walk
 from hushgrid.ledger.notices import Notices
 from hushgrid.ledger.sqlite import SqliteReader, write_database
 from hushgrid.market.controls import Posted, Restored
+from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.ledger import Conflict, Ledger
 from hushgrid.protocol.record import Record
 from hushgrid.system.files import new_file
@@ -31,9 +32,21 @@ def back_up(records: Iterable[Record], path: Path, posts: bytes = b"") -> Record
             return last(walk(reader))
 
 
-def restore(source: Callable[[], Iterable[Record]], posts: bytes, ledger: Ledger, notices: Notices) -> int:
+def restore(
+    source: Callable[[], Iterable[Record]],
+    posts: bytes,
+    ledger: Ledger,
+    notices: Notices,
+    timetable: Timetable | None = None,
+) -> int:
     """Returns how many records were added. All of the source is verified before any is written."""
     newest = last(linked(source()))
+    if newest and timetable and not timetable.has_gate(newest.interval, newest.gate_closed_at):
+        raise Conflict(
+            f"the backup is of another chain: the gate of its record {newest.interval} closed at "
+            f"{newest.gate_closed_at}, but by [timetable] at {timetable.gate_at(newest.interval)}; "
+            "nothing was written. Restore a backup of this chain"
+        )
     _take_lead(ledger)
     head = ledger.head()
     end, held = (record.interval + 1 if record else 0 for record in (newest, head))

@@ -6,6 +6,7 @@ import msgspec
 
 NOMINAL_PERIOD_S = 300.0
 """What an interval stands for when there is no period."""
+_SAME_TIME_S = 0.001
 
 
 class Timetable(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -24,6 +25,11 @@ class Timetable(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     def gate_at(self, interval: int) -> float | None:
         return None if self.period_s is None else self.first_gate_at + interval * self.period_s
+
+    def has_gate(self, interval: int, closed_at: float) -> bool:
+        """Whether a record with that interval and gate can be of this timetable."""
+        gate_at = self.gate_at(interval)
+        return gate_at is None or abs(gate_at - closed_at) <= _SAME_TIME_S
 
     def interval_at(self, wall_s: float) -> int | None:
         """The newest interval whose gate has closed. Negative before the first."""

@@ -3,7 +3,7 @@
 A node starts from the newer of the directory that it was given and the one kept on its own disk, and
 never goes back. If the disk is full the directory is adopted all the same, and saved when there is room.
 It refuses a genuine directory that conflicts with its own, and raises an alarm.
-It does not run under a directory whose timetable or ledger is not that of its config.
+It does not run under a directory whose timetable, ledger or log is not that of its config.
 A host hears of directories only through its brokers. So when those change it keeps a spare copy beside its
 keys, by which it finds them even if its `data_dir` is lost.
 

@@ -167,7 +167,8 @@ class Answerer:
         books = self.books()
         ended = withdrawn(books.deployment)
         decisions = (books.decide(applicant, ended) for applicant in applicants.values())
-        if any(decision is None or books.is_due(decision) for decision in decisions):
+        has_work = any(decision is None or books.is_due(decision) for decision in decisions)
+        if has_work or (applicants and books.deployment.cut_short):
             self._change_books([*applicants.values()])
             books = self.books()
         answers: dict[str, Refusal | bytes] = {}

@@ -15,7 +15,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any, TypeVar
 
-from hushgrid.ledger.audit.store import KEPT_INTERVALS, Fetch, Page
+from hushgrid.ledger.audit.store import Fetch, Page
 from hushgrid.ledger.etcd_store import REPORTS, EtcdStore, holds, only_value, put, value_of
 from hushgrid.ledger.gateway import encoded
 from hushgrid.protocol.ledger import Damaged
@@ -32,12 +32,12 @@ class EtcdAuditStore(EtcdStore):
     def snapshot(self, read: Callable[[bytes, Fetch], T]) -> T:
         return self._from_an_intact_member(lambda head, revision: read(head, partial(self._fetch, revision)))
 
-    def swap(self, before: bytes, head: bytes, page: Page | None = None) -> bool:
+    def swap(self, before: bytes, head: bytes, page: Page | None = None, first_kept: int = 0) -> bool:
         steps = [put(self._head_key, head)]
         if page:
             steps.append(put(self._page_key(page.interval), page.data))
-        if page and page.interval >= KEPT_INTERVALS:
-            old = {"key": self._page_key(0), "range_end": self._page_key(page.interval - KEPT_INTERVALS + 1)}
+        if first_kept > 0:
+            old = {"key": self._page_key(0), "range_end": self._page_key(first_kept)}
             steps.append({"request_delete_range": old})
         transaction = {"compare": [holds(self._head_key, before)], "success": steps}
         return bool(self._gateway.call("kv/txn", transaction).get("succeeded"))

@@ -17,9 +17,9 @@ def open_audit_log(
     return StoredAuditLog(_store(config, replica, read_only=False), timetable)
 
 
-def open_audit_reader(config: LedgerConfig) -> AuditReader:
+def open_audit_reader(config: LedgerConfig, timetable: Timetable | None = None) -> AuditReader:
     """It creates nothing: a file that is not there yet is `Unavailable`."""
-    return AuditReader(_store(config, 0, read_only=True))
+    return AuditReader(_store(config, 0, read_only=True), timetable)
 
 
 def _store(config: LedgerConfig, replica: int, *, read_only: bool) -> Store:

@@ -14,7 +14,7 @@ from typing import NamedTuple, TypeVar
 
 import msgspec
 
-from hushgrid.ledger.audit.store import KEPT_INTERVALS, Fetch, Page, Store
+from hushgrid.ledger.audit.store import Fetch, Page, Store, kept_intervals
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.auditor.log import Entry, IntervalLog, Newest
 from hushgrid.protocol.ledger import Conflict, Damaged, NeedsUpgrade, Unavailable
@@ -43,8 +43,9 @@ class _State(NamedTuple):
 class AuditReader:
     """Safe to share between threads. Calls block, and may raise `Unavailable`."""
 
-    def __init__(self, store: Store) -> None:
+    def __init__(self, store: Store, timetable: Timetable | None = None) -> None:
         self._store = store
+        self._kept = kept_intervals(timetable.period_s if timetable else None)
         self._damaged: frozenset[int] = frozenset()
 
     def read(self, first_interval: int, limit: int) -> list[IntervalLog]:
@@ -90,7 +91,7 @@ class AuditReader:
             newest = self.newest_interval()
             if newest is None or first > newest:
                 return []
-            return [Page(max(first, newest - KEPT_INTERVALS + 1), b"")]
+            return [Page(max(first, newest - self._kept + 1), b"")]
 
 
 class StoredAuditLog(AuditReader):
@@ -98,7 +99,7 @@ class StoredAuditLog(AuditReader):
 
     def __init__(self, store: Store, timetable: Timetable | None = None) -> None:
         """With a `timetable`, it refuses the log of an earlier chain."""
-        super().__init__(store)
+        super().__init__(store, timetable)
         self._timetable = timetable
         self._known: _State | None = None
         """The last that was read or written. While the head is the same, no page need be read."""
@@ -156,7 +157,7 @@ class StoredAuditLog(AuditReader):
     def _swap(self, before: bytes, head: bytes, page: Page | None = None) -> bool:
         """Some damage shows only to a write, such as that to SQLite's list of free space."""
         try:
-            return self._store.swap(before, head, page)
+            return self._store.swap(before, head, page, page.interval - self._kept + 1 if page else 0)
         except Damaged as error:
             self._begin_anew(error)
             raise

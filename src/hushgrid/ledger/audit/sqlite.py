@@ -8,7 +8,7 @@ from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
-from hushgrid.ledger.audit.store import KEPT_INTERVALS, Fetch, Page
+from hushgrid.ledger.audit.store import Fetch, Page
 from hushgrid.ledger.sqlite_file import SET_ASIDE, SqliteFile
 from hushgrid.protocol.ledger import Damaged, Unavailable
 
@@ -30,7 +30,7 @@ class SqliteStore:
         with self._file.snapshot() as database:
             return read(_head(database), partial(_fetch, database))
 
-    def swap(self, before: bytes, head: bytes, page: Page | None = None) -> bool:
+    def swap(self, before: bytes, head: bytes, page: Page | None = None, first_kept: int = 0) -> bool:
         with self._file.connection() as database, database:
             database.execute("BEGIN IMMEDIATE")
             if _head(database) != before:
@@ -38,7 +38,7 @@ class SqliteStore:
             database.execute("REPLACE INTO head VALUES (0, ?)", (head,))
             if page:
                 database.execute("REPLACE INTO pages VALUES (?, ?)", page)
-                database.execute("DELETE FROM pages WHERE interval <= ?", (page.interval - KEPT_INTERVALS,))
+                database.execute("DELETE FROM pages WHERE interval < ?", (first_kept,))
         return True
 
     def set_aside(self) -> bytes:

@@ -1,12 +1,19 @@
 """What the auditor's log needs of a store: one *page* of bytes for each interval, and a *head*."""
 
+import math
 from collections.abc import Callable
 from typing import NamedTuple, Protocol, TypeVar
 
 T = TypeVar("T")
 
 KEPT_INTERVALS = 10_000
-"""Five weeks of five-minute intervals. Older pages are deleted."""
+"""At least so many, and all that is kept in a market with no period."""
+_KEPT_S = 5 * 7 * 86_400
+
+
+def kept_intervals(period_s: float | None) -> int:
+    """Five weeks of them. Older pages are deleted."""
+    return max(KEPT_INTERVALS, math.ceil(_KEPT_S / period_s) + 1 if period_s else 0)
 
 
 class Page(NamedTuple):
@@ -27,8 +34,8 @@ class Store(Protocol):
         If it raises `Damaged`, it is tried on any other copy.
         """
 
-    def swap(self, before: bytes, head: bytes, page: Page | None = None) -> bool:
-        """If the head is still `before`, durably write both. False if it is not."""
+    def swap(self, before: bytes, head: bytes, page: Page | None = None, first_kept: int = 0) -> bool:
+        """If the head is still `before`, durably write both, and delete older pages. False if it is not."""
 
     def set_aside(self) -> bytes:
         """Make way for a new log, and add that to the reports. Returns the head to swap from."""

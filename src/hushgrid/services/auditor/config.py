@@ -3,6 +3,7 @@
 from pathlib import Path
 from typing import Any
 
+from hushgrid.fleet.chain_listing import ChainListing
 from hushgrid.ledger.location import LedgerConfig
 from hushgrid.transport.config import NodeConfig
 
@@ -19,3 +20,6 @@ class AuditorConfig(NodeConfig, frozen=True, kw_only=True):
     # journal/planning.md.
     day_ahead: Path | None = None
     """A CSV file of wholesale prices, for the forecast."""
+
+    def differences_from(self, chain: ChainListing) -> list[str]:
+        return chain.wrong_in_timetable(self.timetable) + chain.wrong_in_log(self.log.place)

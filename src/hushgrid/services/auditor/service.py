@@ -31,7 +31,8 @@ def serve(config: AuditorConfig) -> None:
         audit_log = open_audit_log(config.log, config.number, config.timetable)
         stack.callback(runtime.submit, audit_log.close)  # on the thread that uses it, after its last call
         runtime.every(_LOOK_EVERY_S, _Upkeep(runtime, audit_log).look)
-        threading.Thread(target=log_warnings, args=(open_audit_reader(config.log),), daemon=True).start()
+        reader = open_audit_reader(config.log, config.timetable)
+        threading.Thread(target=log_warnings, args=(reader,), daemon=True).start()
         if config.http is not None and config.source is not None:
             stack.enter_context(console_beside(runtime, config.source))
         day_ahead = DayAheadFile(config.day_ahead, config.timetable).prices

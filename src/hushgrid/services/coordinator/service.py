@@ -24,7 +24,6 @@ from hushgrid.transport.runtime import Runtime
 
 Wrap = Callable[[World, Callable[[World], Node]], Node]
 
-_SAME_TIME_S = 0.001
 _HEALTH_EVERY_S = 0.25
 _HEALTH_EVERY_S_A_HOST = 2e-4  # the file lists every host
 _HEALTH_AT_LEAST_EVERY_S = 5.0  # or the console would take this process for dead
@@ -74,11 +73,10 @@ def serve(
 
 def _check_head(timetable: Timetable, head: Record) -> None:
     """Under another timetable, the next records would be of gates that are long past or far ahead."""
-    gate_at = timetable.gate_at(head.interval)
-    if gate_at is not None and abs(gate_at - head.gate_closed_at) > _SAME_TIME_S:
+    if not timetable.has_gate(head.interval, head.gate_closed_at):
         raise BadInput(
             f"the gate of the ledger's record {head.interval} closed at {head.gate_closed_at}, but by "
-            f"`timetable.first_gate_at` and `timetable.period_s` at {gate_at}. "
+            f"`timetable.first_gate_at` and `timetable.period_s` at {timetable.gate_at(head.interval)}. "
             "Correct those or, if a new chain has begun, move the old ledger to the archive"
         )
 

@@ -1,0 +1,75 @@
+"""N190: after `recover`, `revoke` missed a certificate for a key that was made since the backup.
+
+N194: after `recover --drop-unknown`, an invitation that had been used since the backup could be used again.
+"""
+
+import shutil
+
+import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from hushgrid.cli.deployment import opened
+from hushgrid.fleet.authority import PublicKeys
+from hushgrid.fleet.identity import read_certificate
+from hushgrid.fleet.invitations import draw_number
+from hushgrid.fleet.register import Register
+from tests.findings.enrolled import AUDITOR, Enrolled, hushgrid
+from tests.support import free_port
+
+CONCENTRATOR = "concentrator-0"
+
+
+@pytest.fixture
+def enrolled(tmp_path):
+    enrolled = Enrolled(tmp_path, 2, broker=True)
+    enrolled.enroll(f"concentrator --address 127.0.0.1:{free_port()}")
+    shutil.copytree(enrolled.grid, tmp_path / "backup")
+    return enrolled
+
+
+def _restore(enrolled):
+    """Returns the folder as it was before, and the command that recovers from its directory."""
+    lost = enrolled.grid.rename(enrolled.grid.with_name("lost"))
+    enrolled.grid.with_name("backup").rename(enrolled.grid)
+    return lost, f"recover --directory {lost / 'directory.signed'}"
+
+
+def _revoked(enrolled):
+    return Register.load(enrolled.grid / "authority").directory.revoked
+
+
+@pytest.mark.parametrize("name", [AUDITOR, CONCENTRATOR])
+@pytest.mark.parametrize("is_complete", [True, False])
+@pytest.mark.parametrize("can_be_had", [True, False])
+def test_a_new_key_is_asked_for_and_can_be_revoked(enrolled, name, is_complete, can_be_had):
+    enrolled.enroll(f"renew {name} --new-key")
+    if is_complete:
+        enrolled.enroll(f"revoke {name} --superseded")
+    lost, recover = _restore(enrolled)
+    path = lost / "nodes" / name / "node.crt"
+    code, printed = hushgrid("enroll", enrolled.grid, *recover.split())
+    assert code == 2 and name in printed
+
+    enrolled.enroll(f"{recover} --certificate {path}" if can_be_had else f"{recover} --drop-unknown")
+    if can_be_had:
+        assert read_certificate(path).serial_number not in _revoked(enrolled)
+        enrolled.enroll(f"revoke {name}")
+    assert read_certificate(path).serial_number in _revoked(enrolled)
+
+
+def test_a_hosts_change_of_key_that_was_half_done_is_revoked(enrolled):
+    enrolled.enroll("renew host-1 --new-key")
+    lost, recover = _restore(enrolled)
+    assert "do not list, of: host-1." in enrolled.enroll(recover)
+    assert _revoked(enrolled) == {read_certificate(lost / "nodes/host-1/node.crt").serial_number}
+
+
+def test_a_used_invitation_stays_used_when_its_home_is_dropped(enrolled):
+    number = draw_number()
+    with opened(enrolled.grid) as deployment:  # as the enrolment service does
+        (home,) = deployment.add_hosts(1, 1, 10.0)
+        deployment.certify({home: PublicKeys.of(Ed25519PrivateKey.generate())}, 30, {home: number})
+        deployment.save()
+    _, recover = _restore(enrolled)
+    enrolled.enroll(f"{recover} --drop-unknown")
+    assert _revoked(enrolled) == {number}
