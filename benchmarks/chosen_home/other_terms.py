@@ -108,9 +108,13 @@ class _Game(Game):
             store._head = Record(interval=0, status="stale", outlooks=outlooks, prev_hash=None, **times)
 
 
-@functools.lru_cache(maxsize=4)
 def _bids(seed: int, outlook: Outlook) -> Bids:
-    return model_bids(_HOMES, _GENERATORS, seed, outlook)
+    return _cached_bids(seed, outlook._replace(read_at=()))  # a mapping can't be a key
+
+
+@functools.lru_cache(maxsize=4)
+def _cached_bids(seed: int, outlook: Outlook) -> Bids:
+    return model_bids(_HOMES, _GENERATORS, seed, outlook._replace(read_at={}))
 
 
 def _signed(forecast: tuple[int, ...]) -> SignedOutlook:
