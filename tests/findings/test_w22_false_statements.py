@@ -36,7 +36,7 @@ def test_homes_that_have_just_been_enrolled_have_not_failed_to_act(monkeypatch, 
     play_until(cluster, 58)
     first, second = cluster.ledger.records
     assert (first.status, first.homes) == ("fresh", 100)
-    assert second.not_acted.tolist() == [agent for agent in range(3, 103, 4) if agent not in retired]
+    assert second.not_acted.tolist() == list(range(3, 103, 4))
 
 
 def test_a_leader_names_even_the_newest_homes_in_a_fleet_that_has_retired_some(monkeypatch):

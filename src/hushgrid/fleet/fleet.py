@@ -113,6 +113,16 @@ class Fleet:
     def _starts(self) -> list[int]:
         return [0, *np.cumsum(self.host_sizes).tolist()]
 
+    def ever_agents_of(self, host: int) -> Index:
+        """Like `agents_of`, but with those that have left."""
+        by_host, starts = self._ever_by_host
+        return by_host[starts[host] : starts[host + 1]]
+
+    @cached_property
+    def _ever_by_host(self) -> tuple[Index, list[int]]:
+        by_host = np.argsort(self.host, kind="stable").astype(np.int32)
+        return by_host, [0, *np.cumsum(self.ever_on_host).tolist()]
+
     # Between a cell's own numbers and the whole fleet's.
 
     @cached_property

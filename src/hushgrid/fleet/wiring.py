@@ -56,6 +56,8 @@ class Wiring:
         self.agent_numbers = fleet.agent_numbers[self.agents]
         self.generator = fleet.generator[self.agents]
         here = fleet.host == host
+        self.ever_agent_numbers = fleet.agent_numbers[here]
+        """With those that have left."""
         outgoing, incoming = edges.take(here[edges.src]), edges.take(here[edges.dst])
         self.out = self._side(fleet, outgoing.src, outgoing.dst, outgoing.layer)
         self.into = self._side(fleet, incoming.dst, incoming.src, incoming.layer)

@@ -116,7 +116,7 @@ class Acted(_Message, frozen=True):
     next_interval: Count
     """The first interval for which the host has no record."""
     idle: ByAgent
-    """int32: its agents that did not move to a fresh setpoint on the newest record."""
+    """int32: its agents, retired ones too, that did not move to a fresh setpoint on the newest record."""
     damaged: Count
     """How many files of its journal it has lately had to set aside."""
     contradiction: Contradiction | None
@@ -146,7 +146,7 @@ class Claim(msgspec.Struct, frozen=True, array_like=True):
     interval: Count
     record: RecordBody
     took_part: ByAgent
-    """The last participant of a fresh record, packed. Any agent with a higher number was enrolled since."""
+    """The participants of a fresh record, packed. Hosts get only the last: any higher was enrolled since."""
     is_appended: bool = False
     """A store has confirmed it, so nothing may take its place."""
     signer: Count = 0

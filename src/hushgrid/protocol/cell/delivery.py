@@ -187,7 +187,7 @@ class Delivery:
         acted = np.bincount(np.array([*current], np.int32), minlength=cell.hosts)[cell.host] > 0
         for host, idle in current.items():
             if idle:
-                agents = cell.agents_of(host)
+                agents = cell.ever_agents_of(host)
                 numbers = np.frombuffer(idle, np.int32, min(len(idle) // 4, len(agents)))
                 acted[agents] = ~among(cell.agent_numbers[agents], numbers)
         return cell.agent_numbers[acted]

@@ -227,7 +227,7 @@ class Cells:
             if each.next_interval == self.next_interval
         ]
         excused = np.concatenate([self.head.left_out, *acted])
-        waited_for = fleet.active & self._were_enrolled(self.head)
+        waited_for = self._were_enrolled(self.head)
         waited_for[excused[excused < fleet.agents]] = False
         return waited_for
 
@@ -236,17 +236,21 @@ class Cells:
         return head is not None and head.status == "fresh" and head.pass_id not in self._resources.took_part
 
     def _were_enrolled(self, record: Record) -> Flags:
-        """When it was cleared. It is right for the agents that are enrolled now, and were not left out.
+        """When it was cleared. It is right for the agents that were not left out.
 
-        Numbers rise, and are never reused. So the last participant says enough. If nobody knows that of
-        another leader's record, it is the least that the record's lists and its count of homes prove.
+        Hosts keep only the last participant. Numbers rise and are never reused, so that says enough of those
+        who are still enrolled. If nobody knows even that, it is the least that the record's counts prove.
         """
         fleet, took_part = self._membership.fleet, self._resources.took_part
+        known = np.array([*record.generators], np.int32)
         if record.pass_id in took_part:
-            return np.arange(fleet.agents) <= int(unpack_agents(took_part[record.pass_id]).max(initial=-1))
-        homes = np.setdiff1d(np.flatnonzero(~fleet.generator), record.left_out)
-        named = [*homes[: record.homes][-1:], *record.left_out[-1:], *record.generators]
-        return np.arange(fleet.agents) <= int(max(named, default=-1))
+            named = known = np.concatenate([known, unpack_agents(took_part[record.pass_id])])
+        else:
+            homes = np.setdiff1d(np.flatnonzero(~fleet.generator), record.left_out)
+            named = np.concatenate([known, homes[: record.homes][-1:], record.left_out[-1:]])
+        enrolled = fleet.active & (np.arange(fleet.agents) <= int(named.max(initial=-1)))
+        enrolled[known[known < fleet.agents]] = True
+        return enrolled
 
     # Keeping them going.
 

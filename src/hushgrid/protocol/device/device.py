@@ -269,6 +269,7 @@ class Device:
         self._context.send([job.leader], hello)
 
     def _standing(self, next_interval: int, account: Account) -> m.Acted:
+        agents = self.wiring.ever_agent_numbers
         return m.Acted(
             life=self._life,
             uptime_s=self._context.now(),
@@ -276,7 +277,7 @@ class Device:
             gate_clock=self.clock.own(),
             version=self._fleets[-1].version,
             next_interval=next_interval,
-            idle=self.agents[~among(self.agents, account.followed)].tobytes(),
+            idle=agents[~among(agents, account.followed)].tobytes(),
             damaged=account.damaged,
             contradiction=account.contradiction,
             price_check=self._checks.to_tell,

@@ -551,10 +551,10 @@ class Store:
         if source is None:
             return
         (job, judged), stale_for = source, present.stale_for
-        if in_time and judged.joined and judged.frozen and not judged.fault:
-            self._followed = job.agents[~among(job.agents, np.concatenate([job.down, judged.frozen.unsound]))]
-        else:
-            self._followed = np.unique(setpoints.agent[acting & (stale_for == 0)])
+        self._followed = np.unique(setpoints.agent[acting & (stale_for == 0)])
+        if in_time and judged.joined and judged.frozen and not judged.fault:  # some may have no device
+            sound = job.agents[~among(job.agents, np.concatenate([job.down, judged.frozen.unsound]))]
+            self._followed = np.union1d(self._followed, sound)
         acted_at = np.where(acting & (stale_for == setpoints.stale_for), present.acted_at, np.nan)
         self._finish(judged, replace(setpoints, acted_at=acted_at))
 
