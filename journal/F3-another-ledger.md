@@ -59,7 +59,7 @@ The attack also found claims that stopped a market with one store: [N21](N21-cla
 - Every coordinator must spell the endpoints alike, and a change of them takes the authority. A SQLite ledger's path is not signed: it has one coordinator, for which a wrong path is a lost ledger.
 - Speed: one more exchange with the auditor, and one synced write of its log, before each append. A second follows it, and is not waited for.
 - Availability: without the auditor a record is a second later, and needs hosts with most of the agents. A failover in that moment waits up to 10 s for their grants to lapse. The first clearing after a store is healed begins up to 5 s late, so that a stray that began empty loses. A stray that is a whole copy may be the one that goes on.
-- Every record waits for a round to the hosts and a synced write at most of them, half a second at most. Its claim, with the whole record, goes to every host and into its journal, so a home gets each record once more, and not as an excerpt. That was not measured at scale.
+- Every record waits for a round to the hosts and a synced write at most of them, half a second at most. Its claim, with the whole record, goes to every host and into its journal, so a home gets each record once more, and not as an excerpt. With 400,000 homes and absences scattered at random, the record has 2 kB if 0.1% are left out, 6 kB at 0.5%, 26 kB at 5% and 56 kB at 20%. An excerpt has under 2 kB. What that does to brokers was not measured.
 - If a leader dies just before its append and its store is then lost or put back, the fresh record is written after its deadline. Devices judge its age themselves.
 - Protocol: version 6, and then 8. All nodes upgrade together. The head of the auditor's log has one more field, and older logs are read as they are.
 

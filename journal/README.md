@@ -164,6 +164,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N171](N171-before-a-new-chains-first-gate.md) | before a new chain's first gate, the old setpoints never expired | fixed |
 | [N172](N172-thin-line-in-the-recovery.md) | a home on a thin line was left out in the recovery | partly fixed |
 | [N173](N173-rows-go-back-an-interval.md) | a wiped host's rows went back an interval | fixed |
+| [N200](N200-retired-and-idle.md) | `not_acted` omitted a participant that had just been retired | fixed, but for the rest of W22 |
 | [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
 | [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |
 | [T3](T3-fragile-tests.md) | other tests that failed now and then | fixed |

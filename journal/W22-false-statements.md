@@ -17,7 +17,7 @@ was not `homes` plus those left out. The members' log showed "countersigned at" 
 **Test.** `tests/findings/test_w22_false_statements.py`.
 
 **Cost.** The JSON lines of the auditor's log have lost `price`. The sealed totals have one more field, and a new leader reads them once as it takes over.
-The auditor keeps the participants too, with the record's [claim](F3-another-ledger.md). So does each host that granted that claim, and a leader that lacks them asks for it as it takes over. Its hellos are then a record larger. A claim names only the last participant, since numbers rise. If nobody has them, its first `not_acted` may omit the newest homes, at most as many as have ever been retired: a record does not name its directory, and naming too few is the safe side. `docs/ledger.md` says so.
+The auditor keeps the participants too, with the record's [claim](F3-another-ledger.md). So does each host that granted that claim, and a leader that lacks them asks for it as it takes over. Its hellos are then a record larger. The hosts' copy names only the last participant, since numbers rise. If nobody has them, its first `not_acted` may omit the newest homes, at most as many as have ever been retired: a record does not name its directory, and naming too few is the safe side. `docs/ledger.md` says so.
 
 **Afterwards.** An independent attack killed the leader at four moments, in a fleet that had retired 20 homes. At first a successor went by the record's counts alone, and omitted 5 of the 20 homes that had not acted. That is mended, and tested.
 

@@ -1,0 +1,19 @@
+# N200: `not_acted` omitted a participant that had just been retired
+
+Status: fixed, but for what is left of [W22](W22-false-statements.md)
+
+**How it showed.** The outside check found it on real processes, in `storm_changes` and then in `retired_idle`. A host did not act on its record, and one of its homes was retired before the next.
+That record named the host's other homes, but not this one. W22's fix had added the exception to `docs/ledger.md`, which made the promise weaker. It is gone again.
+
+**Cause.** The leader, the cells and the hosts all spoke only of the agents in their newest directories.
+
+**Fix.** The leader goes by the participants of the pass, and by the generators of its record. A host says of all the agents that it has ever had whether they acted, so a retired one that did is not named.
+The auditor's copy of a claim has all the participants again, for a successor that lacks the sealed totals. The hosts' copy still has only the last.
+
+**Test.** `tests/findings/test_n200_retired_and_idle.py`, four cases of which failed before. The lane `retired_idle` was `BROKEN` before, and is `kept`.
+
+**What is left.** If the leader, the sealed totals and the auditor's log are all lost in that same interval, retired homes are omitted. A test that is expected to fail shows it.
+Only a list of the participants at every host would end it, and that is too much to send to each home.
+
+**Cost.** Each answer of a host to a record has four more bytes for each of its agents that was ever retired. The leader signs each claim twice.
+A new leader names the last participants of a host that was revoked in that interval, since it can't confirm to that leader. The same holds for any host that is down.
