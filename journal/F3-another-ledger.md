@@ -64,3 +64,7 @@ The attack also found claims that stopped a market with one store: [N21](N21-cla
 - Protocol: version 6, and then 8. All nodes upgrade together. The head of the auditor's log has one more field, and older logs are read as they are.
 
 An independent attack tried leaders that die around the append, with and without the auditor, and restarted hosts. It found that an earlier claim which one small host had granted outranked the auditor's, so a successor on another store wrote a different stale record. Hosts now outrank the auditor only with most of the agents (`one_small_host`, which failed before). The late fresh record has an expected failure, `put_back_before_the_append`.
+
+Once hosts were asked about every record, an independent attack ran two leaders on two stores, on real processes, for nine minutes each in one cell and in four.
+It paused and killed them around the append, and cut them off from the auditor and from etcd. Both wrote records, and the stores never differed. `storm_commit`, `storm_cells` and `thin` were kept.
+A host with most of the agents, struck as it was asked, cost no interval. Where every host's disk took 1.5 s to sync and the period was 20 s, one interval was lost; whether it was before is not known.

@@ -34,3 +34,5 @@ An independent attack had the thief post 325 MB of rubbish beside the directorie
 A member that could not list the directories in time gave up its watch each time, and so never saw a revocation. It now keeps watching
 (`posted_more_than_it_can_list`, in which the listing is made to time out, and which failed before). The same attack then failed, though on a quieter machine.
 Until it is shut out, a thief has all of etcd's powers, and could also remove members or fill the quota. The ledger must then be moved to a new cluster.
+
+An independent tester saw `no_command_gives` fail without the refusal of a shared key, for all three commands. That refusal was not attacked further.

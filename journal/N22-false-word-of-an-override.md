@@ -17,3 +17,5 @@ Dropping the hashes of a claim whose key is not in use would end it, but a routi
 **Test.** `tests/protocol/simulated/test_claims.py`: `revoked_thiefs_word`, `many_records_are_lost`, `several_batches` and `an_empty_log_ends_that`. `before_an_honest_leader` is expected to fail.
 
 **Cost.** Protocol: version 8. While a leader waits for such a chain, eight hosts in each cell send it a batch every 3 s.
+
+An independent tester read the tracing of the chain, and saw its ten tests fail without it. Nothing was found. It was not attacked on real processes.

@@ -23,3 +23,5 @@ The auditor keeps the participants too, with the record's [claim](F3-another-led
 
 `test_so_does_a_successor_that_finds_no_sealed_totals` failed until the auditor kept them. With its log lost too it failed until the hosts kept them, as did `only_the_hosts_to_ask`.
 That one is expected to fail if every host has lost its disk as well. Claims also count only under a key that is in use. Only a new version of the record, which names its last participant, would end both.
+
+The exception for agents that had been retired since was a bug of its own: [N200](N200-retired-and-idle.md). An independent tester saw the tests of the hosts' claims fail without that fix, and did not attack it on real processes.

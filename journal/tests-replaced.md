@@ -106,3 +106,15 @@ A second review, again by someone who wrote none of them. It read every line tha
 | `test_frames_of_any_size`, and the relay in `test_keeping_disks`, for T6 | larger hosts; it waits for its port | only the set-up changed |
 | `test_adapters`: `follows_profiles_that_end_by_themselves`, for [N151](N151-meter-values.md) | the register rises by 25 kWh in two steps, where it took one | as strict. To believe one step of over `energy_kwh` in no time was the bug |
 | the judge's rule for holding, for N170 | a device may no longer go back to its last fresh setpoint after a cut. In an interval in which it acted on no row, it may or may not have been cut | stricter for a device that acts. Looser after an interval with no row, within that interval's cut. Not yet reviewed |
+
+## A review of the changes for F3, W22, N22 and H2, and of the outside check's run of seed 60601
+
+By someone who wrote none of them, but for the last row.
+
+| test | verdict |
+|---|---|
+| `an_empty_log_ends_that`, the shared keys in the tests of F3 and H2, `wakes_up_deposed`, `five_homes.txt`, the kinds of message for S16 | as strict or stricter, as their rows above say. No limit, timing or seed changed |
+| outside check, `limits` | as strict as the promise: a reserve counts from the next bid, and the old time could come before that |
+| outside check, `price_disputed`, `steady_from`, the first gate's phase | no old lane is affected: the first two need a key that only new lanes set, and the last a period over 60 s |
+| outside check, `control` | its altered leader passes one more argument, and does the same misdeed |
+| for N200: `homes_that_have_just_been_enrolled` | stricter: it asked that retired homes be omitted from `not_acted`, and now that they be named. Not yet reviewed |
