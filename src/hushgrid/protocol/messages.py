@@ -690,6 +690,8 @@ class Orders(_Message, frozen=True):
     """The fleet's, for the newest record."""
     wants_last_claim: bool
     """As in `Summon`."""
+    moves: ByNumber[Count] = {}
+    """By cell: how far it has been passed along the concentrators. It is kept for the next leader."""
 
 
 Complaint = Literal[
@@ -798,6 +800,8 @@ class CellState(msgspec.Struct, frozen=True, array_like=True):
     """Like `clock_offset_s`, but no one host can hold it back."""
     latest_offset_s: float | None = None
     """Of the latest clock of any of its hosts."""
+    unheard_s: float = 0.0
+    """For how long it has waited for a word from any of its hosts."""
 
 
 class CellStates(_Message, frozen=True):
@@ -810,6 +814,8 @@ class CellStates(_Message, frozen=True):
     greeted: int
     """A count that rises with each hello that it takes."""
     cells: ByNumber[CellState]
+    moves: ByNumber[Count] = {}
+    """As in the last orders that it obeyed, whoever gave them."""
 
 
 # Between a coordinator and the auditor. Sets of agents are packed as in a record.

@@ -23,7 +23,7 @@ from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.campaign import play
 from hushgrid_testbed.simulator.machines import EPOCH
 from hushgrid_testbed.simulator.stores import FixedMembership
-from tests.findings.simulated import LEADER, health, outcomes, play_until, steady
+from tests.findings.simulated import LEADER, health, outcomes, play_until, sending_through, steady
 from tests.protocol.simulated.support import cluster_for
 
 HOSTS = 24
@@ -261,6 +261,79 @@ def test_it_loses_them_too_if_the_interval_is_stale_without_them_and_their_links
     cluster = cluster_of(3, min_share=0.9, wrap=wrap)
     cluster.run(limit_s=4 * PERIOD_S)
     assert [record.status for record in cluster.ledger.records] == ["stale", "fresh", "fresh"]
+
+
+def unheard_by_hosts(concentrator):
+    """For `Setup.wrap`: from just before the first gate, although their links seem up."""
+
+    def send(world, peer, message):
+        if peer.role != "host" or world.wall() < EPOCH + 4:
+            world.send([peer], message)
+
+    return sending_through(Peer("concentrator", concentrator), send)
+
+
+def cut_from_hosts(cluster, concentrator, at_s):
+    cut_off = Peer("concentrator", concentrator)
+    paths = [path for host in cluster.hosts for path in ((host, cut_off), (cut_off, host))]
+    cluster.network.after(at_s, lambda: cluster.network.cut(paths, 1e6))
+
+
+def statuses(cluster):
+    return [record.status for record in cluster.ledger.records]
+
+
+@pytest.mark.parametrize(("period_s", "deadline_s"), [(15, 14), (15, 15), (5, 4.5), (30, 29.9)])
+def test_and_if_the_next_gate_cuts_the_delivery_short(period_s, deadline_s):
+    """N211."""
+    timetable = Timetable(period_s, EPOCH + 5, deadline_s, 3)
+    cluster = cluster_of(3, min_share=0.9, wrap=unheard_by_hosts(0), timetable=timetable)
+    cluster.run(limit_s=5 * period_s)
+    assert statuses(cluster) == ["stale", "fresh", "fresh"]
+
+
+@pytest.mark.parametrize("concentrator", [0, 1])
+@pytest.mark.parametrize("coordinators", [1, 2])
+def test_a_new_leader_does_not_give_them_back(concentrator, coordinators):
+    """N210. Concentrator 0 has most of the agents."""
+    cluster = cluster_of(4, coordinators=coordinators)
+    cut_from_hosts(cluster, concentrator, 4.0)
+    play_until(cluster, 2 * PERIOD_S)
+    cluster.kill(cluster.ledger.lease[0].now.__self__.peer, down_s=1.0)
+    play_until(cluster, 5 * PERIOD_S)
+    assert outcomes(cluster)[1:] == [FRESH] * 3
+
+
+@pytest.mark.parametrize(("concentrators", "left_out"), [(2, set()), (3, {*range(1, HOSTS, 3)})])
+def test_a_new_leader_moves_the_cells_whose_hosts_it_waits_for_in_vain(concentrators, left_out):
+    """N210. Nobody knows of the cut yet. Of three, two are cut off, so cell 1 has to move twice."""
+    cluster = cluster_of(3, concentrators=concentrators)
+    for concentrator in range(concentrators - 1):
+        cut_from_hosts(cluster, concentrator, 10.0)
+    play_until(cluster, 10)
+    cluster.kill(LEADER, down_s=1.0)
+    play_until(cluster, 4 * PERIOD_S)
+    assert outcomes(cluster) == [FRESH, ("fresh", left_out), FRESH]
+
+
+def test_so_does_one_that_needs_their_grants_because_the_auditor_is_away():
+    """N210."""
+    cluster = cluster_of(3, wrap=unheard_by_hosts(0))
+    play_until(cluster, 4)
+    cluster.kill(Peer("auditor", 0), down_s=1e6)
+    play_until(cluster, 4 * PERIOD_S)
+    assert statuses(cluster) == ["stale"] * 3
+
+
+@pytest.mark.parametrize("period_s", [2, 5, 10])
+def test_a_cell_whose_hosts_are_all_down_does_not_hold_up_the_gates(period_s):
+    """N212."""
+    cluster = cluster_of(8, timetable=Timetable(period_s, EPOCH + 5, 0.9 * period_s, 8))
+    play_until(cluster, 3)
+    for host in cluster.hosts[2::3]:
+        cluster.kill(host, down_s=1e6)
+    play_until(cluster, 10 * period_s)
+    assert statuses(cluster) == ["fresh"] * 8
 
 
 @pytest.mark.parametrize(("homes", "was_opened"), [(900, False), (3000, True)])

@@ -37,11 +37,13 @@ class Attendance:
         self.listening_since = self.summoned_all_at = self._newcomer_at = context.now()
         self._began_at = self._ticked_at = context.now()
         self._woke_at = self.new_directory_at = -math.inf
+        self._unheard_since = math.inf
 
     def begin(self, orders: m.Orders) -> None:
         self._settings = orders.settings
         self.obey(orders)
         self._began_at = self._ticked_at = self._context.now()
+        self._unheard_since = self._began_at
         self.summon_all(orders.next_interval)
 
     def obey(self, orders: m.Orders) -> None:
@@ -52,6 +54,17 @@ class Attendance:
         if now - self._ticked_at > timeouts.PAUSE_S:
             self._woke_at = now
         self._ticked_at = now
+
+    def expect_an_answer(self) -> None:
+        """The hosts have just been asked something."""
+        self._unheard_since = min(self._unheard_since, self._context.now())
+
+    def hear_a_host(self) -> None:
+        self._unheard_since = math.inf
+
+    def unheard_s(self) -> float:
+        """For how long an answer has been due, with not a word from any host."""
+        return max(0.0, self._context.now() - max(self._unheard_since, self._woke_at))
 
     def summon_all(self, records_from: int) -> None:
         self.summoned_all_at = self._newcomer_at = self._context.now()

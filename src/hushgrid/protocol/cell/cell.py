@@ -135,6 +135,7 @@ class Cell:
             health=self.health() if with_health else None,
             fleets_offset_s=self.delivery.fleets_offset_s(),
             latest_offset_s=self.delivery.latest_offset_s(),
+            unheard_s=self._attendance.unheard_s(),
         )
 
     def health(self) -> m.HostsHealth:
@@ -245,8 +246,13 @@ class Cell:
         return self._attendance.is_enough(self.delivery.hosts.keys(), self._carrying)
 
     def _is_settling(self) -> bool:
-        """A cell that is begun after the leader has taken over gets a moment for its hosts to answer."""
-        return self._context.now() < self._settled_by and not self._heard_enough()
+        """A cell that is begun after the leader has taken over gets a moment for its hosts to answer.
+
+        One whose hosts are all down is begun again after every interval, so it must not hold up the gates.
+        """
+        patience_s = timeouts.FIRST_ANSWER_SHARE * (self._settings.period_s or math.inf)
+        may_be_alive = self._attendance.unheard_s() < patience_s
+        return self._context.now() < self._settled_by and may_be_alive and not self._heard_enough()
 
     def _host_health(self, host: int, agents: int) -> m.HostHealth:
         complaint = "wrong_clock" if self.delivery.has_wrong_clock(host) else self._complaints.get(host)
@@ -375,6 +381,7 @@ class Cell:
             return m.Summed("overtaken")  # another leader has come between, so this pass may have been begun
         if self._summing is None:
             numbers = roster.fleet.host_numbers
+            self._attendance.expect_an_answer()
             self._summing = CellSumming(
                 self._context,
                 self._membership,

@@ -41,6 +41,8 @@ class Concentrator:
         self._graphs: defaultdict[int, Graphs] = defaultdict(lambda: lru_cache(maxsize=3)(_graph))
         self.cells: dict[int, Cell] = {}
         self._orders: m.Orders | None = None
+        self._moves: dict[int, int] = {}
+        """From the last orders, for the next leader."""
         self._greetings = itertools.count(1)
         self._polls: dict[Peer | None, tuple[int, dict[int, Poll]]] = {}
         """By the coordinator that asks, or None for this node's own: its newest nonce, and each cell's."""
@@ -61,6 +63,7 @@ class Concentrator:
         elif orders.turn < self._orders.turn:
             return
         self._orders = orders
+        self._moves = orders.moves
         self.serve(sorted({*orders.cells, *others_cells} & {*self._fleet.cells}))
         ordered = [cell for cell in orders.cells if cell in self.served]
         self.cells = {cell: self.cells.get(cell) or self._new_cell(cell, orders) for cell in ordered}
@@ -78,6 +81,7 @@ class Concentrator:
         for cell in self.served:
             if cell not in polls:
                 polls[cell] = Poll(self._context, self._membership, cell, poll.request)
+                self._attendance[cell].expect_an_answer()
             forked = self.cells[cell].delivery.forked if cell in self.cells else set()
             polls[cell].ask(self._attendance[cell].connected - forked)
         if asker:
@@ -109,6 +113,7 @@ class Concentrator:
             version=self._fleet.version,
             greeted=next(self._greetings),
             cells={number: cell.state(with_health) for number, cell in self.cells.items()},
+            moves=self._moves,
         )
 
     def step(self, event: Connected | Disconnected | Received) -> None:
@@ -117,6 +122,8 @@ class Concentrator:
         host = event.peer.number
         number = self._fleet.cell_of(host)
         cell = self.cells.get(number)
+        if isinstance(event, Received):
+            self._attendance[number].hear_a_host()
         if isinstance(event, Connected):
             self.connected.add(host)
             self._arrive(host)

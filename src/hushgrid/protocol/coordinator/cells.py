@@ -3,12 +3,15 @@
 The leader's own concentrator runs cell 0, and all the others too if the directory lists no concentrator. It
 gets the same orders as any other, only with no message. A concentrator that falls silent loses its cells to
 the others at once, and their homes miss the pass. It gets them back between two intervals.
+
+One that answers may yet be cut off from its brokers. So a cell that hears none of its hosts goes to the next
+concentrator, and stays there. The concentrators tell each new leader of such moves.
 """
 
 import logging
 import math
 from collections import Counter
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, field
 from typing import TypeVar
 
@@ -71,6 +74,9 @@ class Cells:
         self.states: dict[int, m.CellState] = {}
         self._healths: dict[int, m.HostsHealth] = {}
         self._moves: Counter[int] = Counter()
+        """By cell: how many places along the list of concentrators it has been passed. They only rise."""
+        self._just_passed: set[int] = set()
+        """Since the last interval ended. Their hosts may have yet to dial."""
         self._turn = 0
         self.asked: dict[int, m.CellRequest] = {}
         self._poll_nonce: int | None = None
@@ -172,6 +178,7 @@ class Cells:
             link = self._links[number] = _Link(now, states.life)
         link.heard_at, link.version, link.greeted = now, states.version, states.greeted
         link.clock.hear(states.uptime_s, now)
+        self._moves |= Counter({cell: states.moves[cell] for cell in states.moves.keys() & self.numbers})
         for cell, state in states.cells.items():
             if states.spell == self._spell and self.runners.get(cell) == number:
                 self._note(cell, state)
@@ -263,20 +270,46 @@ class Cells:
                 self._order(number)
 
     def pass_on_the_unreached(self) -> None:
-        """After an interval. A concentrator may answer the leader and yet be cut off from its brokers."""
-        unreached = (cell for cell, health in self._healths.items() if cell in self.states and not health.up)
-        self._moves.update(cell for cell in unreached if self._membership.fleet.cell(cell).carrying)
+        """After an interval, however short its delivery was."""
+        none_up = {cell for cell, health in self._healths.items() if cell in self.states and not health.up}
+        self._pass_on((none_up - self._just_passed) | self._unheard_for(self._silence_s()))
+        self._just_passed.clear()
+
+    def pass_on_the_unheard(self) -> None:
+        """While the leader can't write a record without hosts. They have had time to dial."""
+        self._pass_on(self._unheard_for(max(timeouts.REDIAL_S, self._silence_s())))
+
+    def _unheard_for(self, seconds: float) -> set[int]:
+        return {cell for cell, state in self.states.items() if state.unheard_s > seconds}
+
+    def _pass_on(self, cells: set[int]) -> None:
+        """Each to the next concentrator that is live, if there is another."""
+        live = set(self._live())
+        passed = []
+        for cell in sorted(cells):
+            places = range(len(self._membership.concentrators))
+            useful = [n for n in places if self._usual(cell, n) in live - {self.runners[cell]}]
+            if useful and self._membership.fleet.cell(cell).carrying:
+                self._moves[cell] += useful[0]
+                passed.append(cell)
+        if passed:
+            self._just_passed.update(passed)
+            self._assign(going_back=passed)
+
+    def _usual(self, cell: int, further: int = 0) -> int:
+        listed = self._membership.concentrators
+        return listed[(cell - 1 + self._moves[cell] + further) % len(listed)] if cell and listed else OWN
 
     def assign(self, between_intervals: bool) -> None:
         """Between intervals, cells also go back to their usual concentrators."""
-        listed = self._membership.concentrators
-        self._links |= {number: _Link(self._context.now()) for number in {*listed} - self._links.keys()}
-        live = [number for number in listed if self._is_live(number)]
-        before = self.runners
+        self._assign(going_back=self.numbers if between_intervals else ())
+
+    def _assign(self, going_back: Collection[int]) -> None:
+        live, before = self._live(), self.runners
         self.runners = {cell: runner for cell, runner in before.items() if runner in (OWN, *live)}
         for cell in self.numbers:
-            usual = listed[(cell - 1 + self._moves[cell]) % len(listed)] if cell and listed else OWN
-            if usual in (OWN, *live) and (between_intervals or cell not in self.runners):
+            usual = self._usual(cell)
+            if usual in (OWN, *live) and (cell in going_back or cell not in self.runners):
                 self.runners[cell] = usual
             elif live and cell not in self.runners:
                 self.runners[cell] = min(live, key=Counter(self.runners.values()).__getitem__)
@@ -293,9 +326,17 @@ class Cells:
         """Of the cells that have got the open request."""
         return {cell: at for cell in self.asked if (at := self.states.get(cell)) and at.turn == self._turn}
 
+    def _live(self) -> list[int]:
+        listed = self._membership.concentrators
+        self._links |= {number: _Link(self._context.now()) for number in {*listed} - self._links.keys()}
+        return [number for number in listed if self._is_live(number)]
+
+    def _silence_s(self) -> float:
+        return timeouts.CONCENTRATOR_SILENCE * self._resources.tuning.silence_s
+
     def _is_live(self, number: int) -> bool:
         """A coordinator that has just started gives them all time to connect."""
-        now, silence_s = self._context.now(), timeouts.CONCENTRATOR_SILENCE * self._resources.tuning.silence_s
+        now, silence_s = self._context.now(), self._silence_s()
         link = self._links[number]
         if link.life is None and now < self._resources.started_at + timeouts.REDIAL_S:
             return True
@@ -389,6 +430,7 @@ class Cells:
             if self.head and self._ratio and self._ratio.pass_id == self.head.pass_id
             else None,
             wants_last_claim=not self.is_serving and self._lacks_who_took_part(),
+            moves=dict(self._moves),
         )
         link.orders_at = now
         if number == OWN:

@@ -115,7 +115,9 @@ class Leader:
         self.time.hear_hosts(self._cells.offsets_s(lambda state: state.latest_offset_s).values())
         self.time.tick()
         is_appending = self.phase.now in (LeaderPhase.RECOVERING, LeaderPhase.COMMITTING)
-        if not is_appending and self._check.finds_a_loss():
+        if is_appending:
+            self._cells.pass_on_the_unheard()
+        elif self._check.finds_a_loss():
             if (lost := self._check.next_lost()) and lost.committed_at > self._took_over_at:
                 raise Overtaken(lost.interval, 0.0)
             raise StartOver("a host holds records that the ledger has lost")
