@@ -18,6 +18,8 @@ from hushgrid.market.units import Flags, Index, Ints
 
 MAY_SIT_OUT = 0.002
 """The share of live devices that a pass may lose for want of cover. Beyond it the pass is run again."""
+MAY_SIT_OUT_AT_LAST = 0.005
+"""The share of live homes, once more passes have not helped. It is all that promise 5 allows."""
 _READERS_TRIED = 4
 
 

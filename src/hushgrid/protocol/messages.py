@@ -524,6 +524,8 @@ class Sum(_Message, frozen=True):
     begin_in_s: float = 0.0
     keys: ByAgent | None = None
     """They come with the seals: see `CanarySeals`."""
+    is_last_resort: bool = False
+    """Backups, patience and copies have all been tried, so more homes may sit out for want of cover."""
 
 
 class SummedReceipts(msgspec.Struct, frozen=True, array_like=True):

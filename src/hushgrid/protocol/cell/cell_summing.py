@@ -9,6 +9,7 @@ from typing import ClassVar
 
 from msgspec.structs import replace
 
+from hushgrid.consensus.roll_call import MAY_SIT_OUT, MAY_SIT_OUT_AT_LAST
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.graph import from_bitmap, to_bitmap
 from hushgrid.fleet.wiring import Graph
@@ -52,6 +53,7 @@ class CellSumming:
         self._may_be_dialling = may_be_dialling
         self._hurry_at = context.now() + request.hurry_in_s
         self._may_find_imbalance = request.may_find_imbalance
+        self._may_sit_out = MAY_SIT_OUT_AT_LAST if request.is_last_resort else MAY_SIT_OUT
         hosts = roster.invited()
         off_roster = sorted(fleet.carrying - hosts)
         share = _BACKUPS_BEYOND if len(fleet.carrying) < fleet.agent_count else _BACKUPS_BEYOND_AMONG_HOMES
@@ -86,7 +88,7 @@ class CellSumming:
         if roster.has_too_few_homes(roll.answered):
             return self._finish("too_few_answered")
         self._sitting_out = roster.sitting_out(graph, roll)
-        if self._sitting_out > roster.may_sit_out(roll.answered):
+        if self._sitting_out > roster.may_sit_out(roll.answered, self._may_sit_out):
             return self._finish("too_little_cover")
         if roster.would_sit_out_again(roll, self._sitting_out):
             return self._finish("sat_out_again")

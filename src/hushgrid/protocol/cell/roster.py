@@ -85,11 +85,11 @@ class Roster:
     def has_too_few_homes(self, agents: Flags) -> bool:
         return bool((agents & self.fleet.homes).sum() < self.gate.homes_needed)
 
-    def may_sit_out(self, agents: Flags) -> float:
+    def may_sit_out(self, agents: Flags, share: float = MAY_SIT_OUT) -> float:
         """How many of these may be lost for want of cover. It is a share of the whole fleet, so that a few
         liars in one cell can't have everybody's pass run again.
         """
-        return MAY_SIT_OUT * (int(agents.sum()) + self.gate.agents_elsewhere)
+        return share * (int(agents.sum()) + self.gate.agents_elsewhere)
 
     def would_sit_out_again(self, roll: Roll, counted: int) -> bool:
         """One home is worth another pass if it sat out the last interval too, until that fails to help."""

@@ -13,7 +13,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from hushgrid.consensus.open_rounds import USUAL_FANOUT
-from hushgrid.consensus.roll_call import MAY_SIT_OUT
+from hushgrid.consensus.roll_call import MAY_SIT_OUT, MAY_SIT_OUT_AT_LAST
 from hushgrid.fleet.graph import to_bitmap
 from hushgrid.market.search import Search
 from hushgrid.market.units import Ints, among
@@ -261,7 +261,11 @@ class Summing:
             canary_seals=None if seals is None else seals[0, fleet.agent_numbers].tobytes(),
             keys=None if seals is None else seals[1, fleet.agent_numbers].tobytes(),
             begin_in_s=began_at - self._context.now() + share * self._tuning.spread_s,
+            is_last_resort=self._is_last_resort(),
         )
+
+    def _is_last_resort(self) -> bool:
+        return self._ended["too_little_cover"] >= m.MOST_COPIES
 
     def _gossip_left_s(self) -> float:
         return self._gate.began_at + timeouts.GOSSIP_SHARE * self._gate.deadline_s - self._context.now()
@@ -307,9 +311,10 @@ class Summing:
         """Each cell has judged its own losses as if the others had had none."""
         if self._count("answered_homes") < self._fleet.fewest_homes or not self._summed:
             return "too_few_answered"
-        return (
-            "too_little_cover" if self._count("sitting_out") > MAY_SIT_OUT * self._count("answered") else None
-        )
+        allowed = MAY_SIT_OUT * self._count("answered")
+        if self._is_last_resort():
+            allowed = max(allowed, MAY_SIT_OUT_AT_LAST * self._count("answered_homes"))
+        return "too_little_cover" if self._count("sitting_out") > allowed else None
 
     def _retry_in_s(self, ready: Ready) -> float:
         """After too few answered. Stalled hosts get more tries, and a lost cell's hosts will come back."""
