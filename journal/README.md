@@ -165,6 +165,11 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N172](N172-thin-line-in-the-recovery.md) | a home on a thin line was left out in the recovery | partly fixed |
 | [N173](N173-rows-go-back-an-interval.md) | a wiped host's rows went back an interval | fixed |
 | [N200](N200-retired-and-idle.md) | `not_acted` omitted a participant that had just been retired | fixed, but for the rest of W22 |
+| [N210](N210-new-leader-and-a-cut-concentrator.md) | a new leader wrote no record while a concentrator was cut off from its brokers | fixed |
+| [N211](N211-cells-never-move.md) | with a deadline near the period, a concentrator that was cut off kept its cells | fixed |
+| [N212](N212-dead-cell-holds-up-the-gates.md) | with a short period, a cell whose hosts were all down made intervals stale | fixed |
+| [N213](N213-one-dead-aggregator.md) | one dead aggregator made every interval stale, for a few homes beside a generator | partly fixed |
+| [N214](N214-no-cover-in-cell-0.md) | homes beside a generator have no cover while the large hosts of cell 0 are down | open |
 | [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
 | [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |
 | [T3](T3-fragile-tests.md) | other tests that failed now and then | fixed |

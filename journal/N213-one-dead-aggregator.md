@@ -1,0 +1,17 @@
+# N213: one dead aggregator made every interval stale, for a few homes beside a generator
+
+Status: partly fixed
+
+**How it showed.** An independent tester found it, on real processes. Cell 0 had an aggregator of 500 homes, a farm with a generator and 8 homes, and 59 more generators. Another cell had 1,800 homes.
+With the aggregator killed, every interval was stale with `too_little_cover`, after 18 or 19 passes.
+
+**Cause.** The farm's homes had only generators for neighbours, which are no cover. They were over 0.2% of the agents, so the pass was run again, and every pass was the same.
+
+**Fix.** After three such passes, backups, patience and copies have all been tried. The next may do without 0.5% of the homes that answer, which is what promise 5 allows. The rules for cover are unchanged.
+(`protocol/coordinator/summing.py`)
+
+**What is left.** Those homes stay out, and more than 0.5% still make the interval stale. That is [N214](N214-no-cover-in-cell-0.md).
+
+**Tests.** `tests/findings/test_n213_homes_beside_a_generator.py`.
+
+**Cost.** Such an interval takes at least four passes. Under heavy loss, a fresh interval may now lack 0.5% of the healthy homes where further passes might have left out 0.2%. One new field, in version 8 of the protocol.
