@@ -33,3 +33,5 @@ Two flips of a lower bit can cancel by chance: at bit 53 one time in 1,024, and 
 **Cost.** One more column in each row, so 8 bytes. The protocol's version rose. Records are as before. Hosts work out their inputs twice, and the auditor its seals: 21 µs for each small host against 13, at 62 probes, in one run on a busy machine.
 
 **Afterwards.** An independent attack, which knew all seals and two possible bids of each of 4,000 homes, read every edge's checksum and mismatch. It did no better than chance, and won with smaller masks. It is now a test.
+
+An independent attack on working the bids out twice ran 30 real intervals of random bids, with a fee and envelopes. No host took that for a fault in memory. Both new tests fail without it.

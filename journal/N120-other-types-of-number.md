@@ -12,3 +12,5 @@ Its homes were scheduled 5 kW, and told 0 kW, marked fresh. With 32-bit floats t
 **Test.** `tests/findings/test_n120_n121_custom_equipment.py`, which failed before.
 
 **Cost.** None seen. Columns of the right type are not copied.
+
+An independent tester ran the first case again, which held, and found no way round the fix by reading. The test fails without it.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `an_outlook_that_hangs`, in `tests/findings/test_n120_n121_custom_equipment.py`, which failed before.
 
 **Cost.** One more thread for each read.
+
+An independent tester ran the first case again, which held, and found no way round the fix by reading. The test fails without it.

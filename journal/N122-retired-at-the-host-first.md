@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `tests/findings/test_n122_retired_at_the_host_first.py`, which failed before.
 
 **Cost.** Until the leader has the directory, such a host reads twice in each interval.
+
+An independent attack ran the first case again, and retired agents and whole hosts around the gates of 30 intervals with random bids. It found nothing. The test fails without the fix.

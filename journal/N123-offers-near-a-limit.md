@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `tests/findings/test_n123_offers_near_a_limit.py`, which failed before.
 
 **Cost.** The grid has 1,926 prices in place of 1,924. That is part of the protocol's version 8. Old records verify as before.
+
+An independent attack ran the first case again, and solved 30 real intervals of random bids again, some at the floor and some at the cap. It found nothing. The test fails without the fix.

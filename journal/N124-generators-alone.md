@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `generators_alone`, in `tests/testbed/test_clear.py`, which failed before.
 
 **Cost.** None.
+
+An independent tester saw its test fail without the fix, and tried nothing more.

@@ -13,4 +13,5 @@ While a limit binds, the panels are taken to have at least that much, or the nex
 **Test.** `tests/findings/test_n130_to_n133_taking_up_a_setpoint.py`: `slow_to_rise` and `comes_from_the_journal`, which failed before.
 
 **Cost.** If a cloud cuts the setpoint that is taken up after a restart, the inverter stays at that until the next gate.
-A bid that is read in the moment between a restart and the inverter's rise still offers too little, as it would under a cloud.
+
+An independent attack ran the first case again, which held. It then moved the restart to just before a gate, and found [N220](N220-restart-before-the-inverter-rises.md).

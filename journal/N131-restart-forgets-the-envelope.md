@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `tests/findings/test_n130_to_n133_taking_up_a_setpoint.py`: `keeps_its_envelope` and `keeps_the_envelope`, which failed before.
 
 **Cost.** One more read of the journal at a restart. Such a car is cut, and marked stale, until the battery reports.
+
+An independent attack ran the first case again, which held. By reading, it suspects one more: a late record that is acted on before any bid or resumed setpoint is cut before the agent's number is known, so without its envelope. That was not run.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `tests/findings/test_n130_to_n133_taking_up_a_setpoint.py`: `keeps_its_zero`, which failed before.
 
 **Cost.** None seen.
+
+An independent attack ran the first case again, which held. It then restarted the agent between a gate and its deadline, and found [N221](N221-restart-after-a-gate-frees-a-generator.md).

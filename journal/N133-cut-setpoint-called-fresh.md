@@ -17,3 +17,5 @@ Status: partly fixed
 - None, in place of a cut. A car that was scheduled 3.86 kW, and now needed 3.87, got no command. Its default is to charge flat out, whatever its envelope and fuse.
 
 **Cost.** A home shows as stale more often after a restart, as when the sun has fallen since its bid. Until the next gate, the status shows the limits for the rest of the interval as the device's bid.
+
+An independent review read it for solar, cars and switched pumps, and found nothing new. The test fails without the fix.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `tests/findings/test_n134_n135_damaged_choices_and_repeated_names.py`, which flips every bit of both files, and failed before.
 
 **Cost.** The files' format changes. An earlier release takes the new one for damaged, and forgets the choices. Damage that an old file already has can't be seen. A home that still has a `.damaged` copy of either file pauses once, at the upgrade. A paused home offers nothing until its owner looks.
+
+An independent review read it for a full disk, a retained command, a restart while paused and values that JSON can't hold, and found nothing. The test fails without the fix.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `tests/findings/test_n134_n135_damaged_choices_and_repeated_names.py`: `names_repeat`, which failed before.
 
 **Cost.** One more pass over the rows at each gate. Rows of one agent under one name are one device.
+
+An independent tester ran the first case again, which held, and found no way round the fix by reading. The test fails without it.

@@ -16,3 +16,5 @@ A room may have been unheated, or heated flat out. A generator takes the age off
 
 **Cost.** Old readings make narrow bids. With one that is a minute old, a 5 kW battery keeps 0.08 kWh back at each end, and a generator offers 80% of its ramp.
 A generator whose reading is a whole interval old is bid at that reading. A sensor that repeats an old value can't be told from a new one, and an added kind of device must use `age_h` itself.
+
+An independent tester ran the first case again: with old readings the battery ended at 30.00%. Reading each model for late bids and restarts found nothing new.

@@ -20,3 +20,5 @@ and a car that had had its energy went on hurrying. Five older tests failed.
 
 **Cost.** A charger that calls its only meter the inlet is silent while it charges, and so runs on its own default. One that goes back and forth between two registers
 is reported as nonsense at some gates. Either car gets more, never less.
+
+An independent attack ran the first case again, and each car got 101%. It then added a meter at `Body`, and found [N222](N222-a-stations-own-meter.md).

@@ -12,3 +12,5 @@ The home said that it had acted.
 **Test.** `tests/devices/test_time.py`: `set_forward_just_after_the_act`.
 
 **Cost.** None. As before ([W23](W23-clock-set-back-and-rating.md)), `valid_until` is never put off. So a device on the same clock as the agent lets go when that is set forward past it, until the next command. So do SunSpec devices and SG-Ready relays.
+
+An independent review read it for fresh, stale and repeated commands, and found nothing new. The test fails without the fix.

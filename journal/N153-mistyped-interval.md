@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `tests/services/test_file_gateway.py`: `mistyped_interval_column`.
 
 **Cost.** A column such as `internal` must be renamed, in a file with no `interval`. A wholly other name, such as `slot`, is still ignored.
+
+An independent tester saw its test fail without the fix, and tried nothing more.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `tests/devices/test_blueprint.py`. The templates were also rendered by hand with Jinja. Home Assistant itself was not run again.
 
 **Cost.** Home Assistant's clock must be set: one that is fast hands devices back early. Copy the blueprint again.
+
+An independent tester saw its test fail without the fix, and tried nothing more.

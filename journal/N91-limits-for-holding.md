@@ -22,3 +22,5 @@ The host still believes custom equipment that states sound limits wider than one
 **Test.** `tests/findings/test_n91_limits_for_holding.py`. `holds_in_a_third_shortage_too` is expected to fail.
 
 **Cost.** A generator with nothing to hold takes each step when the record comes, a few seconds after the gate. No format has changed.
+
+A second independent review read the record's choice of limits, for a restart, a refused bid and a record that is left out, and found nothing. Six of the tests fail without it.

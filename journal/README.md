@@ -151,6 +151,9 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N152](N152-clock-forward-at-the-act.md) | a clock that stepped forward just after the act lost the new command | fixed |
 | [N153](N153-mistyped-interval.md) | a mistyped `interval` column added up the rows of all intervals | fixed |
 | [N154](N154-blueprint-and-late-setpoints.md) | the Home Assistant blueprint followed a late setpoint past its end | fixed |
+| [N220](N220-restart-before-the-inverter-rises.md) | a restart just before a gate freed a curtailed inverter | fixed |
+| [N221](N221-restart-after-a-gate-frees-a-generator.md) | a restart after a gate with no record handed back a generator that was out | fixed |
+| [N222](N222-a-stations-own-meter.md) | a charging station's own meter was counted as the car's energy | fixed |
 | [N161](N161-abandoned-posts.md) | a console that woke from a pause made abandoned posts, over newer ones | fixed |
 | [N162](N162-moved-posts.md) | moving the ledger dropped the posted prices, and moving back revived old ones | fixed |
 | [N163](N163-stream-of-a-new-chain.md) | after a new chain, a client that resumed the stream got no records | fixed |

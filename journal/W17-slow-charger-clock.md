@@ -42,3 +42,5 @@ that knows its zone. It was bid as steerable, and ignored every profile. Now bot
 The cost: one that writes such times but refuses to read them is reported and bid as fixed load, and one that reads them as UTC ends its last profile late. `ocpp-rpc` sends no such timestamp, so this met only the tests' own charger.
 
 An independent review read through the end of summer time, mixed timestamps and a charger that takes up our time, and found nothing new. `takes_that_for_utc` fails without the fix. `summer_time_begins` passes either way, as a guard should.
+
+An independent review saw `held_once_it_says_that_it_charges` fail without its fix. By reading, the cost of that fix also falls on a charger with a right clock that tells no time and takes over 3 s to stop.

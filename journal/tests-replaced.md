@@ -102,9 +102,9 @@ A second review, again by someone who wrote none of them. It read every line tha
 | `test_rules`: `one_record_is_countersigned` | its record, which has no receipts, must come back marked | as strict: every field is still compared |
 | `test_s16`: `lies_in_any_field[RepairReply-tree]` | five false receipts may raise the alarm, if the host is named | **eased, and so a new bug:** [N110](N110-a-false-receipt-in-a-repair.md). Those five are now also a test that is expected to fail. Time, passes and places are judged as before |
 | `test_h12_faulty_memory`: `before_they_are_frozen` | its mark is dropped, and the record must be fresh | stricter. A new test that is expected to fail has what is left |
-| for N134: `test_choices_that_no_longer_fit_or_are_damaged_do_not_stop_the_home` | it asked that a home with damaged choices offer its whole battery, though its owner had chosen a reserve. It now asks for a pause first, and the same offer once that is ended | stricter. Not yet reviewed |
-| `test_frames_of_any_size`, and the relay in `test_keeping_disks`, for T6 | larger hosts; it waits for its port | only the set-up changed |
-| `test_adapters`: `follows_profiles_that_end_by_themselves`, for [N151](N151-meter-values.md) | the register rises by 25 kWh in two steps, where it took one | as strict. To believe one step of over `energy_kwh` in no time was the bug |
+| for N134: `test_choices_that_no_longer_fit_or_are_damaged_do_not_stop_the_home` | it asked that a home with damaged choices offer its whole battery, though its owner had chosen a reserve. It now asks for a pause first, and the same offer once that is ended | stricter, as an independent review agreed |
+| `test_frames_of_any_size`, and the relay in `test_keeping_disks`, for T6 | larger hosts; it waits for its port | only the set-up changed. An independent review agreed: the frames, limits, rate and assertions are as before, and a guard allows 16 MB and 1 MB an agent |
+| `test_adapters`: `follows_profiles_that_end_by_themselves`, for [N151](N151-meter-values.md) | the register rises by 25 kWh in two steps, where it took one | as strict. To believe one step of over `energy_kwh` in no time was the bug. An independent review agreed, and the first step is now checked too |
 | the judge's rule for holding, for N170 | a device may no longer go back to its last fresh setpoint after a cut. In an interval in which it acted on no row, it may or may not have been cut | stricter for a device that acts. Looser after an interval with no row, within that interval's cut. Not yet reviewed |
 
 ## A review of the changes for F3, W22, N22 and H2, and of the outside check's run of seed 60601
@@ -118,3 +118,4 @@ By someone who wrote none of them, but for the last row.
 | outside check, `price_disputed`, `steady_from`, the first gate's phase | no old lane is affected: the first two need a key that only new lanes set, and the last a period over 60 s |
 | outside check, `control` | its altered leader passes one more argument, and does the same misdeed |
 | for N200: `homes_that_have_just_been_enrolled` | stricter: it asked that retired homes be omitted from `not_acted`, and now that they be named. Not yet reviewed |
+| for N38: the stand-in fleet in `test_n38_late_hold` | it gains `active`, which the fix of N122 reads | as strict: the steps and the assertion are as before |

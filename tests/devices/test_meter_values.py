@@ -26,6 +26,8 @@ FORMS = {
     "inlet first": lambda kwh: [[inlet(kwh), sample(100 + kwh, location="Outlet")]],
     "inlet apart": lambda kwh: [[sample(100 + kwh)], [inlet(kwh)]],
     "the car's own apart": lambda kwh: [[sample(100 + kwh)], [sample(110 + kwh, location="EV")]],
+    "the whole station's apart": lambda kwh: [[sample(100 + kwh)], [sample(110 + 2 * kwh, location="Body")]],
+    "the body's alone": lambda kwh: [[sample(100 + kwh, location="Body")]],
     "phases apart": lambda kwh: [[sample(100 + n + kwh / 3, phase=f"L{n}")] for n in PHASES],
     "total and phases apart": lambda kwh: [
         [sample(100 + kwh)],

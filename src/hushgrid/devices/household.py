@@ -201,6 +201,12 @@ class Household:
             self._take_up(self._resuming_kw)
             self._command()
 
+    def recall_offers(self, bids: Bids) -> None:
+        """After a restart: the latest bids of the life before."""
+        with self._lock:
+            for name, device in self._devices.items():
+                device.port.offered_before_kw = _offered_kw(bids, _label(name, device))
+
     def tick(self) -> None:
         """Call often, to stand in for a gate that does not come."""
         with self._lock:

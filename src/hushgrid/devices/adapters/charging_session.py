@@ -93,10 +93,15 @@ class ChargingSession:
 
     @property
     def _delivered_kwh(self) -> float:
-        """By the group that has counted most, since a charger may stop giving another. NaN for nonsense."""
+        """By the group that has counted most, since a charger may stop giving another. NaN for nonsense.
+
+        A meter elsewhere may count another connector too, so it serves only if the outlet has none.
+        """
+        has_outlet = any(meter.location == _OUTLET.location for meter in self._registers)
         groups: defaultdict[tuple[str, bool], float] = defaultdict(float)
         for meter, register in self._registers.items():
-            groups[meter.group] += register.delivered_kwh
+            if meter.location == _OUTLET.location or not has_outlet:
+                groups[meter.group] += register.delivered_kwh
         return math.nan if any(map(math.isnan, groups.values())) else max(groups.values(), default=0.0)
 
     def connect(self, wall_s: float) -> None:

@@ -92,6 +92,8 @@ class Port:
         """Set before each command: how much more solar may give, within its home's envelope and fuse."""
         self.offered_kw = 0.0
         """The most that its latest bid said it could give."""
+        self.offered_before_kw = 0.0
+        """The same, of its last bid before a restart, if that is recent."""
         self.given: dict[str, float] = {}
         """Readings that its owner's choices stand in for."""
         self.kept: dict[str, float] = {}

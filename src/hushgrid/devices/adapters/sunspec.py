@@ -7,6 +7,7 @@ Rules:
 - Solar that is to give all it can is limited only by its home's envelope and fuse, because the sun may grow.
   While a limit binds, the panels are taken to have what they last had or were bid at: no register says so.
 - A reading may be low for a moment, under a cloud or as a limit ends. So the bid counts too.
+  Our own start may have ended a limit, so for a while the panels are taken to have what they were bid at.
 """
 
 import asyncio
@@ -27,6 +28,7 @@ from hushgrid.system.errors import BadInput
 _READ_EVERY_S = 1.0
 _REDIAL_S = 2.0
 _RETRY_S = 30.0
+_RISES_WITHIN_S = 10.0
 _NEARLY = 0.95
 """The sun moves between a bid and its setpoint, and an inverter runs a little under its limit."""
 
@@ -65,6 +67,7 @@ class SunSpecLink:
         self._told_kw = -math.inf
         """What it was last steered to, which is infinite if it was let go."""
         self._available_kw = 0.0
+        self._started_at = uptime()
 
     async def run(self, stop: asyncio.Event) -> None:
         """Serve until `stop`, then give the device its last command."""
@@ -136,6 +139,8 @@ class SunSpecLink:
         else:
             is_at_limit = -power_kw >= _NEARLY * -self._told_kw - 0.05  # even one that has just been dropped
             at_least_kw = max(self._available_kw, self._port.offered_kw) if is_at_limit else 0.0
+            if asked_at - self._started_at < _RISES_WITHIN_S:
+                at_least_kw = max(at_least_kw, self._port.offered_before_kw)
             self._available_kw = max(-power_kw, at_least_kw)
             self._report("available_kw", self._available_kw, asked_at)
         if math.isfinite(self._told_kw) and not is_steered:

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from dataclasses import replace
 
 import msgspec
+import numpy as np
 
 from hushgrid.devices.adapters.adapters import Adapters
 from hushgrid.devices.choices import Choices
@@ -56,6 +57,7 @@ def run_home(config: HomeConfig, show: Callable[[str], None]) -> bool:
         folder = host.journal_folder(runtime.membership.directory.chain_number)
         journal = FileJournal(folder, host.keep_intervals)
         home = _Home(config, runtime, show, lambda interval: _saved_bids(journal, interval))
+        last_told = LastTold(note_for(folder, host.timetable))
         home.host = Host(
             home.world,
             host.number,
@@ -65,8 +67,11 @@ def run_home(config: HomeConfig, show: Callable[[str], None]) -> bool:
             home,
             host.expire_after,
             home.take_outlook,
-            LastTold(note_for(folder, host.timetable)),
+            last_told,
         )
+        if told := last_told.recall():
+            home.keep_switched_off(told.setpoints)
+        home.recall_offers()
         if setpoints := _newest_setpoints(journal):
             home.resume_saved(setpoints)
         home.start()
@@ -159,6 +164,19 @@ class _Home:
             setpoints = replace(setpoints, stale_for=setpoints.stale_for.clip(1))
         if (left_s := self._left_s(setpoints.interval)) is not None:
             self._household.resume(setpoints, left_s, self._recall_gate(setpoints.interval))
+
+    def keep_switched_off(self, told: Setpoints) -> None:
+        """After a restart. The zero of a generator that is out does not end with its interval."""
+        if np.isin(told.agent, told.switched_off).any():
+            left_s = self._left_s(self._timetable.interval_at(self.world.wall()) or 0)
+            over = replace(told, stale_for=told.stale_for.clip(1), expired=np.ones_like(told.expired))
+            self._household.resume(over, left_s or _USUAL_PERIOD_S)
+
+    def recall_offers(self) -> None:
+        """After a restart, an inverter may still be held to a setpoint of this interval or the last."""
+        interval = self._timetable.interval_at(self.world.wall()) or 0
+        if saved := self._saved_bids(interval) or self._saved_bids(interval - 1):
+            self._household.recall_offers(saved.whole)
 
     def close(self) -> None:
         self._household.release()
