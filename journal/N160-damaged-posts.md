@@ -16,3 +16,5 @@ On etcd a change reads as everything else does, and a copy that fails its checks
 **Cost.** A new format, 21 bytes longer, which earlier releases read as empty. So upgrade all coordinators together, and post the prices again after going back.
 An earlier release's posts have no checksum until the next post. A change on etcd may read twice. With one copy, damage loses the prices, and the config's stands in until they are posted again.
 A file that is cut to nothing looks wiped. Acknowledgements of alarms still have no checksum.
+
+**An independent attack** flipped bits again on real processes, and upgraded with a price and a control waiting: from b2b75f1 on etcd, and from c96a34d on SQLite. It also posted from four clients, and made backups, with one etcd member paused. It found nothing.

@@ -17,3 +17,5 @@ After a loss the backup's prices may be superseded ones. So the console warns `p
 
 **What is left.** Prices that were posted after the backup, and lost before any later record, are not missed. The runbook says to post prices again after a loss.
 A move by a `.jsonl` export, or by an earlier release's backup, still carries no posts.
+
+**An independent attack** found two more ways for a restore to keep the wrong prices: [N231](N231-restore-keeps-the-wrong-prices.md).

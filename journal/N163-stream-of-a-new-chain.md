@@ -12,3 +12,5 @@ Status: fixed
 
 **Cost.** None. Ids stay plain intervals, since clients read them as such. So a client that stays away until the new chain has passed its id resumes from that interval, and is not sent the earlier ones.
 With no period there is no present to go by, so nothing changes.
+
+**An independent attack** read the change, and reran the first case on real processes. It found nothing.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `tests/findings/test_n164_n165_tokens.py`, which failed before.
 
 **Cost.** None. What the kernel had already taken for sending still arrives.
+
+**An independent attack** looked for other requests that outlive their token, and found one: [N230](N230-a-body-after-its-token.md).

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `tests/findings/test_n164_n165_tokens.py`, which failed before.
 
 **Cost.** None. A config that was opened by an earlier release stays open until you `chmod` it.
+
+**An independent attack** read the change, and saw its test fail without it. It found nothing.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `tests/findings/test_n190_n194_what_a_restored_authority_forgot.py`, which failed before.
 
 **Cost.** The directory's format is 7. Every `renew` with a new key now makes a new version of it, to be copied to the coordinators. If neither they nor the auditor got that version, `recover` can't know of the key. A renewal with the same key is still not listed, so its `node.crt` must be given unasked, as the docs say.
+
+**An independent attack** reran the first case, which `recover` now refuses. It found that the fix could stop the market: [N232](N232-recover-revokes-a-renewal.md).

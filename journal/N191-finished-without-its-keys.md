@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `tests/findings/test_n191_a_change_that_was_cut_short.py`, which also cuts the second command short. It failed before.
 
 **Cost.** Until a change is finished, its private keys are in that file, which only its owner can read. It takes about 400 bytes for each new node.
+
+**An independent attack** killed five kinds of command at each rename, 46 times in all, and then ran `list`. Each change was finished with matching keys, or was not made. It also filled a real disk again.

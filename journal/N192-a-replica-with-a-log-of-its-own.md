@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `tests/findings/test_n192_a_replica_with_a_log_of_its_own.py`, which failed before.
 
 **Cost.** The directory's format is 7. A change of the log's endpoints now needs the authority. They are compared as text, like the ledger's.
+
+**An independent attack** upgraded three running replicas from b2b75f1, signed their log's place, mistyped one prefix, and then moved the log. The mistyped replica ended with code 2, and every interval was fresh.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `test_five_weeks_are_kept_whatever_the_period` in `tests/ledger/test_audit_log.py`, on both stores, which failed before.
 
 **Cost.** A short period takes more disk. From 60 kB an interval at 400,000 homes, that comes to 3 GB at 60 s and 18 GB at 10 s. So such a fleet needs a larger `quota_gib` below 30 s. Members warn at three quarters of it.
+
+**An independent attack** read the change, and saw its test fail without it. It found nothing, and ran no real deployment for it.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `tests/findings/test_n190_n194_what_a_restored_authority_forgot.py`, which failed before.
 
 **Cost.** The whole directory grows by 8 bytes for each home that joined by invitation: 3.2 MB at 400,000. Cells' directories do not grow. The service tells whoever tries that invitation that it was withdrawn.
+
+**An independent attack** read the change, and saw its test fail without it. It found nothing, and ran no real deployment for it.

@@ -143,6 +143,9 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N193](N193-five-weeks-of-log.md) | the auditor's log kept 10,000 intervals, and not five weeks | fixed |
 | [N194](N194-an-invitation-used-twice.md) | `recover --drop-unknown` made a used invitation usable again | fixed |
 | [N195](N195-another-chains-backup.md) | `ledger restore` accepted another chain's backup | fixed |
+| [N230](N230-a-body-after-its-token.md) | a request that held back its body outlived its token | fixed |
+| [N231](N231-restore-keeps-the-wrong-prices.md) | a restore kept the wrong posted prices | fixed |
+| [N232](N232-recover-revokes-a-renewal.md) | `recover` revoked the running auditor's certificate, unasked | fixed |
 | [N150](N150-old-readings.md) | a reading that was old, but not yet silent, took a device past its limits | fixed |
 | [N134](N134-damaged-choices-served.md) | a flipped bit in a home's choices was served with no report | fixed |
 | [N135](N135-repeated-names.md) | devices did not hold if custom equipment repeated a name | fixed |

@@ -5,10 +5,11 @@ import time
 from contextlib import closing
 from pathlib import Path
 
+import msgspec
 import pytest
 
 from hushgrid.ledger.location import LedgerFile
-from hushgrid.market.controls import Posted
+from hushgrid.market.controls import Posted, Span
 from hushgrid.market.timetable import Timetable
 from hushgrid.system.config import write_table
 from tests.console.support import HOMES, Site, command
@@ -104,3 +105,26 @@ def test_damaged_posts_in_a_backup_are_reported_and_cost_no_record(sites):
         database.execute("UPDATE posted SET data = substr(data, 1, 30)")
     restore(backup, second)
     assert (second.ledger.head(), warnings(second)) == (first.ledger.head(), {"posts_damaged"})
+
+
+def test_an_earlier_releases_prices_replace_those_that_it_left_behind(sites):
+    """N231: neither says when it was posted."""
+    live, left = sites
+    for site, price in ((live, 77.0), (left, 55.0)):
+        Path(f"{site.ledger_file}.grid").write_bytes(msgspec.msgpack.encode({"wholesale": [(1, 9, price)]}))
+    restore(back_up(live), left)
+    assert posted(left).wholesale_price(1) == 77
+
+
+@pytest.mark.parametrize("has_records", [True, False])
+def test_an_old_chains_posts_in_a_backup_replace_nothing(sites, has_records):
+    """N231: they stay beside the ledger until the new chain's first post."""
+    site = sites[0] if has_records else sites[1]
+    old = Posted(wholesale=(Span(1, 9, 55.0),), first_gate_at=1.0)
+    Path(f"{site.ledger_file}.grid").write_bytes(old.to_bytes())
+    backup = back_up(site)
+    post(site, 77)
+    site.ledger.resign()
+    into = site.ledger_file if has_records else site.config_file
+    assert command("ledger", "restore", backup, "--into", into) == 0
+    assert posted(site).wholesale_price(1) == 77

@@ -73,3 +73,16 @@ def test_a_used_invitation_stays_used_when_its_home_is_dropped(enrolled):
     _, recover = _restore(enrolled)
     enrolled.enroll(f"{recover} --drop-unknown")
     assert _revoked(enrolled) == {number}
+
+
+@pytest.mark.parametrize("name", [AUDITOR, CONCENTRATOR])
+def test_a_renewal_that_has_superseded_the_backups_certificate_is_asked_for(enrolled, name):
+    """N232: `recover` revoked it unasked, which stopped the market."""
+    enrolled.enroll(f"renew {name}")
+    enrolled.enroll(f"revoke {name} --superseded")
+    lost, recover = _restore(enrolled)
+    path = lost / "nodes" / name / "node.crt"
+    code, printed = hushgrid("enroll", enrolled.grid, *recover.split())
+    assert code == 2 and name in printed
+    enrolled.enroll(f"{recover} --certificate {path}")
+    assert read_certificate(path).serial_number not in _revoked(enrolled)

@@ -10,9 +10,10 @@ import time
 from collections import Counter, deque
 from typing import NamedTuple
 
+from starlette.exceptions import HTTPException
 from starlette.requests import Request
 from starlette.responses import HTMLResponse, RedirectResponse, Response
-from starlette.types import ASGIApp, Receive, Scope, Send
+from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from hushgrid.console.connections import identify
 from hushgrid.console.replies import refusal
@@ -107,8 +108,19 @@ class Gate:
         self._cookie = cookie
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
-        answer = None if scope["path"] in OPEN_PATHS else self._intercept(Request(scope))
-        await (answer or self._app)(scope, receive, send)
+        if scope["path"] in OPEN_PATHS:
+            return await self._app(scope, receive, send)
+        request = Request(scope)
+
+        async def receive_while_allowed() -> Message:
+            """A client can hold its body back until long after its token is revoked."""
+            message = await receive()
+            if message.get("body") and self._keyring.holder(self._presented(request)) is None:
+                self._keyring.refused[401] += 1
+                raise HTTPException(401, "This token is no longer valid.", {"WWW-Authenticate": "Bearer"})
+            return message
+
+        await (self._intercept(request) or self._app)(scope, receive_while_allowed, send)
 
     def _intercept(self, request: Request) -> Response | None:
         path = request.scope["path"]

@@ -189,9 +189,9 @@ class Register:
             if any(key.last_interval is None and key.public not in known for key in keys)
         ]
         others = self.nodes("auditor") + self.nodes("concentrator")
-        standing = (key for key in directory.other_keys if key.serial not in directory.revoked)
-        with_new_key = {parse_peer(key.node) for key in standing if key.public not in known}
-        others = [peer for peer in others if peer in with_new_key or not self.certificates(peer)]
+        serials = directory.revoked | {issued.serial for issued in self.issued}
+        renewed = {parse_peer(key.node) for key in directory.other_keys if key.serial not in serials}
+        others = [peer for peer in others if peer in renewed or not self.certificates(peer)]
         return hosts + coordinators + others
 
     def nodes(self, role: Role) -> list[Peer]:

@@ -205,7 +205,8 @@ class Posted(msgspec.Struct, frozen=True):
         """The orders of both, the later reading, and the prices of whichever had prices posted last."""
         is_one_chain = len({self.first_gate_at, backup.first_gate_at} - {None}) < 2
         own = self if is_one_chain else type(self)()
-        if (backup.priced_at, bool(backup.wholesale)) > (own.priced_at, bool(own.wholesale)):
+        # An earlier release dated no prices. Its backups held none, so a backup's outlasted the upgrade.
+        if backup.priced_at > own.priced_at or (backup.wholesale and not own.priced_at):
             own = msgspec.structs.replace(
                 own, wholesale=backup.wholesale, priced_at=backup.priced_at, restored=restored
             )
