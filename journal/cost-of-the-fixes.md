@@ -14,4 +14,11 @@ And later, in three runs of 12 intervals each:
 | c96a34d | 1.82 to 1.86 s | 2.25 s | |
 | 6e11c96 | 1.86 to 1.95 s | 2.18 s | about 4% more, which is within the runs' spread |
 
-None of this has been timed at 400,000 homes.
+And with the protocol's version 8, in which hosts are asked about every record, likewise:
+
+| commit | median clearing | worst interval | CPU |
+|---|---|---|---|
+| b2b75f1 | 1.79 to 1.86 s | 2.33 s | |
+| 3d388dd | 1.89 to 1.91 s | 2.19 s | about 2% more, which is within the runs' spread |
+
+Those fleets are on large hosts. That round was not timed where each home is a host. None of this has been timed at 400,000 homes.
