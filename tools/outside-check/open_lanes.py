@@ -36,7 +36,7 @@ def forged(rig):
     for what, more in (("with terms", ""), ("without terms", internals.WITHHOLDS_THE_TERMS)):
         alter_the_leader(rig, internals.FORGES_THE_TOTALS + more)
         record, began = newest_record(rig), now() - rig.period
-        alarmed = [host.name for host in rig.H if host.said("are not those", began)]
+        alarmed = [h.name for h in rig.H if any(h.said(words, began) for words in internals.FORGERY_ALARMS)]
         is_noticed = record["status"] != "fresh" or len(alarmed) == len(rig.H)
         rig.expect("B15", is_noticed, f"devices notice totals that are forged {what}: {alarmed}")
         rig.note(what, record["status"], alarmed, rig.clients.problems())
