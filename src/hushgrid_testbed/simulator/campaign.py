@@ -5,6 +5,7 @@ moments that matter. The last interval is left in peace, and must then get a rea
 """
 
 import dataclasses
+import math
 import random
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -138,6 +139,7 @@ class Nemesis:
         self._left = self._draw.randint(2, 8)
         self._open: list[tuple[dict[str, Any], float]] = []
         self._snapshots = {peer: dict(disk.entries) for peer, disk in cluster.disks.items()}
+        self._clock_set_at = 0.0
         self.quiet_from = 0.0
         self.struck: list[str] = []
         self._more = random.Random(f"more strikes {seed}")
@@ -204,6 +206,10 @@ class Nemesis:
         if kind in _STOP_A_HOST and any(peer.role == "host" for peer in peers):
             # One that is down at a gate has no bid for it, even if the ledger is still at an earlier one.
             until = max(until, cluster.setup.timetable.interval_at(over_at) or 0)
+            if over_at < EPOCH + self._clock_set_at:
+                for peer in peers:
+                    if peer.role == "host" and cluster.clock_offsets_s[peer]:
+                        self._excuse_a_start_by_a_wrong_clock(peer)
         if any(peer.role == "concentrator" for peer in peers):
             self._excuse([], kind, seconds)
             peers = [host for host in cluster.hosts if cluster.setup.fleet.cell_of(host.number)]
@@ -214,6 +220,20 @@ class Nemesis:
         note["over_at"] = over_at
         cluster.notes.append(note)
         self._open.append((note, cluster.network.now + seconds + _AFTERMATH_S))
+
+    def _excuse_a_start_by_a_wrong_clock(self, host: Peer) -> None:
+        """It goes by that clock until a leader confirms the new one. So it misses a gate with no leader."""
+        cluster, timetable = self._cluster, self._cluster.setup.timetable
+        interval = (timetable.interval_at(EPOCH + self._clock_set_at) or 0) + 1
+        gate_s = (timetable.gate_at(interval) or math.inf) - EPOCH
+
+        def at_the_gate() -> None:
+            if cluster.network.processes.keys().isdisjoint(cluster.coordinators):
+                agents = cluster.setup.fleet.agents_of(host.number).tolist()
+                cluster.notes.append({"interval": interval, "kind": "wrong_clock", "agents": agents})
+
+        if gate_s < self._clock_set_at + _AFTERMATH_S:
+            cluster.network.after(gate_s - cluster.network.now, at_the_gate)
 
     def _kill(self, peer: Peer, seconds: float) -> None:
         self._excuse([peer], "killed", seconds)
@@ -248,7 +268,7 @@ class Nemesis:
         offsets, jump_s = self._cluster.clock_offsets_s, self._draw.choice([-3600, -30, 30, 3600])
         if len(self._cluster.hosts) >= 3 and not any(offsets.values()):  # or no majority knows the time
             self._excuse([], "clock_jump", seconds)
-            offsets[peer] = jump_s
+            offsets[peer], self._clock_set_at = jump_s, self._cluster.network.now + seconds
             self._cluster.network.after(seconds, offsets.clear)
 
     def _wipe(self, peer: Peer, seconds: float) -> None:
