@@ -30,3 +30,5 @@ An independent attack tried a total's top bit and a wide error bound, which both
 **Cost.** Replies in a recovery or a repair are half as large again, and a recovery waits for the auditor's seals. The auditor sets up a key for each host that handed in a row, which in gossip is every host. A host that gives no receipt loses its place. One host's false receipt raises the alarm everywhere: [N72](N72-a-false-receipt.md), and now [N110](N110-a-false-receipt-in-a-repair.md).
 For 20,000 homes on four hosts in the simulator, the auditor's check took 2 ms in a tree and 5 ms in gossip, against 1 ms before.
 The protocol's version rose. Records are as before, but for the `[0]`.
+
+An independent attack on the second fix looked for false alarms in the runs that [N37](N37-auditor-allows-more-than-promised.md) describes, which also retired a host's first agent. There were none. It tried no new forgery.

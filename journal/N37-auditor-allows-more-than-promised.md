@@ -19,9 +19,11 @@ Generators may still come and go.
 
 **Test.** `tests/findings/test_n37_openings.py`. Four tests of the old limits now hold the new ones. Those that opened a set that grew are [replaced](tests-replaced.md). The game `unrecorded blurred absence` wins only without the rule.
 
-**Cost.** A change of protocol. A home that comes back between two passes waits for the next interval, as at 567e67d. So does a whole cell that was cut off for an opened pass, as it always did if that pass was the only one. If the first set was thin and more homes are then lost, those that are back can't make up the number.
+**Cost.** A change of protocol. A home that comes back between two passes waits for the next interval, as at 567e67d. Healthy homes that lack cover, and a whole cell that was cut off, first get one more pass: [N115](N115-no-cover-again-and-again.md), [N181](N181-cell-cut-off-for-a-pass.md). If the first set was thin and more homes are then lost, those that are back can't make up the number.
 
 For the 24 openings: by `python -m benchmarks.clearing.ladder 3000 50000 --markets jumps inelastic stairs --intervals 48`, no interval became stale, and none took another pass. But a third pass now more often sums the whole grid.
 In the inelastic market at 50,000 homes, the mean columns an interval rose from 1,554 to 1,774 at 10% churn, and from 1,231 to 2,199 when a tenth of the generators is lost. Elsewhere they rose by under 1%.
 
 An independent review, by reading, tried successors that repeat openings, gossip and wider limits, and found none that leaves too few exact openings. The changed tests are as strict as before.
+
+An independent attack played 58 intervals of 1,500 homes on real processes, by tree, by gossip and in cells. Prices jumped, and hosts, the leader and the auditor were killed or paused. No set was refused for growing. In 131 simulator seeds with 1,100 homes no promise broke. It then mended two losses of healthy homes, N115 and N181.

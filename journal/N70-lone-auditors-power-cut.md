@@ -22,3 +22,5 @@ So somebody else must hear of each entry before the auditor answers. A second re
 
 **Test.** In `tests/protocol/simulated/test_crashes.py`, `test_a_lone_auditors_power_loss_before_it_has_logged_the_record` has exactly those steps, and is expected to fail. The test after it holds the cost to that one interval.
 `test_a_lone_auditors_power_cut_costs_nothing_if_no_host_has_used_its_token`, in `tests/findings/test_h11_auditor_put_back.py`, shows the part that is fixed, and the test after it that a copy gains nothing.
+
+An independent attack restarted a lone auditor without its note nine times, on real processes. Just before the gate that cost nothing. Just after it, it cost that interval and no other. By reading, a new token gives a copy no more than an empty log does.

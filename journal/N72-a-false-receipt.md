@@ -24,3 +24,5 @@ The first is forgiven, since a flipped bit must not cost a generator its place.
 **Test.** `tests/findings/test_n71_forged_receipts.py`: by tree and gossip, in cells and in a repair. Tests of the first two things that are left are expected to fail.
 
 **Cost.** After a failure, the auditor's answer has about 45 bytes for each host in a tree's correction. A host that is left out for its receipts stays out after it is mended, until the lead changes.
+
+An independent attack looked for an honest host that is named or left out for its receipts, in the runs that [N37](N37-auditor-allows-more-than-promised.md) describes, and found none.

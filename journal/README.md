@@ -126,7 +126,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N92](N92-note-lost-or-too-old.md) | a host's unit lost its note at each restart, and a note from another boot was believed | fixed |
 | [N93](N93-setpoints-of-another-chain.md) | devices were told the setpoints of an old chain, or of a fork | fixed |
 | [N94](N94-ended-call-keeps-a-lock.md) | ending a call of `act` could leave the equipment's lock taken for ever | fixed |
-| [N115](N115-no-cover-again-and-again.md) | a home whose neighbours stayed down was left out of every interval | partly fixed |
+| [N115](N115-no-cover-again-and-again.md) | a home whose neighbours stayed down was left out of every interval | fixed |
 | [N110](N110-a-false-receipt-in-a-repair.md) | a false receipt in a repair now raises the alarm too | open |
 | [N120](N120-other-types-of-number.md) | bids in other types of number came back from the journal as other bids | fixed |
 | [N121](N121-take-outlook-hangs.md) | a `take_outlook` that hung stopped its host for good | fixed |
@@ -147,6 +147,8 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N231](N231-restore-keeps-the-wrong-prices.md) | a restore kept the wrong posted prices | fixed |
 | [N232](N232-recover-revokes-a-renewal.md) | `recover` revoked the running auditor's certificate, unasked | fixed |
 | [N150](N150-old-readings.md) | a reading that was old, but not yet silent, took a device past its limits | fixed |
+| [N180](N180-a-pass-for-each-cell.md) | one home with no neighbour in each of many cells made every interval stale | fixed |
+| [N181](N181-cell-cut-off-for-a-pass.md) | since sets only shrink, a cell that was cut off for one pass lost the interval | partly fixed |
 | [N134](N134-damaged-choices-served.md) | a flipped bit in a home's choices was served with no report | fixed |
 | [N135](N135-repeated-names.md) | devices did not hold if custom equipment repeated a name | fixed |
 | [N160](N160-damaged-posts.md) | one flipped bit beside the ledger became a fresh, wrong price | fixed |

@@ -576,7 +576,7 @@ class CellTotal(msgspec.Struct, frozen=True, array_like=True):
 
 CellFailure = Literal[
     "overtaken", "too_few_homes", "too_few_answered", "too_little_cover", "stripped_of_cover", "links_reset",
-    "generator_silent", "generator_back", "failed_certificate", "sat_out_again",
+    "generator_silent", "generator_back", "failed_certificate",
 ]  # fmt: skip
 
 

@@ -75,7 +75,6 @@ class Cell:
         self._work: Callable[[], m.CellReply | None] | None = None
         """Called until it has the reply."""
         self._roster: Roster | None = None
-        self._sat_out: set[int] = set()
         self._lacks_directory = False
         self._summing: CellSumming | None = None
         self._trace: Trace | None = None
@@ -270,7 +269,6 @@ class Cell:
     def _begin(self, request: m.CellRequest) -> Callable[[], m.CellReply | None]:
         match request:
             case m.AwaitHosts():
-                self._sat_out = self._roster.sat_out if self._roster else set()
                 self._roster = self._summing = self._readers_ratio = None
                 waiting = Waiting(lambda: self._carrying, self._worth_waiting_for(request.inherited))
                 return partial(self._await_hosts, waiting, request.inherited)
@@ -363,9 +361,7 @@ class Cell:
         if self._roster is None or self._roster.gate != gate:
             cell = next((cell for cell in self._fleets if cell.version == gate.version), None)
             self._roster = (
-                Roster(gate, cell, partial(self._ready, gate, cell), self._slow_hosts, self._sat_out)
-                if cell
-                else None
+                Roster(gate, cell, partial(self._ready, gate, cell), self._slow_hosts) if cell else None
             )
         self._lacks_directory = self._roster is None
         return self._roster

@@ -90,8 +90,6 @@ class CellSumming:
         self._sitting_out = roster.sitting_out(graph, roll)
         if self._sitting_out > roster.may_sit_out(roll.answered, self._may_sit_out):
             return self._finish("too_little_cover")
-        if roster.would_sit_out_again(roll, self._sitting_out):
-            return self._finish("sat_out_again")
         if roster.has_too_few_homes(roll.present):
             return self._finish("too_few_homes")
         self.current.send_roll_call()

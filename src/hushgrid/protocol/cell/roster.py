@@ -26,21 +26,12 @@ _MAY_BE_THE_PATH = ("silent", "disconnected", "refused")  # the last, if a recor
 
 
 class Roster:
-    def __init__(
-        self, gate: CellGate, fleet: Fleet, ready: Callable[[], set[int]], known: SlowHosts, sat_out: set[int]
-    ) -> None:
-        """`fleet` is the cell's, and `ready` gives its hosts that are connected and up to date.
-
-        `sat_out` is the last interval's.
-        """
+    def __init__(self, gate: CellGate, fleet: Fleet, ready: Callable[[], set[int]], known: SlowHosts) -> None:
+        """`fleet` is the cell's, and `ready` gives its hosts that are connected and up to date."""
         self.gate = gate
         self.fleet = fleet
         self.known = known
         self._ready = ready
-        self._sat_out_before = sat_out
-        self._is_trying_again = False
-        self.sat_out: set[int] = set()
-        """The few agents that have lacked cover, by their numbers in the whole fleet."""
         self.offenders: dict[int, Complaint] = {}
         """The hosts that a repair has named, or whose generators have cost a pass."""
         self.excluded: Flags = fleet.generator & np.isin(fleet.agent_numbers, gate.generators_out)
@@ -90,15 +81,6 @@ class Roster:
         liars in one cell can't have everybody's pass run again.
         """
         return share * (int(agents.sum()) + self.gate.agents_elsewhere)
-
-    def would_sit_out_again(self, roll: Roll, counted: int) -> bool:
-        """One home is worth another pass if it sat out the last interval too, until that fails to help."""
-        lacking = set(self.fleet.agent_numbers[roll.answered & ~roll.present].tolist()) if counted else set()
-        self.sat_out |= lacking
-        if self._is_trying_again and lacking & self._sat_out_before:
-            self._sat_out_before = set()
-        self._is_trying_again = bool(lacking & self._sat_out_before)
-        return self._is_trying_again
 
     def exclude(self, silent: Flags, exchange: Exchange) -> Flags:
         """Those that fell silent although their host stayed could do so in every pass. Returns them."""

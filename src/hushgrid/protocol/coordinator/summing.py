@@ -32,7 +32,8 @@ from hushgrid.protocol.wait import Wait
 
 log = logging.getLogger(__name__)
 
-Outcome = m.CellFailure | Literal["decided", "price_missed", "window_proven", "hosts_back", "second_token"]
+WorthRepeating = Literal["hosts_back", "cell_unheard", "few_lack_cover"]
+Outcome = m.CellFailure | WorthRepeating | Literal["decided", "price_missed", "window_proven", "second_token"]
 """How a pass ended. docs/protocol.md says what each means."""
 Ready = dict[int, m.Mustered]
 """By cell."""
@@ -54,6 +55,9 @@ class Summing:
         self._ended: Counter[Outcome] = Counter()
         """This leader's earlier passes. They decide how the next is run."""
         self._earlier_rounds = 0
+        self._invited: Ready = {}
+        self._took_s = 0.0
+        """Both of the last pass that gave totals."""
         self._too_late: dict[int, bytes] = {}
         """By cell: the homes that the auditor would refuse, since sets only shrink."""
         self._gate = gate
@@ -93,8 +97,11 @@ class Summing:
             result = yield from self._run_pass(standing, ready)
             if isinstance(result, SealedTotals):
                 self.reason = "deadline"
-                hosts_are_back = yield from self._hold_if_thin()
-                return (yield from self._repeat(standing, result)) if hosts_are_back else result
+                if (yield from self._hold_if_thin()):
+                    result = yield from self._repeat(standing, result, "hosts_back")
+                while why := self._why_repeat():
+                    result = yield from self._repeat(standing, result, why, spare_s=self._took_s)
+                return result
             retry_in_s = self._retry_in_s(ready)
             self.end_pass(result)
             thin_passes = self._ended["too_little_cover"]
@@ -217,6 +224,7 @@ class Summing:
         yield from self._await_totals()
         if failure := self._failure() or self._failure_of_the_sum():
             return failure
+        self._invited, self._took_s = ready, self._context.now() - began_at
         sealed = SealedTotals.of(self._fleet, announce, self._search.window, self._totals(), seals[0])
         if sealed and sealed.is_damaged():
             return "failed_certificate"
@@ -238,7 +246,7 @@ class Summing:
             version=self._fleet.version,
             gate_closed_at=self._gate.closed_at,
             off_roster=[],
-            backups=self._ended["too_little_cover"] + self._ended["sat_out_again"] > 0,
+            backups=self._ended["too_little_cover"] + self._ended["few_lack_cover"] > 0,
             probes=probes,
             fanout=(self._tuning.fanout or USUAL_FANOUT) if gossips else 0,
             silence_s=self._tuning.silence_s * min(silences, timeouts.MOST_SILENCE),
@@ -353,14 +361,30 @@ class Summing:
         yield from sleep(self._context, hold_s - timeouts.PING_ANSWER_S, unless=reaches_more)
         return reaches_more() and not self._ended["hosts_back"]
 
-    def _repeat(self, standing: m.AuditStanding, thin: SealedTotals) -> Work[SealedTotals]:
-        """One more pass, with the hosts that are back. If it fails or is too slow, the thin one will do."""
-        self.end_pass("hosts_back")
+    def _why_repeat(self) -> WorthRepeating | None:
+        """A home that an opened pass lacks is out for the interval. So healthy ones get another chance first.
+
+        That is once for each reason, and only if it leaves time and passes to find the price as well.
+        """
+        left_s = self._gate.deadline_at - self._context.now()
+        if left_s < 2 * self._took_s or 2 * self.passes >= self._tuning.max_passes:
+            return None
+        unheard = [self._invited[cell].hosts for cell, each in self._summed.items() if not each.staying]
+        if max(unheard, default=0) > 1 and not self._ended["cell_unheard"]:  # one host alone may be stalled
+            return "cell_unheard"
+        return "few_lack_cover" if self._count("sitting_out") and not self._ended["few_lack_cover"] else None
+
+    def _repeat(
+        self, standing: m.AuditStanding, thin: SealedTotals, why: WorthRepeating, spare_s: float = 0.0
+    ) -> Work[SealedTotals]:
+        """One more pass. If it fails, or would leave less than `spare_s`, the thin one will do."""
+        self.end_pass(why)
 
         def better() -> Work[SealedTotals | Outcome]:
-            return (yield from self._run_pass(standing, (yield from self._await_enough_hosts(forgive=True))))
+            ready = yield from self._await_enough_hosts(forgive=why == "hosts_back")
+            return (yield from self._run_pass(standing, ready))
 
-        give_up_at = self._gate.deadline_at - timeouts.SHARE_FOR_OPENING * self._gate.deadline_s
+        give_up_at = self._gate.deadline_at - max(spare_s, timeouts.SHARE_FOR_OPENING * self._gate.deadline_s)
         result = yield from before(self._context, give_up_at, better())
         if isinstance(result, SealedTotals):
             return result
