@@ -179,6 +179,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N213](N213-one-dead-aggregator.md) | one dead aggregator made every interval stale, for a few homes beside a generator | partly fixed |
 | [N214](N214-no-cover-in-cell-0.md) | homes beside a generator have no cover while the large hosts of cell 0 are down | open |
 | [N250](N250-a-start-by-a-wrong-clock.md) | the simulator's judge had no excuse for a host that started by a wrong clock | fixed |
+| [N251](N251-fresh-at-the-last-moment.md) | with a deadline of the whole period, a record that is committed at the last moment says fresh, and nobody acts on it | open |
 | [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
 | [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |
 | [T3](T3-fragile-tests.md) | other tests that failed now and then | fixed |

@@ -178,3 +178,20 @@ def test_one_that_is_still_down_cannot(monkeypatch):
     )
     assert cluster.ledger.records[2].reason == "too_little_cover"
     assert any("interval 2" in finding and "no fault to explain it" in finding for finding in audit(cluster))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N251: it reaches the hosts too late")
+def test_a_fresh_record_that_is_committed_at_the_last_moment_is_acted_on():
+    """As in seed 8150268, with cells. There is no period, and messages take 0.2 s."""
+
+    def played(deadline_s):
+        timetable = Timetable(None, deadline_s=deadline_s, intervals=1)
+        cluster = cluster_for(steady(40, 1), timetable=timetable, faults=Faults(delay_ms=200))
+        cluster.run()
+        return cluster
+
+    first = played(25.0).ledger.records[0]
+    for spare_s in np.arange(0.05, 1.0, 0.1).tolist():
+        cluster = played(first.committed_at - first.gate_closed_at + spare_s)
+        if cluster.ledger.records[0].status == "fresh":
+            assert not any(setpoints.stale_for.any() for setpoints in cluster.setpoints(0))
