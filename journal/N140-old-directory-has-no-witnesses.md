@@ -13,4 +13,4 @@ The leader wrote stale records over three fresh ones, while all eight homes were
 
 **Cost.** A new deployment writes no record until its first agent is enrolled, and then writes the stale ones that it owes. It can't tell itself from one that has lost everything. The same goes for a new leader after every agent is retired.
 
-**Limit.** If the backup is as old as the directory, nothing shows that the directory is old. Its own hosts must then vouch. They can be wrong only as in the rest of [F2](F2-silence-taken-for-proof.md): they missed the lost records, and the auditor's log is lost too.
+**Afterwards.** An independent attack tried a start with no agents, and a new leader after all or most were retired. Each cleared once it had agents. It found [N240](N240-a-host-that-the-directory-lacks.md), where the ledger is as old as the directory, and [N242](N242-made-up-homes-in-the-last-record.md).

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** The first two in `tests/findings/test_n142_n143_lost_directories.py`. Both failed before. In the tester's case the standby now takes over, and no interval is lost.
 
 **Cost.** While the service runs, the whole directory goes through a broker to each coordinator in every interval, where it did so only in those with a change. It also goes once over each new link with the auditor.
+
+**Afterwards.** An independent attack read the code for a directory that goes back, or comes too soon. It found none.

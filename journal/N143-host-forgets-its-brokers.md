@@ -14,3 +14,5 @@ Status: fixed
 **Cost.** One more file on a host whose brokers have changed.
 
 **Limit.** A host that may not write beside its keys, as under `hushgrid-host@.service`, can only log which file to copy to it.
+
+**Afterwards.** An independent attack read the code for a spare copy that is damaged, old or another deployment's. None does harm.

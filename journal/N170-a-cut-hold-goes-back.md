@@ -14,3 +14,5 @@ Status: fixed
 
 **Cost.** A device that drops out of one bid in an outage has nothing to hold until its next fresh setpoint, as on stale records. The chaos judge and the outside check still accept both behaviours.
 A host that boots, with equipment that has no `told`, can't repeat a cut that was made between two gates and whose limit had lifted by the next.
+
+**Afterwards.** An independent attack changed limits at random through an outage, on real processes, while hosts were stopped, killed, booted and paused, and then let stale records catch up. No cut was undone, and every hold expired on time.

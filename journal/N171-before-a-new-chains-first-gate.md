@@ -13,3 +13,5 @@ Status: fixed
 **Not chosen.** To expire them at once would stop every generator, however soon the first gate is.
 
 **Cost.** Those rows have a negative `interval`. Equipment is asked for interval 0's bids before that gate. The age is counted in the new chain's periods, and from the start if `told` gives no `acted_at`.
+
+**Afterwards.** An independent attack did the same as for [N170](N170-a-cut-hold-goes-back.md) across a new chain's first gate, with one host's bids removed. Every hold went on, and expired within a period of its time.

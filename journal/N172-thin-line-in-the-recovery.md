@@ -16,3 +16,5 @@ Status: partly fixed
 
 **What is left.** In a leader's first pass with it, a thin home has only those 1.24 s, and one reply in 15 took 1.27 s. To the leader it looks just like the dawdler, so more time means a longer limit in S16's test. A case of the test shows this, and is expected to fail.
 The home also still sends that reply several times, and the copies would delay a second one.
+
+**Afterwards.** An independent attack read the code for a way to hold a pass up for longer. Each home still has only its 2 s. It ran no thin line.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `test_n173_*` in `tests/findings/test_n14_what_devices_were_last_told.py`, which failed before.
 
 **Cost.** None.
+
+**Afterwards.** An independent review saw the test fail without the fix.

@@ -180,6 +180,9 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N214](N214-no-cover-in-cell-0.md) | homes beside a generator have no cover while the large hosts of cell 0 are down | open |
 | [N250](N250-a-start-by-a-wrong-clock.md) | the simulator's judge had no excuse for a host that started by a wrong clock | fixed |
 | [N251](N251-fresh-at-the-last-moment.md) | with a deadline of the whole period, a record that is committed at the last moment says fresh, and nobody acts on it | open |
+| [N240](N240-a-host-that-the-directory-lacks.md) | a leader that had lost everything wrote over the records of hosts that its directory lacked | partly fixed |
+| [N241](N241-a-granted-claim-in-a-key-change.md) | in a change of key, a new leader passed over a claim that most hosts had granted | fixed |
+| [N242](N242-made-up-homes-in-the-last-record.md) | a thief's last record can make the next leader wait for a directory that does not exist | open |
 | [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
 | [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |
 | [T3](T3-fragile-tests.md) | other tests that failed now and then | fixed |

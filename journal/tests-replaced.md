@@ -112,6 +112,8 @@ A second review, again by someone who wrote none of them. It read every line tha
 | the judge's rule for holding, for N170 | a device may no longer go back to its last fresh setpoint after a cut. In an interval in which it acted on no row, it may or may not have been cut | stricter for a device that acts. Looser after an interval with no row, within that interval's cut. Not yet reviewed |
 | the simulator's excuses, for [N250](N250-a-start-by-a-wrong-clock.md) | a host that started by a wrong clock is excused at the first gate after it is set, if that is within 10 s and no coordinator is running | looser in that one case, in which the host can't know which clock is right. Not yet reviewed |
 | outside check, `forged` | a host's alarm is known by either of its two wordings | as strict: every host must still raise it. Not yet reviewed |
+| the judge's rule for holding, for N170 | a device may no longer go back to its last fresh setpoint after a cut. In an interval in which it acted on no row, it may or may not have been cut | stricter for a device that acts. Looser after an interval with no row, within that interval's cut. An independent review agreed that the cut itself must be allowed. But any power between the cut and the old setpoint now passes too, for one row, which is a little more than is needed |
+| for N140 to N143, N170 to N173, and N240 to N242 | other tests were only added | none was eased |
 
 ## A review of the changes for F3, W22, N22 and H2, and of the outside check's run of seed 60601
 

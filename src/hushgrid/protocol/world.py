@@ -75,6 +75,10 @@ class Membership(Protocol):
         """Switch to this directory if it is newer, and keep it. Raises `Rejected` if it is not genuine."""
 
     @property
+    def unlisted_caller(self) -> int | None:
+        """A host that has called, and was enrolled after this directory."""
+
+    @property
     def key_problem(self) -> str | None:
         """Why hosts would not accept this coordinator or its signature, and what to do about it."""
 

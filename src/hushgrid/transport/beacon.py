@@ -69,6 +69,11 @@ class BrokerTrial:
             self._client.move_to(beacon.broker, "its route to the leader's broker loses messages")
         self._last_subject, self._last = subject, beacon
 
+    @property
+    def sender_is_new(self) -> bool:
+        """The last beacon was the first since its sender connected."""
+        return self._last.number == 1
+
     def heard_frame(self) -> None:
         """On a thin line the beacon may be far behind. But a route that is seldom up carries frames too."""
         if not self._client.could_move_to(self._last.broker):

@@ -294,6 +294,7 @@ class BrokerLinks:
         if (contact := contact or self._sender(subject)) is None:
             if stranger := _sender_in(subject):
                 self._count(stranger, payload, SMALL_FIELDS_BYTES, 0)
+                self.membership.note_unlisted(stranger)
             return self.events.drop("unknown_peer", None)
         if not contact.is_shut_out:  # much of its flood may still be on the way, and must cost little to skip
             self._count(contact.peer, payload, contact.limit_bytes, contact.rows_bytes)
@@ -336,6 +337,8 @@ class BrokerLinks:
         if not self.leads():
             self.trial.heard_beacon(subject, payload)
         if self.me.role == "host" and (contact := self._sender(subject)):
+            if self.trial.sender_is_new:  # it may be on an old directory, and so not knock at this host
+                contact.show_life()
             contact.call_back()
 
     def _tick_soon(self) -> None:

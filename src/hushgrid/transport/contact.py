@@ -165,7 +165,7 @@ class Contact:
             if session:
                 self.end(session, tell=False)
         elif kind == KNOCK:
-            self._show_life()
+            self.show_life()
             self.call_back()
         else:
             raise Rejected("forged")
@@ -177,7 +177,7 @@ class Contact:
     def speak_first(self) -> None:
         """This node has just connected to a broker."""
         self._retry_s = _FIRST_RETRY_S
-        self._show_life()
+        self.show_life()
         if self.answered and self._own.expects_a_call(self.peer):
             self._say(KNOCK)  # it may have started again meanwhile, and called in vain
         self.retry()
@@ -320,7 +320,7 @@ class Contact:
             self._say(self.called.greeting)
         return self.called
 
-    def _show_life(self) -> None:
+    def show_life(self) -> None:
         """With an empty frame. A peer that has lost the session will say so."""
         if self.called and self.called.credential and not self.called.queued_bytes:
             self._own.outbox.send(self._subject, self.called, b"")

@@ -137,6 +137,8 @@ class Links:
         if link.dialled is None and (peer.role != ANSWERS[self._config.role] or peer == self._config.peer):
             raise Rejected("wrong_peer")
         if (reason := objection(self._membership.directory, credential)) is not None:
+            if reason == "unknown_peer":
+                self._membership.note_unlisted(peer)
             raise Rejected(reason)
         if self._acceptor and link.dialled is None and self._events.is_cut_off(peer):
             self._acceptor.slow_down(link)

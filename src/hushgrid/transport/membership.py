@@ -72,6 +72,8 @@ class FileMembership:
             self._offered_at = self._offer_path.stat().st_mtime
         self.handed_over: bytes | None = None
         """A directory that came from the enrolment service, for `refresh` to adopt."""
+        self._highest_caller = -1
+        """Of the hosts that were turned away as unlisted."""
         self._directory_watch = Watch(config.directory)
         self._keys_watch = Watch(config.keys / KEY_FILE, config.keys / CERTIFICATE_FILE)
         self.identity, self._listed = self._first_identities()
@@ -124,6 +126,14 @@ class FileMembership:
 
     def signed_for(self, cell: int) -> bytes:
         return self.directory.signed_cells[cell] if self.directory.signed_cells else self.signed
+
+    def note_unlisted(self, caller: Peer) -> None:
+        if caller.role == "host":
+            self._highest_caller = max(self._highest_caller, caller.number)
+
+    @property
+    def unlisted_caller(self) -> int | None:
+        return self._highest_caller if self._highest_caller >= self.fleet.hosts else None
 
     @property
     def key_problem(self) -> str | None:

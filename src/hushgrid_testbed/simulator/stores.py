@@ -158,6 +158,7 @@ class FixedMembership:
     number: int
     signed: bytes = b""
     key_problem: str | None = None
+    unlisted_caller: int | None = None
     certificate: bytes = b""
     auditors: int = 1
     concentrators: range = range(0)

@@ -5,6 +5,7 @@ import math
 import pytest
 from msgspec.structs import replace
 
+from hushgrid.fleet.directory import END_OF_TIME
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.signing import sign_claim, sign_record
 from hushgrid_testbed.simulator.stores import FixedMembership, VirtualLedger
@@ -278,3 +279,73 @@ def test_a_replaced_keys_claim_is_finished_only_on_the_word_of_several_hosts_wit
     story.restart_the_leader()
     story.play_to(2.9)
     assert (story.ledger.records[2].reason == "forged") == is_finished
+
+
+@pytest.fixture
+def in_a_key_change(monkeypatch):
+    """The directory lists the leader's new key, and it still signs with the old."""
+    verify = FixedMembership.verify
+    monkeypatch.setattr(
+        FixedMembership,
+        "verify",
+        lambda it, by, at, *signed: at != END_OF_TIME and verify(it, by, at, *signed),
+    )
+    monkeypatch.setattr(
+        FixedMembership, "verify_coordinator", lambda it, by, _, *signed: verify(it, by, 0, *signed)
+    )
+
+
+@in_any_layout
+def test_n241_a_replaced_keys_claim_that_most_hosts_may_have_granted_is_not_passed_over(
+    layout, in_a_key_change
+):
+    """Hosts of 10 of the 18 agents grant it. Two of them get its record, and are away for the next leader."""
+    story = Story(layout)
+    story.play_to(1.5)
+    story.stop(story.auditors + story.hosts[8:], until=3)
+    once_at(story.cluster, "after appending", 3, lambda: story.stop(story.hosts[2:8], until=3))
+    story.play_to(2.95)
+    assert len(story.ledger.records) == 3
+    story.stop(story.hosts[:2], until=5.5)
+    story.put_back(2)
+    story.assert_one_chain_that_clears()
+
+
+def test_n241_a_host_that_shows_a_record_and_its_claim_counts_once(monkeypatch, old_key):  # noqa: F811
+    monkeypatch.setattr(FixedMembership, "verify_coordinator", lambda _, signer, *__: signer == OLD_KEY)
+    story = Story(host=[0] * 6 + [*range(1, 13)])
+    story.play_to(1.5)
+    claim = sign_claim(m.Claim(99, 1, 2, story.forgery().body, b""), OLD_KEY, FixedMembership(None, OLD_KEY))
+    story.show(story.hosts[:1], [story.forgery()], OLD_KEY)
+    show = story.alter
+    story.alter = lambda peer, message: (
+        replace(show(peer, message), granted=claim)
+        if peer == story.hosts[0] and isinstance(message, m.Hello)
+        else message
+    )
+    story.restart_the_leader()
+    story.assert_one_chain_that_clears()
+
+
+_ONLY_AN_OVERRIDE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="N242: it takes its own directory for an old one"
+)
+
+
+@pytest.mark.parametrize("remedy", [pytest.param("revoke", marks=_ONLY_AN_OVERRIDE), "override"])
+def test_n242_a_thiefs_last_record_with_made_up_homes_holds_nothing_up(remedy, old_key):  # noqa: F811
+    story = Story()
+    old_key(math.inf)
+    story.play_to(1.5)
+    claim = m.Claim(99, 1, 2, story.forgery(homes_enrolled=1000).body, b"")
+    story.cluster.audit_log.claims.append(sign_claim(claim, OLD_KEY, FixedMembership(None, OLD_KEY)))
+    story.restart_the_leader()
+    story.play_to(2.5)
+    old_key(2)
+    story.restart_the_leader()
+    story.play_to(3.5)
+    if remedy == "override":
+        assert "its directory lacks 985 of the ledger's agents" in story.problem
+        story.override(3, "meant")
+    story.play_to(INTERVALS - 0.1)
+    assert [record.status for record in story.ledger.records[5:]] == ["fresh"] * 3

@@ -41,3 +41,31 @@ def test_it_writes_nothing_until_it_has_the_newest(monkeypatch, agents, kept):
     given.clear()
     object.__setattr__(memberships[-1], "fleet", fleet)
     story.assert_one_chain_that_clears()
+
+
+_UNHEARD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="N240: it looks like a first start")
+
+
+@pytest.mark.parametrize("calls_after_s", [0.0, 0.75, pytest.param(60.0, marks=_UNHEARD)])
+def test_n240_nor_on_an_empty_ledger_once_a_host_that_it_lacks_has_called(monkeypatch, calls_after_s):
+    """The auditor has lost its log, and the only host that the leader knows of its disk."""
+    story = Story()
+    old, memberships = with_the_first(story.cluster.setup.fleet, 3), []
+
+    def on_the_old(fleet, number, **named):
+        memberships.append(FixedMembership(old, number, **named))
+        return memberships[-1]
+
+    story.play_to(3.5)
+    story.stop(story.hosts[1:])
+    story.wipe(story.hosts[:1])
+    monkeypatch.setattr("hushgrid_testbed.simulator.cluster.FixedMembership", on_the_old)
+    story.put_back(0, auditor_too=True)
+    network = story.cluster.network
+    network.run_until(lambda: bool(memberships), network.now + 5)
+    network.after(
+        calls_after_s, lambda: [object.__setattr__(each, "unlisted_caller", 1) for each in memberships]
+    )
+    story.play_to(4.5)
+    assert not story.ledger.records
+    assert "its directory lacks host 1" in story.problem

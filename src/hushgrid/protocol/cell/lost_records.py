@@ -81,8 +81,9 @@ class LostRecords:
         if hello.has_run_since and answer == "nothing_newer":
             self._have_run_since.add(host)
         self._granted.pop(host, None)
-        if hello.granted and answer != "forked" and claimed_record(hello.granted, self._membership):
-            self._granted[host] = hello.granted
+        granted = None if hello.records or answer == "forked" else hello.granted  # or it would count twice
+        if granted and claimed_record(granted, self._membership):
+            self._granted[host] = granted
         if hello.records and answer != "forked":
             self._offers[host] = hello.records[:BATCH]
             self._open(host)

@@ -8,13 +8,16 @@ undone. So silence proves nothing: a new leader writes no record until witnesses
    has answered, and most have run since their newest record: any other's journal may have been put back too.
 3. Hosts with most of the agents hold nothing newer. A host that says it does, and can't show it, counts as
    silent. So does one on another chain, and so do agents that the ledger counts and the directory lacks.
-   A directory with no agents may be an old one too, and offers no witness.
+   A directory with no agents may be an old one too, and offers no witness. Unless the auditor has a claim,
+   nor does one that lacks a host which has called.
 4. If the auditor has countersigned the next record, some of its participants are among those hosts.
+5. Hosts with most of the agents can't have granted a claim that too few show for it to be believed.
 
 A key that has been replaced or has expired may have been stolen, and its thief may date a record as it likes.
 So one host's word for a record is enough only under a key that is in use. Under any other it takes several
-hosts, with half of the agents. A fresh one must also be countersigned, and a stale one must repeat the
-schedule before it. None is restored until most hosts have answered, since it may be one that was given up.
+hosts, with half of the agents, that hold it or granted its claim. A fresh one must also be countersigned, and
+a stale one must repeat the schedule before it.
+None is restored until most hosts have answered, since it may be one that was given up.
 The auditor knows which record took the place of such a one, so it is waited for too, unless all hosts agree.
 """
 
@@ -137,7 +140,7 @@ class LedgerCheck:
     def _granted_by_hosts(self) -> list[tuple[int, m.Claim]]:
         """With their agents. As for a record, any key but one in use needs several hosts, with half."""
         fleet = self._membership.fleet
-        granted = [pair for cell in self._cells.numbers for pair in self._witnesses_in(cell).granted]
+        granted = self._claims_shown()
         several = int(fleet.host_sizes.max(initial=0)) + (len(fleet.carrying) > 1)
         return [
             (count, claim)
@@ -146,6 +149,26 @@ class LedgerCheck:
             or sum(n for n, each in granted if each.record == claim.record)
             >= max(several, self._agents() / 2)
         ]
+
+    def _claims_shown(self) -> list[tuple[int, m.Claim]]:
+        return [pair for cell in self._cells.numbers for pair in self._witnesses_in(cell).granted]
+
+    def _agents_granting(self, record: Record) -> int:
+        """A host that shows a record shows no claim, so none is counted for both."""
+        shown = ((count, self._record_in(claim)) for count, claim in self._claims_shown())
+        return sum(count for count, each in shown if each and each.hash == record.hash)
+
+    def _may_have_granted_a_doubtful_claim(self, missing: int) -> bool:
+        """Most hosts, if the `missing` agents' did. Then its record may have been appended."""
+        believed = {claim.record for _, claim in self._granted_by_hosts()}
+        doubtful = (
+            self._record_in(claim) for _, claim in self._claims_shown() if claim.record not in believed
+        )
+        return missing > 0 and any(
+            2 * (self._agents_granting(record) + missing) > self._agents()
+            for record in doubtful
+            if record and record != self.claimed and self._succeeds(record) and not self._was_given_up(record)
+        )
 
     # The records that hosts show.
 
@@ -205,8 +228,9 @@ class LedgerCheck:
                 continue
             if record.status == "fresh" and not is_countersigned(record, self._membership):
                 continue
-            several = sum(each.hosts for each in copies) >= min(2, len(fleet.carrying))
-            half = 2 * sum(each.agents for each in copies) >= fleet.agent_count
+            granting = self._agents_granting(record)
+            several = sum(each.hosts for each in copies) + (granting > 0) >= min(2, len(fleet.carrying))
+            half = 2 * (sum(each.agents for each in copies) + granting) >= fleet.agent_count
             if (several and half) or any(self._by_key_in_use(each.signed) for each in copies):
                 yield record
 
@@ -242,7 +266,13 @@ class LedgerCheck:
             )
         if claimed and claimed.interval == first and not self._succeeds(claimed):
             return f"the auditor's record {first} is on another chain: is this the right ledger?"
+        if self._may_have_granted_a_doubtful_claim(self._agents() - answered):
+            return f"hosts may have granted a record {first} under a replaced key; {self._awaited(cells)}"
         has_had_a_moment = self._context.now() > self._began_at + timeouts.AUDITOR_ANSWERS_WITHIN_S
+        if self.claim is None and (host := self._membership.unlisted_caller) is not None:
+            return f"its directory lacks host {host}, which may hold records, so it waits for the newest"
+        if self.claim is None and not has_had_a_moment and self._is_overdue(first):
+            return "it gives hosts that its directory may lack a moment to call"
         have_run = self._has_never_cleared() or 2 * sum(c.have_run_since for c in cells) > self._agents()
         if have_all_answered and (log_end or (has_had_a_moment and have_run)):
             return None
@@ -299,6 +329,11 @@ class LedgerCheck:
         homes_ever = fleet.agents - int(np.count_nonzero(fleet.generator))
         generators = sum(agent >= fleet.agents for agent in head.generators)
         return max(0, head.homes_enrolled - homes_ever) + generators
+
+    def _is_overdue(self, interval: int) -> bool:
+        timetable = self._resources.timetable
+        gate_at = timetable.gate_at(interval)
+        return gate_at is not None and gate_at + timetable.deadline_s < self._time.read()
 
     def _has_never_cleared(self) -> bool:
         return self._cells.head is None or self._cells.head.price is None

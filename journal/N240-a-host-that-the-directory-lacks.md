@@ -1,0 +1,21 @@
+# N240: a leader that had lost everything wrote over the records of hosts that its directory lacked
+
+Status: partly fixed
+
+**How it showed.** An independent tester, on real processes, at the limit of [N140](N140-old-directory-has-no-witnesses.md). The given directory listed only the generator's host, and eight homes joined by invitation.
+That host, the coordinator and the auditor lost their `data_dir`. The leader wrote stale records over all five, while every home was up and held them. With the host's disk spared, it restored them.
+
+**Cause.** The ledger was empty, so nothing showed that the directory was old. Its only host had an empty journal, as at a first start. The homes were turned away as unknown.
+
+**Fix.** A call from a host that the directory lacks shows that it is old. Unless the auditor has a claim, a new leader then waits for the newest. If its next record is overdue, it gives such hosts a second to call.
+Through a broker, a host used to stay silent until a coordinator knocked. It now answers a new leader's first beacon with an empty frame.
+
+**Test.** `tests/findings/test_n240_a_host_that_the_directory_lacks.py`, and `n240` in `tests/protocol/simulated/test_old_directory.py`. The tester's case now keeps every record.
+
+**Failed attempt.** To listen for calls was not enough. Homes on a broker made none, and the tester's case still lost its records in one run of three.
+
+**Cost.** One empty frame from each host to a new leader. A late first start takes up to a second more.
+A coordinator that an unlisted host has called does not begin to lead without the auditor's claim, until it has the newer directory or is restarted. So a first start waits if a host runs before its directory was copied.
+
+**What is left.** If none of those hosts calls within that second, everything in reach is as at a first start, which must clear unaided. A case of the simulated test shows it, and is expected to fail.
+An auditor whose log was put back has a claim, and that is [F2](F2-silence-taken-for-proof.md).
