@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** One more read of the journal at a restart. Such a car is cut, and marked stale, until the battery reports.
 
-An independent attack ran the first case again, which held. By reading, it suspects one more: a late record that is acted on before any bid or resumed setpoint is cut before the agent's number is known, so without its envelope. That was not run.
+An independent attack ran the first case again, which held. By reading, it suspects one more: a late record that is acted on before any bid or resumed setpoint is cut before the agent's number is known, so without its envelope. That is [N260](N260-late-record-without-its-envelope.md).

@@ -17,3 +17,5 @@ Only a list of the participants at every host would end it, and that is too much
 
 **Cost.** Each answer of a host to a record has four more bytes for each of its agents that was ever retired. The leader signs each claim twice.
 A new leader names the last participants of a host that was revoked in that interval, since it can't confirm to that leader. The same holds for any host that is down.
+
+An independent attack on real processes retired eight homes that had acted, four of them alone on their hosts, and restarted the coordinator, their hosts or both before the next record. None was named. Four cases of the test fail without the fix.

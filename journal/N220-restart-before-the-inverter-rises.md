@@ -15,3 +15,5 @@ Its agent was killed and started 2 s before a gate. It bid 0 kW, was told 0 kW, 
 
 **Cost.** A bid in those 10 s may offer sun that has gone since the last gate. An inverter that has not been read at all when the bid is made still counts as silent, and runs on its own for that interval.
 So does one that stays at exactly 0 kW for over 10 s after its limit ends, if it is read for a bid then.
+
+An independent review read it for repeated restarts and a paused home, and found nothing new. Its tests fail without the fix.

@@ -14,3 +14,5 @@ One that was not restarted kept its zero.
 **Not chosen.** Going by the journal. An old copy of it would stop a generator that had since been put back.
 
 **Cost.** A generator that was put back while its agent was down is told zero until the next record reaches it. A boot loses the note, so the zero then comes only with the next record or deadline.
+
+An independent attack on real processes restarted a generator that was out by SIGTERM, twice in one outage, and while it was silent. Each kept its zero. One that was put back while its agent was down ran again on the next record. The test fails without the fix.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `tests/devices/test_meter_values.py`: `the whole station's apart`, which failed before.
 
 **Cost.** A charger that stops giving its outlet's register, and goes on with another, gives its car more than `energy_kwh`. One whose only register counts other load too still leaves its car short.
+
+An independent review read it, and found only that cost. The test fails without the fix.

@@ -159,6 +159,10 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N220](N220-restart-before-the-inverter-rises.md) | a restart just before a gate freed a curtailed inverter | fixed |
 | [N221](N221-restart-after-a-gate-frees-a-generator.md) | a restart after a gate with no record handed back a generator that was out | fixed |
 | [N222](N222-a-stations-own-meter.md) | a charging station's own meter was counted as the car's energy | fixed |
+| [N260](N260-late-record-without-its-envelope.md) | after a restart, a record of another interval was cut without the home's envelope | fixed |
+| [N261](N261-late-record-before-a-reading.md) | a late record just after a restart left devices unsteered for the interval | fixed |
+| [N262](N262-base-after-a-restart.md) | after a restart, `base` was given its newest reading as a fresh setpoint | fixed |
+| [N263](N263-slow-to-stop.md) | a charger that was slow to stop was held at zero for a day | partly fixed |
 | [N161](N161-abandoned-posts.md) | a console that woke from a pause made abandoned posts, over newer ones | fixed |
 | [N162](N162-moved-posts.md) | moving the ledger dropped the posted prices, and moving back revived old ones | fixed |
 | [N163](N163-stream-of-a-new-chain.md) | after a new chain, a client that resumed the stream got no records | fixed |

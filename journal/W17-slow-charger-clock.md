@@ -23,7 +23,7 @@ That costs two more calls at each connection, and 10 s if one of them goes unans
 **Open.** A charger that has just booted, and says that it is suspended, is steered though it has told no time: it has had ours, and a boot as a rule ends its transaction. Not steering it lost chargers whose clocks were right.
 If it kept both its transaction and a fast clock, it charges until its first timestamp, and is bid as fixed load from the next gate (`through_a_boot`, expected to fail).
 
-At a limit of zero it gives itself away, by saying that it charges. After 3 s of that, its profile is put off by a day, which holds any clock that is fast by less.
+At a limit of zero it gives itself away, by saying that it charges. After 10 s of that, its profile is put off by a day, which holds any clock that is fast by less.
 It is then bid as fixed load until it has told its time, even while suspended (`held_once_it_says_that_it_charges`). The cost: if the agent dies for good before the next gate, that charger stays at zero for up to a day.
 
 The rest can't be mended. What a charger does follows from its profiles and from what its own clock reads. A clock that is an hour fast reads now what a right one will in an hour.
@@ -43,4 +43,4 @@ The cost: one that writes such times but refuses to read them is reported and bi
 
 An independent review read through the end of summer time, mixed timestamps and a charger that takes up our time, and found nothing new. `takes_that_for_utc` fails without the fix. `summer_time_begins` passes either way, as a guard should.
 
-An independent review saw `held_once_it_says_that_it_charges` fail without its fix. By reading, the cost of that fix also falls on a charger with a right clock that tells no time and takes over 3 s to stop.
+An independent review saw `held_once_it_says_that_it_charges` fail without its fix. By reading, the cost of that fix also falls on a charger with a right clock that tells no time and is slow to stop. Another tester showed that on real processes: [N263](N263-slow-to-stop.md).

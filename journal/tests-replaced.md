@@ -125,5 +125,5 @@ By someone who wrote none of them, but for the last row.
 | outside check, `limits` | as strict as the promise: a reserve counts from the next bid, and the old time could come before that |
 | outside check, `price_disputed`, `steady_from`, the first gate's phase | no old lane is affected: the first two need a key that only new lanes set, and the last a period over 60 s |
 | outside check, `control` | its altered leader passes one more argument, and does the same misdeed |
-| for N200: `homes_that_have_just_been_enrolled` | stricter: it asked that retired homes be omitted from `not_acted`, and now that they be named. Not yet reviewed |
+| for N200: `homes_that_have_just_been_enrolled` | stricter: it asked that retired homes be omitted from `not_acted`, and now that they be named. An independent review agrees: the comparison is still exact, no timing or workload changed, and both cases with retired homes fail without the fix |
 | for N38: the stand-in fleet in `test_n38_late_hold` | it gains `active`, which the fix of N122 reads | as strict: the steps and the assertion are as before |

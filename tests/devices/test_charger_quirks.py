@@ -17,6 +17,7 @@ from websockets.sync.client import connect
 
 from hushgrid.devices.adapters import charger, charging_session
 from hushgrid.devices.adapters.charging_session import ChargingSession
+from hushgrid.devices.models.car import Car
 from tests.devices.test_adapters import PASSWORD, command, reading, running
 from tests.devices.test_other_charger import PEER, car, needs_peer
 from tests.support import eventually, free_port
@@ -370,6 +371,20 @@ def test_but_it_is_held_once_it_says_that_it_charges(box, device, monkeypatch, a
     box.meter(50_000)
     eventually(lambda: box.amps(sent.valid_until + 3) == FLAT_OUT)
     assert box.amps(sent.ends_at) == 0
+
+
+_TOO_SLOW = pytest.mark.xfail(strict=True, raises=AssertionError, reason="N263: it looks like a fast clock")
+
+
+@pytest.mark.parametrize("stops_in_s", [6, pytest.param(15, marks=_TOO_SLOW)])
+def test_a_right_clock_is_not_held_for_a_day_because_its_car_is_slow_to_stop(stops_in_s):
+    session = mock.Mock(status="Charging", knows_clock=False, fast_by_s=0.0, is_in_local_time=False)
+    with mock.patch.object(charger, "uptime", return_value=0.0) as uptime:
+        link = charger.Charger(mock.Mock(), mock.Mock(model=Car()), session, mock.Mock())
+        link._sent = command(0.0)
+        uptime.return_value = stops_in_s
+        link._see_whether_it_obeys()
+        assert link._ahead_s() < 60
 
 
 @pytest.fixture

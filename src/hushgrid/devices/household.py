@@ -169,12 +169,14 @@ class Household:
     def act(self, setpoints: Setpoints, left_s: float | None = None) -> None:
         """`left_s` of their interval, if known. After a late gate that is less than the bid is good for."""
         with self._lock:
+            lacked_envelope = self._agent[0] < 0
+            self._learn_agent(setpoints)
             if _are_fresh(setpoints):
                 self._awaits_fresh = False
             elif self.bid_problem and setpoints.hash is not None:
                 self._awaits_fresh = True
             given_kw = {} if self._awaits_fresh else _given_kw(setpoints)
-            if self._resuming_kw is not None or self._bid_left_s() < 0:
+            if lacked_envelope or self._resuming_kw is not None or self._bid_left_s() < 0:
                 self._rebid()
             self._accept(setpoints, self._bid_left_s() if left_s is None else min(left_s, self._bid_left_s()))
             for name, device in self._devices.items():
@@ -192,6 +194,7 @@ class Household:
         """
         with self._lock:
             self._interval = setpoints.interval
+            self._learn_agent(setpoints)
             self._accept(setpoints, left_s)
             self._bid_at = self._now() + left_s - self._period_s
             self._resuming_kw = _given_kw(setpoints)
@@ -252,12 +255,15 @@ class Household:
             return any(port.has_reported_power for port in ports)
         return any(port.knows_power for port in meters or ports)
 
+    def _learn_agent(self, setpoints: Setpoints) -> None:
+        """Its envelope goes by its number."""
+        if self._agent[0] < 0 and len(setpoints.agent):  # it has not bid since a restart
+            self._agent = setpoints.agent[:1]
+
     def _accept(self, setpoints: Setpoints, left_s: float) -> None:
         if (latest := self._latest) and latest.interval != setpoints.interval:
             self._imbalance_before_kw = latest.imbalance_kw or 0.0
         self._latest, self._acted_at = setpoints, self._now()
-        if self._agent[0] < 0 and len(setpoints.agent):  # it has not bid since a restart
-            self._agent = setpoints.agent[:1]
         self._period_ends_at, self._period_over_at = self._wall() + left_s, self._now() + left_s
         self._set_back = SetBack(self._now, self._wall)
         self._fresh_until = self._now() + left_s + _GATE_JITTER_S if _are_fresh(setpoints) else -math.inf
@@ -274,6 +280,8 @@ class Household:
                 device.bid = _checked_bid(device.port, outlook)
                 device.held_kw, device.problem = resuming_kw.pop(label), None
                 device.is_resumed = True
+                if isinstance(device.port.model, BaseLoad):  # a reading is no limit
+                    device.bid = [fixed(device.held_kw)]
         if len(resuming_kw) < awaited:
             self._command()
 
@@ -417,9 +425,8 @@ def _is_commanded_stale(device: _Device) -> bool:
 
 
 def _is_cut(device: _Device, power_kw: float) -> bool:
-    """Since a restart. A meter is never steered, so its power does not count."""
-    is_steered = device.is_resumed and not isinstance(device.port.model, BaseLoad)
-    return is_steered and abs(power_kw - (device.held_kw or 0.0)) > _SAME_KW
+    """Since a restart."""
+    return device.is_resumed and abs(power_kw - (device.held_kw or 0.0)) > _SAME_KW
 
 
 def _offered_kw(bids: Bids | None, label: str) -> float:

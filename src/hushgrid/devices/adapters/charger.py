@@ -50,7 +50,7 @@ _HEARTBEAT_S = 60
 _MOST_CLOCK_ERROR_S = 86_400
 _CLOCK_SLACK_S = 2.0
 _RIGHT_WITHIN_S = 10.0  # a command lasts twice as long beyond its interval
-_OBEYS_WITHIN_S = 3.0
+_OBEYS_WITHIN_S = 10.0  # a car has 5 s to follow a new limit, and its charger needs some too
 _METERING = {
     "MeterValuesSampledData": "Energy.Active.Import.Register,Power.Active.Import",
     "MeterValueSampleInterval": "30",

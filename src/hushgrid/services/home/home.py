@@ -151,10 +151,14 @@ class _Home:
         self.adapters.catch_up()
         left_s = self._left_s(setpoints.interval)
         bids = None if self._has_bid else self._recall_gate(setpoints.interval)
-        if self._has_bid or left_s is None:
+        lasts_s = left_s
+        is_paused = any(port.paused for port in self._ports.values())  # that counts from the gate since
+        if left_s is None and setpoints.stale_for.all() and not is_paused:
+            lasts_s = self._until_next_gate_s()
+        if self._has_bid or lasts_s is None:
             self._household.act(setpoints, left_s)
         else:  # it bid in an earlier life, and its devices may not have reported yet
-            self._household.resume(setpoints, left_s, bids)
+            self._household.resume(setpoints, lasts_s, bids)
         if left_s is not None:
             self._fresh_until.note(setpoints.interval, left_s)
 
@@ -168,9 +172,8 @@ class _Home:
     def keep_switched_off(self, told: Setpoints) -> None:
         """After a restart. The zero of a generator that is out does not end with its interval."""
         if np.isin(told.agent, told.switched_off).any():
-            left_s = self._left_s(self._timetable.interval_at(self.world.wall()) or 0)
             over = replace(told, stale_for=told.stale_for.clip(1), expired=np.ones_like(told.expired))
-            self._household.resume(over, left_s or _USUAL_PERIOD_S)
+            self._household.resume(over, self._until_next_gate_s() or _USUAL_PERIOD_S)
 
     def recall_offers(self) -> None:
         """After a restart, an inverter may still be held to a setpoint of this interval or the last."""
@@ -198,6 +201,9 @@ class _Home:
         if ends_at is None or self._timetable.interval_at(wall_s) != interval:
             return None
         return ends_at - wall_s
+
+    def _until_next_gate_s(self) -> float | None:
+        return self._left_s(self._timetable.interval_at(self.world.wall()) or 0)
 
     def _since_gate_s(self, interval: int) -> float:
         """By the clock that closes the gates. Zero for one that the leader announced a moment early."""
