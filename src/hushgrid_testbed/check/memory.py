@@ -28,6 +28,8 @@ class Memory:
         self._low_kw: Floats = np.empty(0)
         self._high_kw: Floats = np.empty(0)
         """The ends of what it may hold."""
+        self._may_be_between: Flags = np.empty(0, np.bool_)
+        """Only after two cuts that may or may not have been made. After one it is at either end."""
         self._fresh_in: Floats = np.empty(0)
         """The interval of its last fresh setpoint, or minus infinity if it may have nothing to hold."""
         self._held_rows: Ints = np.empty(0, np.int64)
@@ -40,6 +42,7 @@ class Memory:
         if len(before):
             self._low_kw = np.insert(self._low_kw, before, 0.0)
             self._high_kw = np.insert(self._high_kw, before, 0.0)
+            self._may_be_between = np.insert(self._may_be_between, before, False)
             self._fresh_in = np.insert(self._fresh_in, before, -np.inf)
             self._held_rows = np.insert(self._held_rows, before, 0)
             self._confused = np.insert(self._confused, before, False)
@@ -52,9 +55,12 @@ class Memory:
         if holding.any():
             self._judge_held(np.flatnonzero(holding), offers, conduct, blame)
         is_certain = conduct.fresh | (conduct.has_row & ~np.isnan(conduct.acted_at))
+        had_two_ends = self._low_kw < self._high_kw
         for end_kw, widen in ((self._low_kw, np.minimum), (self._high_kw, np.maximum)):
             cut_kw = np.where(conduct.has_row, conduct.setpoint_kw, np.clip(end_kw, *offers.limits_kw))
+            self._may_be_between |= had_two_ends & offers.made & (cut_kw != end_kw)
             np.copyto(end_kw, np.where(is_certain, cut_kw, widen(end_kw, cut_kw)), where=offers.made)
+        self._may_be_between &= self._low_kw < self._high_kw
         self._fresh_in[conduct.fresh] = blame.interval
         self._fresh_in[~offers.made] = -np.inf  # an unplugged car need not remember
         self._held_rows += holding
@@ -96,7 +102,9 @@ class Memory:
 
         may_hold = self._held_rows[seats] < self._expire_after
         may_default = blame.interval - self._fresh_in[seats] > self._expire_after
-        right = may_hold & is_at(np.clip(power_kw, self._low_kw[seats], self._high_kw[seats]))
+        low_kw, high_kw = self._low_kw[seats], self._high_kw[seats]
+        is_between = self._may_be_between[seats] & is_at(np.clip(power_kw, low_kw, high_kw))
+        right = may_hold & (is_at(low_kw) | is_at(high_kw) | is_between)
         right |= (may_default & is_at(0.0)) | (self._confused[seats] & is_at(power_kw))
         wrong = np.zeros(len(offers.agent), np.bool_)
         wrong[seats] = ~right
