@@ -1,6 +1,6 @@
 # N140: a leader on an old directory took "no hosts" for proof, and wrote over confirmed records
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** An independent tester, on real processes. Homes had joined by invitation, so the given `directory.signed` of the coordinator and of the auditor listed none. Both lost their `data_dir`, and a backup was restored.
 The leader wrote stale records over three fresh ones, while all eight homes were up and held them.
@@ -14,3 +14,4 @@ The leader wrote stale records over three fresh ones, while all eight homes were
 **Cost.** A new deployment writes no record until its first agent is enrolled, and then writes the stale ones that it owes. It can't tell itself from one that has lost everything. The same goes for a new leader after every agent is retired.
 
 **Afterwards.** An independent attack tried a start with no agents, and a new leader after all or most were retired. Each cleared once it had agents. It found [N240](N240-a-host-that-the-directory-lacks.md), where the ledger is as old as the directory, and [N242](N242-made-up-homes-in-the-last-record.md).
+What is left of N240 is left of this bug too.

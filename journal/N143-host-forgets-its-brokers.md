@@ -1,6 +1,6 @@
 # N143: after a change of brokers, a host that lost its `data_dir` never rejoined
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** An independent tester, on real processes. A deployment moved from direct links to a broker as documented. A host then lost its `data_dir`, went back to direct links, and was left out of every interval.
 
@@ -13,6 +13,6 @@ Status: fixed
 
 **Cost.** One more file on a host whose brokers have changed.
 
-**Limit.** A host that may not write beside its keys, as under `hushgrid-host@.service`, can only log which file to copy to it.
+**What is left.** A host that may not write beside its keys, as under `hushgrid-host@.service`, can only log which file to copy to it. If nobody does, the bug remains for that host. A test that is expected to fail shows it.
 
 **Afterwards.** An independent attack read the code for a spare copy that is damaged, old or another deployment's. None does harm.

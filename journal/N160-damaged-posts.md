@@ -1,6 +1,6 @@
 # N160: one flipped bit beside the ledger became a fresh, wrong price
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** Two independent testers found it, on real processes. One flipped bit in `ledger.db.grid` turned a posted price of 60 into 120, and "generator 120 out" into 121.
 Records were fresh, and nothing was reported. On etcd, the next reading copied one member's damaged value to all three.
@@ -15,6 +15,7 @@ On etcd a change reads as everything else does, and a copy that fails its checks
 
 **Cost.** A new format, 21 bytes longer, which earlier releases read as empty. So upgrade all coordinators together, and post the prices again after going back.
 An earlier release's posts have no checksum until the next post. A change on etcd may read twice. With one copy, damage loses the prices, and the config's stands in until they are posted again.
-A file that is cut to nothing looks wiped. Acknowledgements of alarms still have no checksum.
+
+**What is left.** A file that is cut to nothing looks wiped, so nothing is reported. A test that is expected to fail shows it. Acknowledgements of alarms still have no checksum.
 
 **An independent attack** flipped bits again on real processes, and upgraded with a price and a control waiting: from b2b75f1 on etcd, and from c96a34d on SQLite. It also posted from four clients, and made backups, with one etcd member paused. It found nothing.

@@ -14,7 +14,7 @@ The check is inside the change, so a pause after it is safe too: on etcd a newer
 
 **Cost.** A console or a store that is over 5 s late answers 424, where it used to succeed late. A client that closes its connection without waiting for the answer may have its post dropped.
 
-**What is left.** A post that the network or a proxy holds back is as young as its arrival. One that is given up within 5 s, with its connection left open, can still land in those 5 s.
+**What is left.** A post that the network or a proxy holds back is as young as its arrival. One that is given up within 5 s, with its connection left open, can still land in those 5 s. Neither breaks a promise, since a request that is still open may yet be carried out.
 
 **An independent attack** tried curl in seven ways, a late body, an idle connection, a paused etcd member, and nginx in front of a paused console. No post was wrongly made or refused.
 A half-closed connection gets no answer, and its post is dropped. A paused nginx passed on an old post whose connection was still open, over a newer one, and none whose connection was closed. So the docs now say to close it.

@@ -10,6 +10,6 @@ Status: fixed
 
 **Test.** `test_a_backup_of_another_chain_is_not_restored` in `tests/ledger/test_command.py`, on both stores, which failed before.
 
-**Cost.** None. A target that is a bare file, or a config with no `[timetable]`, is not checked. Nor can this tell another deployment that has the very same gates.
+**Cost.** None. A target that is a bare file, or a config with no `[timetable]`, is not checked. Nor can this tell another deployment that has the very same gates. Neither breaks a promise, since an empty ledger has no history to differ from.
 
 **An independent attack** read the change, and saw its test fail without it. It found nothing, and ran no real deployment for it.

@@ -1,6 +1,6 @@
 # N200: `not_acted` omitted a participant that had just been retired
 
-Status: fixed, but for what is left of [W22](W22-false-statements.md)
+Status: partly fixed
 
 **How it showed.** The outside check found it on real processes, in `storm_changes` and then in `retired_idle`. A host did not act on its record, and one of its homes was retired before the next.
 That record named the host's other homes, but not this one. W22's fix had added the exception to `docs/ledger.md`, which made the promise weaker. It is gone again.

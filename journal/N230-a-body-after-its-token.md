@@ -12,3 +12,5 @@ D21 says that a revoked token stops within a second.
 **Test.** `tests/findings/test_n230_a_body_after_its_token.py`, which failed before.
 
 **Cost.** One more hash for each part of a body.
+
+**An independent attack** got past the fix with a chunked body: [N280](N280-the-end-of-a-body.md).

@@ -16,3 +16,5 @@ A backup's prices replace undated ones. Only this release's backups hold any, so
 **Test.** The last two in `tests/findings/test_n162_moved_posts.py`, which failed before.
 
 **Cost.** None. A backup with no records that is restored into a bare file has nothing to be checked against.
+
+**An independent attack** ran the first case again on real processes, which held, and found no way round the fix by reading.

@@ -12,3 +12,5 @@ A plain `recover` then revoked the new one too. Every later interval was stale, 
 **Test.** The last in `tests/findings/test_n190_n194_what_a_restored_authority_forgot.py`, which failed before.
 
 **Cost.** If a node was renewed twice, and the first of those was never revoked, `recover` asks for that one too. Give the newest, and add `--drop-unknown`.
+
+**An independent attack** ran the first case again, which held. The same steps still cut off a coordinator or a host: [N281](N281-recover-ends-a-renewed-key.md).

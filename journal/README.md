@@ -126,8 +126,8 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N92](N92-note-lost-or-too-old.md) | a host's unit lost its note at each restart, and a note from another boot was believed | fixed |
 | [N93](N93-setpoints-of-another-chain.md) | devices were told the setpoints of an old chain, or of a fork | fixed |
 | [N94](N94-ended-call-keeps-a-lock.md) | ending a call of `act` could leave the equipment's lock taken for ever | fixed |
-| [N115](N115-no-cover-again-and-again.md) | a home whose neighbours stayed down was left out of every interval | fixed |
 | [N110](N110-a-false-receipt-in-a-repair.md) | a false receipt in a repair now raises the alarm too | open |
+| [N115](N115-no-cover-again-and-again.md) | a home whose neighbours stayed down was left out of every interval | fixed |
 | [N120](N120-other-types-of-number.md) | bids in other types of number came back from the journal as other bids | fixed |
 | [N121](N121-take-outlook-hangs.md) | a `take_outlook` that hung stopped its host for good | fixed |
 | [N122](N122-retired-at-the-host-first.md) | an agent that its host had seen retired first took part with a bid of zero | fixed |
@@ -137,56 +137,58 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N131](N131-restart-forgets-the-envelope.md) | after a restart, a home's devices could pass its envelope | fixed |
 | [N132](N132-restart-frees-a-generator-that-is-out.md) | a restart handed back a generator that was out, if it was paused or silent | fixed |
 | [N133](N133-cut-setpoint-called-fresh.md) | a setpoint that was cut after a restart was called fresh | partly fixed |
-| [N190](N190-revoke-misses-a-new-key.md) | after `recover`, `revoke` missed a certificate for a new key | fixed |
-| [N191](N191-finished-without-its-keys.md) | `enroll list` finished an interrupted change without its keys | fixed |
-| [N192](N192-a-replica-with-a-log-of-its-own.md) | a replica of the auditor with a mistyped `[log]` served from a log of its own | fixed |
-| [N193](N193-five-weeks-of-log.md) | the auditor's log kept 10,000 intervals, and not five weeks | fixed |
-| [N194](N194-an-invitation-used-twice.md) | `recover --drop-unknown` made a used invitation usable again | fixed |
-| [N195](N195-another-chains-backup.md) | `ledger restore` accepted another chain's backup | fixed |
-| [N230](N230-a-body-after-its-token.md) | a request that held back its body outlived its token | fixed |
-| [N231](N231-restore-keeps-the-wrong-prices.md) | a restore kept the wrong posted prices | fixed |
-| [N232](N232-recover-revokes-a-renewal.md) | `recover` revoked the running auditor's certificate, unasked | fixed |
-| [N150](N150-old-readings.md) | a reading that was old, but not yet silent, took a device past its limits | fixed |
-| [N180](N180-a-pass-for-each-cell.md) | one home with no neighbour in each of many cells made every interval stale | fixed |
-| [N181](N181-cell-cut-off-for-a-pass.md) | since sets only shrink, a cell that was cut off for one pass lost the interval | partly fixed |
 | [N134](N134-damaged-choices-served.md) | a flipped bit in a home's choices was served with no report | fixed |
 | [N135](N135-repeated-names.md) | devices did not hold if custom equipment repeated a name | fixed |
-| [N160](N160-damaged-posts.md) | one flipped bit beside the ledger became a fresh, wrong price | fixed |
+| [N140](N140-old-directory-has-no-witnesses.md) | a leader on an old directory took "no hosts" for proof, and wrote over confirmed records | partly fixed |
+| [N141](N141-claims-in-a-key-change.md) | during a change of key a leader's claims counted for nothing, and two stores forked | fixed |
+| [N142](N142-standby-misses-the-directory.md) | a standby that missed one directory never got it, and could not take over | fixed |
+| [N143](N143-host-forgets-its-brokers.md) | after a change of brokers, a host that lost its `data_dir` never rejoined | partly fixed |
+| [N150](N150-old-readings.md) | a reading that was old, but not yet silent, took a device past its limits | fixed |
 | [N151](N151-meter-values.md) | lawful OCPP meter values held a car at 0 A, far short of its energy | partly fixed |
 | [N152](N152-clock-forward-at-the-act.md) | a clock that stepped forward just after the act lost the new command | fixed |
 | [N153](N153-mistyped-interval.md) | a mistyped `interval` column added up the rows of all intervals | fixed |
 | [N154](N154-blueprint-and-late-setpoints.md) | the Home Assistant blueprint followed a late setpoint past its end | fixed |
-| [N220](N220-restart-before-the-inverter-rises.md) | a restart just before a gate freed a curtailed inverter | fixed |
-| [N221](N221-restart-after-a-gate-frees-a-generator.md) | a restart after a gate with no record handed back a generator that was out | fixed |
-| [N222](N222-a-stations-own-meter.md) | a charging station's own meter was counted as the car's energy | fixed |
-| [N260](N260-late-record-without-its-envelope.md) | after a restart, a record of another interval was cut without the home's envelope | fixed |
-| [N261](N261-late-record-before-a-reading.md) | a late record just after a restart left devices unsteered for the interval | fixed |
-| [N262](N262-base-after-a-restart.md) | after a restart, `base` was given its newest reading as a fresh setpoint | fixed |
-| [N263](N263-slow-to-stop.md) | a charger that was slow to stop was held at zero for a day | partly fixed |
+| [N160](N160-damaged-posts.md) | one flipped bit beside the ledger became a fresh, wrong price | partly fixed |
 | [N161](N161-abandoned-posts.md) | a console that woke from a pause made abandoned posts, over newer ones | fixed |
 | [N162](N162-moved-posts.md) | moving the ledger dropped the posted prices, and moving back revived old ones | fixed |
 | [N163](N163-stream-of-a-new-chain.md) | after a new chain, a client that resumed the stream got no records | fixed |
 | [N164](N164-export-outlives-its-token.md) | an export went on after its token was revoked | fixed |
 | [N165](N165-token-opens-a-config.md) | `hushgrid token` made a private config readable by all | fixed |
-| [N140](N140-old-directory-has-no-witnesses.md) | a leader on an old directory took "no hosts" for proof, and wrote over confirmed records | fixed |
-| [N141](N141-claims-in-a-key-change.md) | during a change of key a leader's claims counted for nothing, and two stores forked | fixed |
-| [N142](N142-standby-misses-the-directory.md) | a standby that missed one directory never got it, and could not take over | fixed |
-| [N143](N143-host-forgets-its-brokers.md) | after a change of brokers, a host that lost its `data_dir` never rejoined | fixed |
-| [N170](N170-a-cut-hold-goes-back.md) | in an outage, a hold that was cut went back to the older setpoint | fixed |
+| [N170](N170-a-cut-hold-goes-back.md) | in an outage, a hold that was cut went back to the older setpoint | partly fixed |
 | [N171](N171-before-a-new-chains-first-gate.md) | before a new chain's first gate, the old setpoints never expired | fixed |
 | [N172](N172-thin-line-in-the-recovery.md) | a home on a thin line was left out in the recovery | partly fixed |
 | [N173](N173-rows-go-back-an-interval.md) | a wiped host's rows went back an interval | fixed |
-| [N200](N200-retired-and-idle.md) | `not_acted` omitted a participant that had just been retired | fixed, but for the rest of W22 |
+| [N180](N180-a-pass-for-each-cell.md) | one home with no neighbour in each of many cells made every interval stale | fixed |
+| [N181](N181-cell-cut-off-for-a-pass.md) | since sets only shrink, a cell that was cut off for one pass lost the interval | partly fixed |
+| [N190](N190-revoke-misses-a-new-key.md) | after `recover`, `revoke` missed a certificate for a new key | partly fixed |
+| [N191](N191-finished-without-its-keys.md) | `enroll list` finished an interrupted change without its keys | fixed |
+| [N192](N192-a-replica-with-a-log-of-its-own.md) | a replica of the auditor with a mistyped `[log]` served from a log of its own | fixed |
+| [N193](N193-five-weeks-of-log.md) | the auditor's log kept 10,000 intervals, and not five weeks | fixed |
+| [N194](N194-an-invitation-used-twice.md) | `recover --drop-unknown` made a used invitation usable again | fixed |
+| [N195](N195-another-chains-backup.md) | `ledger restore` accepted another chain's backup | fixed |
+| [N200](N200-retired-and-idle.md) | `not_acted` omitted a participant that had just been retired | partly fixed |
 | [N210](N210-new-leader-and-a-cut-concentrator.md) | a new leader wrote no record while a concentrator was cut off from its brokers | fixed |
 | [N211](N211-cells-never-move.md) | with a deadline near the period, a concentrator that was cut off kept its cells | fixed |
 | [N212](N212-dead-cell-holds-up-the-gates.md) | with a short period, a cell whose hosts were all down made intervals stale | fixed |
 | [N213](N213-one-dead-aggregator.md) | one dead aggregator made every interval stale, for a few homes beside a generator | partly fixed |
 | [N214](N214-no-cover-in-cell-0.md) | homes beside a generator have no cover while the large hosts of cell 0 are down | open |
-| [N250](N250-a-start-by-a-wrong-clock.md) | the simulator's judge had no excuse for a host that started by a wrong clock | fixed |
-| [N251](N251-fresh-at-the-last-moment.md) | with a deadline of the whole period, a record that is committed at the last moment says fresh, and nobody acts on it | open |
+| [N220](N220-restart-before-the-inverter-rises.md) | a restart just before a gate freed a curtailed inverter | partly fixed |
+| [N221](N221-restart-after-a-gate-frees-a-generator.md) | a restart after a gate with no record handed back a generator that was out | partly fixed |
+| [N222](N222-a-stations-own-meter.md) | a charging station's own meter was counted as the car's energy | partly fixed |
+| [N230](N230-a-body-after-its-token.md) | a request that held back its body outlived its token | fixed |
+| [N231](N231-restore-keeps-the-wrong-prices.md) | a restore kept the wrong posted prices | fixed |
+| [N232](N232-recover-revokes-a-renewal.md) | `recover` revoked the running auditor's certificate, unasked | fixed |
 | [N240](N240-a-host-that-the-directory-lacks.md) | a leader that had lost everything wrote over the records of hosts that its directory lacked | partly fixed |
 | [N241](N241-a-granted-claim-in-a-key-change.md) | in a change of key, a new leader passed over a claim that most hosts had granted | fixed |
 | [N242](N242-made-up-homes-in-the-last-record.md) | a thief's last record can make the next leader wait for a directory that does not exist | open |
+| [N250](N250-a-start-by-a-wrong-clock.md) | the simulator's judge had no excuse for a host that started by a wrong clock | fixed |
+| [N251](N251-fresh-at-the-last-moment.md) | with a deadline of the whole period, a record that is committed at the last moment says fresh, and nobody acts on it | open |
+| [N260](N260-late-record-without-its-envelope.md) | after a restart, a record of another interval was cut without the home's envelope | fixed |
+| [N261](N261-late-record-before-a-reading.md) | a late record just after a restart left devices unsteered for the interval | fixed |
+| [N262](N262-base-after-a-restart.md) | after a restart, `base` was given its newest reading as a fresh setpoint | fixed |
+| [N263](N263-slow-to-stop.md) | a charger that was slow to stop was held at zero for a day | partly fixed |
+| [N280](N280-the-end-of-a-body.md) | a chunked request that held back only its end outlived its token | fixed |
+| [N281](N281-recover-ends-a-renewed-key.md) | `recover` ended the key of a renewed coordinator or host, unasked | fixed |
 | [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
 | [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |
 | [T3](T3-fragile-tests.md) | other tests that failed now and then | fixed |

@@ -20,7 +20,7 @@ Agents whose rows came after all that are still there are left out, until a seco
 Tests that are expected to fail show the first and the last. No reader can mend these, since it is given the same bytes in both cases.
 For the last, `either_neighbours_file` makes one damaged file from two whole ones: whichever neighbour is let in may bid what it did not.
 
-**Tried, and left out.** Demanding `end` of every file. That closed the first two, and made the comparison of files needless. But it left out every agent of every gateway that was written to the earlier documents,
+**Tried, and left out.** Demanding `end` of every file. That closed the first two, and made the comparison of files needless. But an upgrade would have shut every existing gateway out of the market. It left out every agent of every gateway that was written to the earlier documents,
 though their files were whole: the walkthrough's, the benchmarks' and the outside check's all lack that line. A gateway that writes it is safe already.
 
 **Cost.** The format is stricter: a row for every agent, and a final line break. Without `end`, an agent whose rows at the very end of the file are dropped on purpose sits out until the file is written again. Scenarios are unchanged.

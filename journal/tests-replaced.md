@@ -105,10 +105,10 @@ A second review, again by someone who wrote none of them. It read every line tha
 | for N134: `test_choices_that_no_longer_fit_or_are_damaged_do_not_stop_the_home` | it asked that a home with damaged choices offer its whole battery, though its owner had chosen a reserve. It now asks for a pause first, and the same offer once that is ended | stricter, as an independent review agreed |
 | `test_frames_of_any_size`, and the relay in `test_keeping_disks`, for T6 | larger hosts; it waits for its port | only the set-up changed. An independent review agreed: the frames, limits, rate and assertions are as before, and a guard allows 16 MB and 1 MB an agent |
 | `test_adapters`: `follows_profiles_that_end_by_themselves`, for [N151](N151-meter-values.md) | the register rises by 25 kWh in two steps, where it took one | as strict. To believe one step of over `energy_kwh` in no time was the bug. An independent review agreed, and the first step is now checked too |
-| for N134: `test_choices_that_no_longer_fit_or_are_damaged_do_not_stop_the_home` | it asked that a home with damaged choices offer its whole battery, though its owner had chosen a reserve. It now asks for a pause first, and the same offer once that is ended | stricter. Not yet reviewed |
-| `test_frames_of_any_size`, and the relay in `test_keeping_disks`, for T6 | larger hosts; it waits for its port | only the set-up changed |
 | for N160 to N165, and N190 to N195 | tests were only added | none was eased. Each fix has one that was seen to fail without it |
 | `test_adapters`: `follows_profiles_that_end_by_themselves`, for [N151](N151-meter-values.md) | the register rises by 25 kWh in two steps, where it took one | as strict. To believe one step of over `energy_kwh` in no time was the bug |
+| for N230 to N232, N280 and N281 | tests and cases were only added | none was eased. The test of N230 now takes its body as a parameter, and its old case is as it was |
+| the judge's rule for holding, for N170 | a device may no longer go back to its last fresh setpoint after a cut. In an interval in which it acted on no row, it may or may not have been cut | stricter for a device that acts. Looser after an interval with no row, within that interval's cut. Not yet reviewed |
 | the simulator's excuses, for [N250](N250-a-start-by-a-wrong-clock.md) | a host that started by a wrong clock is excused at the first gate after it is set, if that is within 10 s and no coordinator is running | looser in that one case, in which the host can't know which clock is right. Not yet reviewed |
 | outside check, `forged` | a host's alarm is known by either of its two wordings | as strict: every host must still raise it. Not yet reviewed |
 | the judge's rule for holding, for N170 | a device may no longer go back to its last fresh setpoint after a cut. In an interval in which it acted on no row, it may or may not have been cut | stricter for a device that acts. Looser after an interval with no row, within that interval's cut. An independent review agreed that the cut itself must be allowed. It found that any power between the cut and the old setpoint passed too. That now takes two such cuts; after one, only the two ends pass |

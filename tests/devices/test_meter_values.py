@@ -56,6 +56,12 @@ def test_only_what_the_car_has_had_is_counted(form):
     assert needed_kwh(readings) == pytest.approx(19)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N222: its only register is believed")
+def test_nor_is_other_load_if_the_whole_stations_register_is_the_only_one():
+    readings = [[sample(110 + 2 * kwh, location="Body")] for kwh in (0, 0.5, 1)]
+    assert needed_kwh(readings) >= 19
+
+
 def test_an_inlet_alone_counts_for_nothing():
     assert needed_kwh([inlet(kwh)] for kwh in (0, 0.5, 1)) == 20
 

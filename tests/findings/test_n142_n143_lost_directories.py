@@ -2,6 +2,8 @@
 
 import shutil
 
+import pytest
+
 from hushgrid.transport.membership import KEPT_FILE, SPARE_FILE
 from tests.cli.joining import Board
 from tests.findings.enrolled import AUDITOR, COORDINATOR, Enrolled
@@ -59,3 +61,13 @@ def test_one_that_cannot_keep_a_spare_copy_says_so_and_goes_on(tmp_path, caplog)
     enrolled.membership(HOST).adopt(newest(enrolled))
     assert "the brokers have changed" in caplog.text
     assert enrolled.membership(HOST).signed == newest(enrolled)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N143: only its data_dir lists the brokers")
+def test_such_a_host_finds_its_brokers_too(tmp_path):
+    enrolled, broker = Enrolled(tmp_path, 1), free_broker()
+    (enrolled.machine(HOST) / SPARE_FILE).mkdir()
+    enrolled.enroll(f"brokers {broker}")
+    enrolled.membership(HOST).adopt(newest(enrolled))
+    (enrolled.machine(HOST) / "data" / KEPT_FILE).unlink()
+    assert enrolled.membership(HOST).directory.brokers == ((broker,),)

@@ -7,6 +7,7 @@ from contextlib import closing
 from pathlib import Path
 
 import msgspec
+import pytest
 
 from hushgrid.ledger.notices import open_notices
 from hushgrid.market.controls import Order, Posted, Reading, Span
@@ -63,6 +64,16 @@ def test_damage_is_not_served_and_is_reported_until_the_operator_posts_again(tmp
     assert problems() == ["posts_damaged"]
     assert client.post("/api/prices", json=prices).is_success
     assert problems() == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N160: it looks as if nothing had been posted")
+def test_a_file_that_is_cut_to_nothing_is_reported(tmp_path, capsys) -> None:
+    site = Site(tmp_path)
+    site.client(site.board()).post("/api/prices", json={"first_interval": 0, "prices": [60.5]})
+    (tmp_path / "ledger.db.grid").write_bytes(b"")
+    site.report()
+    command("status", site.config_file, "--json")
+    assert "posts_damaged" in capsys.readouterr().out
 
 
 def test_one_members_damage_does_not_spread(tmp_path) -> None:

@@ -62,6 +62,22 @@ def test_n170_a_host_that_has_booted_cuts_it_at_each_gate_that_it_saved(monkeypa
     assert (outputs_kw(street, since), street.stale_for(GENERATOR)) == ({5}, {3})
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N170: no saved bid shows that cut")
+def test_n170_and_repeats_a_cut_that_was_made_between_two_gates(monkeypatch):
+    street = Street(monkeypatch)
+    street.play_through(0)
+    street.cluster.kill(LEADER, down_s=1000)
+    street.play_to(gate_s(1) + 3)
+    street.rows = CUT
+    street.play_through(1)
+    street.rows = AS_AT_FIRST
+    street.play_through(2)
+    before_kw = output_kw(street)
+    since = restart_with(street, dict(street.disk.entries))
+    street.play_through(3)
+    assert outputs_kw(street, since) == {before_kw}
+
+
 def test_n170_a_device_that_has_yet_to_report_after_a_restart_keeps_its_hold(monkeypatch, tmp_path):
     street = Street(monkeypatch, note=tmp_path / "note")
     street.play_through(0)

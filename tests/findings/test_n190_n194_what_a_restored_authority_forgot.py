@@ -13,7 +13,7 @@ from hushgrid.fleet.authority import PublicKeys
 from hushgrid.fleet.identity import read_certificate
 from hushgrid.fleet.invitations import draw_number
 from hushgrid.fleet.register import Register
-from tests.findings.enrolled import AUDITOR, Enrolled, hushgrid
+from tests.findings.enrolled import AUDITOR, COORDINATOR, Enrolled, hushgrid
 from tests.support import free_port
 
 CONCENTRATOR = "concentrator-0"
@@ -75,14 +75,30 @@ def test_a_used_invitation_stays_used_when_its_home_is_dropped(enrolled):
     assert _revoked(enrolled) == {number}
 
 
-@pytest.mark.parametrize("name", [AUDITOR, CONCENTRATOR])
+@pytest.mark.parametrize("name", [AUDITOR, CONCENTRATOR, COORDINATOR, "host-1"])
 def test_a_renewal_that_has_superseded_the_backups_certificate_is_asked_for(enrolled, name):
-    """N232: `recover` revoked it unasked, which stopped the market."""
+    """N232, N281: `recover` revoked it or ended its key unasked, which stopped the market."""
     enrolled.enroll(f"renew {name}")
     enrolled.enroll(f"revoke {name} --superseded")
     lost, recover = _restore(enrolled)
     path = lost / "nodes" / name / "node.crt"
     code, printed = hushgrid("enroll", enrolled.grid, *recover.split())
     assert code == 2 and name in printed
-    enrolled.enroll(f"{recover} --certificate {path}")
+    assert "no certificate" not in enrolled.enroll(f"{recover} --certificate {path}")
     assert read_certificate(path).serial_number not in _revoked(enrolled)
+
+
+@pytest.mark.parametrize("name", [COORDINATOR, "host-1"])
+def test_a_node_that_was_revoked_outright_is_not_asked_for(enrolled, name):
+    enrolled.enroll(f"revoke {name}")
+    _, recover = _restore(enrolled)
+    assert f"--new-key: {name}." in enrolled.enroll(recover)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N190: no directory lists such a renewal")
+def test_a_renewal_beside_the_backups_certificate_is_revoked_with_its_node(enrolled):
+    enrolled.enroll(f"renew {AUDITOR}")
+    lost, recover = _restore(enrolled)
+    enrolled.enroll(f"{recover} --drop-unknown")
+    enrolled.enroll(f"revoke {AUDITOR}")
+    assert read_certificate(lost / "nodes" / AUDITOR / "node.crt").serial_number in _revoked(enrolled)

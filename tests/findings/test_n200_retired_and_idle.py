@@ -17,7 +17,7 @@ def started(monkeypatch):
 
 _NOR_THE_LOG = pytest.param(
     ("leader", "sealed totals", "log"),
-    marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="W22: hosts keep no list of a pass"),
+    marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="N200: hosts keep no list of a pass"),
 )
 
 

@@ -48,7 +48,7 @@ def test_but_not_without_more():
     assert record.status == "stale" or record.homes >= 0.995 * 604
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N214: nothing can cover them in their cell")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N213, N214: nothing covers them in their cell")
 @pytest.mark.parametrize("farm_homes", [1, 4])
 def test_they_take_part_in_one_interval_of_three(farm_homes):
     records = without_the_aggregator(farm_homes, intervals=3).ledger.records

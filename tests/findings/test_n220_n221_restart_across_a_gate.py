@@ -36,6 +36,18 @@ def test_an_inverter_that_has_yet_to_rise_is_bid_as_before_and_stays_curtailed(m
         eventually(lambda: inverter.setpoint_kw == 0)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N220: it looks like one that has no sun")
+def test_so_does_one_that_takes_longer_to_rise_than_is_allowed(monkeypatch):
+    monkeypatch.setattr(sunspec, "_RISES_WITHIN_S", 0)
+    inverter = SlowInverter(sun_kw=5)
+    inverter.is_slow = True
+    with inverter, connected(inverter.port) as device:
+        device.port.offered_before_kw = 5
+        reads(device, "power_kw", 0)
+        eventually(lambda: device.port.latest("available_kw") is not None)
+        assert Household({"solar": device.port}, 300).bids(0, AGENT).p_min_kw.sum() == -5
+
+
 def test_one_that_never_rises_is_believed_after_a_while(monkeypatch):
     monkeypatch.setattr(sunspec, "_RISES_WITHIN_S", 3600, raising=False)
     with SlowInverter(sun_kw=0) as inverter, connected(inverter.port) as device:
@@ -67,3 +79,12 @@ def test_a_generator_that_is_out_keeps_its_zero_in_a_later_interval(tmp_path, sw
     assert (port.command and port.command[:2]) == command
     agent.home.act(replace(fresh(generator=-200), interval=1))
     assert port.command[:2] == (-200, False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N221: its journal may be an old copy")
+def test_it_does_so_after_a_boot_which_leaves_only_the_journal(tmp_path):
+    agent = restarted(tmp_path, GENERATOR, gates_later=1)
+    agent.home.resume_saved(replace(fresh(generator=0), switched_off=(0,)))
+    agent.report("generator", power_kw=0)
+    command = agent.ports["generator"].command
+    assert (command and command[:2]) == (0, True)

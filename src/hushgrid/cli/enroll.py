@@ -219,11 +219,12 @@ def _recover(deployment: Deployment, arguments: argparse.Namespace) -> str:
     paths = [*deployment.handed_out(), *arguments.certificate]
     found = [read_issued(path, register.authority.certificate) for path in paths]
     unlisted = register.recover(held, found, last_interval)
-    if (unknown := register.without_certificate()) and not arguments.drop_unknown:
+    unknown = [*register.without_certificate(), *register.renewed_unseen(newest_whole(held))]
+    if unknown and not arguments.drop_unknown:
         raise BadInput(
             f"nothing was signed. These nodes were certified after the backup, and could never be revoked: "
-            f"{_names(unknown)}. Copy the {CERTIFICATE_FILE} of each here, and give them as --certificate. "
-            "For one that can't be had, add --drop-unknown"
+            f"{_names(sorted(set(unknown)))}. Copy the {CERTIFICATE_FILE} of each here, and give them as "
+            "--certificate. For one that can't be had, add --drop-unknown"
         )
     register.drop_unknown_keys(last_interval)
     lines = [

@@ -113,9 +113,9 @@ class Gate:
         request = Request(scope)
 
         async def receive_while_allowed() -> Message:
-            """A client can hold its body back until long after its token is revoked."""
+            """A client can hold back its body, or only its end, until long after its token is revoked."""
             message = await receive()
-            if message.get("body") and self._keyring.holder(self._presented(request)) is None:
+            if message["type"] == "http.request" and self._keyring.holder(self._presented(request)) is None:
                 self._keyring.refused[401] += 1
                 raise HTTPException(401, "This token is no longer valid.", {"WWW-Authenticate": "Bearer"})
             return message

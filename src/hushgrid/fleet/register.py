@@ -194,6 +194,14 @@ class Register:
         others = [peer for peer in others if peer in renewed or not self.certificates(peer)]
         return hosts + coordinators + others
 
+    def renewed_unseen(self, held: Directory) -> list[Peer]:
+        """Nodes whose key `held` uses, though it has revoked all of the key's certificates that are here."""
+        standing = {issued.key for issued in self.issued if issued.serial not in held.revoked}
+        in_use = {key.public for own in held.record_keys for key in own if key.last_interval is None}
+        in_use |= set(map(held.exchange_key, range(held.fleet.hosts))) - {NO_KEY}
+        superseded = (issued for issued in self.issued if issued.key not in standing)
+        return [parse_peer(one.node) for one in superseded if in_use & {one.key, one.exchange_key}]
+
     def nodes(self, role: Role) -> list[Peer]:
         """But for retired concentrators, which have no address."""
         addresses = enumerate(self.directory.addresses(role))

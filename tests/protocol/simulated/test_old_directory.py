@@ -43,7 +43,7 @@ def test_it_writes_nothing_until_it_has_the_newest(monkeypatch, agents, kept):
     story.assert_one_chain_that_clears()
 
 
-_UNHEARD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="N240: it looks like a first start")
+_UNHEARD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="N140, N240: like a first start")
 
 
 @pytest.mark.parametrize("calls_after_s", [0.0, 0.75, pytest.param(60.0, marks=_UNHEARD)])
