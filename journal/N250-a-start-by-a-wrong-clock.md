@@ -1,6 +1,6 @@
 # N250: the simulator's judge had no excuse for a host that started by a wrong clock
 
-Status: fixed. The mistake was the judge's.
+Status: partly fixed. The mistake was the judge's.
 
 **How it showed.** An independent tester played new seeds. In 8110042, with cells, two homes "that stayed up" were left out of interval 1. It does the same at b2b75f1.
 
@@ -11,5 +11,7 @@ It can't do better: to the host, this looks just like a right clock that jumps a
 **Fix.** Such a host is excused at the first gate after its clock is set, if that is within 10 s and no coordinator is running then. The runbook now says when it takes part again.
 
 **Test.** `tests/protocol/simulated/test_thin_passes.py` has the seed, which failed before. It also shows that with a leader the host takes part, and has no excuse.
+
+**What is left.** Seed 8180079 has the same cause, and still fails. There the coordinator runs, but the ledger is away for 70 s, so nobody leads. The excuse was not widened for it.
 
 **Cost.** None. No story changes.

@@ -181,8 +181,9 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N240](N240-a-host-that-the-directory-lacks.md) | a leader that had lost everything wrote over the records of hosts that its directory lacked | partly fixed |
 | [N241](N241-a-granted-claim-in-a-key-change.md) | in a change of key, a new leader passed over a claim that most hosts had granted | fixed |
 | [N242](N242-made-up-homes-in-the-last-record.md) | a thief's last record can make the next leader wait for a directory that does not exist | open |
-| [N250](N250-a-start-by-a-wrong-clock.md) | the simulator's judge had no excuse for a host that started by a wrong clock | fixed |
+| [N250](N250-a-start-by-a-wrong-clock.md) | the simulator's judge had no excuse for a host that started by a wrong clock | partly fixed |
 | [N251](N251-fresh-at-the-last-moment.md) | with a deadline of the whole period, a record that is committed at the last moment says fresh, and nobody acts on it | open |
+| [N252](N252-generators-out-leave-no-cover.md) | in a tiny fleet, generators that are taken out can leave the homes with no cover | open |
 | [N260](N260-late-record-without-its-envelope.md) | after a restart, a record of another interval was cut without the home's envelope | fixed |
 | [N261](N261-late-record-before-a-reading.md) | a late record just after a restart left devices unsteered for the interval | fixed |
 | [N262](N262-base-after-a-restart.md) | after a restart, `base` was given its newest reading as a fresh setpoint | fixed |

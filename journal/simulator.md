@@ -54,6 +54,34 @@ The judge now also counts cover with the agents whose fault was over by the gate
 An independent review found the first sound: it adds only intervals whose gates closed before the host was back. The second at first counted every agent that was hit in an earlier interval, even one that was still down.
 Such a home, taken for the last of its cell, excused a planted bug that refused the interval (`still_down_cannot`).
 
+## New seeds after the fixes that followed b2b75f1
+
+An independent tester played 5,910 seeds while fixes were still being merged. Each range is given by its first seed and its count.
+
+| commit | plain | `--cells` | `--grid` | both | failed |
+|---|---|---|---|---|---|
+| 6bf834e | 8100000, 450 | 8110000, 300 | 8120000, 450 | 8130000, 300 | 1 |
+| b2d4441 | 8140000, 750 | 8150000, 450 | 8160000, 750 | 8170000, 450 | 2 |
+| 38fc979 | 8180000, 500 | 8190000, 300 | 8200000, 450 | 8210000, 300 | 3 |
+| 1592a90 | 8220000, 150 | 8230000, 80 | 8240000, 150 | 8250000, 80 | 1 |
+
+None was a wrong price, or a lost or forked record.
+
+| seed | whose fault | cause |
+|---|---|---|
+| 8110042, cells; 8180079 | the judge's | A host started by a wrong clock, and no leader told it the time before the gate: [N250](N250-a-start-by-a-wrong-clock.md). The first now passes, and the second still fails |
+| 8150268, cells | the product's | A fresh record came too late for every device: [N251](N251-fresh-at-the-last-moment.md), open |
+| 8200160 and 8240012, grid | the product's | Generators that were taken out left the homes with no cover: [N252](N252-generators-out-leave-no-cover.md), open |
+| 8160734, grid | the product's | A liar's two false rows cancelled, so the total was true but its receipts failed. Devices raised the alarm, and the host was named: [N72](N72-a-false-receipt.md), known |
+| 8210016, both | the product's | Four of a cell's five homes were down, and two passes took 11 s of 15: [N20](N20-small-cells-run-out-of-passes.md), known |
+
+Some lanes of the outside check ran beside them, on a busy machine, with storms of 60 to 80 s.
+
+| commit, seed | kept | others |
+|---|---|---|
+| 6bf834e, 8101 | `greedy`, `watched`, `vote`, `weak`, `slow_consumer`, `storm_commit` | `control` was caught. `forged` missed the hosts' alarm, whose words had changed, and was mended |
+| 52e2fb6, 8102 | `storm_cells`, `operations`, `stolen_keys` | `control` was caught. `forged` kept B15. It breaks B1, B2 and D2, as [is known](B15-forged-totals.md) |
+
 ## Planted bugs
 
 `hushgrid simulate --seeds 200 --plant NAME`:

@@ -1,10 +1,13 @@
 """Passes in which healthy homes lack neighbours, or which lack much of the fleet."""
 
+import dataclasses
+
 import numpy as np
 import pytest
 
 from hushgrid.consensus import cover
 from hushgrid.fleet.graph import draw_edges
+from hushgrid.market.controls import Order, Posted
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
 from hushgrid_testbed.faults.injection import Faults
@@ -12,6 +15,7 @@ from hushgrid_testbed.simulator import campaign
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.campaign import Nemesis, play
 from hushgrid_testbed.simulator.cluster import Cluster
+from hushgrid_testbed.simulator.grid import with_grid
 from hushgrid_testbed.simulator.machines import EPOCH
 from tests.findings.simulated import LEADER, outcomes, play_until, sending_through, steady
 from tests.protocol.simulated.support import cluster_for
@@ -195,3 +199,14 @@ def test_a_fresh_record_that_is_committed_at_the_last_moment_is_acted_on():
         cluster = played(first.committed_at - first.gate_closed_at + spare_s)
         if cluster.ledger.records[0].status == "fresh":
             assert not any(setpoints.stale_for.any() for setpoints in cluster.setpoints(0))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N252: backups do not step over them")
+def test_two_homes_cover_each_other_when_the_generators_between_them_are_taken_out():
+    """The fleet of seed 8200160, with a grid connection and no fault."""
+    setup = with_grid(8200160, campaign.draw_setup(8200160))
+    cluster = Cluster(dataclasses.replace(setup, faults=Faults()), 0)
+    out = Order("all", 0.0, dict.fromkeys(setup.fleet.generator_numbers.tolist(), True), {})
+    cluster.ledger.notices["grid"] = Posted.from_bytes(b"").with_order(out, None).to_bytes()
+    cluster.run()
+    assert cluster.ledger.records[0].reason != "too_little_cover"
