@@ -658,6 +658,7 @@ class CellSettings(msgspec.Struct, frozen=True, array_like=True):
     """From the leader's timetable and tuning."""
 
     period_s: float | None
+    deadline_s: float
     silence_s: float
     takeover_s: float
     rejoin_s: float

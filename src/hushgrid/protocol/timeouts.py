@@ -95,6 +95,7 @@ HEALTH_EVERY_S = 1.0
 CONCENTRATOR_SILENCE = 4  # times `silence_s`; then its cells go to the others
 CELL_PATIENCE = 2 * LONGEST_SILENCE  # likewise: the least patience for a cell's pass, as `wait` uses it
 FIRST_ANSWER_SHARE = 0.25  # of a period: a cell that has moved waits no longer for the first of its hosts
+SETTLING_SHARE = 0.5  # of the deadline: nor longer for the others, since one may be down
 ORDERS_STAND_S = 5.0  # then a concentrator stops its cells' work, but keeps their links
 STRAYS_EVERY_S = 2.0  # a host that has come to the wrong cell is sent its own cell's directory
 

@@ -336,6 +336,18 @@ def test_a_cell_whose_hosts_are_all_down_does_not_hold_up_the_gates(period_s):
     assert statuses(cluster) == ["fresh"] * 8
 
 
+@pytest.mark.parametrize(("period_s", "deadline_s"), [(5, 4.5), (30, 5)])
+def test_nor_does_one_host_that_is_down_in_a_cell_that_moves(period_s, deadline_s):
+    """N270. It moves just before a gate, and back just before another."""
+    cluster = cluster_of(6, timetable=Timetable(period_s, EPOCH + 5, deadline_s, 6))
+    play_until(cluster, 3)
+    cluster.kill(cluster.hosts[1], down_s=1e6)
+    play_until(cluster, period_s + 1)
+    cluster.kill(Peer("concentrator", 0), down_s=3 * period_s)
+    play_until(cluster, 7 * period_s)
+    assert outcomes(cluster) == [("fresh", {1})] * 6
+
+
 def with_a_cell_cut_off(is_cut=lambda announce: announce.number == 1):
     def lose(peer, message):
         request = message.request if isinstance(message, m.Hurry) else message

@@ -68,7 +68,8 @@ class Cell:
         self._ahead_at = math.inf
         """When a host that is ahead of the ledger first said that it has a newer directory."""
         self._tended_at = self._gate_at = self._look_again_at = self._health_at = context.now()
-        self._settled_by = context.now() + orders.settings.rejoin_s * orders.is_serving
+        settling_s = min(orders.settings.rejoin_s, timeouts.SETTLING_SHARE * orders.settings.deadline_s)
+        self._settled_by = context.now() + settling_s * orders.is_serving
         self._turn = 0
         self._request: m.CellRequest | None = None
         self._reply: m.CellReply | None = None

@@ -410,6 +410,7 @@ class Cells:
             cells=cells,
             settings=m.CellSettings(
                 self._resources.timetable.period_s,
+                self._resources.timetable.deadline_s,
                 tuning.silence_s,
                 tuning.takeover_s,
                 tuning.rejoin_s,
