@@ -17,3 +17,5 @@ A leader that needs the hosts' grants, because the auditor is away, was stuck in
 
 **Cost.** Three new fields, in version 8 of the protocol. A cut that no leader has seen yet holds up a takeover for 10 s, for each concentrator that is tried.
 A change of leader no longer shares out the cells evenly again: [the runbook](../docs/runbook.md#concentrators) says what does. Cells whose hosts start over 10 s after the leader move too.
+
+**Independent attack.** On real processes, the first case now clears, on SQLite and on etcd. A restart of the leader with no broker for 30 s moved the cells every 10 s, and they stayed put once it was back. Nothing broke.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `test_and_if_the_next_gate_cuts_the_delivery_short`, in `tests/protocol/simulated/test_cells.py`.
 
 **Cost.** None seen. With a period under 4 s, the move can take more than one interval.
+
+**Independent attack.** On real processes, with a deadline of 14 s in 15, the cut cost one interval, and a restart of the leader then cost none. Four kills and returns of a concentrator, with a period of 5 s, left nobody out.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `test_a_cell_whose_hosts_are_all_down_does_not_hold_up_the_gates`, in `tests/protocol/simulated/test_cells.py`.
 
 **Cost.** With a period under a minute, a cell that moves just before a gate misses that interval if none of its hosts answers so soon.
+
+**Independent attack.** One host that was down still held up the gate when its cell moved: [N270](N270-one-host-down-in-a-cell-that-moves.md).

@@ -20,3 +20,5 @@ That trades cover for a place, so it was not kept. For a home that is alone in i
 **Not tried.** The authority could put some ordinary hosts in cell 0, or give the generator and the homes of one host different cells.
 
 **Test.** `test_they_take_part_in_one_interval_of_three`, in `tests/findings/test_n213_homes_beside_a_generator.py`, is expected to fail.
+
+**Independent attack.** None beyond that on [N213](N213-one-dead-aggregator.md), which showed it again.
