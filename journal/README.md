@@ -188,6 +188,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N261](N261-late-record-before-a-reading.md) | a late record just after a restart left devices unsteered for the interval | fixed |
 | [N262](N262-base-after-a-restart.md) | after a restart, `base` was given its newest reading as a fresh setpoint | fixed |
 | [N263](N263-slow-to-stop.md) | a charger that was slow to stop was held at zero for a day | partly fixed |
+| [N270](N270-one-host-down-in-a-cell-that-moves.md) | with a short deadline, one host that was down made an interval stale whenever its cell moved | fixed |
 | [N280](N280-the-end-of-a-body.md) | a chunked request that held back only its end outlived its token | fixed |
 | [N281](N281-recover-ends-a-renewed-key.md) | `recover` ended the key of a renewed coordinator or host, unasked | fixed |
 | [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |

@@ -126,3 +126,7 @@ By someone who wrote none of them, but for the last row.
 | outside check, `control` | its altered leader passes one more argument, and does the same misdeed |
 | for N200: `homes_that_have_just_been_enrolled` | stricter: it asked that retired homes be omitted from `not_acted`, and now that they be named. An independent review agrees: the comparison is still exact, no timing or workload changed, and both cases with retired homes fail without the fix |
 | for N38: the stand-in fleet in `test_n38_late_hold` | it gains `active`, which the fix of N122 reads | as strict: the steps and the assertion are as before |
+
+## A review of the changes for N210 to N214
+
+By someone who wrote none of them. Tests were only added, and none was eased. With the fixes undone, all 15 cases for N210 to N213 that should fail did.
