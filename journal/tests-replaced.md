@@ -108,9 +108,8 @@ A second review, again by someone who wrote none of them. It read every line tha
 | for N160 to N165, and N190 to N195 | tests were only added | none was eased. Each fix has one that was seen to fail without it |
 | `test_adapters`: `follows_profiles_that_end_by_themselves`, for [N151](N151-meter-values.md) | the register rises by 25 kWh in two steps, where it took one | as strict. To believe one step of over `energy_kwh` in no time was the bug |
 | for N230 to N232, N280 and N281 | tests and cases were only added | none was eased. The test of N230 now takes its body as a parameter, and its old case is as it was |
-| the judge's rule for holding, for N170 | a device may no longer go back to its last fresh setpoint after a cut. In an interval in which it acted on no row, it may or may not have been cut | stricter for a device that acts. Looser after an interval with no row, within that interval's cut. Not yet reviewed |
-| the simulator's excuses, for [N250](N250-a-start-by-a-wrong-clock.md) | a host that started by a wrong clock is excused at the first gate after it is set, if that is within 10 s and no coordinator is running | looser in that one case, in which the host can't know which clock is right. Not yet reviewed |
-| outside check, `forged` | a host's alarm is known by either of its two wordings | as strict: every host must still raise it. Not yet reviewed |
+| the simulator's excuses, for [N250](N250-a-start-by-a-wrong-clock.md) | a host that started by a wrong clock is excused at the first gate after it is set, if that is within 10 s and no coordinator is running | looser in that one case, in which the host can't know which clock is right. An independent review, by reading, found it no wider: one host, one gate, and only after a restart by that clock |
+| outside check, `forged` | a host's alarm is known by either of its two wordings | as strict: every host must still raise it. An independent review agreed: both wordings are logged only where the alarm is raised |
 | the judge's rule for holding, for N170 | a device may no longer go back to its last fresh setpoint after a cut. In an interval in which it acted on no row, it may or may not have been cut | stricter for a device that acts. Looser after an interval with no row, within that interval's cut. An independent review agreed that the cut itself must be allowed. It found that any power between the cut and the old setpoint passed too. That now takes two such cuts; after one, only the two ends pass |
 | for N140 to N143, N170 to N173, and N240 to N242 | other tests were only added | none was eased |
 
