@@ -12,6 +12,6 @@ It can't do better: to the host, this looks just like a right clock that jumps a
 
 **Test.** `tests/protocol/simulated/test_thin_passes.py` has the seed, which failed before. It also shows that with a leader the host takes part, and has no excuse.
 
-**What is left.** Seed 8180079 has the same cause, and still fails. There the coordinator runs, but the ledger is away for 70 s, so nobody leads. The excuse was not widened for it.
+**What is left.** Seed 8180079 has the same cause, and still fails. There the coordinator runs, but the ledger is away for 70 s, so nobody leads. The excuse was not widened for it. That seed is a test that is expected to fail.
 
 **Cost.** None. No story changes.

@@ -106,7 +106,6 @@ A second review, again by someone who wrote none of them. It read every line tha
 | `test_frames_of_any_size`, and the relay in `test_keeping_disks`, for T6 | larger hosts; it waits for its port | only the set-up changed. An independent review agreed: the frames, limits, rate and assertions are as before, and a guard allows 16 MB and 1 MB an agent |
 | `test_adapters`: `follows_profiles_that_end_by_themselves`, for [N151](N151-meter-values.md) | the register rises by 25 kWh in two steps, where it took one | as strict. To believe one step of over `energy_kwh` in no time was the bug. An independent review agreed, and the first step is now checked too |
 | for N160 to N165, and N190 to N195 | tests were only added | none was eased. Each fix has one that was seen to fail without it |
-| `test_adapters`: `follows_profiles_that_end_by_themselves`, for [N151](N151-meter-values.md) | the register rises by 25 kWh in two steps, where it took one | as strict. To believe one step of over `energy_kwh` in no time was the bug |
 | for N230 to N232, N280 and N281 | tests and cases were only added | none was eased. The test of N230 now takes its body as a parameter, and its old case is as it was |
 | the simulator's excuses, for [N250](N250-a-start-by-a-wrong-clock.md) | a host that started by a wrong clock is excused at the first gate after it is set, if that is within 10 s and no coordinator is running | looser in that one case, in which the host can't know which clock is right. An independent review, by reading, found it no wider: one host, one gate, and only after a restart by that clock |
 | outside check, `forged` | a host's alarm is known by either of its two wordings | as strict: every host must still raise it. An independent review agreed: both wordings are logged only where the alarm is raised |

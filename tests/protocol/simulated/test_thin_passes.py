@@ -102,6 +102,11 @@ def test_the_seed_in_which_such_a_host_had_no_excuse():
     assert play(8110042, cells=True)[2] == []
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N250: no leader tells it the time")
+def test_the_seed_in_which_such_a_host_misses_a_gate_while_the_ledger_is_away():
+    assert play(8180079, cells=False)[2] == []
+
+
 @pytest.mark.parametrize(("seed", "cells"), [(503534, False), (501832, True)])
 def test_seeds_in_which_a_liars_neighbours_were_once_left_out(seed, cells):
     assert play(seed, cells=cells)[2] == []
