@@ -17,4 +17,4 @@ It does so once an interval. If that pass fails or is too slow, the earlier one 
 
 **Cost.** One more whole pass in each interval in which a home lacks cover. From 500 agents on there used to be none.
 
-**Limits.** The pass is not repeated if under twice its time is left, or half of `max_passes` are used. After the repeat, each opened pass may still lose 0.2% of the agents, and those stay out. No run has shown that to break the promise.
+**Limits.** The pass is not repeated if under twice its time is left, or half of `max_passes` are used. After the repeat, each opened pass may still lose 0.2% of the agents, and those stay out. An independent attack showed that this can break the promise: [N292](N292-homes-that-sit-out-add-up.md).

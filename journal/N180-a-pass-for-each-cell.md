@@ -12,3 +12,5 @@ From the second interval on, every record was stale, with `no_certificate`. In t
 **Test.** `in_many_cells_cost_one_pass_between_them`, in `tests/findings/test_n115_no_cover_again_and_again.py`.
 
 **Cost.** See N115.
+
+An independent review read the fix, and found nothing new. Its test fails without it.

@@ -14,3 +14,5 @@ If under twice the pass's time is left, the cell still waits for the next interv
 **Test.** In `tests/protocol/simulated/test_cells.py`: `cut_off_for_one_pass`, and `stays_cut_off`. `test_that_costs_no_further_pass` has the old assertions, and is expected to fail.
 
 **Cost.** A cell that stays cut off while its links seem up is waited for once more.
+
+An independent review read the fix, and found nothing new. Its test fails without it.

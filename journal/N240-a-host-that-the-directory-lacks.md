@@ -19,3 +19,5 @@ A coordinator that an unlisted host has called does not begin to lead without th
 
 **What is left.** If none of those hosts calls within that second, everything in reach is as at a first start, which must clear unaided. A case of the simulated test shows it, and is expected to fail.
 An auditor whose log was put back has a claim, and that is [F2](F2-silence-taken-for-proof.md).
+
+An independent attack ran the first case again on real processes, which kept every record. It read the code for a way to pass for an unlisted host without a genuine certificate or token, and found none.

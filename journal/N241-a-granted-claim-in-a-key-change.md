@@ -14,3 +14,5 @@ The auditor was away, and hosts of 10 of the 18 agents granted a claim under a r
 **Failed attempt.** With the wait alone, the leader waited for ever. A host that holds the record shows no claim, so neither count reached half.
 
 **Cost.** In a change of key, a new leader may wait for hosts that it could have done without. So can a thief of a replaced key make it, with one host, while about half are away. `revoke --superseded` ends both.
+
+An independent review read the fix, and found nothing new. Its test fails without it.

@@ -12,3 +12,5 @@ It never showed on real processes, in 20 restarts. The record came either before
 **Test.** `keeps_the_envelope`, in `tests/findings/test_n260_to_n262_first_record_after_a_restart.py`, which failed before.
 
 **Cost.** None seen.
+
+An independent review read the fix, and found nothing new. Its test fails without it.

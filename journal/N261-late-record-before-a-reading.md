@@ -13,4 +13,4 @@ It got the older record before its inverter's first reading. The inverter then h
 
 **Cost.** None seen.
 
-**Not tried.** If no record comes, a hold may read the bids 2 s after the start. A device that is slower than that to report may still wait for the next hold.
+An independent attack saw the test fail without the fix. It then restarted homes while no record came at all, and found [N290](N290-slow-to-report-in-an-outage.md) and [N291](N291-restart-before-a-deadline-in-an-outage.md).

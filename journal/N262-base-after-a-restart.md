@@ -14,3 +14,5 @@ Its setpoint was then 3 kW, marked fresh. Nothing follows that setpoint, so no d
 **Cost.** None seen.
 
 The same run lost an interval to `too_few_homes`, which has another cause. Every node had been restarted shortly before that gate, on a machine whose cores were full. That was not repeated.
+
+An independent review read the fix, and found nothing new. Its test fails without it.

@@ -16,3 +16,5 @@ One that stopped in 1 s was let go on time.
 **Not chosen.** Sending the ordinary profile again once it has stopped, to tell the two apart. A fast clock would then charge again, which `held_once_it_says_that_it_charges` forbids. It was not run.
 
 **Cost.** A fast clock of that kind charges for 10 s at a limit of zero, where it was 3 s.
+
+An independent review read the fix, and found nothing new. Its test fails without it.

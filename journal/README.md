@@ -191,6 +191,9 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N270](N270-one-host-down-in-a-cell-that-moves.md) | with a short deadline, one host that was down made an interval stale whenever its cell moved | fixed |
 | [N280](N280-the-end-of-a-body.md) | a chunked request that held back only its end outlived its token | fixed |
 | [N281](N281-recover-ends-a-renewed-key.md) | `recover` ended the key of a renewed coordinator or host, unasked | fixed |
+| [N290](N290-slow-to-report-in-an-outage.md) | after a restart in an outage, a device that is slow to report goes unsteered until the next deadline | open |
+| [N291](N291-restart-before-a-deadline-in-an-outage.md) | a home that restarts between a gate and its deadline holds nothing until that deadline | open |
+| [N292](N292-homes-that-sit-out-add-up.md) | homes that lack cover add up over an interval's openings, to more than 0.5% | open |
 | [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
 | [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |
 | [T3](T3-fragile-tests.md) | other tests that failed now and then | fixed |

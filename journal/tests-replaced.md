@@ -90,7 +90,7 @@ A second review, again by someone who wrote none of them. It read every line tha
 | `price_that_ends_a_shortage`, `takes_that_for_utc` | their marks are dropped | stricter: the first gains the audit, and the second accepts no fault and checks the lapse. Its three cases were seen to fail without the fix |
 | for N37: `test_sets_may_shrink_and_grow_from_pass_to_pass`, `test_one_pass_is_opened_exactly`, `test_a_new_directory_brings_no_second_exact_pass` | they asked that a set which grew, or a pass after the exact one, be opened. They now ask that it be refused | stricter. An independent review agrees |
 | for N37: the two tests of P11 in `test_p9_p11_p13_a_chosen_home`, the sample logs in `test_openings`, and the games `blurred difference`, `new directory` and `after the record` | the larger set, or the blurred pass, comes first, since the other order is now refused. Counts and limits are the same. `unrecorded` counts blurred sets too | as strict. An independent review agrees |
-| for N37: `test_a_cell_that_is_cut_off_for_one_pass_invites_its_hosts_to_the_next` | it was changed to expect the cell to be left out | **eased, and restored** by an independent review. The cell takes part again. Both old assertions are in a test that is expected to fail, since it takes three passes for two: [N181](N181-cell-cut-off-for-a-pass.md). The restoring is not yet reviewed |
+| for N37: `test_a_cell_that_is_cut_off_for_one_pass_invites_its_hosts_to_the_next` | it was changed to expect the cell to be left out | **eased, and restored** by an independent review. The cell takes part again. Both old assertions are in a test that is expected to fail, since it takes three passes for two: [N181](N181-cell-cut-off-for-a-pass.md). A second review agrees: that test has the old workload and assertions. The one that keeps the old name allows three passes, so the old limit of two is still not met |
 | `an_empty_log_ends_that`, for N22 | the thief's claim is now the newest when the records are lost | as strict: its old story no longer waits, and is `many_records_are_lost`, which must now heal unaided |
 | the tests of F3 and H2 that gave `init` or `chain` a shared key | those of F3 put the key in the configs, and those of H2 lift the refusal, as an earlier release | as strict: no assertion changed |
 | `wakes_up_deposed`, for F3 | a leader that is paused as it asks the auditor no longer tries to append, since hosts refuse it | stricter: that case expects no try, and a new one, paused as it asks the hosts, expects the one try that is fenced |
@@ -100,7 +100,7 @@ A second review, again by someone who wrote none of them. It read every line tha
 | `test_n73`: the altered leader | it also shows the auditor the totals that its rows give | as strict. Without that the auditor now catches it, and the hidden canary would go untested. An independent review agrees |
 | the judge's `limits_kw`, for N91 | a generator's narrower limit counts only against the record's own shortage or surplus | stricter |
 | `test_rules`: `one_record_is_countersigned` | its record, which has no receipts, must come back marked | as strict: every field is still compared. An independent review agrees |
-| `test_s16`: `lies_in_any_field[RepairReply-tree]` | five false receipts were excused their alarm | **eased, and restored** by an independent review, as a case that is expected to fail: [N110](N110-a-false-receipt-in-a-repair.md). A test beside it holds the harm to that alarm. The restoring is not yet reviewed |
+| `test_s16`: `lies_in_any_field[RepairReply-tree]` | five false receipts were excused their alarm | **eased, and restored** by an independent review, as a case that is expected to fail: [N110](N110-a-false-receipt-in-a-repair.md). A test beside it holds the harm to that alarm. A second review agrees: the lies and the assertion are the old ones, and the case still fails |
 | `test_h12_faulty_memory`: `before_they_are_frozen` | its mark is dropped, and the record must be fresh | stricter. A new test that is expected to fail has what is left |
 | for N134: `test_choices_that_no_longer_fit_or_are_damaged_do_not_stop_the_home` | it asked that a home with damaged choices offer its whole battery, though its owner had chosen a reserve. It now asks for a pause first, and the same offer once that is ended | stricter, as an independent review agreed |
 | `test_frames_of_any_size`, and the relay in `test_keeping_disks`, for T6 | larger hosts; it waits for its port | only the set-up changed. An independent review agreed: the frames, limits, rate and assertions are as before, and a guard allows 16 MB and 1 MB an agent |

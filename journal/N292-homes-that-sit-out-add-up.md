@@ -1,0 +1,13 @@
+# N292: homes that lack cover add up over an interval's openings, to more than 0.5%
+
+Status: open
+
+**How it showed.** An independent tester, in the simulator. It was not run on real processes. As in [N213](N213-one-dead-aggregator.md), a farm's 15 homes had no cover, and the first opened pass did without them.
+It missed the price. One more home then lost its only neighbour, and sat out the next pass. The record was fresh, and lacked 16 of the 3,016 healthy homes: 0.53%. Without the second fault it lacked 15, which is allowed.
+
+**Cause.** Since [N37](N37-auditor-allows-more-than-promised.md), a home that an opened pass lacks stays out. Each later pass has the whole allowance again, and does not count those.
+
+**Failed attempt.** The leader counted those that had sat out earlier openings against the allowance. The same interval was then stale with `too_little_cover`, after 20 passes.
+That leaves out every home to spare one, and lets one home make an interval stale, so it was left out. The price and the setpoints are right for those that take part.
+
+**Test.** `tests/findings/test_n292_homes_that_sit_out_add_up.py`. The case with the second fault is expected to fail.
