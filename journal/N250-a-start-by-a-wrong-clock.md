@@ -8,7 +8,7 @@ Status: partly fixed. The mistake was the judge's.
 A host closes its gates by the clock that it started with, until a leader confirms another ([clocks](clocks.md)). So it missed the gate at 23 s, and was back for the next.
 It can't do better: to the host, this looks just like a right clock that jumps ahead. The judge excused the restart, but not this.
 
-**Fix.** Such a host is excused at the first gate after its clock is set, if that is within 10 s and no coordinator is running then. The runbook now says when it takes part again.
+**Fix.** Such a host is excused at the first gate after its clock is set, if that is within 10 s and no coordinator runs from a second after that until the gate. The runbook now says when it takes part again.
 
 **Test.** `tests/protocol/simulated/test_thin_passes.py` has the seed, which failed before. It also shows that with a leader the host takes part, and has no excuse.
 

@@ -128,3 +128,13 @@ By someone who wrote none of them, but for the last row.
 ## A review of the changes for N210 to N214
 
 By someone who wrote none of them. Tests were only added, and none was eased. With the fixes undone, all 15 cases for N210 to N213 that should fail did.
+
+## A review of N250's excuse, the lane `forged`, and the judge's rule for holding
+
+By someone who wrote none of them. Two were tightened, each with a case that failed before.
+
+| test | verdict |
+|---|---|
+| the simulator's excuse for N250 | **wider than needed, and tightened.** It also excused a host whose leader had confirmed the new clock, and died just before the gate. Such a host took part in all 24 runs that were tried. Now no coordinator may run from a second after the clock is set until the gate. With no leader, the host did miss the gate, for each of the four jumps |
+| outside check, `forged` | as strict. Both wordings come from the one line that raises the alarm, and every host must log it |
+| the judge's rule for holding, after a cut that may not have been made | stricter than before, but it had no test, and **was tightened again.** The same cut, missed twice, let any power between the ends pass. That now takes two different cuts, after which the judge still does not list the single values |

@@ -150,3 +150,20 @@ def test_n170_the_judge_lets_no_cut_be_undone():
     assert_clean(run)
     run.row(2, 2, "battery")["setpoint_kw"] = 2.0
     assert_breaks(run, 4, 2, "neither holds")
+
+
+@pytest.mark.parametrize(
+    ("cuts_kw", "may_hold_kw", "wrong_kw"),
+    [([1.0], [1.0, 2.0], 1.5), ([1.0, 1.0], [1.0, 2.0], 1.5), ([1.5, 1.0], [1.0, 1.5, 2.0], 0.5)],
+)
+def test_n170_the_judge_allows_only_the_cuts_that_a_device_may_have_missed(cuts_kw, may_hold_kw, wrong_kw):
+    last = len(cuts_kw) + 1
+    market = Market(ROLES, [bids(1), *(bids(1, battery_kw=kw) for kw in cuts_kw), bids(1)])
+    run = correct_run(market, late=range(1, last + 1))
+    for interval in range(1, last):
+        run.row(interval, 2, "battery")["acted_at"] = None
+    for power_kw in may_hold_kw:
+        run.row(last, 2, "battery")["setpoint_kw"] = power_kw
+        assert_clean(run)
+    run.row(last, 2, "battery")["setpoint_kw"] = wrong_kw
+    assert_breaks(run, 4, last, "neither holds")

@@ -29,7 +29,7 @@ class Memory:
         self._high_kw: Floats = np.empty(0)
         """The ends of what it may hold."""
         self._may_be_between: Flags = np.empty(0, np.bool_)
-        """Only after two cuts that may or may not have been made. After one it is at either end."""
+        """Only after two different cuts that may not have been made. After one it is at either end."""
         self._fresh_in: Floats = np.empty(0)
         """The interval of its last fresh setpoint, or minus infinity if it may have nothing to hold."""
         self._held_rows: Ints = np.empty(0, np.int64)
@@ -55,10 +55,12 @@ class Memory:
         if holding.any():
             self._judge_held(np.flatnonzero(holding), offers, conduct, blame)
         is_certain = conduct.fresh | (conduct.has_row & ~np.isnan(conduct.acted_at))
-        had_two_ends = self._low_kw < self._high_kw
+        low_kw, high_kw = self._low_kw.copy(), self._high_kw.copy()
         for end_kw, widen in ((self._low_kw, np.minimum), (self._high_kw, np.maximum)):
             cut_kw = np.where(conduct.has_row, conduct.setpoint_kw, np.clip(end_kw, *offers.limits_kw))
-            self._may_be_between |= had_two_ends & offers.made & (cut_kw != end_kw)
+            self._may_be_between |= (
+                (low_kw < high_kw) & offers.made & (cut_kw != low_kw) & (cut_kw != high_kw)
+            )
             np.copyto(end_kw, np.where(is_certain, cut_kw, widen(end_kw, cut_kw)), where=offers.made)
         self._may_be_between &= self._low_kw < self._high_kw
         self._fresh_in[conduct.fresh] = blame.interval

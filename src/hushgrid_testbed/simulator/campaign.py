@@ -222,18 +222,25 @@ class Nemesis:
         self._open.append((note, cluster.network.now + seconds + _AFTERMATH_S))
 
     def _excuse_a_start_by_a_wrong_clock(self, host: Peer) -> None:
-        """It goes by that clock until a leader confirms the new one. So it misses a gate with no leader."""
+        """It goes by that clock until a leader confirms the new one, and misses a gate before that."""
         cluster, timetable = self._cluster, self._cluster.setup.timetable
         interval = (timetable.interval_at(EPOCH + self._clock_set_at) or 0) + 1
         gate_s = (timetable.gate_at(interval) or math.inf) - EPOCH
 
-        def at_the_gate() -> None:
-            if cluster.network.processes.keys().isdisjoint(cluster.coordinators):
-                agents = cluster.setup.fleet.agents_of(host.number).tolist()
-                cluster.notes.append({"interval": interval, "kind": "wrong_clock", "agents": agents})
+        def watch_from(moment_s: float) -> None:
+            def look() -> None:
+                if not cluster.network.processes.keys().isdisjoint(cluster.coordinators):
+                    return
+                if moment_s < gate_s:
+                    watch_from(min(moment_s + 1, gate_s))
+                else:
+                    agents = cluster.setup.fleet.agents_of(host.number).tolist()
+                    cluster.notes.append({"interval": interval, "kind": "wrong_clock", "agents": agents})
+
+            cluster.network.after(moment_s - cluster.network.now, look)
 
         if gate_s < self._clock_set_at + _AFTERMATH_S:
-            cluster.network.after(gate_s - cluster.network.now, at_the_gate)
+            watch_from(min(self._clock_set_at + 1, gate_s))
 
     def _kill(self, peer: Peer, seconds: float) -> None:
         self._excuse([peer], "killed", seconds)

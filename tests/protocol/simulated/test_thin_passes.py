@@ -80,8 +80,8 @@ def test_a_host_that_is_down_at_a_gate_is_excused_although_the_ledger_is_behind(
     assert (outcomes(cluster)[2], audit(cluster)) == (("fresh", {3}), [])
 
 
-@pytest.mark.parametrize("has_a_leader", [True, False])
-def test_a_host_that_started_by_a_wrong_clock_is_excused_only_at_a_gate_with_no_leader(has_a_leader):
+@pytest.mark.parametrize(("leader_dies_at", "has_a_leader"), [(None, True), (40, True), (23, False)])
+def test_a_host_that_started_by_a_wrong_clock_is_excused_only_with_no_leader(leader_dies_at, has_a_leader):
     """N250, as in seed 8110042, with cells. Its clock is set at 37 s, and a gate closes at 41 s."""
     cluster = cluster_for(steady(40, 3), timetable=Timetable(40.0, EPOCH + 1, 39.0, 3))
     nemesis, host = Nemesis(cluster, 0, plain=True), cluster.hosts[3]
@@ -90,8 +90,9 @@ def test_a_host_that_started_by_a_wrong_clock_is_excused_only_at_a_gate_with_no_
     nemesis._jump_clock(host, 14.0)
     cluster.clock_offsets_s[host] = -30
     nemesis._kill(host, 1.5)
-    if not has_a_leader:
-        nemesis._kill(LEADER, 25.0)
+    if leader_dies_at:
+        play_until(cluster, leader_dies_at)
+        nemesis._kill(LEADER, 48.0 - leader_dies_at)
     cluster.run()
     left_out = set() if has_a_leader else {3}
     assert (outcomes(cluster)[1:], audit(cluster)) == ([("fresh", left_out), ("fresh", set())], [])
