@@ -2,6 +2,16 @@
 
 [The outside check](../tools/outside-check/README.md) holds a real deployment against [the promises](../docs/promise-list.md).
 
+## 2027-01-06, seed 71017
+
+Commit 45e4bc3, "Tighten the judge's rule for holding, and the simulator's excuse for N250". All 49 default lanes, 16 at once, on an idle machine: 1,324 intervals and 902 faults in 17 minutes.
+**47 lanes were kept, and both controls were caught.** No breach was excused for load, and no lane was run twice. None of the 47 lost or forked a record, or was out of balance. The worst price was 0.41% from the central solver's.
+
+`thin`, `clocks`, `limits` and `storm_changes`, which the last run broke, were kept. Those breaches came by chance, and N133, N172 and N200 are only partly fixed.
+In 14 intervals, 10 of them in `limits`, the check could not solve the market again, since it lacked a bid.
+
+The default lanes avoid the open bugs, so this run does not clear them. For the other lanes, [the promise list](../docs/promise-list.md) names the commit at which each was last run.
+
 ## 2027-01-06, seed 60601
 
 Commit b2b75f1, "Give the protocol's version, and what the later fixes cost in time". All 47 default lanes, 16 at once, on an idle machine: 1,308 intervals and 911 faults in 17 minutes.
