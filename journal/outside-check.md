@@ -10,7 +10,16 @@ Commit 45e4bc3, "Tighten the judge's rule for holding, and the simulator's excus
 `thin`, `clocks`, `limits` and `storm_changes`, which the last run broke, were kept. Those breaches came by chance, and N133, N172 and N200 are only partly fixed.
 In 14 intervals, 10 of them in `limits`, the check could not solve the market again, since it lacked a bid.
 
-The default lanes avoid the open bugs, so this run does not clear them. For the other lanes, [the promise list](../docs/promise-list.md) names the commit at which each was last run.
+The default lanes do not aim at the open bugs, so this run does not clear them. Four lanes that do were run afterwards, on the same code and seed. They showed nothing new.
+
+| lane | verdict | cause |
+|---|---|---|
+| `boots` | BROKEN B1 D3 D5 | What is left of N14, W16 and N9 |
+| `cut_files` | BROKEN D2 D26 | What is left of W15: the file had no `end` line |
+| `forged` | BROKEN B1 B2 D2 | What is left of B15. The forgery is now noticed with or without the terms, but devices still act |
+| `restarted_car` | BROKEN D3 | What is left of N133: a setpoint of 4 kW was cut to 3.8 and to 3.6. D1 is now kept |
+
+For the lanes that were not run, [the promise list](../docs/promise-list.md) gives an earlier verdict and its commit.
 
 ## 2027-01-06, seed 60601
 
