@@ -1,14 +1,30 @@
-"""One etcd cluster for each worker, started by the first test that asks for it."""
+"""A steady clock, and one etcd cluster for each worker, started by the first test that asks for it."""
 
+import os
 import secrets
+from pathlib import Path
 
 import msgspec
 import pytest
 from hypothesis import settings
 
 from tests.ledger.support import Cluster
+from tests.steady_clock import sitecustomize as steady_clock
+
+_CLOCK = steady_clock.SteadyClock()
+_CLOCK.install()
 
 settings.load_profile("ci")  # the same examples and limits everywhere, whether or not CI is set
+
+
+@pytest.fixture(scope="module", autouse=True)
+def _the_wall_clock_does_not_jump():
+    """Each module starts from the machine's time again, by which files and certificates are dated."""
+    _CLOCK.offset_s = _CLOCK.present_offset_s()
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv(steady_clock.VARIABLE, repr(_CLOCK.offset_s))
+        patch.setenv("PYTHONPATH", str(Path(steady_clock.__file__).parent), prepend=os.pathsep)
+        yield
 
 
 @pytest.fixture(scope="session", autouse=True)
