@@ -2,6 +2,23 @@
 
 [The outside check](../tools/outside-check/README.md) holds a real deployment against [the promises](../docs/promise-list.md).
 
+## 2027-01-06, seed 83003
+
+Commit fd8d51c, "Record four lanes for open bugs, with seed 71017". All 49 default lanes, 16 at once: 1,327 intervals and 850 faults in 17 minutes. No other heavy work ran, but in one sample the hypervisor took 11% of the cores.
+**44 lanes were kept, both controls were caught, and three were `BROKEN`.** No breach was excused for load, and no lane was run twice. None of the 47 lost or forked a record.
+
+| lane | verdict | cause |
+|---|---|---|
+| `lossy` | BROKEN D7 | It fits what is left of [S26](S26-lossy-links.md). In the second interval with 5% of all packets lost, a healthy host of 50 homes was given up on. The next two had everyone |
+| `outage` | BROKEN B1 D1 D2 | The check was wrong about one home's bid, in one interval: see below |
+| `readings` | BROKEN D1 D2 | The same |
+
+The check knows a real home's bid only from the status that it publishes. Both lanes killed a home just after the record was sent, before it had published that gate's.
+The check then took the first status after the restart, which shows the devices' present limits, for the bid. Judged again with the bid in that home's journal, both histories break nothing.
+Then no interval of the 47 lanes was out of balance, and the worst price was 0.41% from the central solver's. The check's rule is unchanged, and can raise this false alarm again.
+
+In 10 intervals of `limits`, the check could not solve the market again, since it lacked a bid. The default lanes do not aim at the open bugs, so this run does not clear them.
+
 ## 2027-01-06, seed 71017
 
 Commit 45e4bc3, "Tighten the judge's rule for holding, and the simulator's excuse for N250". All 49 default lanes, 16 at once, on an idle machine: 1,324 intervals and 902 faults in 17 minutes.
