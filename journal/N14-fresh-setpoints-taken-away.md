@@ -20,3 +20,7 @@ Whatever is newer than the journal outranks it. Rows are fresh again only under 
 
 An independent attack found [N92](N92-note-lost-or-too-old.md) and [N93](N93-setpoints-of-another-chain.md). By reading: another user can neither read nor plant a note, but can deny one by making the folder in `/dev/shm` first; a full folder only costs the note; emulated homes keep none.
 A `setpoints.csv` that is forged with care is believed, but only the gateway can write it, and that moves the devices anyway.
+
+**No fix is left to try on the host.** A setpoint follows from the record and the bid. The record has no home's bid or setpoint, and no other node may know them (B8, D28). In what remains, every copy that the host's side had is gone.
+Bids that are read again may differ, and would give setpoints that are marked fresh and wrong. Only one more copy helps, and the gateway's folder on another disk, or `told`, is that copy.
+An encrypted copy at another node would be one too. That is a new service, and was not tried. Promise 3 and D13 allow this loss: a lost disk costs that node's part.

@@ -17,3 +17,10 @@ Status: partly fixed
 **Cost.** One fsync for a gate that no pass follows, while the clock is unconfirmed.
 
 An independent attack on the note found [N92](N92-note-lost-or-too-old.md), by which a host under systemd had none after a restart.
+
+**A second fix.** Custom equipment's `told` says what the devices themselves have, so it now counts as certain, like the note. They hold that after a boot, whatever the disk. A gateway's `setpoints.csv` still does not, since it may have been put back too.
+`test_n9_after_a_boot_*`, in `test_n14_what_devices_were_last_told.py`, failed before. The cost is that `told` must not answer from the host's own disk.
+
+**Whether a fix is left.** None, for a host that can reach nobody. It has the same disk, clock and files in two histories. In one it was down, and D5 says hold. In the other it acted and was put back, and D3 forbids that hold.
+Any rule does the same in both, so breaks one. The present one gives no setpoint, and never a wrong one.
+Where the auditor or most other hosts are in reach, they could vouch that no later record is fresh. That takes new messages, and was not tried. It would shorten the time on defaults, and mend no wrong answer.

@@ -154,7 +154,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N163](N163-stream-of-a-new-chain.md) | after a new chain, a client that resumed the stream got no records | fixed |
 | [N164](N164-export-outlives-its-token.md) | an export went on after its token was revoked | fixed |
 | [N165](N165-token-opens-a-config.md) | `hushgrid token` made a private config readable by all | fixed |
-| [N170](N170-a-cut-hold-goes-back.md) | in an outage, a hold that was cut went back to the older setpoint | partly fixed |
+| [N170](N170-a-cut-hold-goes-back.md) | in an outage, a hold that was cut went back to the older setpoint | fixed |
 | [N171](N171-before-a-new-chains-first-gate.md) | before a new chain's first gate, the old setpoints never expired | fixed |
 | [N172](N172-thin-line-in-the-recovery.md) | a home on a thin line was left out in the recovery | partly fixed |
 | [N173](N173-rows-go-back-an-interval.md) | a wiped host's rows went back an interval | fixed |
@@ -173,7 +173,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N213](N213-one-dead-aggregator.md) | one dead aggregator made every interval stale, for a few homes beside a generator | partly fixed |
 | [N214](N214-no-cover-in-cell-0.md) | homes beside a generator have no cover while the large hosts of cell 0 are down | open |
 | [N220](N220-restart-before-the-inverter-rises.md) | a restart just before a gate freed a curtailed inverter | partly fixed |
-| [N221](N221-restart-after-a-gate-frees-a-generator.md) | a restart after a gate with no record handed back a generator that was out | partly fixed |
+| [N221](N221-restart-after-a-gate-frees-a-generator.md) | a restart after a gate with no record handed back a generator that was out | fixed |
 | [N222](N222-a-stations-own-meter.md) | a charging station's own meter was counted as the car's energy | partly fixed |
 | [N230](N230-a-body-after-its-token.md) | a request that held back its body outlived its token | fixed |
 | [N231](N231-restore-keeps-the-wrong-prices.md) | a restore kept the wrong posted prices | fixed |
@@ -191,9 +191,11 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N270](N270-one-host-down-in-a-cell-that-moves.md) | with a short deadline, one host that was down made an interval stale whenever its cell moved | fixed |
 | [N280](N280-the-end-of-a-body.md) | a chunked request that held back only its end outlived its token | fixed |
 | [N281](N281-recover-ends-a-renewed-key.md) | `recover` ended the key of a renewed coordinator or host, unasked | fixed |
-| [N290](N290-slow-to-report-in-an-outage.md) | after a restart in an outage, a device that is slow to report goes unsteered until the next deadline | open |
-| [N291](N291-restart-before-a-deadline-in-an-outage.md) | a home that restarts between a gate and its deadline holds nothing until that deadline | open |
+| [N290](N290-slow-to-report-in-an-outage.md) | after a restart in an outage, a device that is slow to report goes unsteered until the next deadline | fixed |
+| [N291](N291-restart-before-a-deadline-in-an-outage.md) | a home that restarts between a gate and its deadline holds nothing until that deadline | fixed |
 | [N292](N292-homes-that-sit-out-add-up.md) | homes that lack cover add up over an interval's openings, to more than 0.5% | open |
+| [N310](N310-old-journal-says-who-is-out.md) | a hold took from an old journal whether a generator was out | fixed |
+| [N311](N311-equipment-alters-its-arguments.md) | custom equipment that altered its setpoints in place changed what the host held | fixed |
 | [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
 | [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |
 | [T3](T3-fragile-tests.md) | other tests that failed now and then | fixed |

@@ -24,3 +24,11 @@ The cost above is wider than stated: see [N9](N9-no-hold-after-a-restart.md).
 
 An independent attack on the note found [N92](N92-note-lost-or-too-old.md), by which a host under systemd had none after a restart.
 It also had another machine stand in for the host. The first one's note is then as old as its disk, and is believed until it boots, as it must be after a plain restart. A test that is expected to fail shows it.
+
+**Failed attempt.** A file in the journal, whose inode number and change time are noted, to tell a copy from the original. It was tried on a journal alone. An image of the disk kept both, so passed for the original.
+The change time showed a copy that was made file by file. But it also took the right disk for a copy after a `chown -R`, which would widen N9. The inode number missed most such copies, since it was used again. It was left out.
+
+Custom equipment's `told` [now counts as certain](N9-no-hold-after-a-restart.md), and the note also says [whether a generator is out](N310-old-journal-says-who-is-out.md).
+
+**No fix is left to try.** In each case that remains, all that the host can read is the same as on a host that was only down, which D5 says must hold. Any rule treats both alike.
+Never to hold after a start would end these rare cases, and leave every host that restarts in an outage to its defaults. Only state that is kept off the machine tells them apart: a leader, `told`, or the gateway's folder.

@@ -138,3 +138,12 @@ By someone who wrote none of them. Two were tightened, each with a case that fai
 | the simulator's excuse for N250 | **wider than needed, and tightened.** It also excused a host whose leader had confirmed the new clock, and died just before the gate. Such a host took part in all 24 runs that were tried. Now no coordinator may run from a second after the clock is set until the gate. With no leader, the host did miss the gate, for each of the four jumps |
 | outside check, `forged` | as strict. Both wordings come from the one line that raises the alarm, and every host must log it |
 | the judge's rule for holding, after a cut that may not have been made | stricter than before, but it had no test, and **was tightened again.** The same cut, missed twice, let any power between the ends pass. That now takes two different cuts, after which the judge still does not list the single values |
+
+## For N133 and N221
+
+By the developer who made the fixes. Nobody else has checked them yet.
+
+| test | change | why |
+|---|---|---|
+| `test_only_a_setpoint_that_has_to_be_cut_is_stale` | The battery is now the one that is cut, at its reserve, and the car stays fresh. It was the other way round | It asked for the very cut that `same_setpoint_or_none` forbids. That test now passes. A new one, with a battery, is expected to fail for what is left of N133 |
+| `test_a_generator_that_is_out_keeps_its_zero_in_a_later_interval` | It calls `resume_saved` with expired rows. Its checks are the same | `keep_switched_off`, which marked them expired, is gone |

@@ -40,6 +40,7 @@ class Street:
     def __init__(self, monkeypatch: pytest.MonkeyPatch, note: Path | None = None, **setup: object) -> None:
         """Without a `note` of what it last told its devices, each start of host 0 is as after a boot."""
         self.ask_the_equipment: Callable[[], Setpoints | None] = lambda: None
+        self.asks_the_devices = False
         self.rows = [UNIT, BASE, CAR, BATTERY]
         self.load_kw = 1.0
         """Of each of the other homes."""
@@ -60,7 +61,7 @@ class Street:
             act(equipment, setpoints)
 
         def host(world, number, *rest):
-            last_told = LastTold(note, lambda: self.ask_the_equipment())
+            last_told = LastTold(note, lambda: self.ask_the_equipment(), self.asks_the_devices)
             return Host(world, number, *rest, last_told=None if number else last_told)
 
         monkeypatch.setattr(injection, "Host", host)

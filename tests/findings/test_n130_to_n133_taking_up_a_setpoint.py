@@ -153,12 +153,12 @@ def test_only_a_setpoint_that_has_to_be_cut_is_stale(tmp_path, when):
     agent = Agent(tmp_path, CAR + BATTERY + "[devices.base]\n")
     agent.take_up(fresh(car=4, battery=-5, base=1), when)
     agent.report("base", power_kw=1.3)
-    agent.report("battery", power_kw=0, soc_percent=80)
+    agent.report("car", **PLUGGED_IN)
     assert agent.stale_for == 0
-    agent.report("car", **PLUGGED_IN | {"needed_kwh": 0.1})
+    agent.report("battery", power_kw=0, soc_percent=21)
     car, battery = agent.ports["car"].command, agent.ports["battery"].command
-    assert car.setpoint_kw < 2 and car.stale and agent.stale_for == 1
-    assert battery[:2] == (-5, False)
+    assert battery.setpoint_kw > -2 and battery.stale and agent.stale_for == 1
+    assert car[:2] == (4, False)
 
 
 @pytest.mark.parametrize("trouble", ["paused", "silent"])
@@ -174,10 +174,33 @@ def test_a_generator_that_is_out_keeps_its_zero_through_a_restart(trouble):
         assert (port.command and port.command[:2]) == command
 
 
-@pytest.mark.xfail(strict=True, reason="N133: a setpoint that no longer fits is cut, and marked stale")
 def test_after_a_restart_a_device_has_the_same_setpoint_or_none(tmp_path):
     agent = Agent(tmp_path, CAR)
     agent.take_up(fresh(car=4), "acted on before")
     agent.report("car", **PLUGGED_IN | {"needed_kwh": 0.3})
     command = agent.ports["car"].command
     assert command is None or command.setpoint_kw == 4
+
+
+@each_restart
+def test_so_do_panels_that_have_less_sun_by_now(tmp_path, when):
+    agent = Agent(tmp_path, SOLAR)
+    agent.take_up(fresh(solar=-4), when)
+    agent.report("solar", power_kw=-1, available_kw=1)
+    assert (agent.ports["solar"].command[:2], agent.stale_for) == ((-4, False), 0)
+
+
+def test_but_one_that_is_only_held_keeps_to_what_the_car_needs(tmp_path):
+    agent = Agent(tmp_path, CAR)
+    agent.home.resume_saved(fresh(car=4))
+    agent.report("car", **PLUGGED_IN | {"needed_kwh": 0})
+    assert agent.ports["car"].command[:2] == (0, True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N133: that would pass its owner's reserve")
+def test_a_battery_that_has_run_down_meanwhile_has_the_same_setpoint_or_none(tmp_path):
+    agent = Agent(tmp_path, BATTERY)
+    agent.take_up(fresh(battery=-5), "acted on before")
+    agent.report("battery", power_kw=0, soc_percent=21)
+    command = agent.ports["battery"].command
+    assert command is None or command.setpoint_kw == -5

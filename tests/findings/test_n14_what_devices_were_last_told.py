@@ -172,6 +172,23 @@ def test_n9_a_host_that_restarts_in_an_outage_holds_on_for_twelve_intervals(stre
     assert street.acts[-1].expired.all()
 
 
+@pytest.mark.parametrize("disk", ["its own", "old", "lost"])
+def test_n9_after_a_boot_across_a_gate_devices_hold_what_they_say_that_they_have(monkeypatch, disk):
+    street = Street(monkeypatch)
+    street.ask_the_equipment, street.asks_the_devices = lambda: street.acts[-1], True
+    street.play_through(0)
+    copy, street.load_kw = dict(street.disk.entries) if disk == "old" else {}, 3.0
+    street.play_through(1)
+    street.cluster.kill(LEADER, down_s=1000)
+    street.cluster.kill(street.host, down_s=gate_s(3) + 1 - street.cluster.network.now)
+    if disk != "its own":
+        street.disk.become(copy)
+    street.play_through(13)
+    assert (output_kw(street), street.stale_for(GENERATOR)) == (pytest.approx(36), {12})
+    street.play_through(14)
+    assert street.acts[-1].expired.all()
+
+
 @pytest.mark.parametrize("harm", [lambda text: text[:-3], lambda text: text.replace("1.0", "nan"), str.title])
 def test_a_file_that_was_altered_is_not_believed(tmp_path, harm):
     gateway, path = FileGateway(tmp_path), tmp_path / "setpoints.csv"

@@ -62,7 +62,6 @@ def test_n170_a_host_that_has_booted_cuts_it_at_each_gate_that_it_saved(monkeypa
     assert (outputs_kw(street, since), street.stale_for(GENERATOR)) == ({5}, {3})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N170: no saved bid shows that cut")
 def test_n170_and_repeats_a_cut_that_was_made_between_two_gates(monkeypatch):
     street = Street(monkeypatch)
     street.play_through(0)
@@ -76,6 +75,32 @@ def test_n170_and_repeats_a_cut_that_was_made_between_two_gates(monkeypatch):
     since = restart_with(street, dict(street.disk.entries))
     street.play_through(3)
     assert outputs_kw(street, since) == {before_kw}
+
+
+def test_n170_a_saved_hold_ends_with_the_next_record(monkeypatch):
+    street = Street(monkeypatch)
+    street.play_through(0)
+    street.cluster.kill(LEADER, down_s=gate_s(2) - 3 - street.cluster.network.now)
+    street.play_through(1)
+    street.load_kw = 3.0
+    street.play_through(2)
+    street.cluster.kill(LEADER, down_s=1000)
+    since = restart_with(street, dict(street.disk.entries))
+    street.play_through(3)
+    assert (outputs_kw(street, since), street.stale_for(GENERATOR)) == ({36}, {1})
+
+
+def test_n170_one_on_an_old_disk_does_not_outrank_the_note(monkeypatch, tmp_path):
+    street = Street(monkeypatch, note=tmp_path / "note")
+    street.play_through(0)
+    street.cluster.kill(LEADER, down_s=gate_s(2) - 3 - street.cluster.network.now)
+    street.play_through(1)
+    copy, street.load_kw = dict(street.disk.entries), 3.0
+    street.play_through(2)
+    street.cluster.kill(LEADER, down_s=1000)
+    since = restart_with(street, copy)
+    street.play_through(3)
+    assert (outputs_kw(street, since), street.stale_for(GENERATOR)) == ({36}, {1})
 
 
 def test_n170_a_device_that_has_yet_to_report_after_a_restart_keeps_its_hold(monkeypatch, tmp_path):

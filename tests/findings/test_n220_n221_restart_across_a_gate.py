@@ -71,7 +71,7 @@ def test_only_a_recent_offer_is_recalled(tmp_path, gates_later, offered_kw):
 @pytest.mark.parametrize(("switched_off", "command"), [((0,), (0, True)), ((1,), None)])
 def test_a_generator_that_is_out_keeps_its_zero_in_a_later_interval(tmp_path, switched_off, command):
     agent = restarted(tmp_path, GENERATOR, gates_later=1)
-    agent.home.keep_switched_off(replace(fresh(generator=0), switched_off=switched_off))
+    agent.home.resume_saved(replace(fresh(generator=0), expired=AGENT == 0, switched_off=switched_off))
     agent.report("generator", power_kw=0)
     port = agent.ports["generator"]
     assert (port.command and port.command[:2]) == command
@@ -81,7 +81,6 @@ def test_a_generator_that_is_out_keeps_its_zero_in_a_later_interval(tmp_path, sw
     assert port.command[:2] == (-200, False)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N221: its journal may be an old copy")
 def test_it_does_so_after_a_boot_which_leaves_only_the_journal(tmp_path):
     agent = restarted(tmp_path, GENERATOR, gates_later=1)
     agent.home.resume_saved(replace(fresh(generator=0), switched_off=(0,)))

@@ -42,7 +42,7 @@ def main(arguments: argparse.Namespace) -> int:
             timed,
             config.expire_after,
             timed.timed(take_outlook) if take_outlook else None,
-            LastTold(note_for(folder, config.timetable), timed.told),
+            LastTold(note_for(folder, config.timetable), timed.told, config.equipment is not None),
         )
         hosts.append(host)
         return host

@@ -143,6 +143,11 @@ class Household:
         self._awaits_fresh = False
         """It sat out a record. The host still has older setpoints, but the devices have been let go."""
 
+    @property
+    def has_a_problem(self) -> bool:
+        """With any device, at the latest bid."""
+        return any(device.problem for device in self._devices.values())
+
     def take_outlook(self, outlook: SignedOutlook, terms: HomeTerms) -> None:
         with self._lock:
             self._outlook, self._terms = outlook, terms
@@ -282,6 +287,8 @@ class Household:
                 device.is_resumed = True
                 if isinstance(device.port.model, BaseLoad):  # a reading is no limit
                     device.bid = [fixed(device.held_kw)]
+                elif isinstance(device.port.model, Car | Solar) and self._is_fresh():
+                    device.bid = _reaching(device.bid, device.held_kw)
         if len(resuming_kw) < awaited:
             self._command()
 
@@ -422,6 +429,13 @@ def _is_commanded_afresh(device: _Device) -> bool:
 
 def _is_commanded_stale(device: _Device) -> bool:
     return device.port.command is not None and device.port.command.stale
+
+
+def _reaching(bid: list[Segment], setpoint_kw: float) -> list[Segment]:
+    """For a device that stops short by itself: a car that needs less by now, or panels with less sun."""
+    least_kw, most_kw = map(float, limits_kw(bid))
+    more_kw, less_kw = max(0.0, setpoint_kw - max(most_kw, 0.0)), min(0.0, setpoint_kw - min(least_kw, 0.0))
+    return [*bid, Segment(more_kw, less_kw, *bid[-1][2:])] if more_kw or less_kw else bid
 
 
 def _is_cut(device: _Device, power_kw: float) -> bool:

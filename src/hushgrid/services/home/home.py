@@ -57,7 +57,6 @@ def run_home(config: HomeConfig, show: Callable[[str], None]) -> bool:
         folder = host.journal_folder(runtime.membership.directory.chain_number)
         journal = FileJournal(folder, host.keep_intervals)
         home = _Home(config, runtime, show, lambda interval: _saved_bids(journal, interval))
-        last_told = LastTold(note_for(folder, host.timetable))
         home.host = Host(
             home.world,
             host.number,
@@ -67,13 +66,9 @@ def run_home(config: HomeConfig, show: Callable[[str], None]) -> bool:
             home,
             host.expire_after,
             home.take_outlook,
-            last_told,
+            LastTold(note_for(folder, host.timetable)),
         )
-        if told := last_told.recall():
-            home.keep_switched_off(told.setpoints)
         home.recall_offers()
-        if setpoints := _newest_setpoints(journal):
-            home.resume_saved(setpoints)
         home.start()
         homes.append(home)
         return home.host
@@ -135,6 +130,8 @@ class _Home:
 
     def start(self) -> None:
         self._choices.tick(self.world.wall())
+        if setpoints := self.host.to_take_up():
+            self.resume_saved(setpoints)
         self.adapters.start()
         if self._page:
             self._page.start()
@@ -143,6 +140,10 @@ class _Home:
     def bids(self, interval: int, agents: Index) -> Bids:
         self.adapters.catch_up()
         bids = self._household.bids(interval, agents)
+        no_gate_has_closed = self._since_gate_s(interval) > self.world.now() - self._started_at
+        if no_gate_has_closed and not self._has_bid and self._household.has_a_problem and not self._is_paused:
+            # A device may have yet to report. For a bid that is refused, the host holds every setpoint.
+            return bids.refusing(agents)
         self._has_bid = True
         return bids
 
@@ -152,8 +153,7 @@ class _Home:
         left_s = self._left_s(setpoints.interval)
         bids = None if self._has_bid else self._recall_gate(setpoints.interval)
         lasts_s = left_s
-        is_paused = any(port.paused for port in self._ports.values())  # that counts from the gate since
-        if left_s is None and setpoints.stale_for.all() and not is_paused:
+        if left_s is None and setpoints.stale_for.all() and not self._is_paused:  # that counts from a gate
             lasts_s = self._until_next_gate_s()
         if self._has_bid or lasts_s is None:
             self._household.act(setpoints, left_s)
@@ -163,17 +163,14 @@ class _Home:
             self._fresh_until.note(setpoints.interval, left_s)
 
     def resume_saved(self, setpoints: Setpoints) -> None:
-        """After a restart, if their interval is not over. As stale, if only the wall clock says so."""
-        if not self._fresh_until.vouches_for(setpoints.interval):
+        """After a restart. As stale, unless more than the wall clock says that their interval goes on."""
+        left_s = self._left_s(setpoints.interval)
+        if left_s is None or not self._fresh_until.vouches_for(setpoints.interval):
             setpoints = replace(setpoints, stale_for=setpoints.stale_for.clip(1))
-        if (left_s := self._left_s(setpoints.interval)) is not None:
-            self._household.resume(setpoints, left_s, self._recall_gate(setpoints.interval))
-
-    def keep_switched_off(self, told: Setpoints) -> None:
-        """After a restart. The zero of a generator that is out does not end with its interval."""
-        if np.isin(told.agent, told.switched_off).any():
-            over = replace(told, stale_for=told.stale_for.clip(1), expired=np.ones_like(told.expired))
-            self._household.resume(over, self._until_next_gate_s() or _USUAL_PERIOD_S)
+        if self._is_paused and setpoints.hash is None:  # the pause may be from before the gate
+            setpoints = replace(setpoints, expired=np.ones_like(setpoints.expired))
+        lasts_s = self._until_next_gate_s() or _USUAL_PERIOD_S
+        self._household.resume(setpoints, lasts_s, self._recall_gate(setpoints.interval))
 
     def recall_offers(self) -> None:
         """After a restart, an inverter may still be held to a setpoint of this interval or the last."""
@@ -186,9 +183,13 @@ class _Home:
         self.adapters.close()
         self._costs.save().result()
 
+    @property
+    def _is_paused(self) -> bool:
+        return any(port.paused for port in self._ports.values())
+
     def _recall_gate(self, interval: int) -> Bids | None:
         """Gives the household the outlook and terms that it had before a restart. Returns what it bid."""
-        saved = self._saved_bids(interval)
+        saved = self._saved_bids(interval) or self._saved_bids(interval - 1)
         if self.take_outlook:
             outlook = saved.outlook if saved and saved.outlook else FIRST_OUTLOOK
             self.take_outlook(outlook, self._membership.fleet.terms_at(interval))
@@ -283,12 +284,4 @@ def _saved_bids(journal: FileJournal, interval: int) -> Frozen | None:
     with contextlib.suppress(Damaged, OSError):  # the host reports those
         if saved := journal.load("bids", interval):
             return Frozen.from_bytes(interval, saved)
-    return None
-
-
-def _newest_setpoints(journal: FileJournal) -> Setpoints | None:
-    for interval in journal.intervals("setpoints")[-1:]:
-        with contextlib.suppress(Damaged):  # the host sets it aside if it matters
-            if saved := journal.load("setpoints", interval):
-                return Setpoints.from_bytes(saved)
     return None

@@ -19,7 +19,7 @@ class Equipment(Protocol):
     """Calls come one at a time, and should return quickly. One that hangs is abandoned.
 
     It may also have `told()`, which returns the `Setpoints` that its devices have, or None. A host asks that
-    when it starts, in case its disk has lost them.
+    when it starts, in case its disk has lost them or is an old copy. So it must not answer from that disk.
     """
 
     def bids(self, interval: int, agents: Index) -> Bids:

@@ -4,6 +4,7 @@ import logging
 from typing import Any
 
 from hushgrid.market.own_prices import OwnPrices
+from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.device import jobs
 from hushgrid.protocol.device.device import Device
@@ -43,6 +44,7 @@ class Host(Driver):
         recovered = recovered._replace(holds_an_old_chains=self._store.holds_an_old_chains)
         self.device = Device(world, number, membership, timetable, recovered)
         super().__init__(world, membership, self.device, self._run_and_log)
+        self._started_in = timetable.interval_at(self.device.clock.own())
         self._retried_at = world.now()
         self._wiring = self.device.wiring
         self._prepare_links()
@@ -71,6 +73,10 @@ class Host(Driver):
             self._retried_at = self._world.now()
             self._start(jobs.Retry())
         return min(wake_in_s, _RETRY_S)
+
+    def to_take_up(self) -> Setpoints | None:
+        """For equipment that forgot its setpoints when the host stopped. Ask before the first `poll`."""
+        return self._store.to_take_up(self.device.agents, self._started_in)
 
     def mark_stale(self) -> None:
         """The last job of a host that is stopping."""

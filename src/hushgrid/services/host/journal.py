@@ -1,4 +1,5 @@
 """A host's disk: for each interval its bids, its passes, the record, setpoints, own prices and grant.
+While a record is overdue, it also has what the devices hold meanwhile.
 
 A save takes one fsync, because the market waits for it and a home's disk may need seconds for each. A new
 file would take two: one for its contents and one for its name. So empty files, the *drafts*, are made ahead
@@ -19,7 +20,7 @@ import msgspec
 from hushgrid.services.host.journal_entry import Damaged, unwrap, wrap
 from hushgrid.system.files import sync
 
-Kind = Literal["bids", "passes", "record", "setpoints", "prices", "grants"]
+Kind = Literal["bids", "passes", "record", "setpoints", "prices", "grants", "holds"]
 SET_ASIDE_FOLDER = "set-aside"
 _ANY_NAME = "the file"  # it holds its entries' own names
 _DRAFTS = 64
@@ -117,8 +118,9 @@ class FileJournal:
         if self._empty is None:
             drafts = [self._drafts / str(number) for number in _numbers_in(self._drafts)]
             used = max((at + 1 for at, draft in enumerate(drafts) if draft.stat().st_size), default=0)
-            if self._drafts.exists():  # an earlier release had no such folder
-                (self._folder / "grants").mkdir(mode=0o700, exist_ok=True)
+            if self._drafts.exists():  # an earlier release had fewer folders
+                for kind in get_args(Kind):
+                    (self._folder / kind).mkdir(mode=0o700, exist_ok=True)
             if drafts:  # their last owner may have died before it synced them
                 sync(self._folder)
             self._link_again(drafts[:used])

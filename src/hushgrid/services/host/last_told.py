@@ -31,12 +31,20 @@ class Told(NamedTuple):
     """On the monotonic clock. Only the note has it."""
     progress: Progress = "taken"
     is_newest: bool = False
-    """For certain: they are from the note."""
+    """For certain: their source can't have been put back with the disk."""
+    is_noted: bool = False
+    """They are from the note, so they are of this chain, and say which generators are out."""
 
 
 class LastTold:
-    def __init__(self, note: Path | None = None, ask: Callable[[], Setpoints | None] = lambda: None) -> None:
-        self._note, self._ask = note, ask
+    def __init__(
+        self,
+        note: Path | None = None,
+        ask: Callable[[], Setpoints | None] = lambda: None,
+        asks_the_devices: bool = False,
+    ) -> None:
+        """With `asks_the_devices`, the answer is not a file's, which could be an old copy."""
+        self._note, self._ask, self._asks_the_devices = note, ask, asks_the_devices
 
     def keep(self, setpoints: Setpoints, fresh_until: float, progress: Progress) -> None:
         if self._note is None:
@@ -57,9 +65,9 @@ class LastTold:
         except Exception as error:  # equipment can be anyone's code
             log.warning("the equipment can't say what it was last told: %r", error)
             return noted
-        return (
-            Told(answer) if answer and not (noted and noted.setpoints.interval >= answer.interval) else noted
-        )
+        if answer is None or (noted and noted.setpoints.interval >= answer.interval):
+            return noted
+        return Told(answer, is_newest=self._asks_the_devices)
 
     def _noted(self) -> Told | None:
         try:
@@ -68,7 +76,7 @@ class LastTold:
             boot, setpoints, fresh_until, progress = noted
             if boot != boot_id():  # so it is on a disk, and may be an old copy
                 return None
-            return Told(Setpoints.from_bytes(setpoints), fresh_until, progress, is_newest=True)
+            return Told(Setpoints.from_bytes(setpoints), fresh_until, progress, is_newest=True, is_noted=True)
         except (OSError, ValueError, msgspec.DecodeError):
             return None
 

@@ -11,7 +11,7 @@ After construction every method runs on the worker thread, in the order submitte
 - One that the host's directory lacked at the gate has its bid frozen with the first pass that it is in.
 - Unless the host is exempt, its bids come from the signed outlook, which is frozen with them.
 - Every home's bid is rewritten for the board's fee and its envelope, whose version is frozen with it.
-- The record is saved before the equipment moves, so a restart never falls back to an older setpoint.
+- A record or a hold is saved before the equipment moves, so a restart never falls back to an older setpoint.
 - A record's age is judged at the last moment. One that is too old is never fresh: its devices hold.
 - Devices also hold if the record is not countersigned, or contradicts itself or what they bid.
 - Whatever is held is cut to the limits that the host knows, and stays cut: see `limits`.
@@ -27,7 +27,7 @@ After construction every method runs on the worker thread, in the order submitte
 import logging
 import math
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
 from typing import NamedTuple, TypeVar
@@ -164,7 +164,7 @@ class Store:
         """The newest, taken or not."""
         self._told: Setpoints | None = None
         """Before this start, and newer than the journal's. Until the records have caught up with them."""
-        self._told_is_newest = False
+        self._told_is_newest = self._told_is_noted = False
         self._told_is_of_this_chain = False
         """The note and the journal each belong to one chain, but equipment outlives it."""
         self._told_stands_until = -math.inf
@@ -212,6 +212,7 @@ class Store:
                     self._note_lines(self._judge(record))
             if data is not None:
                 self._last = Setpoints.from_bytes(data).remembering(self._last)
+        self._held = self._saved_hold()
         self._read_on_from(max(head[0].interval if head else -1, self._last.interval if self._last else -1))
         if head and (self._last is None or self._last.interval < head[0].interval):
             judged = self._judge(head[0])
@@ -251,14 +252,38 @@ class Store:
         is_due = told.progress == "offered" or (told.progress == "marked stale" and has_the_record)
         if is_due and not setpoints.stale_for.all() and self._senses.now() <= told.fresh_until:
             self._undelivered = self._offered
-        self._told_is_newest = told.is_newest
+        self._told_is_newest, self._told_is_noted = told.is_newest, told.is_noted
         if last and last.interval >= setpoints.interval:
             return
-        self._told, self._told_is_of_this_chain = setpoints, told.is_newest or last is not None
+        self._told, self._told_is_of_this_chain = setpoints, told.is_noted or last is not None
+        self._held = None
         if setpoints.hash is not None:
             self._complete_through = max(self._complete_through, setpoints.interval)
             if told.progress != "offered" or self._undelivered:
                 self._told_stands_until = told.fresh_until
+
+    def to_take_up(self, agents: Index, started_in: int | None) -> Setpoints | None:
+        """After `recall`, for equipment whose devices lose their setpoints whenever the host stops.
+
+        They are held by the rules of `hold`, unless the journal has them for the interval under way.
+        """
+        if (last := self._to_hold(math.inf)) is None:
+            return None
+        interval = last.interval if started_in is None else started_in
+        was_acted_on = self._told is None and last.hash is not None and not np.isnan(last.acted_at).any()
+        if was_acted_on and last.interval == started_in:
+            return last
+        is_doubtful = self._may_be_old(math.inf if started_in is None else interval)
+        is_doubtful |= last.interval > interval  # the clock is behind, so their age is not known
+        schedule = Schedule(interval, None, last.price, switched_off=self._switched_off_now())
+        if is_doubtful and not schedule.switched_off:
+            return None
+        last = self._cut_at_each_gate(last, schedule, agents) or last
+        last = last.select(among(last.agent, agents))
+        stale_for = np.maximum(1, last.stale_for + np.int32(interval - last.interval))
+        expired = last.expired | (stale_for > self._expire_after) | is_doubtful
+        held = replace(last, interval=interval, hash=None, stale_for=stale_for, expired=expired)
+        return self._as_of_now(replace(held, switched_off=schedule.switched_off), in_time=False)
 
     def mark_stale(self) -> None:
         """The host is stopping, and will not be there to say when their time is over."""
@@ -399,37 +424,61 @@ class Store:
         self._stop_delivering()
         newest = self._told or self._last
         price = newest.price if newest else None
-        schedule = Schedule(job.interval, None, price, switched_off=self._switched_off(self._head))
+        schedule = Schedule(job.interval, None, price, switched_off=self._switched_off_now())
         now = self._bids_now(job.interval, job.agents)
         self._take_lines(now)
-        # A device that the newer setpoints lack must not go back to the journal's.
-        last = self._told if self._told and self._complete_through < math.inf else self._remembered()
-        if self._held and self._held.interval <= job.interval:
-            last = self._held.remembering(last)
+        last = self._to_hold(job.interval)
         fresh = last.agent[last.stale_for <= last.interval - job.interval] if last else _NOBODY
-        for bids in self._limits_since(last, job.interval):
-            last = dispatch(bids, schedule, job.agents, last, self._limits, self._expire_after).remembering(
-                last
-            )
+        last = self._cut_at_each_gate(last, schedule, job.agents)
         held = dispatch(now, schedule, job.agents, last, self._limits, self._expire_after)
         if last and job.interval <= job.started_in < math.inf:  # a device with no row may have yet to report
             stale_for = np.maximum(1, last.stale_for + np.int32(job.interval - last.interval))
             last = cut_to(now, replace(last, interval=job.interval, stale_for=stale_for), self._limits)
         else:
             last = held.remembering(last)
-        if job.started_in > self._complete_through and self._remembered() and not self._told_is_newest:
+        if self._may_be_old(job.started_in) and self._remembered():
             log.warning("the journal may be an old copy, so devices have no setpoint until a record comes")
             held = held.select(held.expired | np.isin(held.agent, held.switched_off))
         else:  # one that was fresh in this very interval is no older for being held
             self._held = replace(last, stale_for=last.stale_for * ~among(last.agent, fresh))
+            self._save_hold(self._held)
         self._deliver(Undelivered(held, None))
 
-    def _limits_since(self, last: Setpoints | None, interval: int) -> Iterator[Bids]:
-        """At this interval's gate and those between. After a boot, nothing else shows how holds were cut."""
+    def _to_hold(self, interval: float) -> Setpoints | None:
+        # A device that the newer setpoints lack must not go back to the journal's.
+        last = self._told if self._told and self._complete_through < math.inf else self._remembered()
+        return self._held.remembering(last) if self._held and self._held.interval <= interval else last
+
+    def _may_be_old(self, started_in: float) -> bool:
+        """Whether the devices may have had setpoints that this host knows nothing of."""
+        return started_in > self._complete_through and not self._told_is_newest
+
+    def _cut_at_each_gate(self, last: Setpoints | None, hold: Schedule, agents: Index) -> Setpoints | None:
+        """At the gate of that hold, and at those since `last`."""
+        interval = hold.interval
         missed = interval - last.interval - 1 if last else 0
         for gate in range(interval - missed if 0 < missed < self._expire_after else interval, interval + 1):
             if frozen := self._saved_pass(gate, None)[0]:
-                yield self._limits_of(frozen)
+                bids = self._limits_of(frozen)
+                last = dispatch(bids, hold, agents, last, self._limits, self._expire_after).remembering(last)
+        return last
+
+    def _save_hold(self, held: Setpoints) -> None:
+        """Under the interval of the record that is awaited, and with the hash of the one before."""
+        if (head := self._head) is not None:
+            try:
+                self._journal.save("holds", head.interval + 1, replace(held, hash=head.hash).to_bytes())
+            except OSError as error:
+                log.error(_DISK_FULL, error)
+
+    def _saved_hold(self) -> Setpoints | None:
+        """Unless a record has come since."""
+        newest, head = self._journal.intervals("holds")[-1:], self._head
+        data = self._load("holds", newest[0]) if newest else None
+        if data is None or head is None or (self._last and self._last.interval > head.interval):
+            return None
+        held = Setpoints.from_bytes(data)
+        return replace(held, hash=None) if held.hash == head.hash else None
 
     def save_prices(self, prices: OwnPrices) -> None:
         self._save("prices", prices.interval, prices.to_bytes())
@@ -642,6 +691,11 @@ class Store:
             kept = told.select((told.stale_for == 0) & ~among(told.agent, holding))
             setpoints = setpoints.select(~among(setpoints.agent, kept.agent)).joined(kept)
         return setpoints
+
+    def _switched_off_now(self) -> tuple[int, ...]:
+        if self._told and self._told_is_noted and self._complete_through < math.inf:
+            return self._told.switched_off
+        return self._switched_off(self._head)
 
     def _switched_off(self, record: Record | None) -> tuple[int, ...]:
         """The generators that are out, once a schedule lacks them. No record can do that to a home."""

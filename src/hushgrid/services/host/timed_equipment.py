@@ -1,6 +1,7 @@
 """Equipment that may be anyone's code: a limit on how long its calls may take, and a check of its bids.
 
 A host has one worker. If a call hung there, its devices would never be told that their setpoints are stale.
+The equipment shares no array with the host, so it may alter what it is given, or has returned.
 """
 
 import ctypes
@@ -12,6 +13,7 @@ import threading
 import time
 import traceback
 from collections.abc import Callable
+from copy import deepcopy
 from dataclasses import replace
 from typing import Generic, TypeVar
 
@@ -100,7 +102,9 @@ class TimedEquipment:
 
     def bids(self, interval: int, agents: Index) -> Bids:
         self._reads = _still_running(self._reads, "reads of the bids")
-        read = _Call("reading the bids", lambda: _for_each(agents, self._equipment.bids(interval, agents)))
+        read = _Call(
+            "reading the bids", lambda: _for_each(agents, self._equipment.bids(interval, agents.copy()))
+        )
         self._reads.append(read)
         return read.result(self._read_limit_s)
 
@@ -109,7 +113,7 @@ class TimedEquipment:
 
         def take(outlook: SignedOutlook, terms: HomeTerms) -> None:
             self._outlooks = _still_running(self._outlooks, "calls of `take_outlook`")
-            call = _Call("`take_outlook`", lambda: take_outlook(outlook, terms))
+            call = _Call("`take_outlook`", lambda: take_outlook(outlook, deepcopy(terms)))
             self._outlooks.append(call)
             try:
                 call.result(self._read_limit_s)
@@ -123,7 +127,7 @@ class TimedEquipment:
         if not hasattr(self._equipment, "told"):
             return None
         told: Setpoints | None = _Call("`told`", self._equipment.told).result(_LEAST_LIMIT_S)
-        return told
+        return deepcopy(told)
 
     def act(self, setpoints: Setpoints) -> None:
         """Offered the same again, it lets a slow call go on, and only says how that stands."""
@@ -144,7 +148,7 @@ class TimedEquipment:
             hung[-1].end()
             threading.Thread(target=self._tell_again_after, args=(hung[-1],), daemon=True).start()
         self._newest = setpoints
-        self._acts = [*hung, _Call("`act`", lambda: self._equipment.act(setpoints))]
+        self._acts = [*hung, _Call("`act`", lambda: self._equipment.act(deepcopy(setpoints)))]
 
     def _tell_again_after(self, call: _Call[None]) -> None:
         """Until the equipment takes them, or newer ones come."""
