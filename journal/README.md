@@ -196,12 +196,16 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N292](N292-homes-that-sit-out-add-up.md) | homes that lack cover add up over an interval's openings, to more than 0.5% | open |
 | [N310](N310-old-journal-says-who-is-out.md) | a hold took from an old journal whether a generator was out | fixed |
 | [N311](N311-equipment-alters-its-arguments.md) | custom equipment that altered its setpoints in place changed what the host held | fixed |
+| [N350](N350-a-line-swallows-a-row.md) | a damaged line in `bids.csv` swallowed the next agent's row | partly fixed |
+| [N351](N351-nulls-in-parquet.md) | a null in a dictionary column of `bids.parquet` was read as another row's value | fixed |
+| [N352](N352-told-in-other-types.md) | equipment whose `told` used other types of number kept its host from starting | fixed |
 | [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
 | [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |
 | [T3](T3-fragile-tests.md) | other tests that failed now and then | fixed |
 | [T4](T4-starved-etcd-runs.md) | two tests with etcd fail on a machine that is three times overloaded | open |
 | [T5](T5-flood-stalls-the-emulator.md) | a flood at one cell made every emulated home miss two gates | fixed |
 | [T6](T6-two-more-fragile-tests.md) | a test sent more than a guard allows, and another took a port too soon | fixed |
+| [T7](T7-a-suspended-machine.md) | CI's machine was suspended for 35 s under a fault test | fixed |
 
 Suspected, and tried without harm: anonymous handshakes have no limit on CPU. Two processes replayed a TLS greeting as fast as they could, from one address or 5,000, at the coordinator, a host or the auditor of 300 homes
 on direct links. Clearing took up to 1.2 s instead of 0.2. Every interval was fresh with nobody left out, even when a host was restarted during the flood.

@@ -140,7 +140,7 @@ class Clients:
 
 def _revocation_list(issuer: x509.Certificate, serials: Iterable[str]) -> bytes:
     """etcd reads only its serial numbers, so any key may sign it."""
-    now = datetime.now(UTC)
+    now = datetime.fromtimestamp(time.time(), UTC)
     builder = x509.CertificateRevocationListBuilder().issuer_name(issuer.subject)
     builder = builder.last_update(now).next_update(max(now, issuer.not_valid_after_utc))
     for serial in sorted(serials):

@@ -7,6 +7,7 @@ can sign another. The auditor's key is derived from it, so one backup restores b
 
 import ipaddress
 import secrets
+import time
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from typing import NamedTuple, Self
@@ -144,7 +145,7 @@ def _known_as(host: str) -> x509.GeneralName:
 def certificate_builder(
     name: str, issuer: x509.Name, key: Ed25519PublicKey, days: float, serial: int | None = None
 ) -> x509.CertificateBuilder:
-    now = datetime.now(UTC)
+    now = datetime.fromtimestamp(time.time(), UTC)
     builder = x509.CertificateBuilder().subject_name(_name(name)).issuer_name(issuer).public_key(key)
     builder = builder.not_valid_before(now - _BACKDATED).not_valid_after(now + timedelta(days=days))
     builder = builder.add_extension(x509.SubjectKeyIdentifier.from_public_key(key), critical=False)

@@ -10,6 +10,8 @@ import numpy as np
 from hushgrid.market.device_names import shared_names
 from hushgrid.market.units import Flags, Floats, Index, among
 
+_KINDS = (np.int32, np.int32, np.float64, np.int32, np.bool_, np.float64)
+
 
 @dataclass(frozen=True, eq=False)
 class Setpoints:
@@ -37,9 +39,8 @@ class Setpoints:
     @classmethod
     def from_bytes(cls, data: bytes) -> Self:
         interval, record_hash, price, names, *rest = msgspec.msgpack.decode(data)
-        kinds = (np.int32, np.int32, np.float64, np.int32, np.bool_, np.float64)
-        columns, switched_off = rest[: len(kinds)], tuple(rest[len(kinds) :])
-        arrays: list[np.ndarray] = [np.frombuffer(c, kind) for c, kind in zip(columns, kinds, strict=True)]
+        columns, switched_off = rest[: len(_KINDS)], tuple(rest[len(_KINDS) :])
+        arrays: list[np.ndarray] = [np.frombuffer(c, kind) for c, kind in zip(columns, _KINDS, strict=True)]
         agent, device, setpoint_kw, stale_for, expired, acted_at = arrays
         head = interval, record_hash, price, tuple(names)
         return cls(*head, agent, device, setpoint_kw, stale_for, expired, acted_at, switched_off)
@@ -47,6 +48,29 @@ class Setpoints:
     def to_bytes(self) -> bytes:
         head = [self.interval, self.hash, self.price, self.names]
         return msgspec.msgpack.encode([*head, *(c.tobytes() for c in self._columns), *self.switched_off])
+
+    def as_saved(self) -> "Setpoints":
+        """A copy in the types that `from_bytes` reads. Raises `ValueError` if it makes no sense."""
+        columns: list[np.ndarray] = []
+        for given, kind in zip(map(np.asarray, self._columns), _KINDS, strict=True):
+            if given.shape != (len(self.agent),) or given.dtype.kind not in "biuf":
+                raise ValueError("each column of the setpoints must have one number for each row")
+            with np.errstate(invalid="ignore"):
+                columns.append(given.astype(kind))
+            if kind is not np.float64 and (columns[-1] != given).any():
+                raise ValueError("`agent`, `device`, `stale_for` and `expired` must be whole numbers")
+        saved = self._with_rows(tuple(map(str, self.names)), columns)
+        if not (
+            np.isfinite(saved.setpoint_kw) & (saved.device >= 0) & (saved.device < len(saved.names))
+        ).all():
+            raise ValueError("each `setpoint_kw` must be finite, and each `device` must index the `names`")
+        return replace(
+            saved,
+            interval=int(self.interval),
+            hash=None if self.hash is None else str(self.hash),
+            price=None if self.price is None else float(self.price),
+            switched_off=tuple(map(int, self.switched_off)),
+        )
 
     def select(self, rows: Flags) -> "Setpoints":
         return self._with_rows(self.names, (column[rows] for column in self._columns))

@@ -7,6 +7,7 @@ import csv
 import os
 from collections import Counter
 from collections.abc import Sequence
+from contextlib import suppress
 from difflib import get_close_matches
 from itertools import takewhile
 from pathlib import Path
@@ -39,6 +40,8 @@ class BidTable(NamedTuple):
     """Of a CSV file: another for each time that it is written. Parquet has an end of its own."""
     continued: frozenset[int] = frozenset()
     """The rows that are the rest of the one before, which a line break in a cell has split."""
+    swallowed: frozenset[int] = frozenset()
+    """Empty rows, each of which stands for any that the line before it has swallowed."""
 
 
 def read_table(path: Path) -> BidTable:
@@ -72,9 +75,10 @@ def _read_csv(path: Path) -> BidTable:
         lines.pop()
     header = _cells(lines.pop(0)) if lines else []
     _refuse_mistyped_interval(header)
-    rows, broken, widths = [], {}, []
-    numbers = _worth_reading(header, lines)
-    for number, line in enumerate(map(lines.__getitem__, numbers)):
+    rows: list[list[str]] = []
+    broken, widths, numbers, swallowed = {}, [], [], set()
+    for in_file in _worth_reading(header, lines):
+        number, line = len(rows), lines[in_file]
         try:
             cells = _cells(line)
         except csv.Error as error:
@@ -85,13 +89,20 @@ def _read_csv(path: Path) -> BidTable:
             broken.setdefault(number, f"it has {len(cells)} cells, and the header has {len(header)}")
             cells = (cells + [""] * len(header))[: len(header)]
         rows.append(cells)
+        numbers.append(in_file)
+        if "\0" in line or (number in broken and widths[-1] >= 2 * len(header) - 1):
+            broken[number + 1] = broken.setdefault(number, "it has zero bytes, as after a power cut")
+            swallowed.add(number + 1)
+            rows.append([""] * len(header))
+            numbers.append(in_file)
+            widths.append(len(header) + 1)  # so that it continues no row
     is_cut_short = bool(every_line[-1].strip()) and not has_end
     if is_cut_short and rows and numbers[-1] == len(lines) - 1:
         broken[len(rows) - 1] = "it does not end in a line break"
     columns = np.array(rows, object).reshape(len(rows), len(header)).T
     named, version = dict(zip(header, columns, strict=True)), (found.st_ino, found.st_mtime_ns)
     continued = _continued(sorted(broken), widths, len(header))
-    return BidTable(named, broken, numbers, is_cut_short, has_end, version, continued)
+    return BidTable(named, broken, numbers, is_cut_short, has_end, version, continued, frozenset(swallowed))
 
 
 def _continued(broken: list[int], widths: list[int], whole: int) -> frozenset[int]:
@@ -138,16 +149,23 @@ def _read_parquet(path: Path) -> BidTable:
         raise ValueError("reading Parquet needs pyarrow: install that, or write bids.csv") from error
 
     def cells(column: Any) -> Any:
-        try:
-            return column.to_numpy()
-        except (pa.ArrowException, UnicodeDecodeError):
-            texts = column.cast(pa.binary()).fill_null(b"").to_pylist()
-            return np.array([text.decode(errors="replace") for text in texts], object)
+        if pa.types.is_dictionary(column.type):  # whose nulls would come out as another row's value
+            column = column.cast(column.type.value_type)
+        with suppress(pa.ArrowException, UnicodeDecodeError):
+            if "binary" not in str(column.type):
+                return column.to_numpy()
+        texts = column.cast(pa.binary()).fill_null(b"").to_pylist()
+        return np.array([text.decode(errors="replace") for text in texts], object)
 
     try:
         file = pq.ParquetFile(path)
         _refuse_mistyped_interval(file.schema_arrow.names)
         table = file.read(["interval", *_REQUIRED], use_threads=False)
-        return BidTable({name: cells(table[name]) for name in table.column_names}, {}, range(len(table)))
+        columns = {name: cells(table[name]) for name in table.column_names}
+        if "device" in columns:
+            columns["device"] = np.where(
+                table["device"].is_null().to_numpy(), UNREADABLE, columns["device"].astype(object)
+            )
+        return BidTable(columns, {}, range(len(table)))
     except pa.ArrowException as error:
         raise ValueError(f"not a readable Parquet file: {error}") from error

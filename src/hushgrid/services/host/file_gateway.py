@@ -49,6 +49,7 @@ _COLUMNS = (
 _MAX_PROBLEMS = 100
 _NO_NUMBER = -1
 _NO_ROWS = "it has no rows; to bid nothing, give it one of 0 kW"
+_SWALLOWED = "it may have swallowed another row"
 _CUT_SHORT = "it does not end in a line break, so it may have been cut short, and all agents are left out"
 _NO_END = (
     f"its last line is not `{END}`, as the one before had, so it may have been cut short, and all agents are "
@@ -281,7 +282,7 @@ def _row_faults(table: BidTable, rows: Ints, bids: Bids) -> dict[str, Flags]:
     faults["p_min_kw is above p_max_kw"] = bids.p_min_kw > bids.p_max_kw
     faults["price_lo is above price_hi"] = bids.price_lo > bids.price_hi
     unreadable = np.array([UNREADABLE in name for name in bids.names], np.bool_)
-    faults["device is not in UTF-8"] = unreadable[bids.device]
+    faults["device is not in UTF-8, or is null"] = unreadable[bids.device]
     if "interval" in table.columns:
         intervals = _whole_numbers(table.columns["interval"][rows])
         faults["interval is not a whole number from 0 up"] = intervals == _NO_NUMBER
@@ -331,6 +332,10 @@ def _stray_rows(
     found: list[tuple[int, str]] = []
     refused, everyone = set[int](), False
     lacking = last_rows.lacking(bids)
+    if table.swallowed and (refused := last_rows.lacking_any(bids) & own):  # so they may only seem together
+        first = int(np.searchsorted(rows, min(table.swallowed)))
+        some = sorted(refused)[:_MAX_PROBLEMS]
+        found.append((first, f"{_SWALLOWED}, so agents {some}, which lack one, are left out"))
     for at in np.flatnonzero(is_stray).tolist():
         cell, place = str(table.columns["agent"][rows[at]])[:40], int(np.searchsorted(told, at))
         neighbours = set(owners[max(0, place - 1) : place + 1].tolist())
@@ -346,8 +351,12 @@ def _stray_rows(
             outcome = f"agents {sorted(suspects)} are left out, as the row may be theirs"
         else:
             everyone, outcome = True, "all are left out; keep each agent's rows together, to narrow that down"
-        if len(found) < _MAX_PROBLEMS:
+        if len(found) >= _MAX_PROBLEMS:
+            continue
+        if rows[at] not in table.swallowed:
             found.append((at, f"agent is {cell!r}, not a whole number from 0 up, so {outcome}"))
+        elif not (is_stray[at - 1] and found[-1][1].endswith(outcome)):
+            found.append((at, f"{_SWALLOWED}, so {outcome}"))
     return found, agents if everyone else np.array(sorted(refused), np.int32)
 
 

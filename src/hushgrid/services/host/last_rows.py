@@ -60,6 +60,10 @@ class LastRows:
             lacking.setdefault(key & _NAMES, set()).add(key >> _AGENT_SHIFT)
         return [lacking.get(_code(name), set()) for name in bids.names]
 
+    def lacking_any(self, bids: Bids) -> set[int]:
+        before = np.frombuffer(self._load().keys, np.int64)
+        return set((before[~np.isin(before, _keys(bids))] >> _AGENT_SHIFT).tolist())
+
     def keep(self, bids: Bids, has_end: bool, is_scattered: bool) -> None:
         self._save(_Kept(_keys(bids).tobytes(), has_end, is_scattered=is_scattered))
 

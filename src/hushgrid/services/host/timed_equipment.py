@@ -127,7 +127,7 @@ class TimedEquipment:
         if not hasattr(self._equipment, "told"):
             return None
         told: Setpoints | None = _Call("`told`", self._equipment.told).result(_LEAST_LIMIT_S)
-        return deepcopy(told)
+        return None if told is None else told.as_saved()
 
     def act(self, setpoints: Setpoints) -> None:
         """Offered the same again, it lets a slow call go on, and only says how that stands."""
