@@ -7,7 +7,7 @@ Status: partly fixed
 **Cause.** A saved setpoint is cut to what the device can do in the rest of the interval. That is right, since the device ran on its own meanwhile. But the command kept the record's mark.
 
 **Fix.** While a setpoint that was taken up has to be cut by over 1 W, its command is stale, and so is the home's status. The other devices' commands stay fresh.
-A fresh setpoint is no longer cut because a car needs less by now, or panels have less sun. Those stop short by themselves, as they do with no restart. So the car in the first case keeps its 4 kW.
+A fresh setpoint is no longer cut because a car needs less by now, or panels have less sun. Those stop short by themselves, as they do with no restart. The lane `restarted_car`, which has the first case, is now kept.
 
 **Test.** `tests/findings/test_n130_to_n133_taking_up_a_setpoint.py`: `has_to_be_cut`, `same_setpoint_or_none` and `less_sun`, which failed before.
 
