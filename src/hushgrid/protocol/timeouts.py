@@ -70,6 +70,10 @@ SUMMON_EVERY_S = 3.0
 LOOK_AGAIN_S = (
     1.0  # while a new leader waits for witnesses: at the auditor's log, and for the operator's order
 )
+UNLISTED_CALL_S = (
+    REDIAL_S + 5.0
+)  # for a host that its directory may lack, if nothing shows that it is new ...
+UNLISTED_CALL_SHARE = 0.25  # ... but at most this much of the deadline, if that is over a second
 SAYS_WHOM_AFTER_S = 3.0  # it waits for
 SAYS_WHOM_EVERY_S = 30.0  # in its log
 PROMPT_HELLO_S = 8.0  # or its reading of the clock is too old to use

@@ -4,8 +4,8 @@ A node starts from the newer of the directory that it was given and the one kept
 never goes back. If the disk is full the directory is adopted all the same, and saved when there is room.
 It refuses a genuine directory that conflicts with its own, and raises an alarm.
 It does not run under a directory whose timetable, ledger or log is not that of its config.
-A host hears of directories only through its brokers. So when those change it keeps a spare copy beside its
-keys, by which it finds them even if its `data_dir` is lost.
+A host hears of directories only through its brokers, and a coordinator hears only from hosts that it lists.
+So when those change, each keeps a spare copy beside its keys, in case its `data_dir` is lost.
 
 A new key, its certificate and the directory that lists it may arrive in any order, with restarts in between.
 So a node keeps a copy of the last key that the directory listed. A coordinator signs records with that one,
@@ -92,8 +92,8 @@ class FileMembership:
         with contextlib.suppress(OSError, Rejected):
             spare = self._if_newer(self._spare_path.read_bytes())
             self.signed, self.directory = spare or (self.signed, self.directory)
-        given, self._fallback_brokers = self.signed, self.directory.brokers
-        """Those that it would dial without its `data_dir`."""
+        given, self._fallback_contacts = self.signed, self._contacts
+        """Those that it would have without its `data_dir`."""
         kept = self._kept_directory.load(self._go_back_to)
         with contextlib.suppress(Rejected):
             self.signed, self.directory = self._if_newer(given) or (self.signed, self.directory)
@@ -291,21 +291,27 @@ class FileMembership:
             return kept, kept
         return given, self._kept_key.load(self._read_identity)
 
+    @property
+    def _contacts(self) -> object:
+        """A host's brokers, or how many hosts a coordinator has."""
+        return {"host": self.directory.brokers, "coordinator": self.fleet.hosts}.get(self._config.role)
+
     def _keep_spare(self) -> None:
-        if self._config.role != "host" or self.directory.brokers == self._fallback_brokers:
+        if self._contacts == self._fallback_contacts:
             return
         try:
             replace_file(self._spare_path, self.signed)
         except OSError as error:
             log.warning(
-                "the brokers have changed, and it would not find them if its data_dir were lost; "
+                "the %s have changed, and it would not find them if its data_dir were lost; "
                 "copy the newest %s to %s",
+                "brokers" if self._config.role == "host" else "hosts",
                 DIRECTORY_FILE,
                 self._config.directory,
                 extra={"fields": {"error": str(error)}},
             )
         else:
-            self._fallback_brokers = self.directory.brokers
+            self._fallback_contacts = self._contacts
 
     def _keep_listed_key(self) -> None:
         if not self._is_current(self.identity):

@@ -46,7 +46,7 @@ def test_it_writes_nothing_until_it_has_the_newest(monkeypatch, agents, kept):
 _UNHEARD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="N140, N240: like a first start")
 
 
-@pytest.mark.parametrize("calls_after_s", [0.0, 0.75, pytest.param(60.0, marks=_UNHEARD)])
+@pytest.mark.parametrize("calls_after_s", [0.0, 0.75, 6.0, pytest.param(60.0, marks=_UNHEARD)])
 def test_n240_nor_on_an_empty_ledger_once_a_host_that_it_lacks_has_called(monkeypatch, calls_after_s):
     """The auditor has lost its log, and the only host that the leader knows of its disk."""
     story = Story()

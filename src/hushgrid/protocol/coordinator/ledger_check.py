@@ -271,7 +271,11 @@ class LedgerCheck:
         has_had_a_moment = self._context.now() > self._began_at + timeouts.AUDITOR_ANSWERS_WITHIN_S
         if self.claim is None and (host := self._membership.unlisted_caller) is not None:
             return f"its directory lacks host {host}, which may hold records, so it waits for the newest"
-        if self.claim is None and not has_had_a_moment and self._is_overdue(first):
+        if (
+            self.claim is None
+            and not (has_had_a_moment and self._could_all_call())
+            and self._is_overdue(first)
+        ):
             return "it gives hosts that its directory may lack a moment to call"
         have_run = self._has_never_cleared() or 2 * sum(c.have_run_since for c in cells) > self._agents()
         if have_all_answered and (log_end or (has_had_a_moment and have_run)):
@@ -329,6 +333,10 @@ class LedgerCheck:
         homes_ever = fleet.agents - int(np.count_nonzero(fleet.generator))
         generators = sum(agent >= fleet.agents for agent in head.generators)
         return max(0, head.homes_enrolled - homes_ever) + generators
+
+    def _could_all_call(self) -> bool:
+        share_s = timeouts.UNLISTED_CALL_SHARE * self._resources.timetable.deadline_s
+        return self._context.now() > self._began_at + min(timeouts.UNLISTED_CALL_S, share_s)
 
     def _is_overdue(self, interval: int) -> bool:
         timetable = self._resources.timetable
