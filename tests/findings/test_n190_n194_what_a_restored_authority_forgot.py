@@ -4,17 +4,20 @@ N194: after `recover --drop-unknown`, an invitation that had been used since the
 """
 
 import shutil
+import time
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from hushgrid.cli.deployment import opened
 from hushgrid.fleet.authority import PublicKeys
-from hushgrid.fleet.identity import read_certificate
+from hushgrid.fleet.identity import Identity, read_certificate
 from hushgrid.fleet.invitations import draw_number
+from hushgrid.fleet.names import parse_peer
 from hushgrid.fleet.register import Register
+from hushgrid.transport.peers import objection
 from tests.findings.enrolled import AUDITOR, COORDINATOR, Enrolled, hushgrid
-from tests.support import free_port
+from tests.support import eventually, free_port
 
 CONCENTRATOR = "concentrator-0"
 
@@ -95,10 +98,59 @@ def test_a_node_that_was_revoked_outright_is_not_asked_for(enrolled, name):
     assert f"--new-key: {name}." in enrolled.enroll(recover)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N190: no directory lists such a renewal")
-def test_a_renewal_beside_the_backups_certificate_is_revoked_with_its_node(enrolled):
-    enrolled.enroll(f"renew {AUDITOR}")
-    lost, recover = _restore(enrolled)
-    enrolled.enroll(f"{recover} --drop-unknown")
+def _objection(enrolled, name, folder):
+    """That of a node with the newest directory to the certificate in that folder."""
+    credential = Identity(folder / "nodes" / name, parse_peer(name)).credential
+    return objection(Register.load(enrolled.grid / "authority").directory, credential)
+
+
+def _forget_a_renewal(enrolled, name, options=""):
+    """No node hears of it. Returns the folder that has its certificate."""
+    enrolled.enroll(f"renew {name} {options}")
+    lost, _ = _restore(enrolled)
+    enrolled.enroll(f"recover --directory {enrolled.grid / 'directory.signed'}")
+    return lost
+
+
+@pytest.mark.parametrize("name", [AUDITOR, CONCENTRATOR, COORDINATOR, "host-1"])
+@pytest.mark.parametrize("options", ["", "--new-key"])
+def test_a_renewal_beside_the_backups_certificate_is_revoked_with_its_node(enrolled, name, options):
+    lost = _forget_a_renewal(enrolled, name, options)
+    assert _objection(enrolled, name, lost) is None
+    enrolled.enroll(f"revoke {name}")
+    assert _objection(enrolled, name, lost) == "revoked"
+    enrolled.enroll(f"renew {name} --new-key")
+    assert _objection(enrolled, name, enrolled.grid) is None
+
+
+def test_or_as_superseded(enrolled):
+    lost = _forget_a_renewal(enrolled, AUDITOR)
+    renewed_by = time.time()
+    eventually(lambda: int(time.time()) > renewed_by)  # certificates are dated to the second
+    enrolled.enroll(f"renew {AUDITOR} --new-key")
+    enrolled.enroll(f"revoke {AUDITOR} --superseded")
+    assert [_objection(enrolled, AUDITOR, folder) for folder in (lost, enrolled.grid)] == ["revoked", None]
+
+
+def test_and_stays_revoked_after_another_restore(enrolled):
+    lost = _forget_a_renewal(enrolled, AUDITOR).rename(enrolled.grid.with_name("first"))
+    shutil.copytree(enrolled.grid, enrolled.grid.with_name("backup"))
     enrolled.enroll(f"revoke {AUDITOR}")
-    assert read_certificate(lost / "nodes" / AUDITOR / "node.crt").serial_number in _revoked(enrolled)
+    path = lost / "nodes" / AUDITOR / "node.crt"
+    assert f"--new-key: {AUDITOR}." in enrolled.enroll(f"{_restore(enrolled)[1]} --certificate {path}")
+    assert _objection(enrolled, AUDITOR, lost) == "revoked"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N190: brokers go by serial numbers alone")
+def test_so_is_its_token(enrolled):
+    lost = _forget_a_renewal(enrolled, CONCENTRATOR)
+    enrolled.enroll(f"revoke {CONCENTRATOR}")
+    serial = read_certificate(lost / "nodes" / CONCENTRATOR / "node.crt").serial_number
+    assert serial in Register.load(enrolled.grid / "authority").revoked_before_expiry(time.time())
+
+
+def test_n242_each_version_of_the_directory_is_dated(enrolled):
+    began_at = time.time()
+    enrolled.enroll(f"revoke {COORDINATOR} --compromised-since 0")
+    enrolled.copy("directory.signed")
+    assert began_at <= enrolled.membership(COORDINATOR).signed_at <= time.time()

@@ -68,11 +68,15 @@ class Authority:
         days: float = CERTIFICATE_DAYS,
         serial: int | None = None,
         revoked_auditor_keys: int = 0,
+        earliest: int = 0,
     ) -> x509.Certificate:
-        """An operator can keep a directory from a host for ever, but not its next certificate."""
+        """An operator can keep a directory from a host for ever, but not its next certificate.
+
+        It counts as signed no sooner than `earliest`, since a revocation may cover all before that.
+        """
         both_ends = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH])
         issuer = x509.AuthorityKeyIdentifier.from_issuer_public_key(self.key.public_key())
-        builder = certificate_builder(peer_name(peer), self.certificate.subject, key, days, serial)
+        builder = certificate_builder(peer_name(peer), self.certificate.subject, key, days, serial, earliest)
         builder = builder.add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
         builder = builder.add_extension(_key_usage(signs_certificates=False), critical=True)
         builder = builder.add_extension(both_ends, critical=False).add_extension(issuer, critical=False)
@@ -143,11 +147,17 @@ def _known_as(host: str) -> x509.GeneralName:
 
 
 def certificate_builder(
-    name: str, issuer: x509.Name, key: Ed25519PublicKey, days: float, serial: int | None = None
+    name: str,
+    issuer: x509.Name,
+    key: Ed25519PublicKey,
+    days: float,
+    serial: int | None = None,
+    earliest: int = 0,
 ) -> x509.CertificateBuilder:
     now = datetime.fromtimestamp(time.time(), UTC)
     builder = x509.CertificateBuilder().subject_name(_name(name)).issuer_name(issuer).public_key(key)
-    builder = builder.not_valid_before(now - _BACKDATED).not_valid_after(now + timedelta(days=days))
+    starts = max(now, datetime.fromtimestamp(earliest, UTC)) - _BACKDATED
+    builder = builder.not_valid_before(starts).not_valid_after(now + timedelta(days=days))
     builder = builder.add_extension(x509.SubjectKeyIdentifier.from_public_key(key), critical=False)
     return builder.serial_number(serial or 1 + secrets.randbelow(MOST_DRAWN_SERIAL))
 
@@ -156,6 +166,11 @@ def revoked_auditor_keys(certificate: x509.Certificate) -> int:
     """How many of the auditor's keys, from the first on, were revoked when it was signed."""
     found = (one.value for one in certificate.extensions if one.oid == _REVOKED_AUDITOR_KEYS)
     return next((int.from_bytes(value.public_bytes()[2:]) for value in found), 0)
+
+
+def signed_at(valid_from: float) -> int:
+    """Of a certificate. Both are Unix seconds."""
+    return int(valid_from + _BACKDATED.total_seconds())
 
 
 def lifetime_s(certificate: x509.Certificate) -> float:

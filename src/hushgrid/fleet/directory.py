@@ -23,14 +23,16 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 from hushgrid.fleet.chain_listing import ChainListing, age_of
 from hushgrid.fleet.exchange import KEY_BYTES, NO_KEY, ExchangeKey
 from hushgrid.fleet.fleet import Fleet, Part
-from hushgrid.fleet.names import Peer, Role
+from hushgrid.fleet.identity import Credential
+from hushgrid.fleet.names import Peer, Role, peer_name
 from hushgrid.market.terms import HomeTerms
 from hushgrid.market.units import MAX_PRICE, Flags, Floats, Index
 from hushgrid.system.addresses import parse_address
 from hushgrid.system.errors import Rejected
 
-FORMAT = 7
-"""Format 6 had no other keys, no used invitations, and no place for the auditor's log.
+FORMAT = 8
+"""Format 7 had no date, and revoked certificates only by serial number.
+Format 6 also had no other keys, no used invitations, and no place for the auditor's log.
 Format 5 also listed no chain, and no date for a key. Format 4 also had no fee or envelopes. Format 3 also had
 no cells, concentrators or brokers. Format 2 also had no auditor and no exchange keys. Format 1 also had no
 ratings, no least share of homes, and no last interval for a key.
@@ -145,6 +147,11 @@ class Directory:
     """Of replicas and concentrators, and hosts' next keys. For a restored authority, so a cell's has none."""
     used_invitations: bytes = b""
     """Their numbers, end to end. Likewise."""
+    signed_at: float = 0.0
+    """When this version was made, in Unix seconds. A cell's does not say."""
+    revoked_before: dict[str, int] = field(default_factory=dict)
+    """By node, in Unix seconds: its certificates from before then are revoked, whatever their serial numbers.
+    A restored authority may have forgotten some."""
 
     def __post_init__(self) -> None:
         _check_fleet(self.fleet)
@@ -176,6 +183,10 @@ class Directory:
         return frozenset(
             key.public for own in self.record_keys for key in own if key.last_interval is not None
         )
+
+    def has_revoked(self, credential: Credential) -> bool:
+        before = self.revoked_before.get(peer_name(credential.peer), 0)
+        return credential.serial in self.revoked or credential.signed_at < before
 
     def keys_in_use(self, coordinator: int, now: float) -> tuple[RecordKey, ...]:
         """Its newest, unless that has expired."""
@@ -241,6 +252,12 @@ class Directory:
             keys_expire_at=(),
             other_keys=(),
             used_invitations=b"",
+            signed_at=0.0,
+            revoked_before={
+                name: at
+                for name, at in self.revoked_before.items()
+                if not name.startswith("host-") or int(name.removeprefix("host-")) in fleet.own_host
+            },
         )
 
     def conflict_with(self, held: "Directory") -> str | None:
@@ -248,13 +265,17 @@ class Directory:
         version = self.fleet.version
         if version == held.fleet.version and encode_directory(self) != encode_directory(held):
             return f"two different directories have version {version}"
-        if version > held.fleet.version and not self.fleet.part and not self.revoked >= held.revoked:
+        if version > held.fleet.version and not self.fleet.part and not self._has_revocations_of(held):
             return f"version {version} of the directory lacks a revocation of version {held.fleet.version}"
         if version > held.fleet.version and age_of(self.chain) < age_of(held.chain):
             return f"version {version} of the directory goes back to an earlier chain or ledger"
         if version > held.fleet.version and self.with_key_ends_of(held) is not self:
             return f"version {version} of the directory revives a key that version {held.fleet.version} ended"
         return None
+
+    def _has_revocations_of(self, held: "Directory") -> bool:
+        dates = held.revoked_before.items()
+        return self.revoked >= held.revoked and all(self.revoked_before.get(n, 0) >= at for n, at in dates)
 
     def with_key_ends_of(self, other: "Directory") -> Self:
         """No key signs later than it may there. Format 1 did not say, and another chain counts otherwise."""
@@ -331,6 +352,8 @@ class _Body(msgspec.Struct, array_like=True):
     keys_expire_at: tuple[float, ...] = ()
     other_keys: tuple[OtherKey, ...] = ()
     used_invitations: bytes = b""
+    signed_at: float = 0.0
+    revoked_before: list[tuple[str, int]] = []
 
 
 def sign_cells(directory: Directory, authority: Ed25519PrivateKey) -> Directory:
@@ -401,6 +424,8 @@ def encode_directory(directory: Directory) -> bytes:
         keys_expire_at=directory.keys_expire_at,
         other_keys=directory.other_keys,
         used_invitations=directory.used_invitations,
+        signed_at=directory.signed_at,
+        revoked_before=sorted(directory.revoked_before.items()),
     )
     return msgspec.msgpack.encode(body)
 
@@ -451,6 +476,8 @@ def decode_directory(data: bytes) -> Directory:
             keys_expire_at=body.keys_expire_at,
             other_keys=body.other_keys,
             used_invitations=body.used_invitations,
+            signed_at=body.signed_at,
+            revoked_before=dict(body.revoked_before),
         )
     except (msgspec.DecodeError, ValueError, RecursionError, zlib.error) as error:
         raise BadDirectory(str(error)) from error

@@ -15,7 +15,7 @@ from cryptography.exceptions import InternalError, InvalidSignature, Unsupported
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from cryptography.hazmat.primitives.serialization import Encoding, load_pem_private_key
 
-from hushgrid.fleet.authority import certificate_pem, key_pem, revoked_auditor_keys
+from hushgrid.fleet.authority import certificate_pem, key_pem, revoked_auditor_keys, signed_at
 from hushgrid.fleet.exchange import ExchangeKey
 from hushgrid.fleet.names import Peer, parse_peer, peer_name
 from hushgrid.system import tcp
@@ -33,6 +33,7 @@ class Credential(NamedTuple):
     peer: Peer
     serial: int
     expires_at: float
+    signed_at: int
 
 
 class Identity:
@@ -92,9 +93,8 @@ def read_credential(certificate: dict[str, Any]) -> Credential:
     """From `ssl`'s form of a peer's certificate. Raises `ValueError` if it names no node."""
     subject = dict(part for group in certificate["subject"] for part in group)
     expires_at = ssl.cert_time_to_seconds(certificate["notAfter"])
-    return Credential(
-        parse_peer(subject.get("commonName", "")), int(certificate["serialNumber"], 16), expires_at
-    )
+    peer, serial = parse_peer(subject.get("commonName", "")), int(certificate["serialNumber"], 16)
+    return Credential(peer, serial, expires_at, signed_at(ssl.cert_time_to_seconds(certificate["notBefore"])))
 
 
 def is_the_authority(certificate: dict[str, Any]) -> bool:
@@ -168,7 +168,8 @@ def date_problem(certificate: bytes, wall_s: float) -> str | None:
 
 
 def _credential(peer: Peer, certificate: x509.Certificate) -> Credential:
-    return Credential(peer, certificate.serial_number, certificate.not_valid_after_utc.timestamp())
+    starts_at, ends_at = certificate.not_valid_before_utc, certificate.not_valid_after_utc
+    return Credential(peer, certificate.serial_number, ends_at.timestamp(), signed_at(starts_at.timestamp()))
 
 
 def tls_context(

@@ -10,7 +10,8 @@ takes over only when the old is revoked, by which time the host has it.
 Hosts get their cells as the change is saved, by a lot that nobody can foresee.
 
 A register that was restored from a backup can be behind the nodes. `recover` brings it up to date. For that
-the directory lists every key that is certified, and every invitation that has been used.
+the directory lists every key that is certified, and every invitation that has been used. It may still have
+forgotten a renewal, so a node's certificates are revoked by their date too.
 
 The file holds a checksum: with one wrong digit in a serial number, a revocation would miss.
 """
@@ -18,6 +19,7 @@ The file holds a checksum: with one wrong digit in a serial number, a revocation
 import dataclasses
 import hashlib
 import secrets
+import time
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Self, get_args
@@ -27,7 +29,14 @@ import numpy as np
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from hushgrid.fleet.authority import MOST_CERTIFICATE_DAYS, Authority, PublicKeys, certificate_pem, key_pem
+from hushgrid.fleet.authority import (
+    MOST_CERTIFICATE_DAYS,
+    Authority,
+    PublicKeys,
+    certificate_pem,
+    key_pem,
+    signed_at,
+)
 from hushgrid.fleet.cells import divide
 from hushgrid.fleet.chain_listing import ChainListing, age_of
 from hushgrid.fleet.directory import (
@@ -67,6 +76,8 @@ class Issued(msgspec.Struct, frozen=True, omit_defaults=True):
     expires_at: float
     exchange_key: bytes = b""
     """Left out if it is not known, so that checksums from before format 3 still hold."""
+    signed_at: int = 0
+    """Likewise, before format 8."""
 
 
 class _Saved(msgspec.Struct):
@@ -141,7 +152,7 @@ class Register:
         So the register is checked against the certificates `handed_out`, and such a key may sign nothing.
         """
         for certificate in handed_out:
-            if (issued := _entry(certificate)) not in self.issued:
+            if (issued := msgspec.structs.replace(_entry(certificate), signed_at=0)) not in self.issued:
                 raise BadInput(f"{REGISTER_FILE} lacks {issued.node}'s certificate; restore it from a backup")
         keys = tuple(tuple(RecordKey(key.public) for key in own) for own in self.directory.record_keys)
         self.directory = dataclasses.replace(self.directory, record_keys=keys)
@@ -168,7 +179,12 @@ class Register:
         revoked |= {issued.serial for issued in unlisted}
         self.issued = [issued for issued in self.issued if self._is_enrolled(issued.node)]
         self.directory = dataclasses.replace(self.directory, revoked=frozenset(revoked), signed_cells=())
+        for directory in every:
+            self._revoke_before(directory.revoked_before)
         self._learn(sorted(found, key=lambda certificate: certificate.not_valid_before_utc))
+        before = self.directory.revoked_before
+        revoked |= {one.serial for one in self.issued if 0 < one.signed_at < before.get(one.node, 0)}
+        self.directory = dataclasses.replace(self.directory, revoked=frozenset(revoked))
         self._end_revoked_keys(self.issued, last_interval)
         for directory in every:
             self.directory = self.directory.with_key_ends_of(directory)
@@ -276,7 +292,9 @@ class Register:
             self._list_expiry()
             self._list_certificates()
             self.change_fleet(version=self.directory.fleet.version + 1)
-            directory = dataclasses.replace(self.directory, revoked_hosts=self._revoked_hosts())
+            directory = dataclasses.replace(
+                self.directory, revoked_hosts=self._revoked_hosts(), signed_at=time.time()
+            )
             directory = divide(directory, np.random.default_rng(secrets.randbits(256)))
             self.signed_last = self.directory = sign_cells(directory, self.authority.key)
         signed = sign_directory(self.directory, self.authority.key)
@@ -449,7 +467,8 @@ class Register:
 
         def certify(peer: Peer) -> tuple[bytes, Issued]:
             serial, revoked = (serials or {}).get(peer), self.directory.auditor.revoked_keys
-            certificate = self.authority.issue(peer, requests[peer].signing, days, serial, revoked)
+            earliest = self.directory.revoked_before.get(peer_name(peer), 0)
+            certificate = self.authority.issue(peer, requests[peer].signing, days, serial, revoked, earliest)
             return certificate_pem(certificate), _entry(certificate, requests[peer].exchange)
 
         certified = map_in_forks(certify, list(requests))
@@ -483,8 +502,16 @@ class Register:
         """A coordinator's key that is left with no certificate may sign nothing after `last_interval`."""
         revoked = self.directory.revoked | {issued.serial for issued in certificates}
         self.directory = dataclasses.replace(self.directory, revoked=revoked)
+        for node in {issued.node for issued in certificates}:
+            spared = (one.signed_at for one in self.issued if one.node == node and one.serial not in revoked)
+            self._revoke_before({node: min(spared, default=int(time.time()) + 1)})
         self._end_revoked_keys(certificates, last_interval)
         self._list_exchange_keys()
+
+    def _revoke_before(self, dates: Mapping[str, int]) -> None:
+        known = self.directory.revoked_before
+        later = {node: at for node, at in dates.items() if at > known.get(node, 0)}
+        self.directory = dataclasses.replace(self.directory, revoked_before=known | later)
 
     def hosts_without_exchange_key(self) -> list[Peer]:
         """Those that were enrolled before format 3, are not revoked, and have sent no request since."""
@@ -573,7 +600,8 @@ def newest_whole(held: Iterable[Directory]) -> Directory:
 def _entry(certificate: x509.Certificate, exchange_key: bytes = b"") -> Issued:
     key = public_key(certificate).public_bytes_raw()
     expires_at = certificate.not_valid_after_utc.timestamp()
-    return Issued(holder_of(certificate), certificate.serial_number, key, expires_at, exchange_key)
+    at = signed_at(certificate.not_valid_before_utc.timestamp())
+    return Issued(holder_of(certificate), certificate.serial_number, key, expires_at, exchange_key, at)
 
 
 def _checksum(issued: list[Issued]) -> str:

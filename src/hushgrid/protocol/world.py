@@ -68,6 +68,10 @@ class Membership(Protocol):
     def signed(self) -> bytes:
         """The directory with the authority's signature, for passing on."""
 
+    @property
+    def signed_at(self) -> float:
+        """When the authority made the directory, in Unix seconds. Zero if it does not say."""
+
     def signed_for(self, cell: int) -> bytes:
         """Likewise, for the hosts of one cell."""
 

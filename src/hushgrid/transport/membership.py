@@ -124,6 +124,10 @@ class FileMembership:
     def revoked_keys(self) -> frozenset[bytes]:
         return self.directory.revoked_keys
 
+    @property
+    def signed_at(self) -> float:
+        return self.directory.signed_at
+
     def signed_for(self, cell: int) -> bytes:
         return self.directory.signed_cells[cell] if self.directory.signed_cells else self.signed
 
@@ -138,7 +142,7 @@ class FileMembership:
     @property
     def key_problem(self) -> str | None:
         copy_keys = f"copy the newest {KEY_FILE} and {CERTIFICATE_FILE} to {self._config.keys}"
-        if self.identity.credential.serial in self.directory.revoked:
+        if self.directory.has_revoked(self.identity.credential):
             return f"its certificate is revoked; {copy_keys}"
         if self._listed is None or not self._is_current(self._listed):
             return (
@@ -233,7 +237,7 @@ class FileMembership:
 
     def verify_host(self, host: int, certificate: bytes, data: bytes, signature: bytes) -> bool:
         match self.identity.vouched_for(certificate, Peer("host", host)):
-            case (credential, key) if credential.serial not in self.directory.revoked:
+            case (credential, key) if not self.directory.has_revoked(credential):
                 return _signed_by(key.public_bytes_raw(), SIGNATURE_CONTEXT + data, signature)
         return False
 
@@ -241,7 +245,7 @@ class FileMembership:
         if (vouched := self.identity.vouched_for(certificate, Peer("coordinator", coordinator))) is None:
             return False
         credential, key = vouched[0], vouched[1].public_bytes_raw()
-        is_revoked = credential.serial in self.directory.revoked or key in self.revoked_keys
+        is_revoked = self.directory.has_revoked(credential) or key in self.revoked_keys
         if is_revoked or credential.expires_at < time.time():
             return False
         labels = self.directory.labels(NO_INTERVAL)

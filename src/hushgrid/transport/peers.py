@@ -48,7 +48,7 @@ def frame_limit_bytes(config: NodeConfig, membership: FileMembership, sender: Pe
 
 def objection(directory: Directory, credential: Credential) -> str | None:
     """Why a genuine certificate does not count now."""
-    if credential.serial in directory.revoked:
+    if directory.has_revoked(credential):
         return "revoked"
     if credential.expires_at < time.time():
         return "expired"

@@ -157,6 +157,7 @@ class FixedMembership:
     fleet: Fleet
     number: int
     signed: bytes = b""
+    signed_at = 0.0
     key_problem: str | None = None
     unlisted_caller: int | None = None
     certificate: bytes = b""

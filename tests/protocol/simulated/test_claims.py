@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from hushgrid.fleet.directory import END_OF_TIME
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.signing import sign_claim, sign_record
+from hushgrid_testbed.simulator.machines import EPOCH
 from hushgrid_testbed.simulator.stores import FixedMembership, VirtualLedger
 from tests.findings.simulated import LEADER, once_at
 from tests.protocol.simulated.test_lost_records import (
@@ -327,21 +328,18 @@ def test_n241_a_host_that_shows_a_record_and_its_claim_counts_once(monkeypatch, 
     story.assert_one_chain_that_clears()
 
 
-_ONLY_AN_OVERRIDE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="N242: it takes its own directory for an old one"
-)
-
-
-@pytest.mark.parametrize("remedy", [pytest.param("revoke", marks=_ONLY_AN_OVERRIDE), "override"])
-def test_n242_a_thiefs_last_record_with_made_up_homes_holds_nothing_up(remedy, old_key):  # noqa: F811
+@pytest.mark.parametrize("remedy", ["revoke", "override"])
+@pytest.mark.parametrize("dated", [{}, {"committed_at": EPOCH + 1e6}], ids=["in the past", "in the future"])
+def test_n242_a_thiefs_last_record_with_made_up_homes_holds_nothing_up(remedy, dated, old_key, monkeypatch):  # noqa: F811
     story = Story()
     old_key(math.inf)
     story.play_to(1.5)
-    claim = m.Claim(99, 1, 2, story.forgery(homes_enrolled=1000).body, b"")
+    claim = m.Claim(99, 1, 2, story.forgery(homes_enrolled=1000, **dated).body, b"")
     story.cluster.audit_log.claims.append(sign_claim(claim, OLD_KEY, FixedMembership(None, OLD_KEY)))
     story.restart_the_leader()
     story.play_to(2.5)
     old_key(2)
+    monkeypatch.setattr(FixedMembership, "signed_at", EPOCH + gate_s(2.5 if remedy == "revoke" else 1))
     story.restart_the_leader()
     story.play_to(3.5)
     if remedy == "override":

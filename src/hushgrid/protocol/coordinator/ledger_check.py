@@ -328,11 +328,18 @@ class LedgerCheck:
     def _unlisted(self) -> int:
         """At least so many agents were enrolled after this directory, which keeps even those that left."""
         fleet, head = self._membership.fleet, self._cells.head
-        if head is None:
+        if head is None or self._is_directory_newer_than(head):
             return 0
         homes_ever = fleet.agents - int(np.count_nonzero(fleet.generator))
         generators = sum(agent >= fleet.agents for agent in head.generators)
         return max(0, head.homes_enrolled - homes_ever) + generators
+
+    def _is_directory_newer_than(self, record: Record) -> bool:
+        """Then it has all of the record's agents, whatever a thief has counted, or dated in the future."""
+        now, written_at = self._time.read(), record.committed_at
+        if not written_at <= now + timeouts.CLOCK_SLACK_S:
+            written_at = record.gate_closed_at
+        return written_at + timeouts.CLOCK_SLACK_S < self._membership.signed_at <= now
 
     def _could_all_call(self) -> bool:
         share_s = timeouts.UNLISTED_CALL_SHARE * self._resources.timetable.deadline_s
