@@ -9,8 +9,12 @@ from pathlib import Path
 import msgspec
 import pytest
 
+from hushgrid.console.alarms import acknowledgements, with_acknowledgement
+from hushgrid.console.views import Acknowledgement
 from hushgrid.ledger.notices import open_notices
+from hushgrid.ledger.sqlite import SqliteLedger
 from hushgrid.market.controls import Order, Posted, Reading, Span
+from hushgrid.protocol.ledger import Unavailable
 from tests.console.support import GRID, Site, command
 from tests.findings.test_n77_posts_of_an_old_chain import first_gate
 from tests.findings.test_w4_damaged_replica import database, held_by
@@ -66,7 +70,6 @@ def test_damage_is_not_served_and_is_reported_until_the_operator_posts_again(tmp
     assert problems() == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N160: it looks as if nothing had been posted")
 def test_a_file_that_is_cut_to_nothing_is_reported(tmp_path, capsys) -> None:
     site = Site(tmp_path)
     site.client(site.board()).post("/api/prices", json={"first_interval": 0, "prices": [60.5]})
@@ -74,6 +77,21 @@ def test_a_file_that_is_cut_to_nothing_is_reported(tmp_path, capsys) -> None:
     site.report()
     command("status", site.config_file, "--json")
     assert "posts_damaged" in capsys.readouterr().out
+
+
+def test_a_leader_does_not_take_a_file_that_it_cannot_read_for_no_posts(tmp_path) -> None:
+    (tmp_path / "ledger.db.grid").mkdir()
+    with closing(SqliteLedger(tmp_path / "ledger.db")) as ledger, pytest.raises(Unavailable, match="grid"):
+        ledger.notice("grid")
+
+
+def test_no_flipped_bit_gives_another_acknowledgement() -> None:
+    """One that was dated in the future would silence its alarm for good."""
+    given = Acknowledgement(by="ana", at=1.8e9)
+    data = with_acknowledgement(b"", "stale", given)
+    assert acknowledgements(data) == {"stale": given}
+    for bit in range(8 * len(data)):
+        assert not acknowledgements((int.from_bytes(data) ^ 1 << bit).to_bytes(len(data)))
 
 
 def test_one_members_damage_does_not_spread(tmp_path) -> None:

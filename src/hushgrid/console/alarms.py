@@ -7,6 +7,7 @@ again, and so is one that becomes critical or spreads, as to a second broker.
 import msgspec
 
 from hushgrid.console.views import Acknowledgement, EndedProblem, Problem
+from hushgrid.market.controls import checked, with_checksum
 
 _ENDED_KEPT = 100
 _AT_EVERY_START = ("ledger_unreachable", "coordinator_silent")
@@ -21,7 +22,7 @@ class _Posted(msgspec.Struct, frozen=True):
 def acknowledgements(data: bytes) -> dict[str, Acknowledgement]:
     """By code, from what is posted beside the ledger. What is damaged is as if nothing had been."""
     try:
-        posted = msgspec.msgpack.decode(data, type=dict[str, _Posted])
+        posted = msgspec.msgpack.decode(checked(data), type=dict[str, _Posted])
     except (msgspec.DecodeError, UnicodeDecodeError):
         return {}
     return {code: Acknowledgement(by=each.by, at=each.at) for code, each in posted.items()}
@@ -29,7 +30,8 @@ def acknowledgements(data: bytes) -> dict[str, Acknowledgement]:
 
 def with_acknowledgement(data: bytes, code: str, new: Acknowledgement) -> bytes:
     every = acknowledgements(data) | {code: new}
-    return msgspec.msgpack.encode({key: _Posted(each.by, each.at) for key, each in every.items()})
+    posted = {key: _Posted(each.by, each.at) for key, each in every.items()}
+    return with_checksum(msgspec.msgpack.encode(posted))
 
 
 class Alarms:

@@ -14,6 +14,7 @@ from hushgrid.system.files import replace_file
 
 Change = Callable[[bytes], bytes]
 """From what is posted to what should be. It may be called several times."""
+_CUT_TO_NOTHING = b"cut to nothing"
 
 
 class Notices(Protocol):
@@ -32,8 +33,9 @@ class FileNotices:
         self._ledger = ledger.resolve()
 
     def notice(self, topic: Topic) -> bytes:
+        """No post is empty, so an empty file reads as damage."""
         try:
-            return Path(f"{self._ledger}.{topic}").read_bytes()
+            return Path(f"{self._ledger}.{topic}").read_bytes() or _CUT_TO_NOTHING
         except FileNotFoundError:
             return b""
         except OSError as error:

@@ -107,7 +107,9 @@ class SqliteLedger(SqliteReader):
     def notice(self, topic: Topic = "notice") -> bytes:
         try:
             return Path(f"{self._notices_beside}.{topic}").read_bytes()
-        except OSError:
+        except OSError as error:
+            if topic == "grid" and not isinstance(error, FileNotFoundError):  # or the price would be wrong
+                raise Unavailable(str(error)) from error
             return b""
 
     def append(self, record: Record) -> None:

@@ -166,18 +166,17 @@ class Posted(msgspec.Struct, frozen=True):
     @classmethod
     def from_bytes(cls, data: bytes) -> Self:
         """What is missing or damaged is as if nothing had been posted, but for `was_damaged`."""
-        body = data[_HEADER_BYTES:]
         try:
-            return msgspec.msgpack.decode(body if data == _with_checksum(body) else data, type=cls)
+            return msgspec.msgpack.decode(checked(data) or data, type=cls)
         except (msgspec.DecodeError, UnicodeDecodeError):
             return cls(was_damaged=bool(data))
 
     @classmethod
     def is_intact(cls, data: bytes) -> bool:
-        return data == _with_checksum(data[_HEADER_BYTES:]) or not cls.from_bytes(data).was_damaged
+        return bool(checked(data)) or not cls.from_bytes(data).was_damaged
 
     def to_bytes(self) -> bytes:
-        return _with_checksum(msgspec.msgpack.encode(self))
+        return with_checksum(msgspec.msgpack.encode(self))
 
     def with_reading(self, reading: Reading) -> Self:
         """One that comes late does not displace a later interval's."""
@@ -268,8 +267,14 @@ class Posted(msgspec.Struct, frozen=True):
         return AtGate(bid, controls)
 
 
-def _with_checksum(body: bytes) -> bytes:
+def with_checksum(body: bytes) -> bytes:
     return _MARK + zlib.crc32(body).to_bytes(4) + body
+
+
+def checked(data: bytes) -> bytes:
+    """What `with_checksum` was given. Empty if it is damaged."""
+    body = data[_HEADER_BYTES:]
+    return body if data == with_checksum(body) else b""
 
 
 def terms_in_force(configured: Terms, controls: Controls | None) -> Terms:
