@@ -157,6 +157,8 @@ class Claim(msgspec.Struct, frozen=True, array_like=True):
     """Its leader's store holds the sealed totals of the record's pass. So one without them is another."""
     certificate: Annotated[bytes, msgspec.Meta(max_length=2048)] = b""
     """That of the key which signed it."""
+    overridden_in: Count = 0
+    """The auditor's own note: no sooner than in this interval was it told of the last of the `overrides`."""
 
     @property
     def name(self) -> tuple[int, int]:

@@ -69,6 +69,12 @@ def claimed_by_key_in_use(claim: Claim, membership: Membership) -> bool:
     return membership.verify(claim.signer, END_OF_TIME, _claim_statement(claim), claim.signature, True)
 
 
+def may_have_overridden(claim: Claim, membership: Membership) -> bool:
+    """Whether its key could still sign when the auditor was last told of an override."""
+    statement = _claim_statement(claim)
+    return membership.verify(claim.signer, claim.overridden_in, statement, claim.signature, True)
+
+
 def claimed_record(claim: Claim, membership: Membership) -> Record | None:
     """None unless its signer's newest key has signed the claim, or another with which it could still lead."""
     if not claimed_by_key_in_use(claim, membership) and not membership.verify_coordinator(

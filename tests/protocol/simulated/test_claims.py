@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from hushgrid.fleet.directory import END_OF_TIME
 from hushgrid.protocol import messages as m
+from hushgrid.protocol.auditor.rules import claim_to_keep
 from hushgrid.protocol.signing import sign_claim, sign_record
 from hushgrid_testbed.simulator.machines import EPOCH
 from hushgrid_testbed.simulator.stores import FixedMembership, VirtualLedger
@@ -91,22 +92,65 @@ def test_nor_if_the_chain_to_the_claim_takes_several_batches(layout, hosts, old_
     story.assert_one_chain_that_clears()
 
 
-def lost_just_after_the_thiefs_claim(old_key) -> Story:  # noqa: F811
+def ask_the_auditor(story: Story, claim: m.Claim) -> None:
+    log = story.cluster.audit_log
+    held = log.newest()
+    request = m.AskToWrite(0, claim.interval, claim, held.claim.name)
+    log.grant(held, claim_to_keep(held.claim, request, held.log))
+
+
+def lost_just_after_the_thiefs_claim(old_key, last_interval=3, interval=4) -> Story:  # noqa: F811
     story = Story()
     story.play_to(3.5)
-    plant(story, 4, overrides={1: "0" * 64})
-    old_key(3)
+    claim = m.Claim(99, 1, interval, story.forgery(interval=interval).body, b"", overrides={1: "0" * 64})
+    ask_the_auditor(story, sign_claim(claim, OLD_KEY, FixedMembership(None, OLD_KEY)))
+    old_key(last_interval)
     story.put_back(1)
     return story
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N22: the newest claim is the thief's own")
 def test_nor_if_they_are_lost_before_an_honest_leader_has_claimed_again(old_key):  # noqa: F811
     lost_just_after_the_thiefs_claim(old_key).assert_one_chain_that_clears()
 
 
+def test_nor_if_the_thief_claims_an_interval_from_before_the_theft(old_key):  # noqa: F811
+    lost_just_after_the_thiefs_claim(old_key, last_interval=2, interval=1).assert_one_chain_that_clears()
+
+
+@pytest.mark.parametrize("replayed", [0, 1])
+def test_nor_if_it_puts_its_word_on_an_honest_leaders_old_claim(replayed):
+    story = Story()
+    story.play_to(3.5)
+    old = next(claim for claim in story.cluster.audit_log.claims if claim.interval == replayed)
+    plant(story, 4)
+    ask_the_auditor(story, replace(old, overrides={1: "0" * 64}))
+    story.put_back(1)
+    story.assert_one_chain_that_clears()
+
+
+def test_but_a_true_override_outlasts_the_key_of_the_newest_claim(old_key):  # noqa: F811
+    """The host with most of the agents still holds the records that were given up."""
+    story = Story(host=[0, 0, 0, *range(1, 8), *[8] * 12])
+    story.play_to(2.5)
+    story.stop(story.hosts[-1:], until=4.6)
+    story.wipe(story.hosts[:-1])
+    story.put_back(1)
+    story.play_to(3.2)
+    story.override(1, "meant")
+    story.play_to(4.7)
+    acted_on = list(story.ledger.records)
+    claim = m.Claim(99, 1, 5, story.forgery().body, b"")
+    ask_the_auditor(story, sign_claim(claim, OLD_KEY, FixedMembership(None, OLD_KEY)))
+    old_key(3)
+    story.stop(story.hosts[:-1], until=5.8)
+    story.put_back(1)
+    story.play_to(7.5)
+    assert story.ledger.records[: len(acted_on)] == acted_on
+
+
 def test_an_empty_log_ends_that(old_key):  # noqa: F811
-    story = lost_just_after_the_thiefs_claim(old_key)
+    """The key is revoked only from a later interval, so what it said before stands."""
+    story = lost_just_after_the_thiefs_claim(old_key, last_interval=4)
     story.play_to(4.5)
     assert "was given up for another" in story.problem
     story.cluster.audit_log.put_back(0)

@@ -196,7 +196,7 @@ class AuditorMachine:
         return self._membership.auditors == 1
 
     def _decide_claim(self, request: m.AskToWrite, newest: Newest) -> None:
-        claim = rules.claim_to_keep(newest.claim, request)
+        claim = rules.claim_to_keep(newest.claim, request, newest.log)
         if claim is newest.claim:
             self._finish(m.MayWrite(request.nonce, None if claim.name == request.claim.name else claim))
         else:

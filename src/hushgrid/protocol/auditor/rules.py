@@ -240,11 +240,13 @@ def check_record(log: IntervalLog, record: Record) -> None:
         raise Refused("prices_not_opened")  # homes that were left out can't check it
 
 
-def claim_to_keep(held: Claim | None, request: AskToWrite) -> Claim:
+def claim_to_keep(held: Claim | None, request: AskToWrite, log: IntervalLog | None) -> Claim:
     """One leader at a time may write an interval, even after its deadline: see `coordinator.claims`."""
-    claim = request.claim
+    claim = replace(request.claim, overridden_in=max(request.claim.interval, log.interval if log else 0))
     if held is None:
         return claim
+    if claim.overrides.items() <= held.overrides.items():
+        claim = replace(claim, overridden_in=held.overridden_in)
     if held.term == claim.term:
         is_granted = held.attempt < claim.attempt
     else:

@@ -40,7 +40,13 @@ from hushgrid.protocol.coordinator.market_time import MarketTime
 from hushgrid.protocol.coordinator.resources import Resources, StartOver
 from hushgrid.protocol.ledger import Override
 from hushgrid.protocol.record import Record, parse_record, unpack_agents
-from hushgrid.protocol.signing import by_key_in_use, claimed_by_key_in_use, claimed_record, is_countersigned
+from hushgrid.protocol.signing import (
+    by_key_in_use,
+    claimed_by_key_in_use,
+    claimed_record,
+    is_countersigned,
+    may_have_overridden,
+)
 from hushgrid.system.errors import Rejected
 
 log = logging.getLogger(__name__)
@@ -179,10 +185,18 @@ class LedgerCheck:
         return record.follows(self._cells.head) and _repeats_if_stale(record, self._cells.head)
 
     def _was_given_up(self, record: Record) -> bool:
-        """Nobody signs the auditor's word for that, so the chain behind its newest claim outranks it."""
-        if self.claim is None or self.claim.overrides.get(record.interval, record.hash) == record.hash:
+        """Nobody signs the auditor's word for that, so the chain of its newest claim outranks it.
+
+        If that claim no longer counts, the word does unless the key had ended when it was given.
+        """
+        claim = self.claim
+        if claim is None or claim.overrides.get(record.interval, record.hash) == record.hash:
             return False
-        return record.hash not in self._before_the_claim()
+        if record.interval > claim.interval:  # no leader says so of a later interval than it claims
+            return False
+        if self.claimed is None:
+            return may_have_overridden(claim, self._membership)
+        return record.hash not in (self.claimed.hash, *self._before_the_claim())
 
     def _before_the_claim(self) -> list[str | None]:
         """The hashes of the records before it, newest first, as far as they are known."""
