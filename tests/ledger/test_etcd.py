@@ -1,7 +1,8 @@
 import signal
 import socket
 import time
-from contextlib import closing
+from contextlib import closing, suppress
+from types import SimpleNamespace
 
 import httpx
 import pytest
@@ -26,6 +27,46 @@ def test_a_leader_that_wakes_up_deposed_commits_nothing(cluster, monkeypatch):
             paused.append(late)  # it follows the head, and the numbers are equal: only the lease differs
         assert not paused.lead()
     assert contents(cluster.ledger) == [first]
+
+
+def test_n300_nor_does_it_replace_its_successors_sealed_totals(cluster, monkeypatch):
+    with closing(open_ledger(cluster.ledger, 0)) as paused, closing(open_ledger(cluster.ledger, 1)) as heir:
+        eventually(paused.lead)
+        with monkeypatch.context() as patch:
+            patch.setattr(lease, "_OWNER_SILENCE_S", 0.0)
+            eventually(heir.lead)
+        eventually(lambda: heir.post(b"the heir's", "sealed_totals"))
+        assert not paused.post(b"late", "sealed_totals")
+        eventually(lambda: heir.notice("sealed_totals") == b"the heir's")
+
+
+@pytest.mark.parametrize("write_s", [0.9, 1.9])
+def test_n301_writes_get_through_to_slow_disks(write_s, monkeypatch):
+    now, waits_s = [0.0], []
+
+    def sleep(seconds):
+        now[0] += seconds
+
+    def member(request):
+        waits_s.append(request.extensions["timeout"]["read"])
+        sleep(min(waits_s[-1], write_s))
+        if waits_s[-1] < write_s:
+            raise httpx.ReadTimeout("slow")
+        return httpx.Response(200, json={})
+
+    monkeypatch.setattr(
+        "hushgrid.ledger.gateway.time", SimpleNamespace(monotonic=lambda: now[0], sleep=sleep)
+    )
+    with httpx.Client(transport=httpx.MockTransport(member)) as client:
+        gateway = Gateway(client, ["http://a", "http://b", "http://c"])
+        with suppress(Unavailable):
+            gateway.call("kv/txn", {})
+        for _ in range(3):
+            gateway.call("kv/txn", {})
+        write_s = 0.01
+        for _ in range(2):
+            gateway.call("kv/txn", {})
+    assert waits_s[-1] == 0.4
 
 
 def test_a_busy_leader_keeps_the_lead_even_if_etcd_revokes_its_lease(cluster, monkeypatch):

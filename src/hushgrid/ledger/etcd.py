@@ -184,8 +184,11 @@ class EtcdLedger(EtcdReader):
         self._drop_lease()
 
     def post(self, notice: bytes, topic: Topic = "notice") -> bool:
+        """Sealed totals are fenced like a record, and waited for as long, since an interval rests on them."""
         with suppress(Unavailable):
             key = encoded(self._prefix + topic)
+            if topic == "sealed_totals":
+                return self._put_if_leading(key, notice)
             self._gateway.call("kv/put", {"key": key, "value": encoded(notice)}, within_s=1.0)
             return True
         return False
@@ -193,6 +196,15 @@ class EtcdLedger(EtcdReader):
     def close(self) -> None:
         self.resign()
         super().close()
+
+    def _put_if_leading(self, key: str, value: bytes) -> bool:
+        if self._lease is None:
+            return False
+        fenced = {
+            "compare": [holds(self._leader_key, self._claim(self._lease))],
+            "success": [put(key, value)],
+        }
+        return bool(self._gateway.call("kv/txn", fenced).get("succeeded"))
 
     def _has_left(self, leader: bytes) -> bool:
         lease_id = leader.partition(b" ")[2]

@@ -2,7 +2,8 @@
 
 A paused or black-holed member looks just like a slow one, so the first attempt on each member is short, and
 each later lap over the members is twice as patient. A call may therefore take effect more than once, and
-late: send only what is safe to repeat.
+late: send only what is safe to repeat. On slow disks even the last lap is too short for a write, so the next
+write starts with the patience that the last one needed.
 """
 
 import base64
@@ -21,6 +22,8 @@ from hushgrid.system.errors import BadInput
 from hushgrid.system.files import Watch
 
 _PAUSE_BETWEEN_LAPS_S = 0.05
+_WRITES = ("kv/txn", "kv/put", "lease/grant")
+_SLOWEST_WRITE_S = 2.0
 _FINAL_CODES = {3, 5, 7, 8, 9, 16}
 """The gRPC codes for which every member would give the same answer."""
 
@@ -78,18 +81,23 @@ class Gateway:
         self._client = client
         self._endpoints = [url.rstrip("/") for url in endpoints]
         self._preferred = first % len(endpoints)
+        self._write_patience_s = 0.0
 
     def call(self, method: str, request: object, *, within_s: float = 4.0, attempt_s: float = 0.4) -> Any:
         """`method` is a path under /v3/, such as "kv/range". Raises `Unavailable`."""
         deadline = time.monotonic() + within_s
         body = msgspec.json.encode(request)
         problems: dict[str, str] = {}
+        if is_write := method in _WRITES:
+            attempt_s = max(attempt_s, self._write_patience_s)
         while True:
             start, anyone_there = self._preferred, False
             for step in range(len(self._endpoints)):
                 at = (start + step) % len(self._endpoints)
                 url, left_s = self._endpoints[at], deadline - time.monotonic()
                 if left_s <= 0:
+                    if is_write:
+                        self._write_patience_s = _SLOWEST_WRITE_S
                     raise _no_answer(problems)
                 try:
                     answer = self._post(f"{url}/v3/{method}", body, min(attempt_s, left_s))
@@ -99,6 +107,9 @@ class Gateway:
                     self._preferred = (at + 1) % len(self._endpoints)
                 else:
                     self._preferred = at
+                    if is_write:
+                        took_s = left_s - (deadline - time.monotonic())
+                        self._write_patience_s = min(2 * took_s, _SLOWEST_WRITE_S)
                     return answer
             if not anyone_there:
                 raise _no_answer(problems)

@@ -391,3 +391,28 @@ def test_n242_a_thiefs_last_record_with_made_up_homes_holds_nothing_up(remedy, d
         story.override(3, "meant")
     story.play_to(INTERVALS - 0.1)
     assert [record.status for record in story.ledger.records[5:]] == ["fresh"] * 3
+
+
+@in_any_layout
+@pytest.mark.parametrize("liar", [0, 1, 15])
+def test_n302_one_host_and_a_replaced_key_cannot_say_that_a_claim_was_appended(
+    layout,
+    liar,
+    monkeypatch,
+    old_key,  # noqa: F811
+):
+    """All hosts have granted a fresh record that was never appended, and its deadline passes."""
+    monkeypatch.setattr(FixedMembership, "verify_coordinator", lambda _, signer, *__: signer == OLD_KEY)
+    story = Story(layout)
+    story.play_to(1.5)
+
+    def alter(peer, message):
+        if not (isinstance(message, m.Hello) and message.granted and message.granted.interval == 2):
+            return message
+        claim = replace(message.granted, is_appended=peer.number == liar)
+        return replace(message, granted=sign_claim(claim, OLD_KEY, FixedMembership(None, OLD_KEY)))
+
+    story.alter = alter
+    once_at(story.cluster, "before appending", 2, lambda: story.stop([LEADER], until=3.2))
+    story.assert_one_chain_that_clears()
+    assert story.ledger.records[2].reason == "deadline"

@@ -6,7 +6,7 @@ A cell only gathers this. The leader adds up the cells and decides: see `coordin
 import heapq
 import random
 from collections import Counter, defaultdict
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import islice, pairwise
@@ -23,6 +23,7 @@ from hushgrid.protocol.record import Record
 from hushgrid.protocol.signing import (
     by_key_in_use,
     by_key_that_had_ended,
+    claimed_by_key_in_use,
     claimed_record,
     is_countersigned,
     open_held_record,
@@ -107,11 +108,8 @@ class LostRecords:
         return self._witnesses[1]
 
     def _most_granted(self) -> list[tuple[int, m.Claim]]:
-        claims = {claim.record: claim for claim in self._granted.values()}
-        agents: Counter[bytes] = Counter()
-        for host, claim in self._granted.items():
-            agents[claim.record] += self._membership.fleet.size_of(host)
-        return [(count, claims[record]) for record, count in agents.most_common(m.GRANTS_LISTED)]
+        granted = ((self._membership.fleet.size_of(host), claim) for host, claim in self._granted.items())
+        return one_for_each_record(granted, self._membership)[: m.GRANTS_LISTED]
 
     def from_interval(self, first: int) -> list[m.ShownRecord]:
         """For each interval, the one that most agents' hosts show: of keys in use, and of other keys.
@@ -205,6 +203,28 @@ class Trace:
     def _ask(self, host: int, first: int) -> None:
         self._asked[host] = m.Summon(first, self._context.nonce())
         self._context.send([Peer("host", host)], self._asked[host])
+
+
+def one_for_each_record(
+    granted: Iterable[tuple[int, m.Claim]], membership: Membership
+) -> list[tuple[int, m.Claim]]:
+    """Claims with their agents, the most first.
+
+    A thief of a replaced key can sign a true record with other details. So of a record's claims one by a key
+    in use is chosen, or else the one that most agents' hosts show.
+    """
+    by_record: Counter[bytes] = Counter()
+    by_signature: Counter[bytes] = Counter()
+    claims = {}
+    for count, claim in granted:
+        by_record[claim.record] += count
+        by_signature[claim.signature] += count
+        claims[claim.signature] = claim
+    ranked = sorted(
+        claims.values(), key=lambda it: (claimed_by_key_in_use(it, membership), by_signature[it.signature])
+    )
+    chosen = {claim.record: claim for claim in ranked}
+    return [(count, chosen[record]) for record, count in by_record.most_common()]
 
 
 def leading_to(last: str | None, earlier: Mapping[str, str | None]) -> list[str | None]:

@@ -32,7 +32,7 @@ import numpy as np
 from hushgrid.market.units import Index
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
-from hushgrid.protocol.cell.lost_records import leading_to
+from hushgrid.protocol.cell.lost_records import leading_to, one_for_each_record
 from hushgrid.protocol.coordinator.auditor_link import Refused
 from hushgrid.protocol.coordinator.cells import Cells
 from hushgrid.protocol.coordinator.jobs import ReadHead, ReadOverride, Work, sleep, until
@@ -148,12 +148,15 @@ class LedgerCheck:
         fleet = self._membership.fleet
         granted = self._claims_shown()
         several = int(fleet.host_sizes.max(initial=0)) + (len(fleet.carrying) > 1)
+        believed = {
+            claim.record: claim
+            for count, claim in one_for_each_record(granted, self._membership)
+            if claimed_by_key_in_use(claim, self._membership) or count >= max(several, self._agents() / 2)
+        }
         return [
-            (count, claim)
+            (count, claim if claimed_by_key_in_use(claim, self._membership) else believed[claim.record])
             for count, claim in granted
-            if claimed_by_key_in_use(claim, self._membership)
-            or sum(n for n, each in granted if each.record == claim.record)
-            >= max(several, self._agents() / 2)
+            if claim.record in believed
         ]
 
     def _claims_shown(self) -> list[tuple[int, m.Claim]]:
