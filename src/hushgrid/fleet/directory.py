@@ -23,8 +23,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 from hushgrid.fleet.chain_listing import ChainListing, age_of
 from hushgrid.fleet.exchange import KEY_BYTES, NO_KEY, ExchangeKey
 from hushgrid.fleet.fleet import Fleet, Part
-from hushgrid.fleet.identity import Credential
-from hushgrid.fleet.names import Peer, Role, peer_name
+from hushgrid.fleet.names import Credential, Peer, Role, peer_name
 from hushgrid.market.terms import HomeTerms
 from hushgrid.market.units import MAX_PRICE, Flags, Floats, Index
 from hushgrid.system.addresses import parse_address

@@ -8,7 +8,7 @@ import ssl
 from datetime import UTC, datetime
 from functools import lru_cache
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any
 
 from cryptography import x509
 from cryptography.exceptions import InternalError, InvalidSignature, UnsupportedAlgorithm
@@ -17,7 +17,7 @@ from cryptography.hazmat.primitives.serialization import Encoding, load_pem_priv
 
 from hushgrid.fleet.authority import certificate_pem, key_pem, revoked_auditor_keys, signed_at
 from hushgrid.fleet.exchange import ExchangeKey
-from hushgrid.fleet.names import Peer, parse_peer, peer_name
+from hushgrid.fleet.names import Credential, Peer, parse_peer, peer_name
 from hushgrid.system import tcp
 from hushgrid.system.errors import BadInput
 
@@ -25,15 +25,6 @@ KEY_FILE = "node.key"
 CERTIFICATE_FILE = "node.crt"
 AUTHORITY_FILE = "authority.crt"
 AUDITOR_KEY_FILE = "auditor.key"
-
-
-class Credential(NamedTuple):
-    """What a certificate that has been verified says about its holder."""
-
-    peer: Peer
-    serial: int
-    expires_at: float
-    signed_at: int
 
 
 class Identity:

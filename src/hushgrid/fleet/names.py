@@ -17,6 +17,15 @@ class Peer(NamedTuple):
         return self.role in ("coordinator", "concentrator")
 
 
+class Credential(NamedTuple):
+    """What a certificate that has been verified says about its holder."""
+
+    peer: Peer
+    serial: int
+    expires_at: float
+    signed_at: int
+
+
 def peer_name(peer: Peer) -> str:
     return f"{peer.role}-{peer.number}"
 

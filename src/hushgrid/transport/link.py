@@ -18,8 +18,8 @@ import time
 from collections import deque
 from typing import Protocol
 
-from hushgrid.fleet.identity import Credential, is_the_authority, read_credential
-from hushgrid.fleet.names import Peer
+from hushgrid.fleet.identity import is_the_authority, read_credential
+from hushgrid.fleet.names import Credential, Peer
 from hushgrid.system.errors import Rejected
 from hushgrid.transport import framing
 from hushgrid.transport.peers import REPORT_EVERY_CPU_S

@@ -19,8 +19,7 @@ import socket
 import time
 from collections.abc import Iterable
 
-from hushgrid.fleet.identity import Credential
-from hushgrid.fleet.names import Peer, Role, peer_name
+from hushgrid.fleet.names import Credential, Peer, Role, peer_name
 from hushgrid.protocol.messages import NewDirectory, encode
 from hushgrid.system import tcp
 from hushgrid.system.errors import Rejected

@@ -4,8 +4,7 @@ import time
 from typing import Protocol
 
 from hushgrid.fleet.directory import Directory
-from hushgrid.fleet.identity import Credential
-from hushgrid.fleet.names import Peer, Role
+from hushgrid.fleet.names import Credential, Peer, Role
 from hushgrid.transport.config import NodeConfig
 from hushgrid.transport.membership import FileMembership
 from hushgrid.transport.sizes import largest_frame_bytes

@@ -23,8 +23,8 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from hushgrid.fleet.exchange import KEY_BYTES, derive_key
-from hushgrid.fleet.identity import Credential, Identity
-from hushgrid.fleet.names import Peer, peer_name
+from hushgrid.fleet.identity import Identity
+from hushgrid.fleet.names import Credential, Peer, peer_name
 from hushgrid.system.errors import Rejected
 
 HELLO, WELCOME, PART, RESET, KNOCK = b"H", b"W", b"P", b"R", b"K"

@@ -359,6 +359,9 @@ class LedgerCheck:
         return written_at + timeouts.CLOCK_SLACK_S < self._membership.signed_at <= now
 
     def _could_all_call(self) -> bool:
+        """An auditor that is only away is no sign of a loss, and must not hold up a failover."""
+        if self._log_end is None and not self._has_never_cleared():
+            return True
         share_s = timeouts.UNLISTED_CALL_SHARE * self._resources.timetable.deadline_s
         return self._context.now() > self._began_at + min(timeouts.UNLISTED_CALL_S, share_s)
 
