@@ -16,4 +16,4 @@ That alone let one host and a replaced key put a forged stale record into the le
 **Cost.** A change of protocol: each claim is longer by a certificate. A thief of a replaced key can have claims granted by the auditor until `revoke --superseded`, as it can lead until then.
 
 **Afterwards.** An independent attack ran the two stores again, with no fork, and read the code for a revoked or expired key that counts. It found none, but found [N241](N241-a-granted-claim-in-a-key-change.md).
-By reading: until it is revoked, a replaced key and one host can sign a claim that half have granted again, with another `took_part` or `is_appended`.
+By reading: until it is revoked, a replaced key and one host can sign a claim that half have granted again, with another `took_part` or `is_appended`. That is [N302](N302-a-claim-signed-again.md).

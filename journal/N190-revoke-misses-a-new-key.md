@@ -12,7 +12,14 @@ Status: partly fixed
 
 **Cost.** The directory's format is 7. Every `renew` with a new key now makes a new version of it, to be copied to the coordinators.
 
-**What is left.** If neither they nor the auditor got that version, `recover` can't know of the key. A renewal with the same key does not show while an older certificate stands, so its `node.crt` must be given unasked, as the docs say.
-Without that, on real processes, `revoke auditor-0` reported success and the replica went on countersigning. A test that is expected to fail shows it.
+**A second round.** Two kinds of certificate were still missed: a renewal with the same key, and a new key whose directory no node had got. On real processes, `revoke auditor-0` reported success and the replica went on countersigning.
+Now `revoke` also lists a date for the node, and nodes refuse any of its certificates from before then, known or not. The date is now or, with `--superseded`, that of the certificate which is spared. Later certificates are never dated before it.
+The tests are `revoked_with_its_node`, `as_superseded` and `another_restore`, which all failed before.
+
+That makes the directory's format 8, with about 20 bytes for each node that has had a revocation. `--superseded` sets no date if the spared certificate is from an earlier release.
+If the authority's clock is over 30 days fast at a revocation, that node's later certificates are not valid until that much nearer the date, so it must be enrolled anew.
+
+**What is left.** Brokers and etcd go by serial numbers alone. So a forgotten certificate's token still opens a connection to a broker, and a coordinator's key that no directory lists still opens etcd. A test that is expected to fail shows the first.
+Listing every renewal in the directory would catch most such tokens, at the price of a new version for each. That was not tried.
 
 **An independent attack** reran the first case, which `recover` now refuses. It found that the fix could stop the market: [N232](N232-recover-revokes-a-renewal.md).

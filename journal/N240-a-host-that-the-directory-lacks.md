@@ -17,7 +17,16 @@ Through a broker, a host used to stay silent until a coordinator knocked. It now
 **Cost.** One empty frame from each host to a new leader. A late first start takes up to a second more.
 A coordinator that an unlisted host has called does not begin to lead without the auditor's claim, until it has the newer directory or is restarted. So a first start waits if a host runs before its directory was copied.
 
-**What is left.** If none of those hosts calls within that second, everything in reach is as at a first start, which must clear unaided. A case of the simulated test shows it, and is expected to fail.
+**A second round** narrowed it twice.
+- A coordinator now keeps a spare copy of the directory beside its keys whenever that has gained hosts, as a host does for [its brokers](N143-host-forgets-its-brokers.md). So the loss of a `data_dir`, as in the tester's case, no longer leaves it on an old directory.
+- One second was too short for a host that is up: it takes up to 10 s to notice a dead link, and 5 s to dial again. Hosts now get 15 s, or a quarter of the deadline if that is less, and at least a second.
+  That holds if the auditor's log is empty, or the market has never cleared. To wait whenever the auditor showed no claim was tried. It held up a plain failover while the auditor was away (`a_moment_later`).
+
+The tests are `still_knows_every_host`, and the call after 6 s. Both failed before. Each directory with new hosts costs a coordinator a second synced write, and a late first start takes up to 15 s more.
+
+**What is left, and why no rule can end it.** The coordinator's whole folder is an old copy, the auditor's log is empty, and no host that the directory lacks calls in time.
+Then every disk and every message in reach is as it would be if the deployment had been made from that directory and started late. That start must write its stale records unaided, so the leader writes them here too.
+Only an order from the operator at every late first start could tell the two apart. A case of the simulated test shows it, and is expected to fail.
 An auditor whose log was put back has a claim, and that is [F2](F2-silence-taken-for-proof.md).
 
 An independent attack ran the first case again on real processes, which kept every record. It read the code for a way to pass for an unlisted host without a genuine certificate or token, and found none.

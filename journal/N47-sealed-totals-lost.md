@@ -8,7 +8,7 @@ Status: partly fixed
 
 **Fix, in part.** A leader now opens nothing until the save has ended, and it has seen again that it leads. That costs little, since the record is appended by the same thread.
 A save that fails, as one does if etcd has not answered within a second, is tried three times in all. That can add 2 s. It is not tried for ever, since a store that refuses so large a value may still take the record.
-What is left is a store that loses the totals, or fails all three times. Nor is the save fenced, so a deposed leader's may land on top of its successor's.
+What is left is a store that loses the totals, or fails all three times. The save is now [fenced](N300-late-sealed-totals.md), and etcd has 4 s to answer.
 
 **Failed attempt.** The auditor opened a second pass of the very same set, with the old prices free, and the successor summed once more. With no home lost, the test's interval was fresh. But it took 26 exact openings, where 24 are promised in all, and the simulator's judge found three of the auditor's rules broken.
 With one home lost it was stale as before, and a fleet of any size loses some home between two passes. So it was left out.

@@ -93,7 +93,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N19](N19-time-ends-before-the-write.md) | rows whose time ended just before their writing began still appeared as fresh | fixed |
 | [N20](N20-small-cells-run-out-of-passes.md) | a very small cell under heavy faults runs out of time for its passes | open |
 | [N21](N21-claims-that-stop-the-market.md) | a revoked key's claim, a slow auditor, or a failover after an override stopped the market | fixed |
-| [N22](N22-false-word-of-an-override.md) | a thief's false word of an override keeps a ledger from being healed | partly fixed |
+| [N22](N22-false-word-of-an-override.md) | a thief's false word of an override keeps a ledger from being healed | fixed |
 | [N23](N23-refusal-beside-a-slow-auditor.md) | a large host's refusal stops all records while the auditor is slow | fixed |
 | [N37](N37-auditor-allows-more-than-promised.md) | the auditor opens 32 prices, and for sets that grow, where 24 and shrinking sets were promised | fixed |
 | [N38](N38-late-hold-bids-again.md) | a late hold makes a home show a bid that it did not make | fixed |
@@ -148,7 +148,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N152](N152-clock-forward-at-the-act.md) | a clock that stepped forward just after the act lost the new command | fixed |
 | [N153](N153-mistyped-interval.md) | a mistyped `interval` column added up the rows of all intervals | fixed |
 | [N154](N154-blueprint-and-late-setpoints.md) | the Home Assistant blueprint followed a late setpoint past its end | fixed |
-| [N160](N160-damaged-posts.md) | one flipped bit beside the ledger became a fresh, wrong price | partly fixed |
+| [N160](N160-damaged-posts.md) | one flipped bit beside the ledger became a fresh, wrong price | fixed |
 | [N161](N161-abandoned-posts.md) | a console that woke from a pause made abandoned posts, over newer ones | fixed |
 | [N162](N162-moved-posts.md) | moving the ledger dropped the posted prices, and moving back revived old ones | fixed |
 | [N163](N163-stream-of-a-new-chain.md) | after a new chain, a client that resumed the stream got no records | fixed |
@@ -180,7 +180,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N232](N232-recover-revokes-a-renewal.md) | `recover` revoked the running auditor's certificate, unasked | fixed |
 | [N240](N240-a-host-that-the-directory-lacks.md) | a leader that had lost everything wrote over the records of hosts that its directory lacked | partly fixed |
 | [N241](N241-a-granted-claim-in-a-key-change.md) | in a change of key, a new leader passed over a claim that most hosts had granted | fixed |
-| [N242](N242-made-up-homes-in-the-last-record.md) | a thief's last record can make the next leader wait for a directory that does not exist | open |
+| [N242](N242-made-up-homes-in-the-last-record.md) | a thief's last record can make the next leader wait for a directory that does not exist | fixed |
 | [N250](N250-a-start-by-a-wrong-clock.md) | the simulator's judge had no excuse for a host that started by a wrong clock | partly fixed |
 | [N251](N251-fresh-at-the-last-moment.md) | with a deadline of the whole period, a record that is committed at the last moment says fresh, and nobody acts on it | open |
 | [N252](N252-generators-out-leave-no-cover.md) | in a tiny fleet, generators that are taken out can leave the homes with no cover | open |
@@ -199,6 +199,9 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N350](N350-a-line-swallows-a-row.md) | a damaged line in `bids.csv` swallowed the next agent's row | partly fixed |
 | [N351](N351-nulls-in-parquet.md) | a null in a dictionary column of `bids.parquet` was read as another row's value | fixed |
 | [N352](N352-told-in-other-types.md) | equipment whose `told` used other types of number kept its host from starting | fixed |
+| [N300](N300-late-sealed-totals.md) | a deposed leader's sealed totals could replace its successor's | fixed |
+| [N301](N301-slow-etcd-disks.md) | with slow disks, no write to etcd was ever confirmed | fixed |
+| [N302](N302-a-claim-signed-again.md) | one host and a replaced key could alter the details of a claim | fixed |
 | [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
 | [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |
 | [T3](T3-fragile-tests.md) | other tests that failed now and then | fixed |

@@ -147,3 +147,13 @@ By the developer who made the fixes. Nobody else has checked them yet.
 |---|---|---|
 | `test_only_a_setpoint_that_has_to_be_cut_is_stale` | The battery is now the one that is cut, at its reserve, and the car stays fresh. It was the other way round | It asked for the very cut that `same_setpoint_or_none` forbids. That test now passes. A new one, with a battery, is expected to fail for what is left of N133 |
 | `test_a_generator_that_is_out_keeps_its_zero_in_a_later_interval` | It calls `resume_saved` with expired rows. Its checks are the same | `keep_switched_off`, which marked them expired, is gone |
+## Changes for N22, N190 and N242
+
+Made by the author of the fixes, and not yet reviewed.
+
+| test | change |
+|---|---|
+| `a_renewal_beside_the_backups_certificate` | It asked that the serial number be listed. It now asks that nodes refuse the certificate, for four roles and both kinds of renewal. The old assertion lives on in `so_is_its_token`, which is expected to fail |
+| `n242_a_thiefs_last_record` | The simulated revocation now also dates the directory, as a real one does |
+| `lost_just_after_the_thiefs_claim` | The thief's claim goes through the auditor's rule, and is no longer put straight into its log |
+| `an_empty_log_ends_that` | The key ends one interval later, since the leader no longer waits in the old case |
