@@ -14,7 +14,7 @@ Status: partly fixed
 
 **A second round.** Two kinds of certificate were still missed: a renewal with the same key, and a new key whose directory no node had got. On real processes, `revoke auditor-0` reported success and the replica went on countersigning.
 Now `revoke` also lists a date for the node, and nodes refuse any of its certificates from before then, known or not. The date is now or, with `--superseded`, that of the certificate which is spared. Later certificates are never dated before it.
-The tests are `revoked_with_its_node`, `as_superseded` and `another_restore`, which all failed before.
+The tests are `revoked_with_its_node`, `as_superseded` and `another_restore`, which all failed before. On real processes the replica is now cut off, and comes back with a new key.
 
 That makes the directory's format 8, with about 20 bytes for each node that has had a revocation. `--superseded` sets no date if the spared certificate is from an earlier release.
 If the authority's clock is over 30 days fast at a revocation, that node's later certificates are not valid until that much nearer the date, so it must be enrolled anew.
