@@ -15,7 +15,11 @@ Commit fd8d51c, "Record four lanes for open bugs, with seed 71017". All 49 defau
 
 The check knows a real home's bid only from the status that it publishes. Both lanes killed a home just after the record was sent, before it had published that gate's.
 The check then took the first status after the restart, which shows the devices' present limits, for the bid. Judged again with the bid in that home's journal, both histories break nothing.
-Then no interval of the 47 lanes was out of balance, and the worst price was 0.41% from the central solver's. The check's rule is unchanged, and can raise this false alarm again.
+Then no interval of the 47 lanes was out of balance, and the worst price was 0.41% from the central solver's.
+
+The check now copies each real home's saved bid. It uses that if the home is hit between a gate and its first status, and the base load in it is that gate's reading. No rule is eased.
+Both lanes were run again, on a busy machine, and broke nothing; they ended as `ERROR` for full cores. All 77 saved bids that had a status equalled it.
+With the statuses before each kill taken out of those histories, the old check broke D1 and D2 in `readings`, and the new one broke nothing.
 
 In 10 intervals of `limits`, the check could not solve the market again, since it lacked a bid. The default lanes do not aim at the open bugs, so this run does not clear them.
 

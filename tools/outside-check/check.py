@@ -13,6 +13,7 @@ import sys
 import zlib
 from pathlib import Path
 
+import internals
 import numpy as np
 import records
 from market import CAP, DEVICES, FLOOR, bids, connection, due, meter, per_device, power, solve, unscheduled
@@ -508,6 +509,25 @@ class Judge:
                 "D5", not expired.all(), "a hold does not expire early", t, f"{who}, fresh in {recent[-1]}"
             )
 
+    def bid_when_hit(self, i, n, shown_at):
+        """What a real home had saved, if it was hit before its first status of that gate.
+
+        After a restart, its status has its devices' present limits, which it never bid.
+        """
+        hits = [f["start"] for f in self.faults if i in f["hit"] and self.gate(n) <= f["start"] <= shown_at]
+        saved = [
+            data
+            for at, *whose, data in self.h["saved_bids"]
+            if whose == [i, n] and hits and self.gate(n) - 0.05 <= at <= min(hits)
+        ]
+        rows = internals.saved_bid(saved[-1]) if saved else []
+        if not rows or not np.isfinite([segment for _, *segment in rows]).all():
+            return None
+        if any(name == "base" and kw != meter(i, n) for name, kw, *_ in rows):
+            return None
+        self.counts["bids read from a home's journal"] += 1
+        return np.array([[self.agent(i), DEVICES.index(name), *segment] for name, *segment in rows])
+
     def mqtt(self):
         messages = [(t, topic.split("/"), payload) for t, topic, payload in self.h["mqtt"]]
         for (
@@ -522,13 +542,14 @@ class Judge:
                     is_of_this_gate = devices["base"]["bid"] and devices["base"]["bid"][0][0] == meter(i, n)
                 else:
                     is_of_this_gate = home["interval"] == n and not self.hit(i, t, t)
-                if is_of_this_gate and t < self.gate(n) + 6:
+                if is_of_this_gate and t < self.gate(n) + 6 and (i, n) not in self.home_bids:
                     rows = [
                         [self.agent(i), DEVICES.index(k), *segment]
                         for k, v in devices.items()
                         for segment in v["bid"]
                     ]
-                    self.home_bids.setdefault((i, n), np.array(rows))
+                    saved = self.bid_when_hit(i, n, t)
+                    self.home_bids[i, n] = np.array(rows) if saved is None else saved
                 shown = home["price"] is None or any(home["price"] == r["price"] for r in self.ledger)
                 self.hold(
                     "B7", shown, "a home shows only committed prices", t, f"{topic[1]}: {home['price']}"

@@ -34,6 +34,7 @@ class Clients:
         self.newest = {}
         if any(host.real for host in rig.H):
             self._start_mqtt()
+            rig.spawn(self._watch_saved_bids)
         for work in (self._feed_bids, self._watch_setpoints, self._read_audit, self._watch_load):
             rig.spawn(work)
         if self.history["connection"]:
@@ -157,6 +158,18 @@ class Clients:
                     (now() if rewound else found.st_mtime, host.i, zlib.compress(data, 1), rewound)
                 )
             time.sleep(0.015)
+
+    def _watch_saved_bids(self):
+        """A real home that is hit just after a gate may never publish that gate's bid."""
+        seen = set()
+        while not self.done:
+            n = self.rig.interval()
+            for host in (host for host in list(self.rig.H) if host.real):
+                with contextlib.suppress(OSError), internals.saved_bid_file(host.data, n).open("rb") as file:
+                    if (version := (os.fstat(file.fileno()).st_mtime, host.i, n)) not in seen:
+                        self.history["saved_bids"].append((*version, file.read()))
+                        seen.add(version)
+            time.sleep(0.05)
 
     # etcd, by its own API.
 

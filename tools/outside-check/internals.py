@@ -8,6 +8,7 @@ import re
 import sqlite3
 
 import msgspec
+import numpy as np
 
 # etcd keys.
 RECORDS, RECORDS_END = "/hushgrid/records/", "/hushgrid/records0"
@@ -47,6 +48,19 @@ def newest_journal_file(data_dir, kind):
     return max(
         (p for p in (data_dir / "journal" / kind).iterdir() if p.name.isdigit()), key=lambda p: int(p.name)
     )
+
+
+def saved_bid_file(data_dir, interval):
+    return data_dir / "journal/bids" / str(interval)
+
+
+def saved_bid(data):
+    """A row for each segment: (device's name, p_max, p_min, price_lo, price_hi)."""
+    decode = msgspec.msgpack.decode
+    _, entries = decode(data.split(b"\n", 1)[1][4:])  # after a header and a checksum
+    names, _, devices, *columns = decode(decode(entries["bids"])[1])
+    numbers = (np.frombuffer(column).tolist() for column in columns[:4])
+    return list(zip((names[d].split()[0] for d in np.frombuffer(devices, np.int32)), *numbers, strict=True))
 
 
 def altered(python, code):

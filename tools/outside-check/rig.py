@@ -39,7 +39,7 @@ peak_kw = 6
 capacity_kwh = 13.5
 max_kw = 5
 """
-LISTS = "acts api reads confirms mqtt audit logs exits clocks faults expected overloaded"
+LISTS = "acts api reads confirms mqtt saved_bids audit logs exits clocks faults expected overloaded"
 now = time.time
 
 
