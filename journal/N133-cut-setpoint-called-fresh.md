@@ -23,3 +23,5 @@ An independent review of the first fix read it for solar, cars and switched pump
 
 **No fix is left to try.** D3 allows two answers, and both were run. Take a car that was told 7 kW on an envelope of 2, because the battery gave 5, and a battery that has since reached its reserve.
 The same setpoints break the reserve. With none, the car charges flat out and breaks the envelope. Only a cut keeps both, so no rule can keep D3 and the owner's limits together.
+
+An independent review of the second fix, by reading, found no limit that a restart lets a device pass. The tests fail without the fix.

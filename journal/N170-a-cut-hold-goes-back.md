@@ -18,3 +18,5 @@ And holds were not saved, so a boot undid a cut that was made between two gates,
 **Afterwards.** Before holds were saved, an independent attack changed limits at random through an outage, on real processes, while hosts were stopped, killed, booted and paused, and then let stale records catch up. No cut was undone, and every hold expired on time.
 
 No fix is left to try. A disk that is full can't save a hold, so a boot then knows only the cuts at the gates that it has.
+
+An independent attack after holds were saved, on real processes, booted a home in an outage. It held, but see [N382](N382-an-earlier-hold-undoes-a-cut.md). The test of a saved hold fails without the fix.

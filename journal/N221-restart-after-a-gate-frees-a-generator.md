@@ -17,3 +17,5 @@ The first fix went by the note alone for that reason, but the first hold gave th
 An independent attack on the first fix, on real processes, restarted a generator that was out by SIGTERM, twice in one outage, and while it was silent. Each kept its zero. One that was put back while its agent was down ran again on the next record. The test fails without the fix.
 
 No fix is left to try.
+
+An independent review of the second fix, by reading, found nothing new for a home's agent. For custom equipment, see [N381](N381-equipment-says-who-is-out.md). The tests fail without the fix.

@@ -12,3 +12,5 @@ An interval was stale with `deadline` when its concentrator was killed, and anot
 **Test.** `test_nor_does_one_host_that_is_down_in_a_cell_that_moves`, in `tests/protocol/simulated/test_cells.py`.
 
 **Cost.** With a deadline under 30 s, a host that is slow to dial can miss the interval just before which its cell moved. One new field, in version 8 of the protocol.
+
+An independent attack, on real processes, paused a host for good, with a deadline of 4 s, and killed and restarted its concentrator at other phases. All 13 intervals were fresh, with every other home. The test fails without the fix.

@@ -11,4 +11,6 @@ It sent the closing, empty chunk 10 s later, got 202, and the generator went out
 
 **Test.** The second case in `tests/findings/test_n230_a_body_after_its_token.py`, which failed before. The tester's case now gets 401.
 
-**Cost.** None. Nobody else has attacked this fix.
+**Cost.** None.
+
+An independent attack, on real processes, held back a trailer, a chunk's extension, the last byte, padding, and a body after `100 Continue`. Each got 401. The test fails without the fix.

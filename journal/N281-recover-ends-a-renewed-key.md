@@ -11,4 +11,6 @@ A plain `recover` signed a directory that ended that key for good, and said so o
 
 **Test.** `a_renewal_that_has_superseded`, in `tests/findings/test_n190_n194_what_a_restored_authority_forgot.py`, whose two new cases failed before. The tester's cases now lose no interval and no home.
 
-**Cost.** None. Nobody else has attacked this fix.
+**Cost.** None.
+
+An independent attack, on real processes, renewed a coordinator and a host twice, and gave `recover` the superseded certificates. It signed nothing. But see [N384](N384-recover-drops-a-repeated-option.md). The test fails without the fix.

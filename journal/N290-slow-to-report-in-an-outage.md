@@ -17,3 +17,5 @@ That takes it up when it reports. The same goes for a record that leaves the hom
 **Cost.** A generator's agent that restarts between a gate and its pass sits that interval out if one of its units has yet to report. It used to bid a guess for that unit.
 
 A device that has not reported by the first gate still counts as silent, as [home.md](../docs/home.md#when-something-goes-wrong) says. It has no setpoint until its next fresh one.
+
+An independent attack, on real processes, restarted a home twice in one interval before its inverter had reported. It held from its first report. The tests fail without the fix.

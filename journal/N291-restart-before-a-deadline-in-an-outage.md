@@ -13,3 +13,5 @@ Devices take that up, marked stale, as they report. It replaces the home's own r
 **Test.** `tests/findings/test_n290_n291_a_restart_while_no_records_come.py`, from `takes_up_what_its_host_holds` on. The tester's case now stays at 2 kW.
 
 **Cost.** A setpoint that is taken up expires at the 13th gate, and not at that gate's deadline. A home that was down across a gate and has booted still holds nothing: that is [N9](N9-no-hold-after-a-restart.md).
+
+An independent attack, on real processes, restarted and booted homes that were paused, silent, cut, expiring or sitting out. It found [N380](N380-a-restart-ends-sitting-out.md) and [N382](N382-an-earlier-hold-undoes-a-cut.md). The tests fail without the fix.

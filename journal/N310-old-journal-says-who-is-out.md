@@ -12,3 +12,5 @@ A generator that had been taken out since the copy was told its least output, wh
 **Test.** `test_n310_*` in `tests/findings/test_n290_n291_a_restart_while_no_records_come.py`. Both cases failed before.
 
 **Cost.** None seen.
+
+An independent attack, on real processes, put a boot in place of the restart, and found [N381](N381-equipment-says-who-is-out.md). The tests fail without the fix.

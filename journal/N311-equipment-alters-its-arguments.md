@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `tests/findings/test_n311_equipment_that_alters_its_arguments.py`. All four failed before.
 
 **Cost.** One copy for each call, of 29 bytes a device for `act`.
+
+An independent review, by reading, found no other array that is shared. The tests fail without the fix.

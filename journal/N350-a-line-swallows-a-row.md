@@ -16,3 +16,5 @@ So is any agent that lacks a row which it had in the last whole file. The damage
 Only leaving out the whole host would cover it, and then one odd name of a device would cost every home there its place.
 
 **Cost.** A name with a zero byte, or with five unquoted commas, now leaves out the next agent too.
+
+An independent attack, on real processes, tried zeros and then 0xFF, and found [N383](N383-erased-flash-swallows-a-row.md). The tests fail without the fix.

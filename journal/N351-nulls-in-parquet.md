@@ -12,3 +12,5 @@ A null in a plain `device` column gave a device called `None`, and a column of b
 **Test.** `tests/findings/test_n350_to_n352_other_peoples_data.py`, which failed before.
 
 **Cost.** A row with a null device now leaves its agent out.
+
+An independent review, by reading, followed nulls in other types of column, and found nothing new. The tests fail without the fix.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `tests/findings/test_n350_to_n352_other_peoples_data.py`, which failed before.
 
 **Cost.** None seen. A journal that was already spoiled is not mended: delete it.
+
+An independent review, by reading, found nothing for an answer that is true. One that names a device twice is not refused. The tests fail without the fix.

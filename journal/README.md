@@ -202,6 +202,11 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N300](N300-late-sealed-totals.md) | a deposed leader's sealed totals could replace its successor's | fixed |
 | [N301](N301-slow-etcd-disks.md) | with slow disks, no write to etcd was ever confirmed | fixed |
 | [N302](N302-a-claim-signed-again.md) | one host and a replaced key could alter the details of a claim | fixed |
+| [N380](N380-a-restart-ends-sitting-out.md) | a home that sat out went back to its old setpoints when it restarted | fixed |
+| [N381](N381-equipment-says-who-is-out.md) | after a boot on an old disk, a hold started a generator that was out | partly fixed |
+| [N382](N382-an-earlier-hold-undoes-a-cut.md) | after a restart in an outage, the hold of the interval before undid a gate's cut | fixed |
+| [N383](N383-erased-flash-swallows-a-row.md) | a block of 0xFF in `bids.csv` swallowed the next agent's row | fixed |
+| [N384](N384-recover-drops-a-repeated-option.md) | `recover` used only the last `--certificate` or `--directory` | fixed |
 | [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
 | [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |
 | [T3](T3-fragile-tests.md) | other tests that failed now and then | fixed |

@@ -141,12 +141,18 @@ By someone who wrote none of them. Two were tightened, each with a case that fai
 
 ## For N133 and N221
 
-By the developer who made the fixes. Nobody else has checked them yet.
+By the developer who made the fixes. The verdicts below are by someone who wrote none of them.
 
 | test | change | why |
 |---|---|---|
 | `test_only_a_setpoint_that_has_to_be_cut_is_stale` | The battery is now the one that is cut, at its reserve, and the car stays fresh. It was the other way round | It asked for the very cut that `same_setpoint_or_none` forbids. That test now passes. A new one, with a battery, is expected to fail for what is left of N133 |
 | `test_a_generator_that_is_out_keeps_its_zero_in_a_later_interval` | It calls `resume_saved` with expired rows. Its checks are the same | `keep_switched_off`, which marked them expired, is gone |
+
+| test | verdict |
+|---|---|
+| `has_to_be_cut` | as strict. One device is still cut and stale, the other exact and fresh, and the status is checked before and after. The old case and `same_setpoint_or_none` could not both pass. A car's cut is still tested for a hold |
+| `keeps_its_zero_in_a_later_interval` | its checks are the same, but the test now marks the rows expired itself. That part of the product is covered by `test_n221_after_a_boot_*`, so together they are as strict |
+| `one_street.py`, `store_of`, and five marks of expected failure that were dropped | no limit, timing, workload or seed changed. Those five tests fail without the fixes |
 ## Changes for N22, N190 and N242
 
 Made by the author of the fixes, and not yet reviewed.

@@ -154,3 +154,16 @@ def test_n242_each_version_of_the_directory_is_dated(enrolled):
     enrolled.enroll(f"revoke {COORDINATOR} --compromised-since 0")
     enrolled.copy("directory.signed")
     assert began_at <= enrolled.membership(COORDINATOR).signed_at <= time.time()
+
+
+def test_n384_every_file_counts_when_an_option_is_given_twice(enrolled):
+    for name in (COORDINATOR, "host-1"):
+        enrolled.enroll(f"renew {name}")
+        enrolled.enroll(f"revoke {name} --superseded")
+    lost, recover = _restore(enrolled)
+    given = " ".join(
+        f"--certificate {lost / 'nodes' / name / 'node.crt'}" for name in (COORDINATOR, "host-1")
+    )
+    older = enrolled.grid / "directory.signed"
+    assert "no certificate" not in enrolled.enroll(f"{recover} --directory {older} {given} --drop-unknown")
+    assert len(_revoked(enrolled)) == 2

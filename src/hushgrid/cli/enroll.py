@@ -133,7 +133,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
             help="the first whose record the key may not sign; default: the next to close",
         )
     AUDITOR_ETCD.add_to(auditor)
-    files: dict[str, Any] = {"type": Path, "nargs": "+", "default": [], "metavar": "FILE"}
+    files: dict[str, Any] = {"type": Path, "nargs": "+", "action": "extend", "default": [], "metavar": "FILE"}
     recover.add_argument(
         "--directory", **files, help="nodes' directories, besides those of nodes that answer"
     )

@@ -140,7 +140,7 @@ class Household:
         """Between a restart and the next bid: the setpoints of the devices that have yet to be heard from."""
         self.bid_problem: str | None = None
         """Why the latest bid takes no part."""
-        self._awaits_fresh = False
+        self.awaits_fresh = False
         """It sat out a record. The host still has older setpoints, but the devices have been let go."""
 
     @property
@@ -176,11 +176,8 @@ class Household:
         with self._lock:
             lacked_envelope = self._agent[0] < 0
             self._learn_agent(setpoints)
-            if _are_fresh(setpoints):
-                self._awaits_fresh = False
-            elif self.bid_problem and setpoints.hash is not None:
-                self._awaits_fresh = True
-            given_kw = {} if self._awaits_fresh else _given_kw(setpoints)
+            self.awaits_fresh |= bool(self.bid_problem) and setpoints.hash is not None
+            given_kw = self._to_follow_kw(setpoints)
             if lacked_envelope or self._resuming_kw is not None or self._bid_left_s() < 0:
                 self._rebid()
             self._accept(setpoints, self._bid_left_s() if left_s is None else min(left_s, self._bid_left_s()))
@@ -202,7 +199,7 @@ class Household:
             self._learn_agent(setpoints)
             self._accept(setpoints, left_s)
             self._bid_at = self._now() + left_s - self._period_s
-            self._resuming_kw = _given_kw(setpoints)
+            self._resuming_kw = self._to_follow_kw(setpoints)
             for name, device in self._devices.items():
                 device.held_kw = None
                 device.port.offered_kw = _offered_kw(bids, _label(name, device))
@@ -264,6 +261,10 @@ class Household:
         """Its envelope goes by its number."""
         if self._agent[0] < 0 and len(setpoints.agent):  # it has not bid since a restart
             self._agent = setpoints.agent[:1]
+
+    def _to_follow_kw(self, setpoints: Setpoints) -> dict[str, float]:
+        self.awaits_fresh &= not _are_fresh(setpoints)
+        return {} if self.awaits_fresh else _given_kw(setpoints)
 
     def _accept(self, setpoints: Setpoints, left_s: float) -> None:
         if (latest := self._latest) and latest.interval != setpoints.interval:

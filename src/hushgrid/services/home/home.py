@@ -114,6 +114,9 @@ class _Home:
             objection=lambda bids: rating_problem(bids, membership.fleet.rating_of),
             since_gate_s=self._since_gate_s,
         )
+        self._let_go = config.host.data_dir / "let-go"
+        """This file is there while the household awaits a fresh setpoint, so that no restart ends that."""
+        self._household.awaits_fresh = self._let_go.exists()
         only_generators = all(isinstance(port.model, Generator) for port in ports.values())
         self.take_outlook = None if only_generators else self._household.take_outlook
         """No home is exempt, whatever its devices: the operator could tell which have nothing to steer."""
@@ -161,6 +164,11 @@ class _Home:
             self._household.resume(setpoints, lasts_s, bids)
         if left_s is not None:
             self._fresh_until.note(setpoints.interval, left_s)
+        with contextlib.suppress(OSError):  # it is tried again with the next setpoints
+            if not self._household.awaits_fresh:
+                self._let_go.unlink(missing_ok=True)
+            elif not self._let_go.exists():
+                replace_file(self._let_go, b"", private=True)
 
     def resume_saved(self, setpoints: Setpoints) -> None:
         """After a restart. As stale, unless more than the wall clock says that their interval goes on."""

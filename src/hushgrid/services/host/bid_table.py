@@ -4,6 +4,7 @@ So a CSV row is one line, whatever its quotes say, and bytes that are not UTF-8 
 """
 
 import csv
+import io
 import os
 from collections import Counter
 from collections.abc import Sequence
@@ -67,9 +68,11 @@ def _refuse_mistyped_interval(names: list[str]) -> None:
 
 
 def _read_csv(path: Path) -> BidTable:
-    with path.open(encoding="utf-8-sig", errors="replace") as file:
-        every_line = file.read().split("\n")
+    with path.open("rb") as file:
+        data = io.BytesIO(file.read().replace(b"\xff\xff\xff", b"\0\0\0"))  # erased flash is like zeros
         found = os.fstat(file.fileno())
+    with io.TextIOWrapper(data, "utf-8-sig", errors="replace") as text:
+        every_line = text.read().split("\n")
     lines = [line for line in every_line if line.strip()]
     if has_end := bool(lines) and lines[-1].strip() == END:
         lines.pop()
@@ -90,8 +93,8 @@ def _read_csv(path: Path) -> BidTable:
             cells = (cells + [""] * len(header))[: len(header)]
         rows.append(cells)
         numbers.append(in_file)
-        if "\0" in line or (number in broken and widths[-1] >= 2 * len(header) - 1):
-            broken[number + 1] = broken.setdefault(number, "it has zero bytes, as after a power cut")
+        if "\0" in line or (number in broken and (UNREADABLE in line or widths[-1] >= 2 * len(header) - 1)):
+            broken[number + 1] = broken.setdefault(number, "it has zero bytes or 0xFF, as after a power cut")
             swallowed.add(number + 1)
             rows.append([""] * len(header))
             numbers.append(in_file)

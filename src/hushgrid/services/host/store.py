@@ -168,6 +168,8 @@ class Store:
         self._told_is_of_this_chain = False
         """The note and the journal each belong to one chain, but equipment outlives it."""
         self._told_stands_until = -math.inf
+        self._taken_up_in: int | None = None
+        """Until the first hold: the interval by whose gate `to_take_up` has cut the setpoints."""
         self._known = Bids.from_rows([])
         """The devices' limits, as of the newest read."""
         self._lines: dict[int, Record] = {}
@@ -280,6 +282,7 @@ class Store:
             return None
         last = self._cut_at_each_gate(last, schedule, agents) or last
         last = last.select(among(last.agent, agents))
+        self._taken_up_in = started_in if len(last.agent) else None
         stale_for = np.maximum(1, last.stale_for + np.int32(interval - last.interval))
         expired = last.expired | (stale_for > self._expire_after) | is_doubtful
         held = replace(last, interval=interval, hash=None, stale_for=stale_for, expired=expired)
@@ -408,6 +411,9 @@ class Store:
         self._journal.prepare()
 
     def hold(self, job: Hold) -> None:
+        taken_up_in, self._taken_up_in = self._taken_up_in, None
+        if job.interval < job.started_in == taken_up_in:
+            return  # the devices already hold, within the limits of a later gate
         if (told := self._told) and job.interval < 0 and not self._told_is_of_this_chain:
             ages_s = np.nan_to_num(self._senses.wall() - told.acted_at)
             age = min(int(ages_s.max(initial=0.0) // job.period_s), self._expire_after + 1)
@@ -693,9 +699,14 @@ class Store:
         return setpoints
 
     def _switched_off_now(self) -> tuple[int, ...]:
-        if self._told and self._told_is_noted and self._complete_through < math.inf:
-            return self._told.switched_off
-        return self._switched_off(self._head)
+        told, head = self._told if self._complete_through < math.inf else None, self._head
+        if told and self._told_is_noted:
+            return told.switched_off
+        if told is None or (head and head.interval > told.interval):
+            return self._switched_off(head)
+        # Equipment may leave that list empty, but a generator that has been told to run is not out.
+        running = told.agent[told.setpoint_kw != 0].tolist()
+        return tuple(sorted({*told.switched_off, *self._switched_off(head)}.difference(running)))
 
     def _switched_off(self, record: Record | None) -> tuple[int, ...]:
         """The generators that are out, once a schedule lacks them. No record can do that to a home."""
