@@ -207,6 +207,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N382](N382-an-earlier-hold-undoes-a-cut.md) | after a restart in an outage, the hold of the interval before undid a gate's cut | fixed |
 | [N383](N383-erased-flash-swallows-a-row.md) | a block of 0xFF in `bids.csv` swallowed the next agent's row | fixed |
 | [N384](N384-recover-drops-a-repeated-option.md) | `recover` used only the last `--certificate` or `--directory` | fixed |
+| [N370](N370-new-terms-in-mid-clearing.md) | new terms in mid-clearing left every home of a fresh record without a setpoint | fixed |
 | [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
 | [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |
 | [T3](T3-fragile-tests.md) | other tests that failed now and then | fixed |

@@ -72,7 +72,7 @@ class DevicePass:
         columns = Columns.of(len(announce.probes), announce.fanout, fleet.agents)
         self._setting = Setting(context, membership, announce, fleet, wiring, columns, self.alive)
         self._frozen = context.save(FreezeBids(announce.interval, wiring.agent_numbers, read_by))
-        self._noted = context.save(NotePass(announce, wiring.agent_numbers))
+        self._noted = context.save(NotePass(announce, wiring.agent_numbers, fleet))
         self._neighbours = Neighbours(context, wiring, announce, self.alive)
         masks = Masks(context.entropy(KEY_BYTES), with_checksum=True)
         self._secret = SecretRounds(wiring, columns.secret, masks, columns.canaries + 1)
@@ -150,7 +150,7 @@ class DevicePass:
             return left_s
         if not self._noted.done:
             return math.inf
-        if self._noted.error:
+        if self._noted.error or not self._noted.result():
             return self._refuse("journal_failed")
         heard = (self._secret.heard.round >= 0) & self.alive[self.wiring.into.local_index]
         self._answer.give(m.Present(self.announce.pass_id, pack(self.alive.copy()), pack(heard)))

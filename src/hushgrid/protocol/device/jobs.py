@@ -89,11 +89,13 @@ class FreezeBids(Job[FrozenBids | None]):
 
 
 @dataclass(eq=False)
-class NotePass(Job[None]):
-    """Put the frozen bids on disk, and the announcement of a pass that they go into."""
+class NotePass(Job[bool]):
+    """Put the frozen bids on disk, and the announcement of a pass that they go into. False if they can't."""
 
     announce: Announce
     agents: Index
+    fleet: Fleet
+    """Of the announcement's directory, which may no longer be the newest."""
 
 
 @dataclass(eq=False)

@@ -101,8 +101,8 @@ class Host(Driver):
                 return self._store.forget_bids(first_to_come)
             case jobs.FreezeBids(interval, agents, read_by):
                 return self._store.freeze(interval, agents, read_by)
-            case jobs.NotePass(announce, agents):
-                return self._store.note(announce, agents)
+            case jobs.NotePass(announce, agents, fleet):
+                return self._store.note(announce, agents, fleet)
             case jobs.FollowRecord():
                 return self._store.follow(job)
             case jobs.Hold():

@@ -35,6 +35,7 @@ from typing import NamedTuple, TypeVar
 import msgspec
 import numpy as np
 
+from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.bids import Bids
 from hushgrid.market.dispatch import Schedule, cut_to, dispatch
 from hushgrid.market.outlook import HOUR, SignedOutlook
@@ -361,13 +362,14 @@ class Store:
         retired = agents[~is_new & ~active.take(agents, mode="clip")]
         return np.concatenate([retired[~among(retired, frozen.whole.agent)], agents[is_new]])
 
-    def note(self, announce: Announce, agents: Index) -> None:
+    def note(self, announce: Announce, agents: Index, fleet: Fleet) -> bool:
         interval = announce.interval
         if (frozen := self._saved_bids(interval)) is None:
-            return  # so the host refuses this pass
-        if not frozen.for_a_pass(frozen.sound).came_from(announce, self._membership.fleet):
+            return False
+        if not frozen.for_a_pass(frozen.sound).came_from(announce, fleet):
             self.outlook_problem = _OTHER_OUTLOOK
-            return log.warning("this host sits out interval %d: %s", interval, _OTHER_OUTLOOK)
+            log.warning("this host sits out interval %d: %s", interval, _OTHER_OUTLOOK)
+            return False
         self.outlook_problem = None
         self._flush()
         frozen = self._frozen
@@ -384,6 +386,7 @@ class Store:
         self._on_disk = frozen
         if self._awaiting_pass and self._awaiting_pass[0].interval == interval:
             self._awaiting_pass = None
+        return True
 
     def follow(self, job: FollowRecord) -> None:
         record, entry = job.record, msgspec.msgpack.encode(job.signed)
