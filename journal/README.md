@@ -208,6 +208,12 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N383](N383-erased-flash-swallows-a-row.md) | a block of 0xFF in `bids.csv` swallowed the next agent's row | fixed |
 | [N384](N384-recover-drops-a-repeated-option.md) | `recover` used only the last `--certificate` or `--directory` | fixed |
 | [N370](N370-new-terms-in-mid-clearing.md) | new terms in mid-clearing left every home of a fresh record without a setpoint | fixed |
+| [N371](N371-a-record-after-the-hold.md) | a record that came after the deadline's hold was cut to a second bid, and called fresh | fixed |
+| [N372](N372-a-transaction-that-outlives-the-stay.md) | a car that came back was held at 0 A, if its charger kept the transaction | fixed |
+| [N373](N373-solar-keeps-a-batterys-room.md) | after a restart, an inverter kept a battery's share of the envelope | fixed |
+| [N374](N374-a-lone-generators-envelope.md) | a home with only a generator was commanded past its envelope in a long shortage | fixed |
+| [N375](N375-a-cars-share-of-the-time.md) | a car below its least current had its share of the time again with each command | fixed |
+| [N376](N376-relays-open-without-a-broker.md) | an outage of the home's broker short-cycled an SG-Ready pump | fixed |
 | [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
 | [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |
 | [T3](T3-fragile-tests.md) | other tests that failed now and then | fixed |

@@ -16,6 +16,7 @@ Rules:
   their offers: see `generator`. Those count once the next record says the same, even with nothing to hold.
 - A generator that the operator has taken out is commanded zero, whatever its limits and its readings.
 - After a restart, a setpoint is taken up under the terms of its interval. It is stale while it has to be cut.
+- A hold reads a second bid. A record that comes after it goes back to the first, or is taken up likewise.
 - Renewal stops when the host stops speaking. If this whole process dies, the last command runs out by itself.
 """
 
@@ -23,6 +24,7 @@ import logging
 import math
 import threading
 import time
+from collections import deque
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
@@ -50,6 +52,7 @@ _GATE_JITTER_S = 0.5
 _GATE_OVERDUE_S = 5.0
 _PROMPT_CLEARING_S = GRACE_S / 2
 _MAX_SEGMENTS = 64
+_MAX_BIDS_KEPT = 8
 _SAME_KW = 0.001
 _FUSE_SHARE_TO_PLAN_ON = 0.6
 """The rest is for the load that nobody steers."""
@@ -83,7 +86,7 @@ class _Device:
     problem: str | None = None
     held_kw: float | None = None
     is_resumed: bool = False
-    """Its setpoint was taken up after a restart, so `bid` is not the one that it came from."""
+    """Its setpoint was taken up late, as after a restart, so `bid` is not the one that it came from."""
     paused: bool = False
     narrowed: list[Segment] | None = None
     """The part of a generator's bid that it may hold within, while a shortage or a surplus lasts."""
@@ -124,6 +127,8 @@ class Household:
         self._interval = 0
         self._bid_room_kw = math.inf, math.inf
         """Of the latest bid: see `_room_kw`."""
+        self._bids_made: deque[tuple[float, list[list[Segment]]]] = deque(maxlen=_MAX_BIDS_KEPT)
+        """For this interval: when each lapses, and every device's part."""
         self._lock = threading.Lock()
         self._bid_at = self._acted_at = -math.inf
         self._latest: Setpoints | None = None
@@ -148,6 +153,10 @@ class Household:
         """With any device, at the latest bid."""
         return any(device.problem for device in self._devices.values())
 
+    def take_terms(self, terms: HomeTerms) -> None:
+        """For a household that takes no outlook, and so no fee. It still has its envelope."""
+        self.take_outlook(FIRST_OUTLOOK, replace(terms, fee=0.0))
+
     def take_outlook(self, outlook: SignedOutlook, terms: HomeTerms) -> None:
         with self._lock:
             self._outlook, self._terms = outlook, terms
@@ -157,9 +166,12 @@ class Household:
             if self._is_fresh() and self._bid_at <= self._acted_at:
                 self._fresh_until = self._now() + min(_PROMPT_CLEARING_S, self._period_s / 10)
             has_readings = self._has_readings()
+            if interval != self._interval:
+                self._bids_made.clear()
             self._interval = interval
             self._agent = agents[:1] if len(agents) else self._agent
             self._rebid()
+            self._bids_made.append((self._bid_at + self._period_s, self._present_bids()))
             self._command()
             bids = self._rows() if len(agents) else to_bids([])
             if len(agents) and any(device.narrowed for device in self._devices.values()):
@@ -187,6 +199,8 @@ class Household:
                 device.held_kw = given_kw.get(_label(name, device), otherwise_kw)
                 if device.is_unsteered:
                     device.held_kw = None
+            if _are_fresh(setpoints) and setpoints.interval == self._interval and self._cuts_a_setpoint():
+                self._go_back_to_their_bid()
             self._command()
 
     def resume(self, setpoints: Setpoints, left_s: float, bids: Bids | None = None) -> None:
@@ -285,13 +299,46 @@ class Household:
             with suppress(DeviceProblem):
                 device.bid = _checked_bid(device.port, outlook)
                 device.held_kw, device.problem = resuming_kw.pop(label), None
-                device.is_resumed = True
-                if isinstance(device.port.model, BaseLoad):  # a reading is no limit
-                    device.bid = [fixed(device.held_kw)]
-                elif isinstance(device.port.model, Car | Solar) and self._is_fresh():
-                    device.bid = _reaching(device.bid, device.held_kw)
+                self._mark_resumed(device)
         if len(resuming_kw) < awaited:
             self._command()
+
+    def _mark_resumed(self, device: _Device) -> None:
+        if device.held_kw is None:
+            return
+        device.is_resumed = True
+        if isinstance(device.port.model, BaseLoad):  # a reading is no limit
+            device.bid = [fixed(device.held_kw)]
+        elif isinstance(device.port.model, Car | Solar) and self._is_fresh():
+            device.bid = _reaching(device.bid, device.held_kw)
+
+    def _go_back_to_their_bid(self) -> None:
+        """Any that has not lapsed is safe. The fuse still goes by the newest reading."""
+        present = self._present_bids()
+        for lapses_at, bids in reversed(self._bids_made):
+            if self._now() < lapses_at:
+                self._put_back(bids)
+                if not self._cuts_a_setpoint():
+                    return
+        self._put_back(present)
+        for device in self._devices.values():
+            self._mark_resumed(device)
+
+    def _present_bids(self) -> list[list[Segment]]:
+        return [device.bid_or_guess for device in self._devices.values()]
+
+    def _put_back(self, bids: list[list[Segment]]) -> None:
+        for device, bid in zip(self._devices.values(), bids, strict=True):
+            if not device.is_unsteered:
+                device.bid, device.port.offered_kw = bid, -float(limits_kw(bid)[0])
+
+    def _cuts_a_setpoint(self) -> bool:
+        return any(map(_is_cut, self._devices.values(), self._powers_kw()))
+
+    def _powers_kw(self) -> list[float]:
+        rows = self._rows()
+        held_kw = np.array([device.held_kw or 0.0 for device in self._devices.values()])
+        return list(map(float, held_within(rows, rows.device, held_kw)))
 
     def _rebid(self) -> None:
         self._resuming_kw = None
@@ -391,9 +438,7 @@ class Household:
         period_ends_at = self._period_ends_at - self._set_back.seconds()
         ends_at = self._wall() + self._bid_left_s() if stale else period_ends_at
         is_out = self._is_switched_off()
-        rows = self._rows()
-        held_kw = np.array([device.held_kw or 0.0 for device in self._devices.values()])
-        powers_kw = held_within(rows, rows.device, held_kw).tolist()
+        powers_kw = self._powers_kw()
         spare_kw = self._spare_kw(powers_kw)
         left_s = self._bid_left_s() if stale else self._period_over_at - self._now()
         for device, power_kw in zip(self._devices.values(), powers_kw, strict=True):
@@ -403,7 +448,7 @@ class Household:
                 device.port.command = None
             else:
                 device.port.spare_kw = spare_kw
-                is_stale = stale or _is_cut(device, power_kw)
+                is_stale = stale or (device.is_resumed and _is_cut(device, power_kw))
                 device.port.give(Command(power_kw, is_stale, ends_at, ends_at + GRACE_S), left_s)
 
     def _spare_kw(self, powers_kw: list[float]) -> float:
@@ -440,8 +485,7 @@ def _reaching(bid: list[Segment], setpoint_kw: float) -> list[Segment]:
 
 
 def _is_cut(device: _Device, power_kw: float) -> bool:
-    """Since a restart."""
-    return device.is_resumed and abs(power_kw - (device.held_kw or 0.0)) > _SAME_KW
+    return device.held_kw is not None and abs(power_kw - device.held_kw) > _SAME_KW
 
 
 def _offered_kw(bids: Bids | None, label: str) -> float:

@@ -57,6 +57,8 @@ _METERING = {
 }
 _IN_A_TRANSACTION = {"Charging", "SuspendedEV", "SuspendedEVSE"}
 """In any other status it draws nothing before a `StartTransaction`, which has a timestamp."""
+_UNPLUGGED = "ev side disconnected"
+"""What a charger should add to its status if the car leaves and its transaction goes on."""
 _ACCEPTED = {"status": "Accepted"}
 
 # The library logs every frame, and those would put the car's usage in the system log.
@@ -175,7 +177,7 @@ class Charger(ChargePoint):
 
     def _see_whether_it_obeys(self) -> None:
         sent = self._sent
-        is_at_zero = sent and time.time() < sent.valid_until and self._current(sent)[1] <= 0
+        is_at_zero = sent and time.time() < sent.valid_until and self._is_at_zero(sent)
         if not is_at_zero or self._refused_at is not None or self._session.status != "Charging":
             self._obeyed_at = uptime()
         elif uptime() - self._obeyed_at > _OBEYS_WITHIN_S:
@@ -193,13 +195,8 @@ class Charger(ChargePoint):
     def _zone(self) -> str:
         return "" if self._session.is_in_local_time else "Z"
 
-    def _current(self, command: Command) -> tuple[float, float]:
-        """Amps, and for how much longer. That counts from the command, so sending it again adds nothing."""
-        amps, share = map(float, self._car.current(command.setpoint_kw))
-        if not 0 < share < 1:
-            return amps, math.inf if share > 0 else 0.0
-        age_s = self._port.command_age_s
-        return amps, max(1.0, share * (command.ends_at - time.time() + age_s)) - age_s
+    def _is_at_zero(self, sent: Command) -> bool:
+        return sent.setpoint_kw <= 0 or uptime() >= self._session.time_share.off_at
 
     def _tell_time(self) -> str:
         self._told_offset_s = _clock_offset_s()
@@ -246,7 +243,8 @@ class Charger(ChargePoint):
             await self._ask(call.ClearChargingProfile(id=PROFILE_ID))
             return
         self._sent_ahead_s, self._sent_zone = self._ahead_s(), self._zone()
-        amps, on_s = self._current(command)
+        amps, share = map(float, self._car.current(command.setpoint_kw))
+        on_s = self._session.time_share.follow(share, uptime(), command.ends_at - time.time())
         self._turn_off_at = uptime() + on_s if on_s > 0 else math.inf
         for level in self._stack_levels:
             limit = profile(amps, on_s, command, time.time(), self._sent_ahead_s, level, self._sent_zone)
@@ -286,8 +284,12 @@ class Charger(ChargePoint):
         return call_result.Authorize(_ACCEPTED)
 
     @on("StatusNotification")
-    def _on_status(self, connector_id: int, status: str, timestamp: str = "", **_: object) -> object:
+    def _on_status(
+        self, connector_id: int, status: str, timestamp: str = "", info: str = "", **_: object
+    ) -> object:
         self._read_clock(timestamp)
+        if status == "SuspendedEV" and _UNPLUGGED in info.lower():
+            status = "Available"
         if connector_id == self._connector:
             self._session.set_status(status, time.time())
         return call_result.StatusNotification()

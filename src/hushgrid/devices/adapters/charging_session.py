@@ -13,6 +13,7 @@ from typing import Any, NamedTuple
 
 from hushgrid.devices.adapters.port import Port, uptime
 from hushgrid.devices.adapters.settings import ChargerConfig
+from hushgrid.devices.adapters.time_share import TimeShare
 from hushgrid.devices.choices import next_time
 from hushgrid.devices.models.model import METER_SLACK
 
@@ -21,6 +22,7 @@ _PLUGGED_IN = {"Preparing", "Charging", "SuspendedEV", "SuspendedEVSE"}
 _BETWEEN_TRANSACTIONS = {"Available", "Reserved", "Preparing", "Finishing"}
 _ENERGY, _POWER = "Energy.Active.Import.Register", "Power.Active.Import"
 _LEAST_SPAN_S = 20.0
+_SHORTEST_TRIP_S = 60.0
 _POWER_KEPT_S = 60.0
 _QUEUE_EMPTIED_S = 60.0
 _JITTER_S = 2.0  # timestamps may be in whole seconds, and take a while to come
@@ -52,6 +54,8 @@ class _Register:
 class ChargingSession:
     def __init__(self, config: ChargerConfig, port: Port) -> None:
         self.status: str | None = None
+        self._status_since = math.inf
+        self.time_share = TimeShare()
         self._config, self._port = config, port
         self._has_car = False
         self.knows_clock = False
@@ -127,9 +131,23 @@ class ChargingSession:
             self._span_start = None
             if status in _BETWEEN_TRANSACTIONS:
                 self._start_afresh()
+            elif status in _PLUGGED_IN and self._may_have_been_away(wall_s):
+                self._count_afresh()
+            self._status_since = wall_s
         self.status = status
         self._has_car = status in _PLUGGED_IN
         self._set_departure(wall_s)
+
+    def _may_have_been_away(self, wall_s: float) -> bool:
+        """A charger may keep its transaction while the car is unplugged, and only say `SuspendedEV`.
+
+        It says the same of a pause. So the count stands while it is of use to the car, or the pause is brief.
+        """
+        if self.status != "SuspendedEV":
+            return False
+        has_had_all = not self._port.latest("needed_kwh")
+        was_long = wall_s - self._status_since >= _SHORTEST_TRIP_S
+        return 0 < self._leaves_at <= wall_s or (has_had_all and was_long)
 
     def start_transaction(self, transaction: int, meter_start_kwh: float) -> None:
         self._start_afresh()

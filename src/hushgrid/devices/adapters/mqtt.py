@@ -215,10 +215,10 @@ class Bridge:
 
     async def _switch(self, client: aiomqtt.Client, switched: dict[str, str]) -> None:
         for relays in self._relays:
-            for topic, payload in relays.messages(time.monotonic(), time.time()).items():
+            for topic, payload in relays.messages(now_s := time.monotonic(), time.time()).items():
                 if switched.get(topic) != payload:
                     await client.publish(topic, payload, qos=1)
-                    switched[topic] = payload
+                    switched[topic], relays.told_at[topic] = payload, now_s
 
 
 def _own_sources(config: MqttConfig, device: Device) -> list[tuple[str, Source]]:

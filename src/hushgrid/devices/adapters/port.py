@@ -127,11 +127,6 @@ class Port:
         return command, given.at + given.lasts_s - self._now()
 
     @property
-    def command_age_s(self) -> float:
-        given = self._given_command
-        return 0.0 if given is None else self._now() - given.at
-
-    @property
     def has_reported_power(self) -> bool:
         return self._last_power is not None
 

@@ -4,6 +4,7 @@ Rules, after the label's own:
 - The pump stays on or off for `least_run_min`. Its model is told, so that it bids no other power meanwhile.
 - A block lasts two hours at most, and there are three a day at most. Otherwise "off" is normal operation.
 - Without a command, both relays are open, and the pump follows its own thermostat.
+- They open by themselves after 30 s with no message, and a pump that was on then rests.
 - A restart opens them too, so a pump that was on or resting then rests. No clock can be trusted to say
   how long ago the last block was, so our own start counts as one.
 """
@@ -18,6 +19,7 @@ _BLOCKED, _NORMAL = 1, 2
 _CONTACTS = {1: (True, False), 2: (False, False), 3: (False, True), 4: (True, True)}
 _LONGEST_BLOCK_S = 2 * 3600
 _BETWEEN_BLOCKS_S = 8 * 3600
+_OPEN_AFTER_S = 30.0
 _NEARLY_OVER_S = 30.0
 """A switch comes a little after a gate, so its time is up a little after another."""
 
@@ -31,6 +33,8 @@ class Relays:
         self._state = _NORMAL
         self._blocked_at = -math.inf
         self._has_started = False
+        self.told_at = dict.fromkeys(config.relays, math.inf)
+        """When each last had a message. Whoever sends them keeps this."""
 
     def messages(self, now_s: float, wall_s: float) -> dict[str, str]:
         """Call often. The payload for each relay's topic, in the order to send them: opening first."""
@@ -45,7 +49,11 @@ class Relays:
     def _next_state(self, now_s: float, wall_s: float) -> int:
         pump = self._port.model
         assert isinstance(pump, SwitchedHeatPump)
-        free_at = now_s + 60 * float(pump.least_run_min)
+        least_run_s = 60 * float(pump.least_run_min)
+        free_at = now_s + least_run_s
+        if (opened_at := min(self.told_at.values()) + _OPEN_AFTER_S) <= now_s:
+            self._state = _NORMAL
+            self._switch(False, opened_at + least_run_s)
         if not self._has_started:
             self._has_started, self._blocked_at = True, now_s
             self._free_at = free_at if self._port.kept.get("must_rest") else now_s

@@ -64,6 +64,7 @@ class SunSpecLink:
         self._over_mqtt = {reading for reading, _ in device.sources}
         self._is_battery = isinstance(device.port.model, Battery)
         self._sent: Command | None = None
+        self._sent_spare_kw = math.inf
         self._told_kw = -math.inf
         """What it was last steered to, which is infinite if it was let go."""
         self._available_kw = 0.0
@@ -101,7 +102,7 @@ class SunSpecLink:
         while not stopping:
             await asyncio.sleep(POLL_S)
             stopping = stop.is_set()
-            if self._command() != self._sent:
+            if (self._command(), self._port.spare_kw) != (self._sent, self._sent_spare_kw):
                 await asyncio.to_thread(self._follow, registers)
             if time.monotonic() - read_at >= _READ_EVERY_S and not stopping:
                 read_at = time.monotonic()
@@ -112,7 +113,7 @@ class SunSpecLink:
         return command if command is not None and time.time() < command.valid_until else None
 
     def _follow(self, registers: Registers) -> None:
-        command = self._command()
+        command, self._sent_spare_kw = self._command(), self._port.spare_kw
         told_kw = -math.inf if command is None else self._power_to_tell_kw(command)
         if command is not None and math.isfinite(told_kw):
             registers.steer(self._is_battery, told_kw, command.valid_until - time.time())

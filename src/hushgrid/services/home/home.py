@@ -142,6 +142,8 @@ class _Home:
 
     def bids(self, interval: int, agents: Index) -> Bids:
         self.adapters.catch_up()
+        if not self.take_outlook:
+            self._household.take_terms(self._membership.fleet.terms_at(interval))
         bids = self._household.bids(interval, agents)
         no_gate_has_closed = self._since_gate_s(interval) > self.world.now() - self._started_at
         if no_gate_has_closed and not self._has_bid and self._household.has_a_problem and not self._is_paused:
@@ -198,9 +200,11 @@ class _Home:
     def _recall_gate(self, interval: int) -> Bids | None:
         """Gives the household the outlook and terms that it had before a restart. Returns what it bid."""
         saved = self._saved_bids(interval) or self._saved_bids(interval - 1)
+        terms = self._membership.fleet.terms_at(interval)
         if self.take_outlook:
-            outlook = saved.outlook if saved and saved.outlook else FIRST_OUTLOOK
-            self.take_outlook(outlook, self._membership.fleet.terms_at(interval))
+            self.take_outlook(saved.outlook if saved and saved.outlook else FIRST_OUTLOOK, terms)
+        else:
+            self._household.take_terms(terms)
         return saved.whole if saved else None
 
     def _left_s(self, interval: int) -> float | None:
