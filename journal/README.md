@@ -214,6 +214,11 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N374](N374-a-lone-generators-envelope.md) | a home with only a generator was commanded past its envelope in a long shortage | fixed |
 | [N375](N375-a-cars-share-of-the-time.md) | a car below its least current had its share of the time again with each command | fixed |
 | [N376](N376-relays-open-without-a-broker.md) | an outage of the home's broker short-cycled an SG-Ready pump | fixed |
+| [N340](N340-a-suspended-machine.md) | a host that had been suspended took an old record as fresh | fixed |
+| [N341](N341-a-suspended-home.md) | after a suspension, old setpoints stayed fresh, and bids were late or from old readings | fixed |
+| [N342](N342-left-out-after-a-suspension.md) | after a suspension, a host or a whole cell seemed to have a wrong clock | fixed |
+| [N343](N343-a-suspended-console.md) | a console that had been suspended kept the old time for two records | fixed |
+| [N344](N344-resumed-with-the-old-time.md) | a machine that resumes with its wall clock behind takes an old record as fresh | open |
 | [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
 | [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |
 | [T3](T3-fragile-tests.md) | other tests that failed now and then | fixed |

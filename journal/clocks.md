@@ -65,6 +65,7 @@ no certificates, and plays a year out too, with two coordinators and two auditor
 
 ## Where it ends
 
+- A jump may also be a machine that was suspended: see [N340](N340-a-suspended-machine.md).
 - The hosts' clock and one other that are ahead together are believed. The leader's and the auditor's are not: see [S10](S10-wrong-clocks-use-up-the-future.md).
 - A host may read its bid up to 10 s from the gate, and at most a quarter of a period early (1 s, if that is more).
 - A clock that is outside its certificate's dates, 30 days before it was issued or a year after, costs the node its links. The

@@ -163,3 +163,20 @@ Made by the author of the fixes, and not yet reviewed.
 | `n242_a_thiefs_last_record` | The simulated revocation now also dates the directory, as a real one does |
 | `lost_just_after_the_thiefs_claim` | The thief's claim goes through the auditor's rule, and is no longer put straight into its log |
 | `an_empty_log_ends_that` | The key ends one interval later, since the leader no longer waits in the old case |
+## A review of the steady clock (T7)
+
+By someone who did not write it. No assertion, limit, timing or seed changed, and nothing needed mending.
+
+| question | verdict |
+|---|---|
+| Does it defeat a clock fault that a test makes? | No. The chaos nodes add their jump on top of it, tests that replace `time.time` replace it too, and libfaketime's processes are exempt. No test runs the outside check. A new test that moves a clock in another way, such as by `FAKETIME` alone, must unset `HUSHGRID_TESTS_WALL_MINUS_MONOTONIC` |
+| Does it hide anything on a machine that is never suspended? | No. It gives the real wall clock unless that is a second from the steady one. NTP's slewing moves both alike, and a pause between the two readings gives the later, true time |
+| Is every test as strict? | Yes. It does keep a real suspension from the product, which had bugs there. They now have tests of their own: [N340](N340-a-suspended-machine.md) |
+
+## Changes for N340 to N343, which await a review
+
+| test | change |
+|---|---|
+| `test_one_clock_alone_writes_no_record`, with clocks a year ahead | A jump now ends the leader's term, so it says that it waits for the auditor and the hosts. The steps and the other assertions are as before. A new case, with the jump before the others go, keeps the old message for a clock that is a year ahead |
+| stand-ins in `test_ratings`, `test_n38_late_hold`, and the tests of N130, W12 and W13 | They gain `wall` or `latest_own`, or pass `NO_DEADLINE` for infinity. Nothing else changed |
+| the seed 8180079, for N250 | It passes now, so it has lost its mark as expected to fail. That is not because N250 was mended: jumps of the clock take the story another way |

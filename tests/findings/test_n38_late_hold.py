@@ -7,6 +7,7 @@ import pytest
 
 from hushgrid.market.bids import Bids, Row
 from hushgrid.market.terms import NO_TERMS
+from hushgrid.protocol.clocks import NO_DEADLINE
 from hushgrid.protocol.device.jobs import Hold
 from hushgrid.services.host.journal import FileJournal
 from hushgrid.services.host.store import Store
@@ -23,8 +24,8 @@ def test_equipment_that_has_bid_for_a_gate_is_not_asked_to_bid_for_the_one_befor
     fleet.terms_at.return_value = NO_TERMS
     senses, membership = mock.Mock(now=float, wall=float), mock.Mock(fleet=fleet)
     store = Store(FileJournal(tmp_path, None), equipment, senses, membership, 12, equipment.take_outlook)
-    store.close_gate(frozen[0], AGENTS, np.inf, confirmed=True)
-    store.close_gate(frozen[1], AGENTS, np.inf, confirmed=True)
+    store.close_gate(frozen[0], AGENTS, NO_DEADLINE, confirmed=True)
+    store.close_gate(frozen[1], AGENTS, NO_DEADLINE, confirmed=True)
     for interval in frozen[2:]:
         store.freeze(interval, AGENTS)
     store.hold(Hold(47, AGENTS, 0))

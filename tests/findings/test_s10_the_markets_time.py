@@ -69,15 +69,23 @@ def test_of_two_clocks_the_earlier_counts(monkeypatch, role, ahead_s, records):
     assert outcomes(clocks.cluster)[4] == EVERYONE
 
 
-@pytest.mark.parametrize("ahead_s", [0.0, YEAR_S])
-def test_one_clock_alone_writes_no_record(monkeypatch, ahead_s):
+@pytest.mark.parametrize(
+    ("ahead_before_s", "ahead_s", "problem"),
+    [
+        (0.0, 0.0, "can't tell the time"),
+        (YEAR_S, YEAR_S, "can't tell the time"),
+        (0.0, YEAR_S, "it waits for the auditor, and it waits for hosts 1, 2, 3"),  # the jump ends its term
+    ],
+)
+def test_one_clock_alone_writes_no_record(monkeypatch, ahead_before_s, ahead_s, problem):
     clocks = Clocks(monkeypatch, 4)
+    clocks.step([LEADER, clocks.cluster.hosts[0]], ahead_before_s)
     clocks.play_to(gate_s(0.2))
     clocks.restart(clocks.cluster.auditors + clocks.cluster.hosts[1:], down_s=2.5 * PERIOD_S)
     clocks.step([LEADER, clocks.cluster.hosts[0]], ahead_s)
     clocks.play_to(gate_s(2.6))
     assert clocks.cluster.interval == 1
-    assert "can't tell the time" in health(clocks.cluster).problem
+    assert problem in health(clocks.cluster).problem
     clocks.step(clocks.cluster.nodes, 0)
     assert clocks.finish() == []
     assert outcomes(clocks.cluster)[3] == EVERYONE

@@ -34,7 +34,7 @@ def started(folder, gate_at):
     fleet = mock.Mock(limits=(-100, 1000), rating_of=np.full(1, 99.0).take, terms_at=lambda _: NO_TERMS)
     runtime = mock.Mock(now=time.monotonic, wall=time.time, **{"membership.fleet": fleet})
     home = homes._Home(config, runtime, print)
-    home.host = mock.Mock(**{"device.clock.own": time.time})
+    home.host = mock.Mock(**{"device.clock.own": time.time, "device.clock.latest_own": time.time})
     port = config.devices[0].port
     port.report("power_kw", 0.0)
     port.report("soc_percent", 80.0)

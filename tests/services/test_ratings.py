@@ -34,7 +34,7 @@ def test_the_verdict_is_fixed_when_the_bid_is_frozen(tmp_path, first_kw, later_k
     equipment = mock.Mock(**{"bids.return_value": bids_of((5, 0))})
     membership = mock.Mock(**{"fleet.limits": (-10, 100), "fleet.terms_at.return_value": NO_TERMS})
     membership.fleet.active = np.ones(2, bool)
-    store = Store(FileJournal(tmp_path, None), equipment, mock.Mock(now=float), membership, 12)
+    store = Store(FileJournal(tmp_path, None), equipment, mock.Mock(now=float, wall=float), membership, 12)
     for rating_kw in (first_kw, later_kw):
         membership.fleet.rating_of = np.full(2, rating_kw).take
         assert store.freeze(0, np.array([1], np.int32))[1].tolist() == unsound

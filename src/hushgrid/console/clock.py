@@ -23,6 +23,8 @@ class Clock:
         if before and before[0] == head.committed_at:
             return
         self._seen = head.committed_at, now
+        if self._offset_s is not None and head.committed_at > now + self._offset_s + CLOCK_SLACK_S:
+            self._offset_s = None  # no record comes early, so this machine has been suspended
         if before:
             apart_s, waited_s = head.committed_at - before[0], now - before[1]
             if abs(apart_s - waited_s) < min(CLOCK_SLACK_S, apart_s) / 2:

@@ -17,6 +17,7 @@ Rules:
 - A generator that the operator has taken out is commanded zero, whatever its limits and its readings.
 - After a restart, a setpoint is taken up under the terms of its interval. It is stale while it has to be cut.
 - A hold reads a second bid. A record that comes after it goes back to the first, or is taken up likewise.
+- If the host's time leaps ahead, as after a suspension, then bids, setpoints and readings age as much.
 - Renewal stops when the host stops speaking. If this whole process dies, the last command runs out by itself.
 """
 
@@ -32,7 +33,7 @@ from dataclasses import dataclass, field, replace
 import msgspec
 import numpy as np
 
-from hushgrid.devices.adapters.port import Command, DeviceProblem, Port, SetBack, uptime
+from hushgrid.devices.adapters.port import PAUSED_S, Command, DeviceProblem, Port, SetBack, uptime
 from hushgrid.devices.models.base_load import BaseLoad
 from hushgrid.devices.models.car import Car
 from hushgrid.devices.models.generator import Generator
@@ -114,11 +115,17 @@ class Household:
         limits: Limits = (-MAX_PRICE, MAX_PRICE),
         objection: Callable[[Bids], str | None] = lambda _: None,
         since_gate_s: Callable[[int], float] = lambda _: 0.0,
+        hosts_time: Callable[[], float] | None = None,
     ) -> None:
         """`objection` says why the host will leave out those bids, if it will."""
         self._objection = objection
         self._devices = {name: _Device(port) for name, port in ports.items()}
-        self._period_s, self._now, self._wall = period_s, now, wall
+        self._period_s, self._wall = period_s, wall
+        self._slept_s = 0.0
+        self._now: Callable[[], float] = lambda: now() + self._slept_s
+        self._hosts_time = hosts_time or self._now
+        self._hosts_offset_s = math.inf
+        """From `_now`, at the latest bid or setpoint."""
         self._since_gate_s = since_gate_s
         """Of that interval, or a later one that is under way. A bid lasts from then, even a late one."""
         self._outlook, self._terms = FIRST_OUTLOOK, NO_TERMS
@@ -139,7 +146,7 @@ class Household:
         """Unix seconds. Of the latest setpoints."""
         self._period_over_at = -math.inf
         """The same, in uptime."""
-        self._set_back = SetBack(now, wall)
+        self._set_back = SetBack(self._now, wall)
         """Since they came."""
         self._resuming_kw: dict[str, float] | None = None
         """Between a restart and the next bid: the setpoints of the devices that have yet to be heard from."""
@@ -163,6 +170,7 @@ class Household:
 
     def bids(self, interval: int, agents: Index) -> Bids:
         with self._lock:
+            self._count_sleep(anew=True)
             if self._is_fresh() and self._bid_at <= self._acted_at:
                 self._fresh_until = self._now() + min(_PROMPT_CLEARING_S, self._period_s / 10)
             has_readings = self._has_readings()
@@ -186,6 +194,7 @@ class Household:
     def act(self, setpoints: Setpoints, left_s: float | None = None) -> None:
         """`left_s` of their interval, if known. After a late gate that is less than the bid is good for."""
         with self._lock:
+            self._count_sleep(anew=True)
             lacked_envelope = self._agent[0] < 0
             self._learn_agent(setpoints)
             self.awaits_fresh |= bool(self.bid_problem) and setpoints.hash is not None
@@ -229,6 +238,7 @@ class Household:
     def tick(self) -> None:
         """Call often, to stand in for a gate that does not come."""
         with self._lock:
+            self._count_sleep(anew=self._hosts_offset_s == math.inf)
             if self._bid_left_s() < -_GATE_OVERDUE_S:
                 self._rebid()
                 self._command()
@@ -262,6 +272,15 @@ class Household:
                 if not device.port.paused:
                     plans[name] = plan_kw(device.port.model, device.port.reading(), outlook)
         return outlook, plans
+
+    def _count_sleep(self, anew: bool) -> None:
+        """The order of the readings is such that being held up between two never counts."""
+        if (slept_s := self._hosts_time() - self._now() - self._hosts_offset_s) > PAUSED_S:
+            self._slept_s += slept_s
+            for device in self._devices.values():
+                device.port.slept_s = self._slept_s
+        if anew:
+            self._hosts_offset_s = -self._now() + self._hosts_time()
 
     def _has_readings(self) -> bool:
         """An idle battery or inverter reports a zero that anyone could guess, so a meter has to be heard."""

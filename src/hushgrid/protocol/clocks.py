@@ -1,11 +1,54 @@
-"""Reading other nodes' clocks. A message may be slow but never early, so readings err to the past."""
+"""Reading other nodes' clocks. A message may be slow but never early, so readings err to the past.
+
+A monotonic clock stands still while its machine is suspended, and the wall clock then jumps. The node
+can't tell that from a wall clock that is set wrong. Either way, it must ask the others for the time again.
+"""
 
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import ArrayLike
 
+from hushgrid.protocol import timeouts
+from hushgrid.protocol.step import Senses
+
 _DRIFT = 1e-3
+
+
+class WallClock:
+    """This node's, against its monotonic clock. A pause between two readings never looks like a jump."""
+
+    def __init__(self, senses: Senses) -> None:
+        self._senses = senses
+        self._offsets_s = self._least_and_most_offset_s()
+
+    def has_jumped(self, over_s: float) -> bool:
+        """By so much in all, since it last said so."""
+        (least_s, most_s), (least_before_s, most_before_s) = self._least_and_most_offset_s(), self._offsets_s
+        has_jumped = max(least_s - most_before_s, least_before_s - most_s) > over_s
+        was_held_up = most_before_s - least_before_s > timeouts.READING_LAG_S
+        if has_jumped or was_held_up:
+            self._offsets_s = least_s, most_s
+        return has_jumped
+
+    def _least_and_most_offset_s(self) -> tuple[float, float]:
+        before, wall, after = self._senses.now(), self._senses.wall(), self._senses.now()
+        return wall - after, wall - before
+
+
+class Deadline(NamedTuple):
+    """For a job, which may run after a suspension that nobody has noticed yet. Either clock ends it."""
+
+    at: float = np.inf
+    wall_offset_s: float = 0.0
+    """From the monotonic clock, when it was set."""
+
+    def has_passed(self, senses: Senses) -> bool:
+        return max(senses.now(), senses.wall() - self.wall_offset_s) > self.at
+
+
+NO_DEADLINE = Deadline()
 
 
 class RemoteClock:

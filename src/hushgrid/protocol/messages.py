@@ -123,6 +123,8 @@ class Acted(_Message, frozen=True):
     """Why its devices hold, although the newest record is fresh and counts them in."""
     price_check: PriceCheck | None
     """Of the record before the newest. If the newest raises an alarm, another `Acted` brings that at once."""
+    jump: Count = 0
+    """Unless zero: its wall clock has jumped, so it may have been suspended, and asks for the time."""
 
 
 class Summon(_Message, frozen=True):
@@ -434,6 +436,8 @@ class Commit(_Message, frozen=True):
     """The host's monotonic clock stood at least here by then. So the host can bound the time in transit."""
     after_damage: bool = False
     """The ledger has lost the records between the host's newest and these, so it is to pass over them."""
+    jump: Count = 0
+    """The host's that this answers. So it was sent after that jump, and two clocks agree on its time."""
 
 
 class AskGrant(_Message, frozen=True):

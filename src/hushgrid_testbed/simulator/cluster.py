@@ -159,7 +159,7 @@ class Cluster:
             number,
             FixedMembership(setup.fleet.cell(setup.fleet.cell_of(number)), number),
             setup.timetable,
-            VirtualJournal(self.disks[process.peer], process.now, moment),
+            VirtualJournal(self.disks[process.peer], process.true_now, moment),
             VirtualEquipment(number, self.bids_of, self.ledger, self.acts, moment),
             setup.fleet,
         )
@@ -167,7 +167,7 @@ class Cluster:
     def _coordinator(self, process: Process, world: World) -> Node:
         setup, number, moment = self.setup, process.peer.number, partial(self._moment, process)
         ledger = VirtualLedger(
-            self.ledger, process.now, partial(self.network.is_cut, process.peer, LEDGER), moment
+            self.ledger, process.true_now, partial(self.network.is_cut, process.peer, LEDGER), moment
         )
         grid = GridConfig.of(setup.grid.terms if setup.grid else None)
         membership = FixedMembership(

@@ -165,6 +165,7 @@ class Process:
         self._backlog: deque[Callable[[], object]] = deque()
         self._poll_at = float("inf")
         self._worker_free_at = 0.0
+        self._slept_s = 0.0
 
     def start(self, build: Callable[[World], Node]) -> None:
         self.node = build(self)
@@ -180,8 +181,16 @@ class Process:
         self.paused_until = max(self.paused_until, self._network.now + seconds)
         self._network.after(seconds + 1e-9, partial(self.deliver, lambda: None))
 
-    def now(self) -> float:
+    def suspend(self, seconds: float) -> None:
+        """A pause that its monotonic clock does not count."""
+        self.pause(seconds)
+        self._slept_s += seconds
+
+    def true_now(self) -> float:
         return self._network.now
+
+    def now(self) -> float:
+        return self._network.now - self._slept_s
 
     def wall(self) -> float:
         return EPOCH + self._network.now + self._clock_offset_s()
@@ -203,18 +212,18 @@ class Process:
 
     def submit(self, work: Callable[[], T]) -> Future[T]:
         future: Future[T] = Future()
-        self._worker_free_at = max(self._worker_free_at, self.now()) + self._network.draw.uniform(
+        self._worker_free_at = max(self._worker_free_at, self._network.now) + self._network.draw.uniform(
             0.0002, 0.004
         )
         self._network.after(
-            self._worker_free_at - self.now(), partial(self.deliver, partial(run_into, work, future))
+            self._worker_free_at - self._network.now, partial(self.deliver, partial(run_into, work, future))
         )
         return future
 
     def deliver(self, event: Callable[[], object]) -> None:
         """Run this now, or after the pause, in order."""
         self._backlog.append(event)
-        while self._backlog and self.alive and self.paused_until <= self.now():
+        while self._backlog and self.alive and self.paused_until <= self._network.now:
             try:
                 self._backlog.popleft()()
             except Killed:
@@ -242,14 +251,14 @@ class Process:
             self.node.disconnected(peer)
 
     def _wake(self, seconds: float) -> None:
-        if (due := self.now() + max(seconds, _STEP_S)) < self._poll_at:
+        if (due := self._network.now + max(seconds, _STEP_S)) < self._poll_at:
             self._poll_at = due
-            self._network.after(due - self.now(), partial(self._poll, due))
+            self._network.after(due - self._network.now, partial(self._poll, due))
 
     def _poll(self, due: float) -> None:
         if due == self._poll_at and self.alive:
             self._poll_at = float("inf")
-            if self.paused_until <= self.now():
+            if self.paused_until <= self._network.now:
                 try:
                     self._wake(self.node.poll())
                 except Killed:

@@ -103,7 +103,6 @@ def test_the_seed_in_which_such_a_host_had_no_excuse():
     assert play(8110042, cells=True)[2] == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N250: no leader tells it the time")
 def test_the_seed_in_which_such_a_host_misses_a_gate_while_the_ledger_is_away():
     assert play(8180079, cells=False)[2] == []
 

@@ -98,7 +98,10 @@ class Port:
         """Readings that its owner's choices stand in for."""
         self.kept: dict[str, float] = {}
         """What must outlast a restart. `Choices` saves it, and puts it back before the adapters are made."""
-        self._silent_after_s, self._fallback_kw, self._now = silent_after_s, fallback_kw, now
+        self.slept_s = 0.0
+        """Set by the household: how much `now` has missed, while a virtual machine was suspended."""
+        self._silent_after_s, self._fallback_kw = silent_after_s, fallback_kw
+        self._now: Callable[[], float] = lambda: now() + self.slept_s
         self._samples: dict[str, _Sample] = {}
         self._last_power: _Sample | None = None
 

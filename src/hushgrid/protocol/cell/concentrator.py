@@ -19,6 +19,7 @@ from hushgrid.protocol.cell.attendance import Attendance
 from hushgrid.protocol.cell.cell import Cell, HostMessage
 from hushgrid.protocol.cell.cell_summing import Graphs
 from hushgrid.protocol.cell.poll import Poll
+from hushgrid.protocol.clocks import WallClock
 from hushgrid.protocol.step import Connected, Context, Disconnected, Event, Received, Senses, Step, Tick
 from hushgrid.protocol.world import Membership
 from hushgrid.system.errors import Rejected
@@ -189,12 +190,17 @@ class ConcentratorMachine:
         self._context = Context(senses)
         self._membership = membership
         self.concentrator = Concentrator(self._context, membership)
+        self._wall = WallClock(self._context)
         self._leader: Peer | None = None
         self._cells_given: dict[Peer, tuple[float, list[int]]] = {}
         """By each coordinator's last orders, and when they came."""
         self._ordered_at = self._reported_at = self._directory_at = -math.inf
 
     def step(self, event: Event) -> Step:
+        if self._wall.has_jumped(timeouts.LEAST_CLOCK_SLACK_S):
+            # It may have been suspended, and then the time in its orders is behind. So it is as if restarted.
+            self.concentrator.life = self._context.nonce()
+            self.concentrator.stand_down()
         try:
             match event:
                 case Received(Peer("coordinator") as peer, m.Orders() as orders):

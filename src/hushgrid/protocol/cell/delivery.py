@@ -167,10 +167,15 @@ class Delivery:
         return not -timeouts.CLOCK_SLACK_S <= ahead_s <= timeouts.clock_slack_s(self._period_s)
 
     def tell_the_time(self) -> None:
-        """To newcomers whose clocks are wrong. Others hear it with the next record."""
-        while self._may_lack_the_time and self.orders.time_is_agreed:
-            if self.has_wrong_clock(host := self._may_lack_the_time.pop()):
+        """To hosts that ask, and newcomers whose clocks are wrong. Others hear it with the next record."""
+        while self._may_lack_the_time and self._is_sure_of_the_time():
+            standing = self.hosts.get(host := self._may_lack_the_time.pop())
+            if standing and (standing.said.jump or self.has_wrong_clock(host)):
                 self._send_commit(host, [], False)
+
+    def _is_sure_of_the_time(self) -> bool:
+        """With no period, clocks need not agree."""
+        return self.orders.time_is_agreed or self._period_s is None
 
     def ready(self, interval: int, version: int) -> set[int]:
         current = (host for host, at in self.hosts.items() if at.told == interval and at.version >= version)
@@ -293,6 +298,11 @@ class Delivery:
 
     def _note(self, host: int, said: m.Acted) -> None:
         standing = self.hosts[host]
+        jump_s = (said.clock - standing.said.clock) - (said.uptime_s - standing.said.uptime_s)
+        if abs(jump_s) > timeouts.READING_LAG_S:
+            standing.clock = RemoteClock()  # its monotonic clock may have stood still
+        if said.jump:
+            self._may_lack_the_time.add(host)
         standing.said = self._last_words[host] = said
         standing.version = max(standing.version, said.version)
         said_at = standing.clock.hear(said.uptime_s, self._context.now())
@@ -318,6 +328,7 @@ class Delivery:
             self.time(),
             standing.clock.at(self._context.now()),
             after_damage,
+            standing.said.jump if self._is_sure_of_the_time() else 0,
         )
         self._context.send(recipients(self._membership.fleet, [host]), commit)
 

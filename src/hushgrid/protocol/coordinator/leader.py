@@ -19,6 +19,7 @@ import numpy as np
 from hushgrid.market.controls import AtGate
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
+from hushgrid.protocol.clocks import WallClock
 from hushgrid.protocol.coordinator.cells import Cells
 from hushgrid.protocol.coordinator.claims import Claims, Overtaken
 from hushgrid.protocol.coordinator.clearing import Clearing
@@ -60,6 +61,7 @@ class Leader:
         self._timetable = resources.timetable
         self.time = resources.time
         self.time.begin_term()
+        self._wall = WallClock(self._context)
         self._claims = Claims(resources, overtaken)
         self._overtaken = overtaken
         self._claimed: Record | None = None
@@ -91,6 +93,8 @@ class Leader:
 
     def tick(self) -> float:
         """Returns the seconds until the next is due. Raises `StartOver`."""
+        if self._wall.has_jumped(timeouts.clock_slack_s(self._timetable.period_s)):
+            raise StartOver("this machine's clock has jumped, so it may have been suspended")
         self.time.tick()
         if self.cells and self._context.now() - self._tended_at >= timeouts.LEADER_TICK_S:
             self._tend()

@@ -48,7 +48,8 @@ class Chain:
         self._lapses_at = -math.inf
         self._told: deque[int] = deque(maxlen=_SPELLS_KEPT)
         self._holds_early = holds_an_old_chains and (timetable.interval_at(clock.own()) or 0) < 0
-        self._held_through: int | None = None
+        self._held_through: tuple[int, bool] | None = None
+        """And whether that was only by a wall clock that had jumped."""
         self._told_through = -1
         """The interval of the newest record that was given to the devices. One that is only saved is not."""
         self._started_at = self._waiting_since = context.now()
@@ -88,9 +89,11 @@ class Chain:
             if self.head and not (record.follows(self.head) or passes_over):
                 raise Rejected("record_off_the_chain")
             newest = commit.newest and signed is commit.records[-1]
-            superseded = self._timetable.period_s is not None and self._overdue() > record.interval
+            overdue = self._overdue(self._clock.read())
+            superseded = self._timetable.period_s is not None and overdue > record.interval
+            fresh_until, offset_s = self._fresh_until(record), self._clock.wall_offset_s
             self._context.do(
-                FollowRecord(record, signed, newest, self._fresh_until(record), superseded, agents, down)
+                FollowRecord(record, signed, newest, fresh_until, superseded, agents, down, offset_s)
             )
             self.head = record
             self._signed_head, self.has_followed = signed, True
@@ -128,10 +131,13 @@ class Chain:
     def hold_if_overdue(self, agents: Index) -> None:
         if self._context.now() - self._waiting_since <= timeouts.RECORD_SLACK_S:
             return  # just after a start, give the leader a moment to bring us up to date
-        overdue = self._overdue()
+        overdue = self._overdue(self._clock.read())
+        is_early = self._clock.may_have_slept and overdue <= self._told_through
+        if is_early:  # a wall clock may make setpoints stale, but must not expire them
+            overdue = min(self._overdue(self._clock.latest_own()), self._told_through + 1)
         is_due = overdue > self._told_through or (self._holds_early and self.head is None)
-        if is_due and overdue != self._held_through:
-            self._held_through = overdue
+        if is_due and (overdue, is_early) != self._held_through:
+            self._held_through = overdue, is_early
             log.warning("no record for interval %d: holding the last setpoints, marked stale", overdue)
             running_s = self._context.now() - self._started_at
             started_in = self._timetable.interval_at(self._clock.read() - running_s)
@@ -146,10 +152,10 @@ class Chain:
             age_s = max(self._clock.latest(), self._clock.own()) - gate_at
         return self._context.now() + self._timetable.fresh_for_s - age_s
 
-    def _overdue(self) -> int:
-        """The newest interval whose record should have come by now."""
+    def _overdue(self, at: float) -> int:
+        """The newest interval whose record should have come by that time."""
         allowed_s = self._timetable.deadline_s + timeouts.RECORD_SLACK_S
-        overdue = self._timetable.interval_at(self._clock.read() - allowed_s)
+        overdue = self._timetable.interval_at(at - allowed_s)
         if overdue is None:
             overdue = self.next_interval - 1 + int((self._context.now() - self._waiting_since) // allowed_s)
         if self._timetable.intervals is not None:

@@ -15,6 +15,7 @@ from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import Index, among
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
+from hushgrid.protocol.clocks import NO_DEADLINE
 from hushgrid.protocol.device.admission import objection
 from hushgrid.protocol.device.chain import Chain
 from hushgrid.protocol.device.device_pass import DevicePass
@@ -49,7 +50,7 @@ class Device:
             self._context, membership, timetable, self.clock, recovered.granted, recovered.holds_an_old_chains
         )
         self._chain.start_from(recovered.head)
-        self._last_commit: tuple[Peer, int, bool, list[m.SignedRecord]] | None = None
+        self._last_commit: tuple[Peer, int, int, bool, list[m.SignedRecord]] | None = None
         self._commit_at = -math.inf
         self._down: Index = np.empty(0, np.int32)
         self._passes = recovered.passes
@@ -123,6 +124,12 @@ class Device:
         self._clocks_due_at = self._context.now() + wake_in_s
         return wake_in_s
 
+    def _awaits_the_time(self) -> bool:
+        """After a suspension, old messages come before the next tick."""
+        if self.clock.notice_a_jump():
+            self._mind_the_clocks()
+        return self.clock.jump > 0
+
     def _receive(self, peer: Peer, message: m.Message) -> None:
         match "leader" if peer.runs_cells else peer.role, message:
             case "host", m.Shares():
@@ -165,6 +172,9 @@ class Device:
     # Passes.
 
     def _join(self, leader: Peer, announce: m.Announce) -> None:
+        if self._awaits_the_time():  # it does not refuse, so the leader will announce it again
+            self._context.do(GiveAccount(leader, self.next_interval))
+            raise Rejected("clock_has_jumped")
         if announce.version < self._fleets[-1].version and not self._fleets[-1].part:
             self._context.send([leader], m.NewDirectory(self._membership.signed))
         earlier = [other for other in self._passes if other.interval == announce.interval]
@@ -185,7 +195,7 @@ class Device:
         self._passes = [*earlier, announce]
         wiring = self._wiring(fleet, *announce.stepped_over)
         usual = self._wiring(fleet, (), b"")
-        read_by = math.inf if wiring.generator.all() else self._gates.read_by(announce.interval)
+        read_by = NO_DEADLINE if wiring.generator.all() else self._gates.read_by(announce.interval)
         self.current = None  # so that the next pass can use its memory
         self.current = DevicePass(
             self._context, self._membership, leader, announce, fleet, wiring, usual, read_by
@@ -221,13 +231,18 @@ class Device:
     # Records.
 
     def _follow(self, leader: Peer, commit: m.Commit) -> None:
-        same = leader, commit.life, commit.newest, commit.records
+        same = leader, commit.life, commit.jump, commit.newest, commit.records
         if same == self._last_commit and self._context.now() < self._commit_at + timeouts.SAME_COMMIT_S:
             return
         self._last_commit, self._commit_at = same, self._context.now()
         try:
             if commit.life != self._life:
                 raise Rejected("commit_to_an_earlier_life")
+            if self._awaits_the_time():
+                if commit.jump != self.clock.jump:
+                    raise Rejected("clock_has_jumped")
+                self.clock.hear(commit)
+                self._mind_the_clocks()
             for record in self._chain.follow(commit, self.agents, self._down):
                 self._checks.begin(record)
         finally:
@@ -281,4 +296,5 @@ class Device:
             damaged=account.damaged,
             contradiction=account.contradiction,
             price_check=self._checks.to_tell,
+            jump=self.clock.jump,
         )

@@ -28,6 +28,7 @@ from hushgrid.fleet.wiring import Wiring
 from hushgrid.market.units import among
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
+from hushgrid.protocol.clocks import Deadline
 from hushgrid.protocol.device.jobs import FreezeBids, NotePass
 from hushgrid.protocol.device.neighbours import Neighbours
 from hushgrid.protocol.device.open_phase import OpenPhase, check_roll_call
@@ -58,7 +59,7 @@ class DevicePass:
         fleet: Fleet,
         wiring: Wiring,
         usual_wiring: Wiring,
-        read_by: float,
+        read_by: Deadline,
     ) -> None:
         self.phase = Phases(DEVICE_MOVES)
         self.leader = leader

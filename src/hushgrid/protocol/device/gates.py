@@ -14,6 +14,7 @@ import math
 from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import Index
 from hushgrid.protocol import timeouts
+from hushgrid.protocol.clocks import NO_DEADLINE, Deadline
 from hushgrid.protocol.device.jobs import CloseGate, ForgetBids
 from hushgrid.protocol.device.market_clock import MarketClock
 from hushgrid.protocol.messages import RefusalReason
@@ -48,7 +49,8 @@ class Gates:
                 self._joined_early = joined
         last = math.inf if self._timetable.intervals is None else self._timetable.intervals - 1
         if before < closed and next_interval <= closed <= last:
-            self._context.save(CloseGate(closed, agents, self.read_by(closed), self._clock.is_confirmed))
+            is_confirmed = self._clock.is_confirmed and not self._clock.jump
+            self._context.save(CloseGate(closed, agents, self.read_by(closed), is_confirmed))
         return (self._timetable.gate_at(closed + 1) or math.inf) - now
 
     def objection(self, interval: int) -> RefusalReason | None:
@@ -58,17 +60,18 @@ class Gates:
         is_over = self._age_s(interval) > self._timetable.deadline_s + timeouts.CLOCK_SLACK_S
         return "missed_the_gate" if is_over or interval == self._joined_early else None
 
-    def read_by(self, interval: int) -> float:
+    def read_by(self, interval: int) -> Deadline:
         """The last moment to read its bids. That is a job, and the operator can queue others first."""
         period_s = self._timetable.period_s
         if period_s is None:
-            return math.inf
+            return NO_DEADLINE
         closed_at = self._context.now() - self._age_s(interval)
         if closed_at < self._started_at:
-            return -math.inf
-        return closed_at + min(
+            return Deadline(-math.inf)
+        within_s = min(
             max(timeouts.FREEZE_SHARE * period_s, timeouts.LEAST_TO_FREEZE_S), timeouts.MOST_TO_FREEZE_S
         )
+        return Deadline(closed_at + within_s, self._clock.wall_offset_s)
 
     def _age_s(self, interval: int) -> float:
         """With no period, a gate closes when it is announced."""

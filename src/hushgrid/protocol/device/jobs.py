@@ -1,6 +1,5 @@
 """What a device asks of its disk and its equipment. `services.host.store` carries these out."""
 
-import math
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -10,6 +9,7 @@ from hushgrid.market.bids import Bids
 from hushgrid.market.own_prices import OwnPrices
 from hushgrid.market.timetable import NOMINAL_PERIOD_S
 from hushgrid.market.units import Index
+from hushgrid.protocol.clocks import NO_DEADLINE, Deadline
 from hushgrid.protocol.messages import Announce, Claim, Contradiction, Grant, SignedRecord, Summon
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.step import Job
@@ -66,7 +66,7 @@ class CloseGate(Job[None]):
 
     interval: int
     agents: Index
-    read_by: float
+    read_by: Deadline
     confirmed: bool
     """The market has confirmed the clock that says so. Only then do they go on disk."""
 
@@ -84,8 +84,8 @@ class FreezeBids(Job[FrozenBids | None]):
 
     interval: int
     agents: Index
-    read_by: float = math.inf
-    """On the monotonic clock. After that it gives the bids that were frozen already, or None."""
+    read_by: Deadline = NO_DEADLINE
+    """After that it gives the bids that were frozen already, or None."""
 
 
 @dataclass(eq=False)
@@ -130,6 +130,8 @@ class FollowRecord(Job[None]):
     agents: Index
     down: Index
     """Agents that have crashed, and can't act."""
+    wall_offset_s: float
+    """From the monotonic clock. If that grows, the machine may have been suspended for as long."""
 
 
 @dataclass(eq=False)

@@ -5,11 +5,16 @@ them forward on its monotonic clock. So a jump of its wall clock expires no setp
 
 The bounds are the operator's word, though. So the host's own time is its wall clock as it stood at the start,
 or when it last agreed with them. The operator can confirm that clock, but never move it.
+
+A jump may also mean that the machine was suspended, and that the monotonic clock is behind. So the
+host then takes no record and joins no pass until it has a `Commit` that was sent after the jump.
 """
 
 import logging
 import math
 
+from hushgrid.protocol import timeouts
+from hushgrid.protocol.clocks import WallClock
 from hushgrid.protocol.messages import Commit
 from hushgrid.protocol.step import Context
 
@@ -22,9 +27,14 @@ class MarketClock:
         self._slack_s = slack_s
         self._least_offset_s = -math.inf
         self._most_offset_s = math.inf
-        self._wall_offset_s = context.wall() - context.now()
-        self.own_offset_s = self._wall_offset_s
-        """From the monotonic clock. It moves only in `tick`."""
+        self.wall_offset_s = context.wall() - context.now()
+        self.own_offset_s = self.wall_offset_s
+        """Both are from the monotonic clock, and move only in `tick`."""
+        self._wall = WallClock(context)
+        self._jumps = 0
+        self._jumped_at = math.inf
+        self.jump = 0
+        """The number of a jump that nothing has explained yet, or zero."""
         self.problem: str | None = None
         """Why the host sits out."""
 
@@ -32,17 +42,29 @@ class MarketClock:
     def is_confirmed(self) -> bool:
         return self._agrees(self.own_offset_s)
 
+    @property
+    def may_have_slept(self) -> bool:
+        """No leader has said otherwise, although one has had the time."""
+        return self.jump > 0 and self._context.now() > self._jumped_at + timeouts.RECORD_SLACK_S
+
+    def notice_a_jump(self) -> bool:
+        if has_jumped := self._wall.has_jumped(self._slack_s):
+            self._jumps += 1
+            self.jump, self._jumped_at = self._jumps, self._context.now()
+        return has_jumped
+
     def hear(self, commit: Commit) -> None:
-        now = self._context.now()
+        """One that answers `jump`, if there is one."""
+        now, self.jump = self._context.now(), 0
         self._least_offset_s = commit.clock - now
         self._most_offset_s = commit.clock - min(now, commit.uptime_s)
 
     def tick(self) -> bool:
         """Returns whether the wall clock has jumped, which the leader should hear of."""
-        before_s = self._wall_offset_s
-        self._wall_offset_s = self._context.wall() - self._context.now()
-        if self._agrees(self._wall_offset_s):
-            self.own_offset_s = self._wall_offset_s
+        has_jumped = self.notice_a_jump()
+        self.wall_offset_s = self._context.wall() - self._context.now()
+        if self._agrees(self.wall_offset_s):
+            self.own_offset_s, self.jump = self.wall_offset_s, 0
         if self.is_confirmed or self._most_offset_s == math.inf:
             if self.problem:
                 log.info("this machine's clock agrees with the market's again")
@@ -54,10 +76,14 @@ class MarketClock:
                 f"this machine's clock is {abs(ahead_s):,.0f} s {side} the market's; set it, by NTP"
             )
             log.warning("sitting out: %s", self.problem)
-        return abs(self._wall_offset_s - before_s) > self._slack_s
+        return has_jumped
 
     def own(self) -> float:
         return self._context.now() + self.own_offset_s
+
+    def latest_own(self) -> float:
+        """What its own time may have reached by now. It is for ending things, and may go back."""
+        return max(self.own(), self._context.wall()) if self.may_have_slept else self.own()
 
     def read(self) -> float:
         if self._most_offset_s == math.inf:

@@ -40,7 +40,7 @@ class Host(Driver):
         """The newest that its devices worked out."""
         self._store = Store(journal, equipment, world, membership, expire_after, take_outlook, last_told)
         recovered = self._store.recover()
-        self._store.recall()
+        self._store.recall(timetable)
         recovered = recovered._replace(holds_an_old_chains=self._store.holds_an_old_chains)
         self.device = Device(world, number, membership, timetable, recovered)
         super().__init__(world, membership, self.device, self._run_and_log)

@@ -42,7 +42,9 @@ from hushgrid.market.outlook import HOUR, SignedOutlook
 from hushgrid.market.own_prices import OwnPrices
 from hushgrid.market.rewriting import under_terms
 from hushgrid.market.setpoints import Setpoints
+from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import Index, among
+from hushgrid.protocol.clocks import NO_DEADLINE, Deadline
 from hushgrid.protocol.contradiction import contradiction
 from hushgrid.protocol.device.jobs import Account, FollowRecord, FrozenBids, Hold, Recovered
 from hushgrid.protocol.messages import HELLO_RECORDS_BYTES, Announce, Claim, Contradiction, SignedRecord
@@ -171,6 +173,8 @@ class Store:
         self._told_stands_until = -math.inf
         self._taken_up_in: int | None = None
         """Until the first hold: the interval by whose gate `to_take_up` has cut the setpoints."""
+        self._wall_offset_s = senses.wall() - senses.now()
+        """When the newest `fresh_until` was worked out."""
         self._known = Bids.from_rows([])
         """The devices' limits, as of the newest read."""
         self._lines: dict[int, Record] = {}
@@ -242,18 +246,21 @@ class Store:
             return False
         return not (told.acted_at > self._senses.wall() + CLOCK_SLACK_S).any()  # or this clock is wrong
 
-    def recall(self) -> None:
+    def recall(self, timetable: Timetable) -> None:
         """Once, after the first `recover`."""
         if (told := self._last_told.recall()) is None:
             return
         setpoints, last = told.setpoints, self._last
+        if (gate_at := timetable.gate_at(setpoints.interval)) is not None:  # the note's clock may have slept
+            over_at = gate_at + timetable.fresh_for_s - self._wall_offset_s
+            told = told._replace(fresh_until=min(told.fresh_until, over_at))
         if last and last.interval >= setpoints.interval and last.hash != setpoints.hash:
             return
         self._offered = Undelivered(setpoints, None, told.fresh_until)
         # A host is taken off a fork by a stop, and the removal of its journal.
         has_the_record = self._head is not None and self._head.hash == setpoints.hash
         is_due = told.progress == "offered" or (told.progress == "marked stale" and has_the_record)
-        if is_due and not setpoints.stale_for.all() and self._senses.now() <= told.fresh_until:
+        if is_due and not setpoints.stale_for.all() and self._is_in_time(told.fresh_until):
             self._undelivered = self._offered
         self._told_is_newest, self._told_is_noted = told.is_newest, told.is_noted
         if last and last.interval >= setpoints.interval:
@@ -311,7 +318,7 @@ class Store:
     def _may_have_a_pass(self, interval: int) -> bool:
         return interval in self._journal.intervals("passes") and self._load("passes", interval) != _NO_PASSES
 
-    def close_gate(self, interval: int, agents: Index, read_by: float, confirmed: bool) -> None:
+    def close_gate(self, interval: int, agents: Index, read_by: Deadline, confirmed: bool) -> None:
         self._stop_awaiting_pass()
         if self.freeze(interval, agents, read_by) is None:
             return
@@ -334,10 +341,10 @@ class Store:
             if interval >= first_to_come and self._load("passes", interval) == _NO_PASSES:
                 self._journal.set_aside("passes", interval)
 
-    def freeze(self, interval: int, agents: Index, read_by: float = np.inf) -> FrozenBids | None:
+    def freeze(self, interval: int, agents: Index, read_by: Deadline = NO_DEADLINE) -> FrozenBids | None:
         frozen = self._saved_bids(interval)
         if frozen is None:
-            if self._senses.now() > read_by:
+            if read_by.has_passed(self._senses):
                 return None
             if self._passes(interval):
                 raise OSError("the bids that went into an earlier pass are lost")
@@ -391,7 +398,7 @@ class Store:
     def follow(self, job: FollowRecord) -> None:
         record, entry = job.record, msgspec.msgpack.encode(job.signed)
         self._stop_delivering()
-        self._head = record
+        self._head, self._wall_offset_s = record, job.wall_offset_s
         self._followed = _NOBODY
         if job.newest:
             self._complete_through = math.inf
@@ -403,7 +410,7 @@ class Store:
             )
         if self._dealt_with(record):
             self._save("record", record.interval, entry)
-        elif self._senses.now() <= job.fresh_until:
+        elif self._is_in_time(job.fresh_until):
             self._save("record", record.interval, entry)
             self._apply(job, judged)
         else:  # a record saved without its setpoints would be taken for one that may have been acted on
@@ -424,7 +431,7 @@ class Store:
             self._told_is_of_this_chain = True
         elif told and job.interval <= told.interval:
             if told.interval <= job.started_in < math.inf:
-                if self._senses.now() <= self._told_stands_until:
+                if self._is_in_time(self._told_stands_until):
                     return  # the devices have had that record, which only the journal lacks
                 job = replace(job, interval=told.interval)
             elif job.interval < told.interval:  # by a clock that is behind, or on another chain
@@ -563,7 +570,7 @@ class Store:
                 self._last = told.remembering(self._last)
         if self._held and self._held.interval <= record.interval:
             self._last, self._held = self._held.remembering(self._last), None
-        elif is_for_devices or self._senses.now() <= job.fresh_until:
+        elif is_for_devices or self._is_in_time(job.fresh_until):
             self._held = None  # it was for an interval that has not come
         if judged.fresh and not judged.joined:
             self._forget_participants(record)
@@ -581,7 +588,7 @@ class Store:
         )
         unfinished = self._unfinished is not None and self._unfinished.hash == record.hash
         setpoints = self._dispatch(bids, judged, in_time=True, told=told)
-        if record.status == "fresh" and self._senses.now() > job.fresh_until and not unfinished:
+        if record.status == "fresh" and not self._is_in_time(job.fresh_until) and not unfinished:
             log.warning("the record of interval %d came too late: holding, marked stale", record.interval)
             setpoints = self._dispatch(bids, judged, in_time=False, told=told)
         self._remember(judged, setpoints)
@@ -598,7 +605,7 @@ class Store:
         """Whatever the equipment raises, they stay undelivered."""
         self._undelivered = self._offered = undelivered
         setpoints, source, fresh_until = undelivered
-        in_time = self._senses.now() <= fresh_until
+        in_time = self._is_in_time(fresh_until)
         acting = ~among(setpoints.agent, source[0].down if source else _NOBODY)
         present = self._as_of_now(setpoints, in_time)
         told = present if acting.all() else present.select(acting)
@@ -615,6 +622,9 @@ class Store:
             self._followed = np.union1d(self._followed, sound)
         acted_at = np.where(acting & (stale_for == setpoints.stale_for), present.acted_at, np.nan)
         self._finish(judged, replace(setpoints, acted_at=acted_at))
+
+    def _is_in_time(self, fresh_until: float) -> bool:
+        return not Deadline(fresh_until, self._wall_offset_s).has_passed(self._senses)
 
     def _as_of_now(self, setpoints: Setpoints, in_time: bool) -> Setpoints:
         """If a later gate has closed meanwhile, whatever is held keeps to the limits read there too."""
