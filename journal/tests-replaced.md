@@ -178,5 +178,5 @@ By someone who did not write it. No assertion, limit, timing or seed changed, an
 | test | change |
 |---|---|
 | `test_one_clock_alone_writes_no_record`, with clocks a year ahead | A jump now ends the leader's term, so it says that it waits for the auditor and the hosts. The steps and the other assertions are as before. A new case, with the jump before the others go, keeps the old message for a clock that is a year ahead |
-| stand-ins in `test_ratings`, `test_n38_late_hold`, and the tests of N130, W12 and W13 | They gain `wall` or `latest_own`, or pass `NO_DEADLINE` for infinity. Nothing else changed |
+| stand-ins in `test_ratings`, `test_sizes`, `test_w3_damaged_journal`, `test_n38_late_hold`, and the tests of N130, W12 and W13 | They gain `wall` or `latest_own`, or pass `NO_DEADLINE` for infinity. Nothing else changed |
 | the seed 8180079, for N250 | It passes now, so it has lost its mark as expected to fail. That is not because N250 was mended: jumps of the clock take the story another way |

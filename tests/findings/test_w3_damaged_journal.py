@@ -92,6 +92,8 @@ def test_a_damaged_pass_is_reported_although_a_newer_one_comes_back_from_its_dra
     assert journal.intervals("passes") == [4]
     (tmp_path / "passes/4").write_bytes(flipped((tmp_path / "passes/4").read_bytes(), 30))
 
-    Store(FileJournal(tmp_path, None), mock.Mock(), mock.Mock(now=float), mock.Mock(), 12).recover()
+    Store(
+        FileJournal(tmp_path, None), mock.Mock(), mock.Mock(now=float, wall=float), mock.Mock(), 12
+    ).recover()
     assert "passes/4 is damaged" in caplog.text
     assert journal.intervals("passes") == [5]

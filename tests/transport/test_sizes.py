@@ -66,6 +66,6 @@ def test_a_home_shows_no_more_records_at_once_than_fit(tmp_path):
             interval=interval, status="fresh", packed_left_out=half, packed_not_acted=half, **times
         )
         journal.save("record", interval, msgspec.msgpack.encode(m.SignedRecord(record.body, 0, bytes(64))))
-    store = Store(journal, mock.Mock(), mock.Mock(now=float), mock.Mock(fleet=fleet), 12)
+    store = Store(journal, mock.Mock(), mock.Mock(now=float, wall=float), mock.Mock(fleet=fleet), 12)
     shown = msgspec.msgpack.encode(store.account(0).records)
     assert 2 * len(half) < len(shown) < largest_frame_bytes(fleet, 0, HOME, COORDINATOR)
