@@ -73,6 +73,7 @@ class Authority:
         """An operator can keep a directory from a host for ever, but not its next certificate.
 
         It counts as signed no sooner than `earliest`, since a revocation may cover all before that.
+        A fast clock may have dated that far ahead, so it goes into the name, and does not delay the start.
         """
         both_ends = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH])
         issuer = x509.AuthorityKeyIdentifier.from_issuer_public_key(self.key.public_key())
@@ -155,9 +156,10 @@ def certificate_builder(
     earliest: int = 0,
 ) -> x509.CertificateBuilder:
     now = datetime.fromtimestamp(time.time(), UTC)
-    builder = x509.CertificateBuilder().subject_name(_name(name)).issuer_name(issuer).public_key(key)
-    starts = max(now, datetime.fromtimestamp(earliest, UTC)) - _BACKDATED
-    builder = builder.not_valid_before(starts).not_valid_after(now + timedelta(days=days))
+    dated = [x509.NameAttribute(NameOID.DN_QUALIFIER, str(earliest))] if earliest > now.timestamp() else []
+    subject = x509.Name([*_name(name), *dated])
+    builder = x509.CertificateBuilder().subject_name(subject).issuer_name(issuer).public_key(key)
+    builder = builder.not_valid_before(now - _BACKDATED).not_valid_after(now + timedelta(days=days))
     builder = builder.add_extension(x509.SubjectKeyIdentifier.from_public_key(key), critical=False)
     return builder.serial_number(serial or 1 + secrets.randbelow(MOST_DRAWN_SERIAL))
 
@@ -168,9 +170,14 @@ def revoked_auditor_keys(certificate: x509.Certificate) -> int:
     return next((int.from_bytes(value.public_bytes()[2:]) for value in found), 0)
 
 
-def signed_at(valid_from: float) -> int:
-    """Of a certificate. Both are Unix seconds."""
-    return int(valid_from + _BACKDATED.total_seconds())
+def date_of(valid_from: float, qualifier: str | bytes | None) -> int:
+    """When a certificate counts as signed, by its start or the qualifier in its name. All are Unix seconds."""
+    return int(qualifier or valid_from + _BACKDATED.total_seconds())
+
+
+def signed_at(certificate: x509.Certificate) -> int:
+    qualifiers = (each.value for each in certificate.subject.get_attributes_for_oid(NameOID.DN_QUALIFIER))
+    return date_of(certificate.not_valid_before_utc.timestamp(), next(qualifiers, None))
 
 
 def lifetime_s(certificate: x509.Certificate) -> float:

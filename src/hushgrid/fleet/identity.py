@@ -15,7 +15,7 @@ from cryptography.exceptions import InternalError, InvalidSignature, Unsupported
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from cryptography.hazmat.primitives.serialization import Encoding, load_pem_private_key
 
-from hushgrid.fleet.authority import certificate_pem, key_pem, revoked_auditor_keys, signed_at
+from hushgrid.fleet.authority import certificate_pem, date_of, key_pem, revoked_auditor_keys, signed_at
 from hushgrid.fleet.exchange import ExchangeKey
 from hushgrid.fleet.names import Credential, Peer, parse_peer, peer_name
 from hushgrid.system import tcp
@@ -85,7 +85,8 @@ def read_credential(certificate: dict[str, Any]) -> Credential:
     subject = dict(part for group in certificate["subject"] for part in group)
     expires_at = ssl.cert_time_to_seconds(certificate["notAfter"])
     peer, serial = parse_peer(subject.get("commonName", "")), int(certificate["serialNumber"], 16)
-    return Credential(peer, serial, expires_at, signed_at(ssl.cert_time_to_seconds(certificate["notBefore"])))
+    date = date_of(ssl.cert_time_to_seconds(certificate["notBefore"]), subject.get("dnQualifier"))
+    return Credential(peer, serial, expires_at, date)
 
 
 def is_the_authority(certificate: dict[str, Any]) -> bool:
@@ -135,7 +136,8 @@ def read_key(path: Path) -> Ed25519PrivateKey:
 
 
 def holder_of(certificate: x509.Certificate) -> str:
-    return certificate.subject.rfc4514_string().removeprefix("CN=")
+    names = certificate.subject.get_attributes_for_oid(x509.NameOID.COMMON_NAME)
+    return ",".join(str(name.value) for name in names)
 
 
 def public_key(certificate: x509.Certificate) -> Ed25519PublicKey:
@@ -159,8 +161,8 @@ def date_problem(certificate: bytes, wall_s: float) -> str | None:
 
 
 def _credential(peer: Peer, certificate: x509.Certificate) -> Credential:
-    starts_at, ends_at = certificate.not_valid_before_utc, certificate.not_valid_after_utc
-    return Credential(peer, certificate.serial_number, ends_at.timestamp(), signed_at(starts_at.timestamp()))
+    expires_at = certificate.not_valid_after_utc.timestamp()
+    return Credential(peer, certificate.serial_number, expires_at, signed_at(certificate))
 
 
 def tls_context(

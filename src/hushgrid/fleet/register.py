@@ -504,7 +504,8 @@ class Register:
         self.directory = dataclasses.replace(self.directory, revoked=revoked)
         for node in {issued.node for issued in certificates}:
             spared = (one.signed_at for one in self.issued if one.node == node and one.serial not in revoked)
-            self._revoke_before({node: min(spared, default=int(time.time()) + 1)})
+            latest = max(int(time.time()), *(one.signed_at for one in self.issued if one.node == node))
+            self._revoke_before({node: min(spared, default=latest + 1)})
         self._end_revoked_keys(certificates, last_interval)
         self._list_exchange_keys()
 
@@ -600,7 +601,7 @@ def newest_whole(held: Iterable[Directory]) -> Directory:
 def _entry(certificate: x509.Certificate, exchange_key: bytes = b"") -> Issued:
     key = public_key(certificate).public_bytes_raw()
     expires_at = certificate.not_valid_after_utc.timestamp()
-    at = signed_at(certificate.not_valid_before_utc.timestamp())
+    at = signed_at(certificate)
     return Issued(holder_of(certificate), certificate.serial_number, key, expires_at, exchange_key, at)
 
 
