@@ -54,7 +54,7 @@ from hushgrid.system.files import replace_file
 from hushgrid.system.forks import map_in_forks
 from hushgrid.system.process import locked
 from hushgrid.transport.config import CONFIG_FILE, DIRECTORY_FILE, NodeConfig, write_config
-from hushgrid.transport.enquiry import ask_for_directories
+from hushgrid.transport.enquiry import ask_for_clocks, ask_for_directories
 
 HOME_RATING_KW = 100.0
 
@@ -188,6 +188,10 @@ class Deployment:
         """The directories of those that answer. With a broker, only the auditor listens."""
         listening = self.nodes("auditor") + ([] if self.has_brokers else self.nodes("coordinator"))
         return ask_for_directories(self.authority_folder, self.register, listening)
+
+    def clock_behind_s(self) -> float:
+        """Behind every replica of the auditor that answers. Zero if none does."""
+        return min(ask_for_clocks(self.authority_folder, self.register, self.nodes("auditor")), default=0.0)
 
     def check_against_nodes(self) -> bool:
         """An authority that was restored from a backup must sign nothing. Returns whether a node answered."""

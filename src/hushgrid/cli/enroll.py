@@ -21,7 +21,7 @@ from hushgrid.fleet.authority import CERTIFICATE_DAYS, PublicKeys, key_pem, requ
 from hushgrid.fleet.broker_access import BROKER_AUTHORITY_FILE, TOKEN_FILE
 from hushgrid.fleet.broker_servers import SERVER_CONFIG_FILE, server_name
 from hushgrid.fleet.cells import overfull_pairs
-from hushgrid.fleet.directory import BadDirectory, Directory, RecordKey, open_directory
+from hushgrid.fleet.directory import NO_INTERVAL, BadDirectory, Directory, RecordKey, open_directory
 from hushgrid.fleet.identity import AUDITOR_KEY_FILE, CERTIFICATE_FILE, KEY_FILE, read_issued
 from hushgrid.fleet.invitations import is_an_invitations
 from hushgrid.fleet.key_files import own_key
@@ -29,6 +29,7 @@ from hushgrid.fleet.ledger_access import LEDGER_KEY_FILE
 from hushgrid.fleet.names import Peer, parse_peer, peer_name
 from hushgrid.fleet.register import Issued, Register, newest_whole
 from hushgrid.market.units import Index
+from hushgrid.protocol.timeouts import CLOCK_SLACK_S
 from hushgrid.system.errors import BadInput
 from hushgrid.system.files import replace_file, write_key
 from hushgrid.system.process import locked
@@ -364,7 +365,9 @@ def _revoke(deployment: Deployment, arguments: argparse.Namespace) -> str:
     )
     if keeps_its_key and arguments.compromised_since is not None:
         raise BadInput(f"nothing was revoked. {same_key}")
-    register.revoke(chosen, _last_interval(deployment, arguments.compromised_since))
+    signs_records = peer.role == "coordinator"
+    last_interval = _last_interval(deployment, arguments.compromised_since) if signs_records else NO_INTERVAL
+    register.revoke(chosen, last_interval)
     lines = [f"Revoked {len(chosen)} of the {len(certificates)} certificates of {arguments.node}."]
     if keeps_its_key:
         lines.append(same_key)
@@ -409,12 +412,23 @@ def _revoke_auditor_keys(deployment: Deployment, arguments: argparse.Namespace) 
 
 
 def _last_interval(deployment: Deployment, compromised_since: int | None) -> int:
-    """The last that a key may sign, if it is revoked now."""
-    if compromised_since is None:
-        return deployment.last_closed_interval()
-    if compromised_since < 0:
+    """The last that a key may sign, if it is revoked now.
+
+    By a slow clock it would end too soon, for good, and hosts would drop true records. The auditor's clock
+    only stops the command, and the operator can overrule it, since a thief may run the auditor.
+    """
+    if compromised_since is not None and compromised_since < 0:
         raise BadInput("--compromised-since takes an interval from 0 up")
-    return min(deployment.last_closed_interval(), compromised_since - 1)
+    last_closed = deployment.last_closed_interval()
+    if compromised_since is not None and compromised_since - 1 <= last_closed:
+        return compromised_since - 1
+    if (behind_s := deployment.clock_behind_s()) > CLOCK_SLACK_S:
+        raise BadInput(
+            f"nothing was revoked, because this machine's clock is {behind_s:,.0f} s behind the auditor's, "
+            "and the key would end too soon. Set it, by NTP. If it is right, and the auditor's is wrong, "
+            f"give --compromised-since {last_closed + 1}"
+        )
+    return last_closed
 
 
 def _ended(keys: Iterable[RecordKey]) -> list[str]:

@@ -171,7 +171,7 @@ def revoked_auditor_keys(certificate: x509.Certificate) -> int:
 
 
 def date_of(valid_from: float, qualifier: str | bytes | None) -> int:
-    """When a certificate counts as signed, by its start or the qualifier in its name. All are Unix seconds."""
+    """When a certificate counts as signed, by its start or the qualifier in its name. In Unix seconds."""
     return int(qualifier or valid_from + _BACKDATED.total_seconds())
 
 

@@ -3,13 +3,14 @@
 It calls a node's ordinary port, and shows its own certificate. The node sends one frame, its signed
 directory. The authority may then offer a newer one, which the node acknowledges with an empty frame. The
 auditor is offered each directory, so that the operator can't keep it on an old one. Or the authority sends an
-empty frame, and the node answers with the offer that it has yet to adopt, if any.
+empty frame, and the node answers with the offer that it has yet to adopt, if any, and then with the time.
 """
 
 import asyncio
 import contextlib
 import ssl
-from collections.abc import Iterable
+import time
+from collections.abc import AsyncIterator, Iterable
 from pathlib import Path
 
 from hushgrid.fleet.directory import BadDirectory, Directory, open_directory
@@ -30,14 +31,38 @@ def ask_for_directories(
 
     With an offer, it is the one that each has adopted. Without, it is the newest that each knows of.
     """
-    certificate = folder / AUTHORITY_FILE
-    context = tls_context(ssl.PROTOCOL_TLS_CLIENT, certificate, folder / AUTHORITY_KEY_FILE, certificate)
+    context = _context(folder)
 
     async def ask_all() -> dict[Peer, Directory]:
         asking = {peer: asyncio.create_task(_ask(context, register, peer, offer)) for peer in peers}
         return {peer: answer for peer, task in asking.items() if (answer := await task)}
 
     return asyncio.run(ask_all())
+
+
+def ask_for_clocks(folder: Path, register: Register, peers: Iterable[Peer]) -> list[float]:
+    """How many seconds each that answers is ahead of this machine, at least."""
+    context = _context(folder)
+
+    async def ask(peer: Peer) -> float | None:
+        address = register.directory.addresses(peer.role)[peer.number]
+        with contextlib.suppress(OSError, EOFError, ValueError, OverflowError):
+            async with asyncio.timeout(_ANSWER_WITHIN_S), _call(context, address, peer) as (reader, writer):
+                await _read_frame(reader)
+                writer.writelines(pieces(b""))
+                await _read_frame(reader)
+                return int.from_bytes(await _read_frame(reader)) - time.time()
+        return None
+
+    async def ask_all() -> list[float]:
+        return [ahead_s for ahead_s in await asyncio.gather(*map(ask, peers)) if ahead_s is not None]
+
+    return asyncio.run(ask_all())
+
+
+def _context(folder: Path) -> ssl.SSLContext:
+    certificate = folder / AUTHORITY_FILE
+    return tls_context(ssl.PROTOCOL_TLS_CLIENT, certificate, folder / AUTHORITY_KEY_FILE, certificate)
 
 
 async def _ask(context: ssl.SSLContext, register: Register, peer: Peer, offer: bytes) -> Directory | None:
@@ -59,15 +84,23 @@ async def _ask(context: ssl.SSLContext, register: Register, peer: Peer, offer: b
 async def _read_answer(
     context: ssl.SSLContext, address: str, peer: Peer, offer: bytes
 ) -> tuple[bytes, bytes]:
-    reader, writer = await asyncio.open_connection(*parse_address(address), ssl=context)
-    try:
-        if read_credential(writer.get_extra_info("peercert")).peer != peer:
-            raise ValueError("another node is at that address")
+    async with _call(context, address, peer) as (reader, writer):
         held = await _read_frame(reader)
         if offer == held:
             return held, b""
         writer.writelines(pieces(offer))
         return held, await _read_frame(reader)
+
+
+@contextlib.asynccontextmanager
+async def _call(
+    context: ssl.SSLContext, address: str, peer: Peer
+) -> AsyncIterator[tuple[asyncio.StreamReader, asyncio.StreamWriter]]:
+    reader, writer = await asyncio.open_connection(*parse_address(address), ssl=context)
+    try:
+        if read_credential(writer.get_extra_info("peercert")).peer != peer:
+            raise ValueError("another node is at that address")
+        yield reader, writer
     finally:
         writer.transport.abort()
 
