@@ -15,3 +15,5 @@ The leader wrote stale records over three fresh ones, while all eight homes were
 
 **Afterwards.** An independent attack tried a start with no agents, and a new leader after all or most were retired. Each cleared once it had agents. It found [N240](N240-a-host-that-the-directory-lacks.md), where the ledger is as old as the directory, and [N242](N242-made-up-homes-in-the-last-record.md).
 Since N240's second round, a coordinator that loses only its `data_dir` still knows every host. What is left of N240 is left of this bug too.
+
+An independent attack on that round is recorded under N240.

@@ -23,3 +23,5 @@ The tests are `cut_to_nothing`, `cannot_read` and `another_acknowledgement`, whi
 A file that is deleted is a wiped store, as [the docs](../docs/grid.md#readings-prices-and-controls) describe it.
 
 **An independent attack** flipped bits again on real processes, and upgraded with a price and a control waiting: from b2b75f1 on etcd, and from c96a34d on SQLite. It also posted from four clients, and made backups, with one etcd member paused. It found nothing.
+
+Another ran the second round on real processes. An unreadable file stopped the records, was named by `status`, and cost no price once it was mended. A file cut to nothing raised the alarm until the next post. It found nothing.

@@ -17,9 +17,11 @@ Now `revoke` also lists a date for the node, and nodes refuse any of its certifi
 The tests are `revoked_with_its_node`, `as_superseded` and `another_restore`, which all failed before. On real processes the replica is now cut off, and comes back with a new key.
 
 That makes the directory's format 8, with about 20 bytes for each node that has had a revocation. `--superseded` sets no date if the spared certificate is from an earlier release.
-If the authority's clock is over 30 days fast at a revocation, that node's later certificates are not valid until that much nearer the date, so it must be enrolled anew.
 
 **What is left.** Brokers and etcd go by serial numbers alone. So a forgotten certificate's token still opens a connection to a broker, and a coordinator's key that no directory lists still opens etcd. A test that is expected to fail shows the first.
 Listing every renewal in the directory would catch most such tokens, at the price of a new version for each. That was not tried.
 
 **An independent attack** reran the first case, which `recover` now refuses. It found that the fix could stop the market: [N232](N232-recover-revokes-a-renewal.md).
+
+Another attacked the second round. It upgraded running deployments from b2b75f1 on SQLite and from fd8d51c on etcd, changed keys, revoked, and restored the authority from a backup in the old format. No record was lost.
+It found [N390](N390-a-revocation-dated-ahead.md), which this fix had brought, and [N391](N391-recover-reads-one-option.md) and [N392](N392-a-slow-clock-ends-a-key-too-soon.md), which are older.

@@ -23,3 +23,6 @@ For the second round, `before_an_honest_leader`, `before_the_theft` and `old_cla
 **Cost.** Protocol: version 8. A claim has one more field. While a leader waits for such a chain, eight hosts in each cell send it a batch every 3 s.
 
 An independent tester read the tracing of the chain, and saw its ten tests fail without it. Nothing was found. It was not attacked on real processes.
+
+Another ran the second round on real processes, with an altered coordinator as the thief. The leader waited at fd8d51c, and now gets every record back.
+By reading, one date covers all the hashes. So a thief that adds a false one has the true ones withdrawn with it. That was not run.

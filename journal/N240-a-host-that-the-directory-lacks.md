@@ -30,3 +30,6 @@ Only an order from the operator at every late first start could tell the two apa
 An auditor whose log was put back has a claim, and that is [F2](F2-silence-taken-for-proof.md).
 
 An independent attack ran the first case again on real processes, which kept every record. It read the code for a way to pass for an unlisted host without a genuine certificate or token, and found none.
+
+Another ran the second round on real processes. The coordinator, the auditor and the first host lost their `data_dir`, while later hosts with most of the agents were paused. The ledger forked at fd8d51c, and now keeps every record.
+When the first host had most of the agents itself, it still forked, which is [F2](F2-silence-taken-for-proof.md).

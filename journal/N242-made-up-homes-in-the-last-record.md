@@ -11,6 +11,8 @@ A record that says it was written in the future is taken to be from its gate. If
 
 **Not chosen.** To go by the interval at which a key was ended would not cover `--compromised-since`.
 
-**Test.** `n242` in `tests/protocol/simulated/test_claims.py`, of which both cases of a revocation failed before. The others show that an older directory still waits. It was not run on real processes.
+**Test.** `n242` in `tests/protocol/simulated/test_claims.py`, of which both cases of a revocation failed before. The others show that an older directory still waits.
 
 **Cost.** The directory's format is 8. An authority whose clock is fast makes its directory seem newer by that much, and N140's count is ignored for so long.
+
+**An independent attack** ran it on real processes, with an altered coordinator as the thief. The next leader waited at fd8d51c, and now clears. The cost of a fast clock was not run.

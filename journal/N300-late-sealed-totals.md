@@ -13,3 +13,5 @@ Status: fixed
 **Cost.** A save now waits up to 4 s for etcd, not 1 s.
 
 **Also tried.** The totals of 100 generators were suspected of passing etcd's limit for a request. They do not, since hushgrid's members take 10 MiB. Those of 600 were saved in 0.5 s, and those of 700 were refused, which is N47.
+
+**An independent attack** read the fence, and saw its test fail without it. It found nothing, and did not depose a real leader during a save.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `n301` in `tests/ledger/test_etcd.py`, which failed before.
 
 **Cost.** After an outage, the first write may wait 2 s for a silent member, not 0.4 s. Writes that always take over 2 s still fail, and the leader says that the ledger is unavailable. That is as long as its lease.
+
+**An independent attack** delayed every sync of three members by 0.7 s under a running market, and then paused one. Every interval was fresh. The first took 6.9 s, and the next ones about 1 s.

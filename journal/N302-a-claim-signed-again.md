@@ -12,3 +12,5 @@ One showed the claim signed again by a replaced key, and marked as appended. The
 **Test.** `n302` in `tests/protocol/simulated/test_claims.py`, of which four cases failed before.
 
 **Cost.** None. Until it is revoked, that key can still lead, and have its own claims granted.
+
+**An independent attack** ran it on real processes, with an altered host and a leader that died before its append. The record was fresh after its deadline at fd8d51c, and is now stale.

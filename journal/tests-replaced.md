@@ -155,7 +155,8 @@ By the developer who made the fixes. The verdicts below are by someone who wrote
 | `one_street.py`, `store_of`, and five marks of expected failure that were dropped | no limit, timing, workload or seed changed. Those five tests fail without the fixes |
 ## Changes for N22, N190 and N242
 
-Made by the author of the fixes, and not yet reviewed.
+Made by the author of the fixes. An independent tester found all four as strict as before, with no limit, timing, workload or seed eased.
+The first three fail if the fix is taken out. The fourth keeps its assertions, and its old case is now `before_an_honest_leader`, which asks for more.
 
 | test | change |
 |---|---|
