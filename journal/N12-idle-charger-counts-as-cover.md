@@ -12,7 +12,12 @@ It was undone.
 **Second failed attempt.** Such a home sat out while its whole bid was zero. In the simulator, 12 of 40 homes had only a charger. In all six fresh records, `left_out` was exactly the homes whose cars were away,
 for anyone to read. When all were away, the interval was stale with `too_few_homes`. That is worse than the bug. And a home can't be in the set and yet not count, unless the auditor is told which it is.
 
-**Left to try.** The directory could say which homes have meters, so that the auditor counts only those towards `min_share`. That is a new field of the directory, and of each enrolment.
-Meanwhile the board gets at least that much cover by raising `min_share` by the share of homes with no meter.
+**Third failed attempt.** The auditor was given a list of the homes with meters, and counted only those towards `min_share`. It was run in the simulator, with 12 of 40 homes unmetered and a share of a half.
+It refused a set of those 12 and 8 others, which passes today. But so does a `min_share` of 0.65, which asks for the same 14 metered homes and needs no list.
+And the list shows whose bid is a guessable zero. In the directory the operator reads it. Kept at the auditor it leaks too: at the limit, a set less one unmetered home was opened, and the set less one metered home was refused.
+That is the harm of the second attempt, so it was not kept.
 
 **Test.** `tests/devices/test_household.py`: `only_device_is_an_idle_charger`, expected to fail.
+
+**No fix is left to try.** Such a home can be kept out, or be in the set and not count, or count like any other. The first two were tried, and each shows which homes they are.
+With the third, only a higher `min_share` helps. The board can set that now: to `s + u(1 - s)`, for the cover of a share `s` when a share `u` of homes has no meter.

@@ -13,6 +13,10 @@ Status: partly fixed
 
 **Cost.** One more file on a host whose brokers have changed.
 
-**What is left.** A host that may not write beside its keys, as under `hushgrid-host@.service`, can only log which file to copy to it. If nobody does, the bug remains for that host. A test that is expected to fail shows it.
-
 **Afterwards.** An independent attack read the code for a spare copy that is damaged, old or another deployment's. None does harm.
+
+**Second fix.** A host that may not write beside its keys keeps the copy beside its config. `may_write_only_beside_its_config` failed before.
+This entry used to say that `hushgrid-host@.service` allows neither. By its text it does: the node's folder is its `StateDirectory`. That was read, and not run under systemd.
+
+**What is left, and why no fix is possible.** A host that may write only in its `data_dir`, and loses it, has just the files that it was given. Every address in those is dead, and nobody dials a host that is behind brokers.
+It logs which file to copy to it when the brokers change. A test that is expected to fail shows it.

@@ -1,6 +1,6 @@
 # N213: one dead aggregator made every interval stale, for a few homes beside a generator
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** An independent tester found it, on real processes. Cell 0 had an aggregator of 500 homes, a farm with a generator and 8 homes, and 59 more generators. Another cell had 1,800 homes.
 With the aggregator killed, every interval was stale with `too_little_cover`, after 18 or 19 passes.
@@ -10,7 +10,7 @@ With the aggregator killed, every interval was stale with `too_little_cover`, af
 **Fix.** After three such passes, backups, patience and copies have all been tried. The next may do without 0.5% of the homes that answer, which is what promise 5 allows. The rules for cover are unchanged.
 (`protocol/coordinator/summing.py`)
 
-**What is left.** Those homes stay out, and more than 0.5% still make the interval stale. That is [N214](N214-no-cover-in-cell-0.md).
+**What that left.** Those homes stayed out, and more than 0.5% still made the interval stale. That was [N214](N214-no-cover-in-cell-0.md), which is fixed.
 
 **Tests.** `tests/findings/test_n213_homes_beside_a_generator.py`.
 

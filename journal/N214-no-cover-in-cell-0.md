@@ -1,6 +1,6 @@
 # N214: homes beside a generator have no cover while the large hosts of cell 0 are down
 
-Status: open
+Status: fixed
 
 **How it showed.** An independent tester found it, on real processes, with [N213](N213-one-dead-aggregator.md). A farm's one home was left out four times running, while an aggregator was down.
 If such homes are over 0.5% of those that are up, every interval is stale instead.
@@ -17,8 +17,17 @@ If such homes are over 0.5% of those that are up, every interval is stale instea
 Every edge between homes was then within the farm's own host, so no mask hid the farm's sum from the operator and the auditor together. A long list of backups also lets an operator choose a home's neighbours.
 That trades cover for a place, so it was not kept. For a home that is alone in its cell, no graph can help.
 
-**Not tried.** The authority could put some ordinary hosts in cell 0, or give the generator and the homes of one host different cells.
+**Fix.** The authority gives a host that has both generators and homes a cell by lot, like any other host of homes. It stays in cell 0 only if it is large, or has five homes for each of the fleet's generators: those cover each other (`enough_to_cover_each_other`).
+So generators may be in any cell. The leader puts their rows in order, and each cell that has one gets the patience of cell 0. In a fleet that is already divided, such hosts move with the next directory.
 
-**Test.** `test_they_take_part_in_one_interval_of_three`, in `tests/findings/test_n213_homes_beside_a_generator.py`, is expected to fail.
+**Tests.** In `tests/findings/test_n213_homes_beside_a_generator.py`, `take_part_in_one_interval_of_three` and `gets_its_own_line` failed before. The farm now takes part in every interval.
+On real processes, a farm of 8 homes moved when 59 generators were enrolled, with no interval lost. With the aggregator then killed, three intervals of three were fresh and had all its homes.
+200 stories of the simulator were also played with generators moved to the hosts of homes. One had a finding, an interval that ran out of time as in [N20](N20-small-cells-run-out-of-passes.md).
 
-**Independent attack.** None beyond that on [N213](N213-one-dead-aggregator.md), which showed it again.
+**Not chosen.** Moving every such host. That leaves cell 0 of a small trial empty, for no gain.
+
+**Cost.** Such a generator shares its cell's concentrator and brokers, and is left out when that cell is. Its cell waits three times as long for a silent host. Give a generator that matters a host of its own.
+
+No fix is left to try. Homes that are the last that are up in their cell still have nobody to hide among, and must sit out.
+
+The fix has had no independent attack yet.

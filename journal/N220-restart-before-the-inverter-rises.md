@@ -1,6 +1,6 @@
 # N220: a restart just before a gate freed a curtailed inverter
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** An independent tester found it on real processes. At a price of -200, an inverter with 5 kW of sun was held at 0 kW, and took 3 s to rise.
 Its agent was killed and started 2 s before a gate. It bid 0 kW, was told 0 kW, marked fresh, and gave 5 kW for the whole interval. A restart 3.5 s before the gate did no harm.
@@ -15,7 +15,14 @@ Its agent was killed and started 2 s before a gate. It bid 0 kW, was told 0 kW, 
 
 **Cost.** A bid in those 10 s may offer sun that has gone since the last gate.
 
-**What is left.** An inverter that has not been read at all when the bid is made still counts as silent, and runs on its own for that interval.
-So does one that stays at exactly 0 kW for over 10 s after its limit ends, if it is read for a bid then. That one is bid at 0 kW, and is not reported. A test that is expected to fail shows it.
+An independent review read that fix for repeated restarts and a paused home, and found nothing new. Its tests fail without the fix.
 
-An independent review read it for repeated restarts and a paused home, and found nothing new. Its tests fail without the fix.
+**Second fix.** An inverter that stayed at exactly 0 kW for over 10 s after its limit ended was still bid at 0 kW, and then let go. No reading tells it from one that has no sun, so the bid stays.
+But solar is now never let go at a price at which it would give nothing, whatever it bid. And in the first second after a start, a bid waits for each device's first readings.
+`takes_longer_to_rise` and `waits_for_the_inverters_first_reading` failed before.
+
+On real processes, inverters that took 14 s to rise stayed at 0 kW through restarts from 2 s to 0.1 s before a gate. When the bid waited only for SunSpec devices, one restart in ten still let its inverter go, marked stale.
+
+**Its cost.** Panels that were bid at nothing stay at nothing while the price is that low, so their bid does not grow with the sun until it rises. A bid just after a start may take a second longer.
+
+**No fix is left to try.** A device that has not answered by then is silent, and the promise for those applies: it runs on its own default, and is reported. If that is the home's meter, the whole home sits out, and the record says so. Waiting longer would risk the whole home's bid.

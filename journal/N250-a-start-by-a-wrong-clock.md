@@ -1,6 +1,6 @@
 # N250: the simulator's judge had no excuse for a host that started by a wrong clock
 
-Status: partly fixed. The mistake was the judge's.
+Status: fixed. The mistake was the judge's.
 
 **How it showed.** An independent tester played new seeds. In 8110042, with cells, two homes "that stayed up" were left out of interval 1. It does the same at b2b75f1.
 
@@ -12,6 +12,9 @@ It can't do better: to the host, this looks just like a right clock that jumps a
 
 **Test.** `tests/protocol/simulated/test_thin_passes.py` has the seed, which failed before. It also shows that with a leader the host takes part, and has no excuse.
 
-**What is left.** Seed 8180079 has the same cause, and still fails. There the coordinator runs, but the ledger is away for 70 s, so nobody leads. The excuse was not widened for it. That seed is a test that is expected to fail.
+**Second fix.** Seed 8180079 has the same cause. There the coordinator runs, but the ledger is away for 70 s, so nobody leads, and the host misses three gates.
+The excuse now covers each gate until there may be a leader. A coordinator that runs counts as one, unless the ledger is away and it does not lead. `at_each_gate_while_the_ledger_is_away` is its test, since the seed now takes another course.
 
 **Cost.** None. No story changes.
+
+**No fix is left to try.** The host itself can't do better. If it took up a clock that nobody had confirmed, a jump ahead would close gates early.

@@ -11,10 +11,13 @@ One that stopped in 1 s was let go on time.
 
 **Test.** `slow_to_stop`, in `tests/devices/test_charger_quirks.py`, which failed before.
 
-**What is left.** One that takes longer is still taken for a fast clock, and that test is expected to fail at 15 s. No wait suits both: a fast clock that is never put off charges for the whole interval.
-
-**Not chosen.** Sending the ordinary profile again once it has stopped, to tell the two apart. A fast clock would then charge again, which `held_once_it_says_that_it_charges` forbids. It was not run.
-
 **Cost.** A fast clock of that kind charges for 10 s at a limit of zero, where it was 3 s.
 
 An independent review read the fix, and found nothing new. Its test fails without it.
+
+**Second fix.** One that took over 10 s was still held for a day. Now a charger that was already charging when it got its profile is sent the ordinary one again once it has stopped.
+A right clock stays stopped. A fast one starts again, which no slow car does, and is then put off for good. `gets_the_ordinary_profile_again` failed before. The tester's case, with 13 s to stop, was let go on time. The cost: such a fast clock charges for 10 s twice.
+
+**What is left, and why no fix is possible.** From 10 s until it stops, a slow charger still has the long profile, and keeps it if the agent dies for good just then. The test at 15 s is expected to fail.
+Until it stops, it has sent just what a fast clock would. So both have the same profile, and one that holds a fast clock now holds a right one that much later ([W17](W17-slow-charger-clock.md)).
+The same goes for one that begins to charge just as its profile comes, and is then that slow to stop.

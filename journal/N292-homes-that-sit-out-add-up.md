@@ -11,3 +11,8 @@ It missed the price. One more home then lost its only neighbour, and sat out the
 That leaves out every home to spare one, and lets one home make an interval stale, so it was left out. The price and the setpoints are right for those that take part.
 
 **Test.** `tests/findings/test_n292_homes_that_sit_out_add_up.py`. The case with the second fault is expected to fail.
+
+**Since [N214](N214-no-cover-in-cell-0.md) was fixed,** the authority no longer puts a farm where this test does. The bug now needs other homes that lack cover, such as the last that are up in a cell.
+
+**No fix is possible.** When the second home loses its cover, the leader has two choices, since neither it nor the 15 may be in a total. A fresh record lacks over 0.5%. A stale one lets one home's crash cost the interval.
+Promise 5 forbids both. Keeping part of the allowance back for later passes does not help: the first pass, with 15 out, is then refused, and the interval is stale with no second fault at all.

@@ -175,6 +175,11 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N220](N220-restart-before-the-inverter-rises.md) | a restart just before a gate freed a curtailed inverter | partly fixed |
 | [N221](N221-restart-after-a-gate-frees-a-generator.md) | a restart after a gate with no record handed back a generator that was out | fixed |
 | [N222](N222-a-stations-own-meter.md) | a charging station's own meter was counted as the car's energy | partly fixed |
+| [N213](N213-one-dead-aggregator.md) | one dead aggregator made every interval stale, for a few homes beside a generator | fixed |
+| [N214](N214-no-cover-in-cell-0.md) | homes beside a generator have no cover while the large hosts of cell 0 are down | fixed |
+| [N220](N220-restart-before-the-inverter-rises.md) | a restart just before a gate freed a curtailed inverter | fixed |
+| [N221](N221-restart-after-a-gate-frees-a-generator.md) | a restart after a gate with no record handed back a generator that was out | partly fixed |
+| [N222](N222-a-stations-own-meter.md) | a charging station's own meter was counted as the car's energy | fixed |
 | [N230](N230-a-body-after-its-token.md) | a request that held back its body outlived its token | fixed |
 | [N231](N231-restore-keeps-the-wrong-prices.md) | a restore kept the wrong posted prices | fixed |
 | [N232](N232-recover-revokes-a-renewal.md) | `recover` revoked the running auditor's certificate, unasked | fixed |
@@ -184,6 +189,10 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N250](N250-a-start-by-a-wrong-clock.md) | the simulator's judge had no excuse for a host that started by a wrong clock | partly fixed |
 | [N251](N251-fresh-at-the-last-moment.md) | with a deadline of the whole period, a record that is committed at the last moment says fresh, and nobody acts on it | open |
 | [N252](N252-generators-out-leave-no-cover.md) | in a tiny fleet, generators that are taken out can leave the homes with no cover | open |
+| [N242](N242-made-up-homes-in-the-last-record.md) | a thief's last record can make the next leader wait for a directory that does not exist | open |
+| [N250](N250-a-start-by-a-wrong-clock.md) | the simulator's judge had no excuse for a host that started by a wrong clock | fixed |
+| [N251](N251-fresh-at-the-last-moment.md) | with a deadline of the whole period, a record that is committed at the last moment says fresh, and nobody acts on it | fixed |
+| [N252](N252-generators-out-leave-no-cover.md) | in a tiny fleet, generators that are taken out can leave the homes with no cover | fixed |
 | [N260](N260-late-record-without-its-envelope.md) | after a restart, a record of another interval was cut without the home's envelope | fixed |
 | [N261](N261-late-record-before-a-reading.md) | a late record just after a restart left devices unsteered for the interval | fixed |
 | [N262](N262-base-after-a-restart.md) | after a restart, `base` was given its newest reading as a fresh setpoint | fixed |

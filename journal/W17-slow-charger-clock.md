@@ -44,3 +44,6 @@ The cost: one that writes such times but refuses to read them is reported and bi
 An independent review read through the end of summer time, mixed timestamps and a charger that takes up our time, and found nothing new. `takes_that_for_utc` fails without the fix. `summer_time_begins` passes either way, as a guard should.
 
 An independent review saw `held_once_it_says_that_it_charges` fail without its fix. By reading, the cost of that fix also falls on a charger with a right clock that tells no time and is slow to stop. Another tester showed that on real processes: [N263](N263-slow-to-stop.md).
+
+**No fix is left to try.** The argument above rules out any profile. The only other course is not to steer a charger that has just booted. It is then bid at the 0 kW that it draws, is handed back, and charges.
+That is the same wrong power, for right clocks as well as fast ones.

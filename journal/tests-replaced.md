@@ -181,3 +181,13 @@ By someone who did not write it. No assertion, limit, timing or seed changed, an
 | `test_one_clock_alone_writes_no_record`, with clocks a year ahead | A jump now ends the leader's term, so it says that it waits for the auditor and the hosts. The steps and the other assertions are as before. A new case, with the jump before the others go, keeps the old message for a clock that is a year ahead |
 | stand-ins in `test_ratings`, `test_sizes`, `test_w3_damaged_journal`, `test_n38_late_hold`, and the tests of N130, W12 and W13 | They gain `wall` or `latest_own`, or pass `NO_DEADLINE` for infinity. Nothing else changed |
 | the seed 8180079, for N250 | It passes now, so it has lost its mark as expected to fail. That is not because N250 was mended: jumps of the clock take the story another way |
+## Changes for N214, N220, N222 and N250
+
+By their author. They still need somebody else's review.
+
+| test | change |
+|---|---|
+| `test_meter_values`: `the body's alone` | It had no `meterStart`, and so differed from N222's failing test only in its size. Its successor gives one, and asks for the same 19 kWh. With none, that register now counts for nothing |
+| `test_n220_n221`: `takes_longer_to_rise`, which was expected to fail | It asked for a bid of 5 kW from readings for which `never_rises` asks for 0 kW. It now asks that the inverter is held at 0 kW at a price of -200, which was the harm |
+| `test_n213`: `take_part_in_one_interval_of_three`, which was expected to fail | The cells now come from the authority's rule, and not from the test. It asks for all three intervals, every generator, and no finding |
+| the simulator's excuse for N250 | **wider.** It also holds while the ledger is away and no coordinator leads, and for every gate until there may be a leader. It is also given to a host that heard a leader between its start and the setting of its clock, which does not need it |

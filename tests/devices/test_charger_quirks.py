@@ -387,6 +387,26 @@ def test_a_right_clock_is_not_held_for_a_day_because_its_car_is_slow_to_stop(sto
         assert link._ahead_s() < 60
 
 
+def test_one_that_was_slow_to_stop_gets_the_ordinary_profile_again(box, device, monkeypatch):
+    """N263. If it then charges again its clock is fast, and it stays held."""
+    monkeypatch.setattr(charger, "_OBEYS_WITHIN_S", 0.2)
+    box.boot()
+    box.say("Charging")
+    device.port.command = sent = command(0.0)
+    eventually(lambda: box.amps(sent.valid_until + 3600) == 0)
+    box.say("SuspendedEVSE")
+    eventually(lambda: box.amps(sent.valid_until + 3) == FLAT_OUT)
+    assert box.amps(sent.ends_at) == 0
+    box.ahead_s = 3600
+    box.say("Charging")
+    eventually(lambda: box.amps(sent.ends_at) == 0)
+    box.say("SuspendedEVSE")
+    box.profiles.clear()
+    device.port.command = sent = command(0.0)
+    eventually(lambda: box.profiles)
+    assert box.amps(sent.ends_at) == 0
+
+
 @pytest.fixture
 def zone(request):
     with mock.patch.dict(os.environ, TZ=request.param):

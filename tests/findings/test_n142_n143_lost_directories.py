@@ -3,8 +3,9 @@
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
-from hushgrid.transport.membership import KEPT_FILE, SPARE_FILE
+from hushgrid.transport.membership import KEPT_FILE, SPARE_FILE, FileMembership
 from tests.cli.joining import Board
 from tests.findings.enrolled import AUDITOR, COORDINATOR, Enrolled
 from tests.support import eventually, free_broker, free_port
@@ -52,6 +53,17 @@ def test_a_host_finds_its_brokers_after_every_change_of_them(tmp_path):
         enrolled.membership(HOST).adopt(newest(enrolled))
         (enrolled.machine(HOST) / "data" / KEPT_FILE).unlink()
         assert enrolled.membership(HOST).directory.brokers == (addresses,)
+
+
+def test_so_does_one_that_may_write_only_beside_its_config(tmp_path):
+    enrolled, broker = Enrolled(tmp_path, 1), free_broker()
+    keys = shutil.copytree(enrolled.machine(HOST), tmp_path / "keys")
+    (keys / SPARE_FILE).mkdir()
+    config = replace(enrolled.config(HOST), keys=keys)
+    enrolled.enroll(f"brokers {broker}")
+    FileMembership(config).adopt(newest(enrolled))
+    (enrolled.machine(HOST) / "data" / KEPT_FILE).unlink()
+    assert FileMembership(config).directory.brokers == ((broker,),)
 
 
 def test_one_that_cannot_keep_a_spare_copy_says_so_and_goes_on(tmp_path, caplog):

@@ -1,14 +1,21 @@
 """N213 and N214. Cell 0 has an aggregator, a farm with a generator and a few homes, and many more generators.
 
 Generators are no cover, so the farm's homes have none once the aggregator is down.
+The authority now moves such a farm to another cell.
 """
+
+from dataclasses import replace
 
 import numpy as np
 import pytest
 
+from hushgrid.fleet.cells import divide
+from hushgrid.fleet.directory import Directory
 from hushgrid.market.bids import Row
 from hushgrid.market.timetable import Timetable
 from hushgrid_testbed.scenario.markets import Market
+from hushgrid_testbed.simulator.audit import audit
+from hushgrid_testbed.simulator.cluster import make_fleet
 from hushgrid_testbed.simulator.machines import EPOCH
 from tests.findings.simulated import outcomes, play_until
 from tests.protocol.simulated.support import cluster_for
@@ -17,7 +24,7 @@ AGGREGATOR, FARM = 0, 1
 GENERATORS = 60
 
 
-def without_the_aggregator(farm_homes, intervals):
+def without_the_aggregator(farm_homes, intervals, host_cell=(0, 0, 0, 1, 1, 1, 1, 1)):
     """Cell 1 has 600 homes on five hosts. So three homes are 0.5% of the healthy."""
     generator_host = [FARM] + [2] * (GENERATORS - 1)
     home_host = np.repeat([AGGREGATOR, FARM, 3, 4, 5, 6, 7], [200, farm_homes, *[120] * 5])
@@ -26,7 +33,7 @@ def without_the_aggregator(farm_homes, intervals):
     cluster = cluster_for(
         Market(("generator",) * GENERATORS + ("home",) * len(home_host), [rows] * intervals),
         host=np.concatenate([generator_host, home_host]),
-        fleet={"host_cell": np.array([0] * 3 + [1] * 5, np.int32), "cell_versions": (1, 1), "min_share": 0.5},
+        fleet={"host_cell": np.array(host_cell, np.int32), "cell_versions": (1, 1), "min_share": 0.5},
         timetable=Timetable(20.0, EPOCH + 15, 18.0, intervals),
     )
     play_until(cluster, 13)
@@ -35,6 +42,15 @@ def without_the_aggregator(farm_homes, intervals):
     cluster.notes.append({"interval": 0, "until": intervals, "kind": "host_kill", "agents": agents})
     cluster.network.run_until(lambda: len(cluster.ledger.records) == intervals, 20 * (intervals + 1))
     return cluster
+
+
+def cells_by_the_authority(farm_homes):
+    """When it next signs a directory for the same hosts, with an aggregator that is large by its rule."""
+    host = np.repeat([FARM, 2, AGGREGATOR, FARM, 3, 4, 5, 6, 7], [1, 59, 500, farm_homes, *[120] * 5])
+    fleet = make_fleet(np.arange(len(host)) < GENERATORS, host, 0.0, 1.0)
+    fleet = replace(fleet, host_cell=np.repeat([0, 1], [3, 5]).astype(np.int32), cell_versions=(1, 1))
+    directory = Directory(fleet, ("",) * fleet.hosts, (), (), cell_hosts=5, cell_pairs=(0, 0))
+    return divide(directory, np.random.default_rng(0)).fleet.host_cell
 
 
 def test_the_market_clears_without_as_many_of_them_as_the_promise_allows():
@@ -48,8 +64,30 @@ def test_but_not_without_more():
     assert record.status == "stale" or record.homes >= 0.995 * 604
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N213, N214: nothing covers them in their cell")
 @pytest.mark.parametrize("farm_homes", [1, 4])
 def test_they_take_part_in_one_interval_of_three(farm_homes):
-    records = without_the_aggregator(farm_homes, intervals=3).ledger.records
-    assert any(record.status == "fresh" and record.homes == 600 + farm_homes for record in records)
+    cluster = without_the_aggregator(farm_homes, 3, cells_by_the_authority(farm_homes))
+    records = cluster.ledger.records
+    assert [(record.status, record.homes) for record in records] == [("fresh", 600 + farm_homes)] * 3
+    assert all(len(record.generators) == GENERATORS for record in records)
+    play_until(cluster, 75)
+    assert audit(cluster) == []
+
+
+def test_each_generator_gets_its_own_line_whichever_cell_it_is_in():
+    rows = [Row(agent, "unit", 0.0, -20.0 * (agent + 1), 20.0, 120.0) for agent in range(3)]
+    rows += [Row(3 + home, "base", 1.0, 1.0, 0.0, 0.0) for home in range(60)]
+    cluster = cluster_for(
+        Market(("generator",) * 3 + ("home",) * 60, [rows]),
+        host=np.concatenate([[2, 0, 1], 1 + np.arange(60) % 10]),
+        fleet={"host_cell": np.array([0] + [1, 2] * 5, np.int32), "cell_versions": (1, 1, 1)},
+    )
+    cluster.run()
+    assert cluster.ledger.records[0].generators == pytest.approx({0: -10, 1: -20, 2: -30}, abs=0.01)
+    assert audit(cluster) == []
+
+
+def test_homes_that_are_enough_to_cover_each_other_stay_in_cell_0_and_take_part():
+    assert cells_by_the_authority(299)[FARM] == 1
+    (record,) = without_the_aggregator(300, 1, host_cell := cells_by_the_authority(300)).ledger.records
+    assert (host_cell[FARM], record.status, record.homes) == (0, "fresh", 900)

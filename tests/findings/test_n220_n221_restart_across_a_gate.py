@@ -1,11 +1,14 @@
 """A restart near a gate freed a curtailed inverter (N220), and a generator that was out (N221)."""
 
+import math
 from dataclasses import replace
 
 import pytest
 
-from hushgrid.devices.adapters import sunspec
+from hushgrid.devices.adapters import adapters, sunspec
 from hushgrid.devices.household import Household
+from hushgrid.market.outlook import FIRST_OUTLOOK
+from hushgrid.market.terms import NO_TERMS
 from hushgrid.market.timetable import Timetable
 from hushgrid.services.host.frozen import Frozen
 from tests.devices.test_sunspec import connected, hurry, reads  # noqa: F401
@@ -36,7 +39,6 @@ def test_an_inverter_that_has_yet_to_rise_is_bid_as_before_and_stays_curtailed(m
         eventually(lambda: inverter.setpoint_kw == 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N220: it looks like one that has no sun")
 def test_so_does_one_that_takes_longer_to_rise_than_is_allowed(monkeypatch):
     monkeypatch.setattr(sunspec, "_RISES_WITHIN_S", 0)
     inverter = SlowInverter(sun_kw=5)
@@ -45,7 +47,33 @@ def test_so_does_one_that_takes_longer_to_rise_than_is_allowed(monkeypatch):
         device.port.offered_before_kw = 5
         reads(device, "power_kw", 0)
         eventually(lambda: device.port.latest("available_kw") is not None)
-        assert Household({"solar": device.port}, 300).bids(0, AGENT).p_min_kw.sum() == -5
+        household = Household({"solar": device.port}, 300)
+        household.bids(0, AGENT)
+        household.act(replace(fresh(solar=0), price=-200.0))
+        eventually(lambda: inverter.setpoint_kw == 0)
+
+
+@pytest.mark.parametrize(("price", "fee"), [(80.0, 0.0), (0.0, 0.0), (-5.0, 10.0)])
+def test_at_a_price_that_it_would_take_it_may_follow_the_sun(tmp_path, price, fee):
+    agent = Agent(tmp_path, SOLAR)
+    agent.home.take_outlook(FIRST_OUTLOOK, replace(NO_TERMS, fee=fee))
+    agent.report("solar", power_kw=0, available_kw=0)
+    agent.home.bids(0, AGENT)
+    agent.home.act(replace(fresh(solar=0), price=price))
+    assert agent.ports["solar"].spare_kw == math.inf
+
+
+def test_a_bid_just_after_a_start_waits_for_the_inverters_first_reading(tmp_path, monkeypatch):
+    monkeypatch.setattr(adapters, "_FIRST_READING_S", 120, raising=False)
+    with SlowInverter(sun_kw=5) as inverter:
+        agent = Agent(tmp_path, f'{SOLAR}sunspec = {{ host = "127.0.0.1", port = {inverter.port} }}\n')
+        agent.home.adapters._bridge = None
+        agent.home.adapters._tick = bytes
+        agent.home.adapters.start()
+        try:
+            assert agent.home.bids(0, AGENT).p_min_kw.sum() == -5
+        finally:
+            agent.home.close()
 
 
 def test_one_that_never_rises_is_believed_after_a_while(monkeypatch):

@@ -466,9 +466,16 @@ class Household:
             elif device.held_kw is None or host_is_silent:
                 device.port.command = None
             else:
-                device.port.spare_kw = spare_kw
+                device.port.spare_kw = 0.0 if self._is_priced_out(device) else spare_kw
                 is_stale = stale or (device.is_resumed and _is_cut(device, power_kw))
                 device.port.give(Command(power_kw, is_stale, ends_at, ends_at + GRACE_S), left_s)
+
+    def _is_priced_out(self, device: _Device) -> bool:
+        """Solar that would give nothing at this price must not follow the sun, even if it bid nothing."""
+        model, price = device.port.model, self._latest.price if self._latest else None
+        if not isinstance(model, Solar) or price is None:
+            return False
+        return bool(price + self._terms.fee < model.curtail_below_price)
 
     def _spare_kw(self, powers_kw: list[float]) -> float:
         """Each solar device's share of what the home could give beyond those powers."""

@@ -1,8 +1,10 @@
 """Dividing a fleet into cells, and its cells among the pairs of brokers. The enrolment authority does this.
 
 A small fleet is one cell. In a larger one, cell 0 has the generators and the large hosts, and each other host
-has a cell that was drawn by lot, so that nobody can choose to be beside a victim. A host leaves its cell only
-for a new one. The old cell stays on its pair, even if it is empty, and tells any host that comes looking.
+has a cell that was drawn by lot, so that nobody can choose to be beside a victim. So has a host with a
+generator and too few homes to hide each other among all the generators, which are no cover. A host leaves
+such a cell only for a new one, or for cell 0. The old cell stays on its pair, even if it is empty, and tells
+any host that comes looking.
 """
 
 from dataclasses import replace
@@ -16,6 +18,7 @@ CELLS_A_PAIR = 6
 """Of the usual size. One server must be able to hold all the hosts of its pair."""
 LARGEST_CELL = 1.6  # times the usual size
 _LARGE_HOST_AGENTS = 500
+_HOMES_A_GENERATOR = 5  # then ten of a home's twelve neighbours are homes, even with no other host of them up
 
 
 def divide(directory: Directory, lot: np.random.Generator) -> Directory:
@@ -25,8 +28,10 @@ def divide(directory: Directory, lot: np.random.Generator) -> Directory:
     if fleet.host_cell is None and (is_small or fleet.links is not None):
         return directory
     generating = np.bincount(fleet.host[fleet.generator], minlength=fleet.hosts) > 0
+    homes = np.bincount(fleet.host[~fleet.generator], minlength=fleet.hosts)
+    are_too_few = (homes > 0) & (homes < _HOMES_A_GENERATOR * fleet.generator.sum())
     cells = _Cells(directory, lot)
-    cells.place(central=generating | (fleet.ever_on_host >= _LARGE_HOST_AGENTS))
+    cells.place(central=(generating & ~are_too_few) | (fleet.ever_on_host >= _LARGE_HOST_AGENTS))
     cells.split()
     cells.relieve_pairs()
     versions = fleet.cell_versions + (0,) * (len(cells.pairs) - len(fleet.cell_versions))

@@ -47,7 +47,8 @@ _rings_of: WeakKeyDictionary[Fleet, list[Index]] = WeakKeyDictionary()
 def draw_edges(fleet: Fleet, standing_in_for: Sequence[int] = (), crashed: bytes = b"") -> Edges:
     """All edges between active agents. Backup neighbours replace those of the hosts `standing_in_for`.
 
-    They also replace the `crashed`, a bitmap of agents, unless the fleet names its own links.
+    They also replace the `crashed`, a bitmap of agents. If the fleet names its own links, those count only
+    where they are all of a host's.
     """
     absent = tuple(standing_in_for), crashed
     usual = (), b""
@@ -74,7 +75,8 @@ def _edges(fleet: Fleet, standing_in_for: tuple[int, ...], crashed: bytes) -> Ed
     if fleet.links is None:
         parts = list(_ring_edges(fleet, taking_part))
     else:
-        parts = list(_imposed_edges(fleet, fleet.links, absent))
+        is_empty = np.bincount(fleet.host[taking_part], minlength=fleet.hosts) == 0
+        parts = list(_imposed_edges(fleet, fleet.links, is_empty))
     if not parts:
         return Edges(*np.empty((3, 0), np.int32))
     src, dst = (np.concatenate([part[end] for part in parts]) for end in (0, 1))

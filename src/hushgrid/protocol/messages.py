@@ -214,7 +214,7 @@ class Announce(_Message, frozen=True, dict=True):
     reader: Count | None = None
     """The host that then adds up the cells' ratios, by its number in the whole fleet."""
     crashed: Annotated[bytes, msgspec.Meta(max_length=MAX_AGENTS // 8 + 1)] = b""
-    """A bitmap of homes that are not in this pass, though their hosts are. Backups step over them too."""
+    """A bitmap of agents that are not in this pass, though their hosts are. Backups step over them too."""
     copies: Annotated[int, msgspec.Meta(ge=1, le=MOST_COPIES)] = 1
     """Of each secret message. Nobody asks for one again, and a home with few edges can't spare any."""
 

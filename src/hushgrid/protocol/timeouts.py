@@ -23,7 +23,7 @@ STALLS_COUNT_FOR = 288  # intervals, since at 5% loss a host has one in about fi
 FEWEST_STALLED = 3  # hosts, for links to count as lossy ...
 LOSSY_EXTRA_S = 2.5  # ... and then a reply has this beyond the least patience, for a packet lost four times
 CROWD = 50  # so many that are missing are more likely in a queue than dead
-CELL_0_SILENCE = 3  # times `silence_s`, among several cells: a generator lost costs them all a pass
+CELL_0_SILENCE = 3  # times `silence_s`, or in any cell with a generator: one lost costs them all a pass
 PATIENCES_FOR_A_CROWD = 5  # at most, from when it would have been late
 HURRY_S_A_HOST = 5e-4  # between two rounds of hurrying, or they would lengthen the queue
 REPEAT_S_A_HOST = 2e-3  # likewise, before a request that no third has answered goes to all again
@@ -79,6 +79,7 @@ SAYS_WHOM_EVERY_S = 30.0  # in its log
 PROMPT_HELLO_S = 8.0  # or its reading of the clock is too old to use
 HELLO_EVERY_S = 1.0  # no host dials more often than this ...
 HELLOS_AHEAD_S = 20.0  # ... so one that is so far ahead of that rate only claims to restart
+FOR_DELIVERY_SHARE = 0.1  # of the time for which a record is fresh, and at most `DELIVERY_S`, is kept free
 ACTS_WITHIN_S = 2.0  # or a generator raises the alarm
 
 # Claiming an interval.
@@ -134,6 +135,11 @@ def clock_slack_s(period_s: float | None) -> float:
     if period_s is None:
         return CLOCK_SLACK_S
     return min(max(FREEZE_SHARE * period_s, LEAST_CLOCK_SLACK_S), CLOCK_SLACK_S)
+
+
+def commit_within_s(deadline_s: float, fresh_for_s: float) -> float:
+    """The deadline, or less if a fresh record would then have no time to reach the devices."""
+    return min(deadline_s, fresh_for_s - min(FOR_DELIVERY_SHARE * fresh_for_s, DELIVERY_S))
 
 
 def work_s(columns: int, rounds: int = 0) -> float:

@@ -5,7 +5,7 @@ never goes back. If the disk is full the directory is adopted all the same, and 
 It refuses a genuine directory that conflicts with its own, and raises an alarm.
 It does not run under a directory whose timetable, ledger or log is not that of its config.
 A host hears of directories only through its brokers, and a coordinator hears only from hosts that it lists.
-So when those change, each keeps a spare copy beside its keys, in case its `data_dir` is lost.
+So when those change, each keeps a spare copy beside its keys or its config, in case its `data_dir` is lost.
 
 A new key, its certificate and the directory that lists it may arrive in any order, with restarts in between.
 So a node keeps a copy of the last key that the directory listed. A coordinator signs records with that one,
@@ -88,10 +88,13 @@ class FileMembership:
         """Why a directory of the authority's was refused, until a newer one is adopted."""
         self.must_stop: str | None = None
         """Why the node can't go on under the newest directory, which it has kept for its next start."""
-        self._spare_path = config.keys / SPARE_FILE
-        with contextlib.suppress(OSError, Rejected):
-            spare = self._if_newer(self._spare_path.read_bytes())
-            self.signed, self.directory = spare or (self.signed, self.directory)
+        self._spare_paths = [config.keys / SPARE_FILE]
+        if config.source:
+            self._spare_paths.append(config.source.with_name(SPARE_FILE))
+        for path in self._spare_paths:
+            with contextlib.suppress(OSError, Rejected):
+                spare = self._if_newer(path.read_bytes())
+                self.signed, self.directory = spare or (self.signed, self.directory)
         given, self._fallback_contacts = self.signed, self._contacts
         """Those that it would have without its `data_dir`."""
         kept = self._kept_directory.load(self._go_back_to)
@@ -303,19 +306,22 @@ class FileMembership:
     def _keep_spare(self) -> None:
         if self._contacts == self._fallback_contacts:
             return
-        try:
-            replace_file(self._spare_path, self.signed)
-        except OSError as error:
-            log.warning(
-                "the %s have changed, and it would not find them if its data_dir were lost; "
-                "copy the newest %s to %s",
-                "brokers" if self._config.role == "host" else "hosts",
-                DIRECTORY_FILE,
-                self._config.directory,
-                extra={"fields": {"error": str(error)}},
-            )
-        else:
-            self._fallback_contacts = self._contacts
+        for path in self._spare_paths:
+            try:
+                replace_file(path, self.signed)
+            except OSError as error:
+                failure = str(error)
+            else:
+                self._fallback_contacts = self._contacts
+                return
+        log.warning(
+            "the %s have changed, and it would not find them if its data_dir were lost; "
+            "copy the newest %s to %s",
+            "brokers" if self._config.role == "host" else "hosts",
+            DIRECTORY_FILE,
+            self._config.directory,
+            extra={"fields": {"error": failure}},
+        )
 
     def _keep_listed_key(self) -> None:
         if not self._is_current(self.identity):

@@ -189,7 +189,6 @@ def test_one_that_is_still_down_cannot(monkeypatch):
     assert any("interval 2" in finding and "no fault to explain it" in finding for finding in audit(cluster))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N251: it reaches the hosts too late")
 def test_a_fresh_record_that_is_committed_at_the_last_moment_is_acted_on():
     """As in seed 8150268, with cells. There is no period, and messages take 0.2 s."""
 
@@ -206,7 +205,6 @@ def test_a_fresh_record_that_is_committed_at_the_last_moment_is_acted_on():
             assert not any(setpoints.stale_for.any() for setpoints in cluster.setpoints(0))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N252: backups do not step over them")
 def test_two_homes_cover_each_other_when_the_generators_between_them_are_taken_out():
     """The fleet of seed 8200160, with a grid connection and no fault."""
     setup = with_grid(8200160, campaign.draw_setup(8200160))
@@ -215,3 +213,29 @@ def test_two_homes_cover_each_other_when_the_generators_between_them_are_taken_o
     cluster.ledger.notices["grid"] = Posted.from_bytes(b"").with_order(out, None).to_bytes()
     cluster.run()
     assert cluster.ledger.records[0].reason != "too_little_cover"
+
+
+def test_so_do_homes_whose_only_link_is_to_the_host_of_a_generator_that_is_out():
+    """N252, as in seed 8240012."""
+    setup = with_grid(8240012, campaign.draw_setup(8240012))
+    cluster = Cluster(dataclasses.replace(setup, faults=Faults()), 0)
+    assert setup.fleet.links is not None and setup.fleet.agents_of(1).tolist() == [2]
+    out = Order("one", 0.0, {2: True}, {})
+    cluster.ledger.notices["grid"] = Posted.from_bytes(b"").with_order(out, None).to_bytes()
+    cluster.run()
+    assert cluster.ledger.records[0].reason != "too_little_cover"
+
+
+def test_a_host_that_started_by_a_wrong_clock_is_excused_at_each_gate_while_the_ledger_is_away():
+    """N250, as seed 8180079 once was. Gates close at 41 and 81 s, and the ledger is back at 95 s."""
+    cluster = cluster_for(steady(40, 4), timetable=Timetable(40.0, EPOCH + 1, 39.0, 4))
+    nemesis, host = Nemesis(cluster, 0, plain=True), cluster.hosts[3]
+    nemesis._left = 0
+    play_until(cluster, 23)
+    nemesis._lose_quorum(LEADER, 72.0)
+    nemesis._jump_clock(host, 14.0)
+    cluster.clock_offsets_s[host] = -30
+    nemesis._kill(host, 9.0)
+    cluster.run()
+    assert (outcomes(cluster)[2:], audit(cluster)) == ([("fresh", {3}), ("fresh", set())], [])
+    assert [note["interval"] for note in cluster.notes if note["kind"] == "wrong_clock"] == [1, 2]

@@ -12,7 +12,7 @@ from collections.abc import Callable, Sequence
 
 from hushgrid.devices.adapters.central_system import CentralSystem
 from hushgrid.devices.adapters.mqtt import Bridge
-from hushgrid.devices.adapters.port import PAUSED_S, POLL_S, uptime
+from hushgrid.devices.adapters.port import PAUSED_S, POLL_S, DeviceProblem, uptime
 from hushgrid.devices.adapters.settings import Device, MqttConfig, OcppConfig
 from hushgrid.devices.adapters.sunspec import SunSpecLink
 from hushgrid.devices.choices import Choices
@@ -20,6 +20,8 @@ from hushgrid.system.errors import BadInput
 
 _SIGN_OFF_S = 5.0
 _CATCH_UP_S = 0.5
+_FIRST_READING_S = 1.0
+"""With `_CATCH_UP_S`, less than the 2 s that a host always allows for reading bids."""
 
 log = logging.getLogger(__name__)
 
@@ -36,6 +38,7 @@ class Adapters:
         choices: Choices | None = None,
     ) -> None:
         self.failed = False
+        self._devices = devices
         self._tick, self._status = tick, b""
         self._bridge = None
         if mqtt:
@@ -46,6 +49,7 @@ class Adapters:
             self._central_system = CentralSystem(_listen(ocpp), devices, tls)
         self._links = [SunSpecLink(wired, device) for device in devices if (wired := device.wiring.sunspec)]
         self._ticked_at = math.inf
+        self._started_at = -math.inf
         self._closing = threading.Event()
         self._thread = threading.Thread(target=self._run, name="devices", daemon=True)
 
@@ -54,7 +58,19 @@ class Adapters:
         return self._bridge.problem if self._bridge else None
 
     def start(self) -> None:
+        self._started_at = uptime()
         self._thread.start()
+
+    def await_first_readings(self) -> None:
+        """Just after a start, a device that has yet to be heard should not be bid as silent."""
+        while uptime() < self._started_at + _FIRST_READING_S:
+            try:
+                for device in self._devices:
+                    device.port.reading()
+            except DeviceProblem:
+                time.sleep(POLL_S / 5)
+            else:
+                return
 
     def catch_up(self) -> None:
         """Call before using the readings, from another thread. Returns at once, except after a pause."""

@@ -8,6 +8,7 @@ A profile's times are by the charger's clock, and outside them it runs flat out.
 for a clock that is slow, and is put off by as much as the charger's own timestamps show its clock to be fast.
 We ask for one before the first profile. A charger that gives none in the middle of a charge is not steered.
 One that has just booted is, and if it then charges at a limit of zero, its profile is put off by a whole day.
+If it was charging already, it may only be slow to stop. So once it has, it gets the ordinary profile again.
 A timestamp never shows a clock to be slow, since its message may have waited in the charger's queue.
 So a charge for part of an interval, which such a charger would end late, is also ended by a new profile.
 A charger that gives local time with no zone, east of Greenwich, may know its zone or take that time for UTC.
@@ -119,6 +120,8 @@ class Charger(ChargePoint):
         self._turn_off_at = math.inf
         self._obeyed_at = uptime()
         self._has_ignored_a_profile = False
+        self._may_be_slow = False
+        """It was already charging when it got the last ordinary profile."""
         session.connect(time.time())
 
     async def route_message(self, raw_msg: str) -> None:
@@ -176,6 +179,8 @@ class Charger(ChargePoint):
         await self._start_a_waiting_car()
 
     def _see_whether_it_obeys(self) -> None:
+        if self._may_be_slow and self._session.status != "Charging":
+            self._has_ignored_a_profile = self._may_be_slow = False
         sent = self._sent
         is_at_zero = sent and time.time() < sent.valid_until and self._is_at_zero(sent)
         if not is_at_zero or self._refused_at is not None or self._session.status != "Charging":
@@ -243,6 +248,8 @@ class Charger(ChargePoint):
             await self._ask(call.ClearChargingProfile(id=PROFILE_ID))
             return
         self._sent_ahead_s, self._sent_zone = self._ahead_s(), self._zone()
+        if not self._has_ignored_a_profile:
+            self._may_be_slow = self._session.status == "Charging"
         amps, share = map(float, self._car.current(command.setpoint_kw))
         on_s = self._session.time_share.follow(share, uptime(), command.ends_at - time.time())
         self._turn_off_at = uptime() + on_s if on_s > 0 else math.inf
@@ -299,7 +306,7 @@ class Charger(ChargePoint):
         self._read_clock(timestamp)
         transaction = next(self._transactions)
         if connector_id == self._connector:
-            self._session.start_transaction(transaction, meter_start / 1000)
+            self._session.start_transaction(transaction, meter_start / 1000, _seconds(timestamp))
         return call_result.StartTransaction(transaction, _ACCEPTED)
 
     @on("StopTransaction")

@@ -7,6 +7,7 @@ unless the charger then shows that it has another.
 """
 
 import math
+import time
 from collections import defaultdict
 from dataclasses import dataclass
 from typing import Any, NamedTuple
@@ -21,6 +22,7 @@ OUT_OF_ORDER = {"Faulted", "Unavailable"}
 _PLUGGED_IN = {"Preparing", "Charging", "SuspendedEV", "SuspendedEVSE"}
 _BETWEEN_TRANSACTIONS = {"Available", "Reserved", "Preparing", "Finishing"}
 _ENERGY, _POWER = "Energy.Active.Import.Register", "Power.Active.Import"
+_COARSEST_KWH = 1.0  # of a register's steps
 _LEAST_SPAN_S = 20.0
 _SHORTEST_TRIP_S = 60.0
 _POWER_KEPT_S = 60.0
@@ -42,12 +44,26 @@ class _Meter(NamedTuple):
 _OUTLET = _Meter("Outlet", "")
 
 
+class _Moment(NamedTuple):
+    uptime_s: float
+    stamp_s: float
+    """By the charger's clock. Infinite if it gave none."""
+
+    def seconds_since(self, earlier: "_Moment") -> float:
+        """At most. Messages from a queue come all at once, but keep their timestamps."""
+        return max(self.uptime_s - earlier.uptime_s, self.stamp_s - earlier.stamp_s)
+
+
 @dataclass
 class _Register:
     first_kwh: float
     last_kwh: float
     """The last that was a number, and not below the first."""
     last_at: float
+    flat_since: _Moment
+    """While charging. Some registers move less often than they are sent."""
+    is_the_cars: bool
+    """Or else it may count other load too."""
     delivered_kwh: float = 0.0
 
 
@@ -91,20 +107,22 @@ class ChargingSession:
         self._leaves_at = 0.0
         self._transaction = self._port.kept.get("transaction")
         self._meter_start_kwh = 0.0
-        self._counts_since = uptime()
+        self._counts_since = _Moment(uptime(), math.inf)
         self._registers: dict[_Meter, _Register] = {}
         self._span_start = None
 
-    @property
-    def _delivered_kwh(self) -> float:
+    def _delivered_kwh(self, surely: bool = False) -> float:
         """By the group that has counted most, since a charger may stop giving another. NaN for nonsense.
 
         A meter elsewhere may count another connector too, so it serves only if the outlet has none.
+        `surely` leaves out one that may count other load.
         """
         has_outlet = any(meter.location == _OUTLET.location for meter in self._registers)
         groups: defaultdict[tuple[str, bool], float] = defaultdict(float)
         for meter, register in self._registers.items():
-            if meter.location == _OUTLET.location or not has_outlet:
+            if (meter.location == _OUTLET.location or not has_outlet) and (
+                register.is_the_cars or not surely
+            ):
                 groups[meter.group] += register.delivered_kwh
         return math.nan if any(map(math.isnan, groups.values())) else max(groups.values(), default=0.0)
 
@@ -149,8 +167,9 @@ class ChargingSession:
         was_long = wall_s - self._status_since >= _SHORTEST_TRIP_S
         return 0 < self._leaves_at <= wall_s or (has_had_all and was_long)
 
-    def start_transaction(self, transaction: int, meter_start_kwh: float) -> None:
+    def start_transaction(self, transaction: int, meter_start_kwh: float, at_s: float) -> None:
         self._start_afresh()
+        self._counts_since = _Moment(uptime(), at_s)
         self._transaction, self._meter_start_kwh = transaction, meter_start_kwh
         self._has_car = True
 
@@ -160,28 +179,47 @@ class ChargingSession:
             self._start_afresh()
         self._has_car = self.status in _PLUGGED_IN
 
-    def read_register(self, register_kwh: float, meter: _Meter = _OUTLET) -> None:
+    def read_register(self, register_kwh: float, meter: _Meter = _OUTLET, at_s: float | None = None) -> None:
         """Some chargers start from 0, or in another unit, and go on with the total of their whole life.
 
-        So a step is not counted if it is over the car's whole energy, and there was no time to give it.
-        A smaller one may be of a coarse register, or from a queue of messages that come all at once.
+        So a step is not counted if there was no time to give it. The charger's timestamps can vouch for that
+        time, but not for a step of over the car's whole energy, since its clock may have been set.
+        A register that is past that energy needs no such care: if it is the session's, the car has had it.
+
+        A meter at the `Body` may be the whole station's, unless it goes on from `meterStart`.
         """
+        now = _Moment(uptime(), time.time() if at_s is None else at_s)
         if meter not in self._registers:
             if not self._has_car or not 0 < register_kwh < math.inf:
                 return
-            continues = not meter.phase and self._meter_start_kwh <= register_kwh <= 2 * self._meter_start_kwh
-            first_kwh = self._meter_start_kwh if continues else register_kwh
-            self._registers[meter] = _Register(first_kwh, first_kwh, self._counts_since)
+            start_kwh, since = self._meter_start_kwh, self._counts_since
+            continues = not meter.phase and start_kwh <= register_kwh <= 2 * start_kwh
+            first_kwh = start_kwh if continues else register_kwh
+            is_the_cars = meter.location != "Body" or (
+                continues and self._could_give(register_kwh - start_kwh, now.seconds_since(since))
+            )
+            flat_since = since if continues else now
+            self._registers[meter] = _Register(first_kwh, first_kwh, since.uptime_s, flat_since, is_the_cars)
         register = self._registers[meter]
         if not register.first_kwh <= register_kwh < math.inf:
             register.delivered_kwh = math.nan
             return
         step_kwh = register_kwh - register.last_kwh
-        possible_kwh = METER_SLACK * self._full_kw * (uptime() - register.last_at) / 3600
-        if step_kwh > max(possible_kwh, self._config.energy_kwh):
+        if step_kwh > self._config.energy_kwh:
+            counts = self._could_give(step_kwh, now.uptime_s - register.last_at)
+        else:
+            is_safe = register.last_kwh >= self._config.energy_kwh
+            counts = is_safe or self._could_give(step_kwh, now.seconds_since(register.flat_since))
+        if not counts:
             register.first_kwh = register_kwh - (register.last_kwh - register.first_kwh)
-        register.last_kwh, register.last_at = register_kwh, uptime()
+        if step_kwh or self.status != "Charging":
+            register.flat_since = now
+        register.last_kwh, register.last_at = register_kwh, now.uptime_s
         register.delivered_kwh = max(0.0, register_kwh - register.first_kwh)
+
+    def _could_give(self, energy_kwh: float, in_s: float) -> bool:
+        coarse_kwh = min(_COARSEST_KWH, self._config.energy_kwh)
+        return energy_kwh <= coarse_kwh + METER_SLACK * self._full_kw * in_s / 3600
 
     def read_meter(self, samples: list[dict[str, Any]], at_s: float, transaction: int | None = None) -> None:
         """`at_s` is by the charger's clock."""
@@ -194,9 +232,9 @@ class ChargingSession:
             self._port.report("power_kw", self._metered[1])
         if registers_kwh := _values(samples, _ENERGY):
             for meter, register_kwh in registers_kwh.items():
-                self.read_register(register_kwh, meter)
+                self.read_register(register_kwh, meter, at_s)
             if self.status == "Charging":
-                self._average(self._delivered_kwh, at_s)
+                self._average(self._delivered_kwh(), at_s)
                 self._port.report("power_kw", self._power_kw(at_s))
 
     def _power_kw(self, at_s: float) -> float:
@@ -226,7 +264,7 @@ class ChargingSession:
         if self.status is None:
             return
         self._set_departure(wall_s)
-        needed_kwh = self._config.energy_kwh - self._delivered_kwh if self._has_car else 0.0
+        needed_kwh = self._config.energy_kwh - self._delivered_kwh(surely=True) if self._has_car else 0.0
         if self._has_car:
             self._keep_the_stay(is_short=not needed_kwh <= 0)
         if self.status not in OUT_OF_ORDER:  # which does not say whether the car has left

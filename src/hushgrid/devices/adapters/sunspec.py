@@ -5,6 +5,7 @@ Rules:
   handed back and reported.
 - A device that has dropped its setpoint, as after a restart, is given it again.
 - Solar that is to give all it can is limited only by its home's envelope and fuse, because the sun may grow.
+  At a price at which it would give nothing, the household leaves it no such room.
   While a limit binds, the panels are taken to have what they last had or were bid at: no register says so.
 - A reading may be low for a moment, under a cloud or as a limit ends. So the bid counts too.
   Our own start may have ended a limit, so for a while the panels are taken to have what they were bid at.

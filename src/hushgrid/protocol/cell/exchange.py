@@ -45,7 +45,7 @@ class Exchange:
     ) -> None:
         self.announce = announce = request.announce
         self.roster = roster
-        holds_generators = fleet.part and not fleet.cell_number
+        holds_generators = fleet.part and (not fleet.cell_number or len(fleet.generator_numbers))
         self._least_s = announce.silence_s * (timeouts.CELL_0_SILENCE if holds_generators else 1)
         self.patience_s = self._least_s
         """The announcement's."""

@@ -34,7 +34,8 @@ class Roster:
         self._ready = ready
         self.offenders: dict[int, Complaint] = {}
         """The hosts that a repair has named, or whose generators have cost a pass."""
-        self.excluded: Flags = fleet.generator & np.isin(fleet.agent_numbers, gate.generators_out)
+        self._taken_out: Flags = fleet.generator & np.isin(fleet.agent_numbers, gate.generators_out)
+        self.excluded = self._taken_out.copy()
         self.too_late = np.zeros(fleet.agents, np.bool_)
         """The homes that were missing from an opened set."""
         self.late_hosts: set[int] = set()
@@ -70,8 +71,10 @@ class Roster:
         return int(np.isin(self.fleet.host[self.fleet.homes & ~self.too_late], hosts).sum())
 
     def to_step_over(self, hosts: set[int]) -> Flags:
-        """The homes of these invited hosts that are not expected in the next pass."""
-        return self.crashed | self.too_late & np.isin(self.fleet.host, list(hosts))
+        """The agents of these invited hosts that are not expected in the next pass."""
+        return self.crashed | (self.too_late | self._taken_out & self.fleet.active) & np.isin(
+            self.fleet.host, list(hosts)
+        )
 
     def has_too_few_homes(self, agents: Flags) -> bool:
         return bool((agents & self.fleet.homes).sum() < self.gate.homes_needed)

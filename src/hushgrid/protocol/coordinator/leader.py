@@ -260,7 +260,7 @@ class Leader:
             previous=self._cells.head,
             closed_at=closed_at,
             began_at=self._context.now() - max(0.0, clock - closed_at),
-            deadline_s=self._timetable.deadline_s,
+            deadline_s=timeouts.commit_within_s(self._timetable.deadline_s, self._timetable.fresh_for_s),
             passes_before=max((each.passes for each in begun), default=0),
             inherited=not self._has_cleared,
             operator=operator,

@@ -71,6 +71,10 @@ class SealedTotals(msgspec.Struct, frozen=True):
         columns = Columns.of(len(announce.probes), announce.fanout, fleet.agents)
         agents = np.flatnonzero(participants).astype(np.int32)
         generators = agents[fleet.generator[agents]]
+        rows = np.empty((len(generators), columns.probes), np.int64)
+        for cell, each in cells.items():
+            in_cell = np.isin(generators, fleet.cell(cell).generator_numbers)
+            rows[in_cell] = view(each.generators, np.int64, int(in_cell.sum()), columns.probes)
         has_ratio = any(each.has_ratio for each in totals)
         return cls(
             announce=announce,
@@ -82,7 +86,7 @@ class SealedTotals(msgspec.Struct, frozen=True):
             gossiped=totals[0].gossiped,
             canary_seals=int(canary_seals[participants].sum()),
             ratio_terms=public_terms(columns, announce.pass_id, agents, correction) if has_ratio else [],
-            generators=b"".join(each.generators for each in totals),  # they are all in cell 0
+            generators=rows.tobytes(),
             generator_ratings_kw=np.minimum(fleet.rating_of(generators), MAX_AGENT_KW).tolist(),
             receipts=_together([each.receipts for each in totals]),
             mass_receipts=_together([each.mass_receipts for each in totals]),

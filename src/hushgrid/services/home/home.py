@@ -142,6 +142,7 @@ class _Home:
             self._show(f"This home's page is at {self._page.url}")
 
     def bids(self, interval: int, agents: Index) -> Bids:
+        self.adapters.await_first_readings()
         self.adapters.catch_up()
         if not self.take_outlook:
             self._household.take_terms(self._membership.fleet.terms_at(interval))
