@@ -1,7 +1,8 @@
 """Whom a member's etcd lets in: the ledger's own clients, and coordinators whose keys are not revoked.
 
-Members learn of a revocation from a directory that any coordinator posts, or from each other, and never
-forget it. etcd checks a certificate only as a connection is made, so it must then be restarted.
+Members learn of a revocation from `coordinators.crt`, from a directory that any coordinator posts, or from
+each other. They keep it beside that file as well as in `data_dir`, since no coordinator runs while a ledger
+is rebuilt. etcd checks a certificate only as a connection is made, so it must then be restarted.
 It reads the list anew for each, so a member that waits for its turn to restart already refuses new ones.
 """
 
@@ -25,7 +26,7 @@ from cryptography.hazmat.primitives.serialization import Encoding
 from hushgrid.fleet.authority import certificate_pem
 from hushgrid.fleet.directory import BadDirectory, NewerDirectory, open_directory
 from hushgrid.fleet.identity import public_key, read_certificate
-from hushgrid.fleet.ledger_access import COORDINATORS_FILE, DIRECTORIES, serial_for
+from hushgrid.fleet.ledger_access import COORDINATORS_FILE, DIRECTORIES, revoked_in, serials_for
 from hushgrid.ledger.gateway import Gateway, encoded
 from hushgrid.protocol.ledger import Unavailable
 from hushgrid.system.files import replace_file
@@ -58,9 +59,11 @@ class Clients:
         self._listed: frozenset[str] = frozenset()
         if self._ca_file and (path := self._ca_file.with_name(COORDINATORS_FILE)).exists():
             self._coordinators = read_certificate(path)
-            with suppress(OSError, ValueError):  # then the other members say
-                kept = x509.load_pem_x509_crl(self._files.revoked.read_bytes())
-                self.revoked = frozenset(f"{each.serial_number:x}" for each in kept)
+            self.learn(revoked_in(path))
+            for copy in (self._files.revoked, path.with_name(_REVOKED_FILE)):
+                with suppress(OSError, ValueError):  # then the other members say
+                    kept = x509.load_pem_x509_crl(copy.read_bytes())
+                    self.learn(f"{each.serial_number:x}" for each in kept)
 
     @property
     def has_news(self) -> bool:
@@ -85,10 +88,18 @@ class Clients:
             self._write_list()
 
     def _write_list(self) -> None:
-        assert self._coordinators is not None
+        assert self._coordinators is not None and self._ca_file is not None
         revoked = self.revoked
-        replace_file(self._files.revoked, _revocation_list(self._coordinators, revoked))
+        listed = _revocation_list(self._coordinators, revoked)
+        replace_file(self._files.revoked, listed)
         self._listed = revoked
+        if revoked:
+            try:
+                replace_file(self._ca_file.with_name(_REVOKED_FILE), listed)
+            except OSError as error:  # the folder may be read-only
+                log.warning(
+                    "only `data_dir` holds the revocations: keep %s up to date (%s)", COORDINATORS_FILE, error
+                )
 
     def watch(self, client: httpx.Client, own_url: Callable[[], str]) -> None:
         """A watch sees every directory that is posted, even if a thief deletes it at once."""
@@ -135,7 +146,7 @@ class Clients:
             except BadDirectory:
                 continue
             else:
-                self.learn(f"{serial_for(key):x}" for key in directory.revoked_keys)
+                self.learn(serials_for(directory.revoked_keys))
 
 
 def _revocation_list(issuer: x509.Certificate, serials: Iterable[str]) -> bytes:

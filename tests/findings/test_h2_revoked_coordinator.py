@@ -126,6 +126,7 @@ def test_no_member_lets_a_revoked_coordinator_write_by_an_old_connection_or_afte
         for down in ((), ALL):
             cluster.kill(*down)
             cluster.swap_disk(2, None)
+            cluster.etcd.member_files[2].with_name("revoked-clients.crl").unlink(missing_ok=True)
             cluster.heal()
             eventually(lambda: let_in_by(cluster, honest) == [*ALL])
             assert not let_in_by(cluster, stolen)

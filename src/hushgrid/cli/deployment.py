@@ -3,7 +3,7 @@
     DIR/authority/          the authority's private key, its register and the shared settings; never on a node
     DIR/directory.signed    the newest directory, whole
     DIR/chain-0.signed      once a new chain has begun: the last directory of the old one
-    DIR/coordinators.crt    for the members of the ledger's etcd, which then let coordinators in
+    DIR/coordinators.crt    for the members of the ledger's etcd: which coordinators to let in
     DIR/nodes/host-0/       all that one node needs, ready to be copied to it, with its cell's directory
     DIR/nodes/auditor-0/    likewise, with the auditor's key; never on a machine of the operator's
     DIR/nodes/broker-0/     all that one NATS server needs
@@ -27,7 +27,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import Encoding
 
 from hushgrid.cli.unfinished import UNFINISHED_FILE, Certified, Writes, read_unfinished, write_unfinished
-from hushgrid.fleet.authority import PublicKeys, certificate_pem
+from hushgrid.fleet.authority import PublicKeys
 from hushgrid.fleet.broker_access import BrokerAccess
 from hushgrid.fleet.broker_servers import Server, server_name, write_configs, write_servers
 from hushgrid.fleet.chain_listing import ChainListing, LedgerPlace
@@ -37,7 +37,7 @@ from hushgrid.fleet.key_files import write_auditor_key, write_keys
 from hushgrid.fleet.ledger_access import (
     COORDINATORS_FILE,
     LEDGER_KEY_FILE,
-    coordinators_certificate,
+    write_coordinators_file,
     write_ledger_key,
 )
 from hushgrid.fleet.names import Peer, Role, parse_peer, peer_name
@@ -324,9 +324,9 @@ class Deployment:
         for peer in touched.intersection(self.nodes("auditor")):
             write_auditor_key(self.node_folder(peer), self.register.auditor_key)
         replace_file(self.folder / DIRECTORY_FILE, signed)
-        if self.issues_ledger_keys and not (self.folder / COORDINATORS_FILE).exists():
-            certificate = coordinators_certificate(self.register.authority)
-            replace_file(self.folder / COORDINATORS_FILE, certificate_pem(certificate))
+        if self.issues_ledger_keys:
+            revoked_keys = self.register.directory.revoked_keys
+            write_coordinators_file(self.folder / COORDINATORS_FILE, self.register.authority, revoked_keys)
         revoked = self.register.revoked_before_expiry(time.time())
         access = BrokerAccess(self.register.authority, revoked)
         peers = sorted(touched.union(*map(self.nodes, _WHOLE_DIRECTORY_ROLES)))

@@ -5,26 +5,42 @@ lets it in. The serial number follows from the record key, so any directory says
 """
 
 import hashlib
+import re
+from collections.abc import Iterable
 from pathlib import Path
 
 from cryptography import x509
 
 from hushgrid.fleet.authority import Authority, certificate_pem, key_pem
 from hushgrid.fleet.names import Peer, peer_name
-from hushgrid.system.files import write_key
+from hushgrid.system.files import replace_file, write_key
 
 COORDINATORS_FILE = "coordinators.crt"
-"""The authority's certificate under that name, for the members."""
+"""The authority's certificate under that name, for the members. The serial numbers to refuse come before it,
+so a copy that is cut short lets nobody in. They are plain text, since etcd takes every PEM block for a
+certificate."""
 LEDGER_KEY_FILE = "ledger-client.pem"
 """The key and its certificate are one file, so that they can't arrive apart."""
 DIRECTORIES = "hushgrid-directories/"
 """In etcd, outside every prefix: where each coordinator shows the members a directory that revokes a key."""
 
 _SERIAL_BYTES = 16
+_REVOKED_LINE = re.compile(rb"^revoked ([0-9a-f]+)", re.MULTILINE)
 
 
 def coordinators_certificate(authority: Authority) -> x509.Certificate:
     return Authority.of(authority.key, "coordinators").certificate
+
+
+def write_coordinators_file(path: Path, authority: Authority, revoked_keys: Iterable[bytes]) -> None:
+    serials = serials_for(revoked_keys)
+    if not path.exists() or revoked_in(path) != serials:
+        lines = "".join(f"revoked {serial}\n" for serial in sorted(serials))
+        replace_file(path, lines.encode() + certificate_pem(coordinators_certificate(authority)))
+
+
+def revoked_in(coordinators_file: Path) -> frozenset[str]:
+    return frozenset(serial.decode() for serial in _REVOKED_LINE.findall(coordinators_file.read_bytes()))
 
 
 def write_ledger_key(folder: Path, authority: Authority, coordinator: Peer, record_key: bytes) -> None:
@@ -37,3 +53,8 @@ def write_ledger_key(folder: Path, authority: Authority, coordinator: Peer, reco
 
 def serial_for(record_key: bytes) -> int:
     return int.from_bytes(hashlib.sha256(record_key).digest()[:_SERIAL_BYTES])
+
+
+def serials_for(record_keys: Iterable[bytes]) -> frozenset[str]:
+    """In hex."""
+    return frozenset(f"{serial_for(key):x}" for key in record_keys)
