@@ -232,6 +232,11 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N391](N391-recover-reads-one-option.md) | `recover` read only the last of several `--certificate` options | fixed |
 | [N392](N392-a-slow-clock-ends-a-key-too-soon.md) | an authority whose clock was behind withdrew true records | partly fixed |
 | [N360](N360-revoked-on-a-new-cluster.md) | a new or rebuilt etcd cluster let a revoked coordinator back in | fixed |
+| [N361](N361-an-excerpt-passes-for-a-record.md) | with cells, `verify` and `restore` passed a record whose lists had been emptied | fixed |
+| [N362](N362-damaged-lists-in-the-newest-record.md) | with cells, a flipped bit in the newest SQLite record's lists stopped the market | fixed |
+| [N363](N363-restore-into-a-damaged-ledger.md) | `restore` into a damaged ledger reported success | fixed |
+| [N364](N364-restore-under-another-zlib.md) | with cells, a restore that went on under another zlib said that the histories differ | fixed |
+| [N365](N365-a-backup-loses-its-posts.md) | some flipped bits in a backup dropped its posts without a word | fixed |
 | [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
 | [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |
 | [T3](T3-fragile-tests.md) | other tests that failed now and then | fixed |

@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterable
 from contextlib import closing
 from pathlib import Path
 
-from hushgrid.ledger.chain import last, linked, walk
+from hushgrid.ledger.chain import BrokenChain, last, linked, walk
 from hushgrid.ledger.notices import Notices
 from hushgrid.ledger.sqlite import SqliteReader, write_database
 from hushgrid.market.controls import Posted, Restored
@@ -39,7 +39,7 @@ def restore(
     notices: Notices,
     timetable: Timetable | None = None,
 ) -> int:
-    """Returns how many records were added. All of the source is verified before any is written."""
+    """Returns how many records were added. Both chains are verified in full before any is written."""
     newest = last(linked(source()))
     if newest and timetable and not timetable.has_gate(newest.interval, newest.gate_closed_at):
         raise Conflict(
@@ -48,12 +48,19 @@ def restore(
             "nothing was written. Restore a backup of this chain"
         )
     _take_lead(ledger)
-    head = ledger.head()
+    try:
+        head = last(walk(ledger))
+    except BrokenChain as error:
+        raise BrokenChain(
+            f"the ledger to restore into is damaged ({error}); nothing was written."
+            " Restore into an empty ledger"
+        ) from error
     end, held = (record.interval + 1 if record else 0 for record in (newest, head))
     present = min(held, end)
     records, added = itertools.islice(linked(source()), end), 0
     shared = last(itertools.islice(records, present))
-    if shared is not None and ledger.read(shared.interval, 1) != [shared]:
+    # By hash, since another zlib may pack the lists beside the header otherwise.
+    if shared is not None and [each.hash for each in ledger.read(shared.interval, 1)] != [shared.hash]:
         raise Conflict(
             f"the ledger holds another record {shared.interval} than the backup, so their histories differ;"
             " nothing was written. Restore into an empty ledger"

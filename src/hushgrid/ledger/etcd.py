@@ -32,10 +32,10 @@ from hushgrid.ledger.etcd_store import EtcdStore, connect, holds, only_value, pu
 from hushgrid.ledger.gateway import encoded
 from hushgrid.ledger.lease import GRACE_S, Lease, exists
 from hushgrid.ledger.location import LedgerConfig
-from hushgrid.ledger.stored import EMPTY, Fetch, Head, read_checked, read_newest
+from hushgrid.ledger.stored import EMPTY, Fetch, Head, parse_whole, read_checked, read_newest
 from hushgrid.market.controls import Posted
 from hushgrid.protocol.ledger import Conflict, Damaged, Topic, Unavailable
-from hushgrid.protocol.record import Record, parse_record
+from hushgrid.protocol.record import Record
 
 log = logging.getLogger(__name__)
 
@@ -152,7 +152,7 @@ class EtcdLedger(EtcdReader):
         return (not leader or self._has_left(leader)) and self._take_over(leader)
 
     def append(self, record: Record) -> None:
-        parse_record(record.body)  # a record that could not be read back would end the ledger
+        parse_whole(record.body)  # a record that could not be read back would end the ledger
         if self._lease is None:
             raise Conflict("this coordinator does not lead")
         self._lease.still_wanted()

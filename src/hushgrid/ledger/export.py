@@ -15,8 +15,9 @@ import msgspec
 import numpy as np
 
 from hushgrid.ledger.chain import BrokenChain
+from hushgrid.ledger.stored import parse_whole
 from hushgrid.market.connection import Terms
-from hushgrid.protocol.record import BadRecord, Record, pack_agents, parse_record
+from hushgrid.protocol.record import BadRecord, Record, pack_agents
 
 _COLUMNS = {
     "interval": "int64",
@@ -124,7 +125,7 @@ def from_jsonl(lines: Iterable[bytes]) -> Iterator[Record]:
             for name, agents in zip(_PACKED, (derived.left_out, derived.not_acted), strict=True):
                 fields[name] = _packed(fields.get(name), agents)
             claimed = msgspec.convert(fields, Record, str_keys=True)
-            record = parse_record(claimed.body)  # without any fields that its version does not hash
+            record = parse_whole(claimed.body)  # without any fields that its version does not hash
         except (msgspec.DecodeError, ValueError, RecursionError, BadRecord) as error:
             raise BrokenChain(f"line {number} is not a record: {error}") from error
         rebuilt = _Derived(record.hash, record.left_out.tolist(), record.not_acted.tolist())

@@ -18,9 +18,9 @@ from pathlib import Path
 from typing import TypeVar
 
 from hushgrid.ledger.sqlite_file import SET_ASIDE, Schema, SqliteFile, connect, inode
-from hushgrid.ledger.stored import EMPTY, Fetch, Head, read_checked, read_newest
+from hushgrid.ledger.stored import EMPTY, Fetch, Head, parse_whole, read_checked, read_newest
 from hushgrid.protocol.ledger import Conflict, Damaged, Topic, Unavailable
-from hushgrid.protocol.record import Record, parse_record
+from hushgrid.protocol.record import Record
 from hushgrid.system.files import replace_file, sync
 
 log = logging.getLogger(__name__)
@@ -30,6 +30,8 @@ T = TypeVar("T")
 _INSERT = "INSERT INTO records VALUES (?, ?, ?)"
 _REMEDY = "Stop the coordinators, move the file aside, and restore a backup; hosts supply the newer records"
 _LAST_INTERVAL = (1 << 63) - 1
+_HOLDS_POSTS = 3
+"""The `user_version` of such a backup, which shows if they go missing. No flipped bit makes it 0."""
 
 
 class SqliteReader:
@@ -45,11 +47,12 @@ class SqliteReader:
     def backed_up_posts(self) -> bytes:
         """What was posted beside the ledger when this backup was made. Empty if the file holds none."""
         with self._file.snapshot() as database:
-            if not database.execute("SELECT 1 FROM sqlite_master WHERE name = 'posted'").fetchall():
-                return b""
-            return b"".join(
-                data or b"" for (data,) in database.execute("SELECT CAST(data AS BLOB) FROM posted")
-            )
+            has_table = database.execute("SELECT 1 FROM sqlite_master WHERE name = 'posted'").fetchall()
+            rows = database.execute("SELECT CAST(data AS BLOB) FROM posted") if has_table else ()
+            posts = b"".join(data or b"" for (data,) in rows)
+            if not posts and _user_version(database) == _HOLDS_POSTS:
+                raise Damaged("its posts are missing")
+            return posts
 
     def reports(self) -> list[str]:
         return [f"a damaged ledger was set aside as {copy}" for copy in self._file.copies_set_aside()]
@@ -113,7 +116,7 @@ class SqliteLedger(SqliteReader):
             return b""
 
     def append(self, record: Record) -> None:
-        parse_record(record.body)  # a record that could not be read back would end the ledger
+        parse_whole(record.body)  # a record that could not be read back would end the ledger
         if not self._leads():
             raise Conflict("this coordinator does not lead")
         head = self.head()
@@ -134,7 +137,7 @@ class SqliteLedger(SqliteReader):
             head = _head(database)
             query = "SELECT CAST(body AS BLOB) FROM records NOT INDEXED WHERE interval >= ? AND hash = ?"
             rows = database.execute(query, head).fetchall()
-            if len(rows) != 1 or head.names(rows[0][0] or b""):
+            if len(rows) != 1 or not head.shows_damage_to(rows[0][0] or b""):
                 return False
             copy = Path(f"{self._file.path}{SET_ASIDE}{head.interval}-{time.time_ns()}")
             with closing(connect(copy, "rwc")) as aside:
@@ -159,6 +162,8 @@ def write_database(path: Path, records: Iterable[Record], posts: bytes) -> None:
             database.executemany(_INSERT, map(_row, records))
             database.execute("CREATE TABLE posted (data BLOB NOT NULL)")
             database.execute("INSERT INTO posted VALUES (?)", (posts,))
+            if posts:
+                database.execute(f"PRAGMA user_version = {_HOLDS_POSTS}")
             database.execute("COMMIT")
     except sqlite3.Error as error:
         raise Unavailable(f"{path}: {error}") from error
@@ -184,7 +189,11 @@ def _update_schema(database: sqlite3.Connection) -> None:
 
 
 def _has_hashes(database: sqlite3.Connection) -> bool:
-    return bool(database.execute("PRAGMA user_version").fetchone()[0])
+    return bool(_user_version(database))
+
+
+def _user_version(database: sqlite3.Connection) -> int:
+    return int(database.execute("PRAGMA user_version").fetchone()[0])
 
 
 def _head(database: sqlite3.Connection) -> Head:

@@ -9,7 +9,7 @@ from contextlib import suppress
 from typing import NamedTuple
 
 from hushgrid.protocol.ledger import Damaged, NeedsUpgrade
-from hushgrid.protocol.record import BadRecord, NewerRecord, Record, header_of, parse_record
+from hushgrid.protocol.record import BadRecord, NewerRecord, Record, header_of, parse_header, parse_record
 
 Fetch = Callable[[int, int], list[bytes]]
 """The bodies from one interval up to another, as they were when the head was read."""
@@ -23,8 +23,29 @@ class Head(NamedTuple):
     def names(self, body: bytes) -> bool:
         return hashlib.sha256(header_of(body)).hexdigest() == self.hash
 
+    def shows_damage_to(self, body: bytes) -> bool:
+        """In the header, or in the lists beside it. A header that is as it was written is not damaged, even
+        if this release can't read it."""
+        if not self.names(body):
+            return True
+        is_readable = False
+        try:
+            is_readable = parse_header(header_of(body)).hash == self.hash
+            parse_record(body)
+        except BadRecord:
+            return is_readable
+        return False
+
 
 EMPTY = Head(-1, None)
+
+
+def parse_whole(body: bytes) -> Record:
+    """An excerpt has its record's hash but not all of its lists, so no ledger, backup or export holds one."""
+    record = parse_record(body)
+    if record.excerpt is not None:
+        raise BadRecord("it is only an excerpt, which lacks part of its lists of agents")
+    return record
 
 
 def read_checked(head: Head, fetch: Fetch, first: int, limit: int) -> list[Record]:
@@ -55,7 +76,7 @@ def read_newest(head: Head, fetch: Fetch) -> Record | None:
 
 def _parse(interval: int, body: bytes, head: Head, fetch: Fetch) -> Record:
     try:
-        return parse_record(body)
+        return parse_whole(body)
     except BadRecord as error:
         if isinstance(error, NewerRecord) and _newest_is_newer(head, fetch):
             raise NeedsUpgrade(f"record {interval} is from a later release: upgrade hushgrid") from error

@@ -292,14 +292,22 @@ def _lists_beside(body: bytes) -> tuple[bytes, bytes, bytes, merkle.Path | None]
         return None
 
 
+def parse_header(header: bytes) -> Record:
+    """Without any lists that are kept beside it."""
+    try:
+        values = msgspec.msgpack.decode(header, type=list)
+        version = _version_of(values)
+        return msgspec.convert(
+            {"version": version, **dict(zip(FIELDS[version], values, strict=True))}, Record
+        )
+    except (msgspec.DecodeError, ValueError, RecursionError) as error:
+        raise BadRecord(str(error)) from error
+
+
 @lru_cache(maxsize=128)  # hosts that share a process parse it once, for each leaf
 def parse_record(body: bytes, most_agents: int = MAX_AGENTS) -> Record:
     try:
-        values = msgspec.msgpack.decode(header_of(body), type=list)
-        version = _version_of(values)
-        record = msgspec.convert(
-            {"version": version, **dict(zip(FIELDS[version], values, strict=True))}, Record
-        )
+        record = parse_header(header_of(body))
         if beside := _lists_beside(body):
             _, left_out, not_acted, excerpt = beside
             most_agents = merkle.LEAF_AGENTS if excerpt else most_agents

@@ -1,0 +1,13 @@
+# N364: with cells, a restore that went on under another zlib said that the histories differ
+
+Status: fixed
+
+**How it showed.** An independent tester suspected it from the code, and a test confirmed it. It needs a `.jsonl` source, and a target that has some of its records.
+
+**Cause.** With cells, an export's lists are packed anew as it is read. `restore` compared the packed bytes, which the hash does not cover.
+
+**Fix.** It compares hashes.
+
+**Test.** `tests/findings/test_n361_n365_damage_and_restores.py`: `where_zlib_packs_differently`, which failed before. It changes zlib's level, and has not been run with zlib-ng itself.
+
+**Cost.** None.
