@@ -22,6 +22,7 @@ from pydantic import AwareDatetime, BaseModel, ConfigDict, Field
 from hushgrid.console.alarms import with_acknowledgement
 from hushgrid.console.board import Board
 from hushgrid.console.connections import waited_s
+from hushgrid.console.orders import controls_and_next_interval
 from hushgrid.console.replies import Slots, refusals
 from hushgrid.console.views import (
     Acknowledgement,
@@ -134,7 +135,7 @@ class _Writer:
         """Even one that seems to alter nothing is posted, since this ledger may lack its newest records."""
 
         def edit(posted: Posted, head: Record | None) -> Posted:
-            posted = posted.with_order(order, head.controls if head else None)
+            posted = posted.with_order(order, *controls_and_next_interval(head))
             controls = _controls(self._board, posted, head)
             if controls and (what := controls.changes[-1].what).startswith(REFUSED):
                 raise HTTPException(400, f"{what}.")
@@ -281,7 +282,8 @@ def _connection(board: Board) -> GridConfig:
 
 
 def _controls(board: Board, posted: Posted, head: Record | None) -> Controls | None:
-    return posted.controls_after(head.controls if head else None, board.grid.terms if board.grid else None)
+    recorded, interval = controls_and_next_interval(head)
+    return posted.controls_after(recorded, board.grid.terms if board.grid else None, interval)
 
 
 def _spans(body: NewPrices, timetable: Timetable) -> list[Span]:

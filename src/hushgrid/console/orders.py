@@ -6,7 +6,7 @@ records, by a clock so wrong that it seems older than a change that they list.
 
 from collections import deque
 
-from hushgrid.market.controls import MOST_CHANGES, Order, Posted
+from hushgrid.market.controls import MOST_CHANGES, Controls, Order, Posted
 from hushgrid.protocol.record import Record
 
 
@@ -29,7 +29,7 @@ class Orders:
 
     def follow(self, posted: Posted, records: tuple[Record, ...]) -> None:
         """`records` are the newest. An order from before the first may be listed in an older one."""
-        waiting = posted.waiting(records[-1].controls if records else None)
+        waiting = posted.waiting(*controls_and_next_interval(records[-1] if records else None))
         recent = [order for order in posted.orders if records and order.at > records[0].committed_at]
         listed = {change.at for record in records if record.controls for change in record.controls.changes}
         self._unlisted = {
@@ -38,6 +38,10 @@ class Orders:
             if at not in listed and not any(_replaces(other, order) for other in posted.orders)
         }
         self.lost = [order for _, order in sorted(self._unlisted.items()) if order not in waiting]
+
+
+def controls_and_next_interval(head: Record | None) -> tuple[Controls | None, int]:
+    return (head.controls, head.interval + 1) if head else (None, 0)
 
 
 def _replaces(later: Order, order: Order) -> bool:

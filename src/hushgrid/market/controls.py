@@ -155,6 +155,8 @@ class Posted(msgspec.Struct, frozen=True):
     """When prices were last posted. A restore goes by it."""
     restored: Restored | None = None
     """Until prices are next posted."""
+    last_intervals: dict[float, int] = {}
+    """By the `at` of each order that came from a backup. If no record has listed it by then, it was lost."""
 
     @classmethod
     def for_chain(cls, data: bytes, timetable: Timetable) -> Self:
@@ -210,10 +212,15 @@ class Posted(msgspec.Struct, frozen=True):
                 own, wholesale=backup.wholesale, priced_at=backup.priced_at, restored=restored
             )
         orders = {order.at: order for order in (*backup.orders, *own.orders)}
+        kept = sorted(orders)[-MOST_CHANGES:]
+        # The gate of the first interval that the backup lacks may have closed before an order was made.
+        taken = orders.keys() - {order.at for order in own.orders}
+        ends = {at: backup.last_intervals.get(at, restored.interval + 1) for at in taken} | own.last_intervals
         readings = filter(None, (own.reading, backup.reading))
         return msgspec.structs.replace(
             own,
-            orders=tuple(orders[at] for at in sorted(orders))[-MOST_CHANGES:],
+            orders=tuple(orders[at] for at in kept),
+            last_intervals={at: ends[at] for at in kept if at in ends},
             reading=max(readings, key=lambda each: (each.interval, each.came_at or 0.0), default=None),
             first_gate_at=own.first_gate_at if backup.first_gate_at is None else backup.first_gate_at,
             was_damaged=own.was_damaged or backup.was_damaged,
@@ -223,24 +230,27 @@ class Posted(msgspec.Struct, frozen=True):
         covering = (span.price for span in reversed(self.wholesale) if span.first <= interval < span.end)
         return next(covering, None)
 
-    def waiting(self, recorded: Controls | None) -> list[Order]:
-        """`recorded` are the newest record's controls."""
-        return [order for order in self.orders if recorded is None or order.at > recorded.changes[-1].at]
+    def waiting(self, recorded: Controls | None, interval: int) -> list[Order]:
+        """`recorded` are the newest record's controls, and `interval` is the next."""
+        unlisted = (order for order in self.orders if recorded is None or order.at > recorded.changes[-1].at)
+        return [order for order in unlisted if interval <= self.last_intervals.get(order.at, interval)]
 
-    def with_order(self, order: Order, recorded: Controls | None) -> Self:
+    def with_order(self, order: Order, recorded: Controls | None, interval: int = 0) -> Self:
         """It is put after every other, whatever its console's clock says. May overflow."""
-        if len(self.waiting(recorded)) >= MOST_CHANGES:
+        if len(self.waiting(recorded, interval)) >= MOST_CHANGES:
             raise OverflowError(f"{MOST_CHANGES} changes are waiting for the next gate")
         earlier: list[Order | Change] = [*self.orders, *(recorded.changes if recorded else ())]
         at = max([order.at, *(each.at + _BETWEEN_POSTS_S for each in earlier)])
         orders = (*self.orders, msgspec.structs.replace(order, at=at))
         return msgspec.structs.replace(self, orders=orders[-MOST_CHANGES:], was_damaged=False)
 
-    def controls_after(self, recorded: Controls | None, configured: Terms | None) -> Controls | None:
+    def controls_after(
+        self, recorded: Controls | None, configured: Terms | None, interval: int = 0
+    ) -> Controls | None:
         """Those of the next record."""
         controls = recorded
         changes: tuple[Change, ...] = ()
-        for order in self.waiting(recorded):
+        for order in self.waiting(recorded, interval):
             controls = order.applied_to(controls, configured)
             changes += controls.changes
         return msgspec.structs.replace(controls, changes=changes) if controls and changes else recorded
@@ -252,7 +262,7 @@ class Posted(msgspec.Struct, frozen=True):
 
         `last` is from the record before, and `scheduled_kw` is its net power, or None if it is stale.
         """
-        controls = self.controls_after(last.controls, terms)
+        controls = self.controls_after(last.controls, terms, interval)
         if terms is None:
             return AtGate(None, controls)
         price = self.wholesale_price(interval)
