@@ -9,10 +9,14 @@ One that was out, on an old disk or on none, was told 3 kW. One that had been pu
 
 **Fix.** While `told` is newer than the journal, its `switched_off` counts too, and a generator that it shows running is not out. The tester's five generators now all hold.
 
-**Test.** `test_n381_*` in `tests/findings/test_n380_to_n383_what_is_taken_up.py`. Four cases failed before.
+**A second fix.** `setpoints.csv` had no such list, so a gateway's generator was still started. The file now ends with a `switched_off` column, which the host reads back. A file without it is read as before.
 
-**What is left.** `setpoints.csv` has no such list, and custom equipment may leave it empty. A generator that was taken out since the copy is then held at its least output. That case is expected to fail.
+**Test.** `test_n381_*` in `tests/findings/test_n380_to_n383_what_is_taken_up.py`. Four cases failed before the first fix, and two more before the second. The second was run only in the simulator, with a real file.
 
-**Not chosen.** Taking every generator at zero to be out. An idle one would then never expire, nor keep to a least output that it gains. A new column in `setpoints.csv` would close it for gateways, and was not tried.
+**What is left.** Custom equipment whose `told` leaves `switched_off` empty, against [its contract](../docs/deployment.md). A generator that was taken out since the copy is then held at its least output. That case is expected to fail.
+It is the same with a gateway's folder that was put back too ([W16](W16-old-and-lost-disks.md)), or whose file has no row for that generator.
 
-**Cost.** None seen.
+**No fix is left to try.** The host then sees the same disk and the same answer for a generator that is out as for one that is idle, and no leader. Whichever it assumes is wrong for the other.
+If it took every generator at zero to be out, an idle one would never expire, nor keep to a least output that it gains.
+
+**Cost.** `setpoints.csv` has one more column, at the end.

@@ -216,6 +216,10 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N382](N382-an-earlier-hold-undoes-a-cut.md) | after a restart in an outage, the hold of the interval before undid a gate's cut | fixed |
 | [N383](N383-erased-flash-swallows-a-row.md) | a block of 0xFF in `bids.csv` swallowed the next agent's row | fixed |
 | [N384](N384-recover-drops-a-repeated-option.md) | `recover` used only the last `--certificate` or `--directory` | fixed |
+| [N450](N450-a-concentrators-moves.md) | one altered concentrator stopped the market, by what it said of the cells' moves | fixed |
+| [N451](N451-a-concentrators-votes.md) | the leader believes any concentrator's count of any cell's votes | partly fixed |
+| [N452](N452-a-column-twice.md) | a bid file with a column twice was misread, or failed with no `problems.txt` | fixed |
+| [N453](N453-told-names-a-device-twice.md) | a `told` that named a device twice was believed | fixed |
 | [N370](N370-new-terms-in-mid-clearing.md) | new terms in mid-clearing left every home of a fresh record without a setpoint | fixed |
 | [N371](N371-a-record-after-the-hold.md) | a record that came after the deadline's hold was cut to a second bid, and called fresh | fixed |
 | [N372](N372-a-transaction-that-outlives-the-stay.md) | a car that came back was held at 0 A, if its charger kept the transaction | fixed |

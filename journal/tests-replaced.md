@@ -191,3 +191,4 @@ By their author. They still need somebody else's review.
 | `test_n220_n221`: `takes_longer_to_rise`, which was expected to fail | It asked for a bid of 5 kW from readings for which `never_rises` asks for 0 kW. It now asks that the inverter is held at 0 kW at a price of -200, which was the harm |
 | `test_n213`: `take_part_in_one_interval_of_three`, which was expected to fail | The cells now come from the authority's rule, and not from the test. It asks for all three intervals, every generator, and no finding |
 | the simulator's excuse for N250 | **wider.** It also holds while the ledger is away and no coordinator leads, and for every gate until there may be a leader. It is also given to a host that heard a leader between its start and the setting of its clock, which does not need it |
+| `test_file_gateway`: `test_setpoints_are_written_out` | It also expects the new `switched_off` column ([N381](N381-equipment-says-who-is-out.md)) |

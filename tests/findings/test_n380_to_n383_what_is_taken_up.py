@@ -64,9 +64,12 @@ UNSAID = pytest.mark.xfail(strict=True, raises=AssertionError, reason="N381: not
         (False, "old", True),
         (False, "old", False),
         pytest.param(True, "old", False, marks=UNSAID),
+        (True, "old", "by its file"),
+        (True, "lost", "by its file"),
+        (False, "old", "by its file"),
     ],
 )
-def test_n381_equipment_outranks_an_old_journal_on_who_is_out(monkeypatch, is_out, disk, says_so):
+def test_n381_equipment_outranks_an_old_journal_on_who_is_out(monkeypatch, tmp_path, is_out, disk, says_so):
     """It was taken out, or put back, in interval 1."""
 
     def switched_off(_, record):
@@ -79,11 +82,22 @@ def test_n381_equipment_outranks_an_old_journal_on_who_is_out(monkeypatch, is_ou
     street.play_through(1)
     told = street.acts[-1] if says_so else replace(street.acts[-1], switched_off=())
     street.ask_the_equipment, street.asks_the_devices = lambda: told, True
+    if says_so == "by its file":
+        FileGateway(tmp_path).act(told)
+        street.ask_the_equipment, street.asks_the_devices = FileGateway(tmp_path).told, False
     street.cluster.kill(LEADER, down_s=1000)
     street.rows = [UNIT._replace(p_max_kw=-3), *street.rows[1:]]
     restart_with(street, copy)
     street.play_through(2)
     assert street.told_kw(GENERATOR) == {"unit": 0 if is_out else -14}
+
+
+def test_n381_a_file_from_before_that_column_is_still_read(tmp_path):
+    FileGateway(tmp_path).act(replace(HELD, switched_off=(0,)))
+    assert FileGateway(tmp_path).told().switched_off == (0,)
+    path = tmp_path / "setpoints.csv"
+    path.write_text("".join(line.rpartition(",")[0] + "\n" for line in path.read_text().splitlines()))
+    assert FileGateway(tmp_path).told().switched_off == ()
 
 
 def taken_up_under_a_cloud(folder):

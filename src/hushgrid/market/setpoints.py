@@ -64,8 +64,13 @@ class Setpoints:
             np.isfinite(saved.setpoint_kw) & (saved.device >= 0) & (saved.device < len(saved.names))
         ).all():
             raise ValueError("each `setpoint_kw` must be finite, and each `device` must index the `names`")
+        names, device = shared_names((), saved.names, saved.device)
+        if len(np.unique(saved.agent.astype(np.int64) * len(names) + device)) < len(device):
+            raise ValueError("each device of an agent must have only one row")
         return replace(
             saved,
+            names=names,
+            device=device,
             interval=int(self.interval),
             hash=None if self.hash is None else str(self.hash),
             price=None if self.price is None else float(self.price),

@@ -36,6 +36,7 @@ log = logging.getLogger(__name__)
 Reply = TypeVar("Reply", bound=m.CellReply)
 
 OWN = -1
+_MOST_MOVES = 1 << 30  # that a leader believes: half of what orders can carry, so it has room for its own
 
 
 @dataclass(eq=False)
@@ -75,6 +76,8 @@ class Cells:
         self._healths: dict[int, m.HostsHealth] = {}
         self._moves: Counter[int] = Counter()
         """By cell: how many places along the list of concentrators it has been passed. They only rise."""
+        self._passed: set[int] = set()
+        """By this leader, which then knows better than any concentrator where they belong."""
         self._just_passed: set[int] = set()
         """Since the last interval ended. Their hosts may have yet to dial."""
         self._turn = 0
@@ -126,16 +129,21 @@ class Cells:
             yield
             over_at += max(0.0, self._context.now() - now - timeouts.LONGEST_TICK_S)  # it was paused
             self._votes[OWN] = self._own.polled(None).cells
-            counted = [pair for each in self._votes.values() for pair in each.items()]
-            fullest = dict(sorted(counted, key=lambda pair: pair[1].granting + pair[1].refusing))
-            granting = sum(each.granting for each in fullest.values())
+            granting = self._counted(lambda votes: votes.granting)
             has_most = 2 * granting > self._membership.fleet.agent_count
             if has_most or all(map(self._has_voted, self.numbers)) or self._context.now() >= over_at:
-                return granting, sum(each.refusing for each in fullest.values())
+                return granting, self._counted(lambda votes: votes.refusing)
 
     def hear_votes(self, number: int, polled: m.Polled) -> None:
         if polled.nonce == self._poll_nonce:
             self._votes[number] = polled.cells
+
+    def _counted(self, kind: Callable[[m.Votes], int]) -> int:
+        """For each cell, the most that any has counted. So one's refusals can't cancel another's grants."""
+        return sum(
+            max((kind(each[cell]) for each in self._votes.values() if cell in each), default=0)
+            for cell in self.numbers
+        )
 
     def _has_voted(self, cell: int) -> bool:
         votes = self._votes.get(self.runners[cell], {}).get(cell) if cell in self.runners else None
@@ -178,10 +186,17 @@ class Cells:
             link = self._links[number] = _Link(now, states.life)
         link.heard_at, link.version, link.greeted = now, states.version, states.greeted
         link.clock.hear(states.uptime_s, now)
-        self._moves |= Counter({cell: states.moves[cell] for cell in states.moves.keys() & self.numbers})
+        self._learn_moves(number, states.moves)
         for cell, state in states.cells.items():
             if states.spell == self._spell and self.runners.get(cell) == number:
                 self._note(cell, state)
+
+    def _learn_moves(self, number: int, moves: Mapping[int, int]) -> None:
+        """An earlier leader's. No concentrator's own word gives it a cell: the others repeat a true move."""
+        for cell in (moves.keys() & self.numbers) - self._passed:
+            further = moves[cell] - self._moves[cell]
+            if further > 0 and moves[cell] < _MOST_MOVES and self._usual(cell, further) != number:
+                self._moves[cell] += further
 
     def hear_enough_hosts(self) -> Work[None]:
         """For a new leader to begin: from all cells, or from some, and no more have followed for a while."""
@@ -293,6 +308,7 @@ class Cells:
                 self._moves[cell] += useful[0]
                 passed.append(cell)
         if passed:
+            self._passed.update(passed)
             self._just_passed.update(passed)
             self._assign(going_back=passed)
 

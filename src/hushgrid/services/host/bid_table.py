@@ -58,8 +58,11 @@ def read_table(path: Path) -> BidTable:
     return table
 
 
-def _refuse_mistyped_interval(names: list[str]) -> None:
-    """Without that column, the rows of all intervals would add up to one bid."""
+def _check_columns(names: list[str]) -> None:
+    """If `interval` is mistyped, the rows of all intervals would add up to one bid."""
+    for name in ("interval", *_REQUIRED):
+        if names.count(name) > 1:
+            raise ValueError(f"column {name} comes twice: keep only one")
     if "interval" in names:
         return
     for name in names:
@@ -77,7 +80,7 @@ def _read_csv(path: Path) -> BidTable:
     if has_end := bool(lines) and lines[-1].strip() == END:
         lines.pop()
     header = _cells(lines.pop(0)) if lines else []
-    _refuse_mistyped_interval(header)
+    _check_columns(header)
     rows: list[list[str]] = []
     broken, widths, numbers, swallowed = {}, [], [], set()
     for in_file in _worth_reading(header, lines):
@@ -162,7 +165,7 @@ def _read_parquet(path: Path) -> BidTable:
 
     try:
         file = pq.ParquetFile(path)
-        _refuse_mistyped_interval(file.schema_arrow.names)
+        _check_columns(file.schema_arrow.names)
         table = file.read(["interval", *_REQUIRED], use_threads=False)
         columns = {name: cells(table[name]) for name in table.column_names}
         if "device" in columns:

@@ -45,6 +45,7 @@ _COLUMNS = (
     "hash",
     "fresh_until",
     "imbalance_kw",
+    "switched_off",
 )
 _MAX_PROBLEMS = 100
 _NO_NUMBER = -1
@@ -144,6 +145,7 @@ class FileGateway:
                 setpoints.hash,
                 None if stale_for else fresh_until,
                 setpoints.imbalance_kw,
+                int(agent in setpoints.switched_off),
             )
             for agent, device, kw, stale_for, expired in zip(
                 *(column.tolist() for column in columns), strict=True
@@ -174,7 +176,8 @@ class FileGateway:
             return None
         if not (rows := list(csv.reader(io.StringIO(text)))[1:]):
             return None
-        interval, agent, name, kw, stale_for, expired, price, record_hash, *_ = zip(*rows, strict=True)
+        interval, agent, name, kw, stale_for, expired, price, record_hash, *rest = zip(*rows, strict=True)
+        flags = zip(agent, rest[2], strict=True) if len(rest) > 2 else ()  # earlier releases wrote none
         setpoint_kw = np.array(kw, np.float64)
         if not text.endswith("\n") or len({*interval}) > 1 or not np.isfinite(setpoint_kw).all():
             raise ValueError(f"{SETPOINTS_FILE} has been altered")
@@ -190,6 +193,7 @@ class FileGateway:
             np.array(stale_for, np.int32),
             np.array(expired, np.int32) > 0,
             np.full(len(rows), written_at),
+            tuple(sorted({int(number) for number, is_out in flags if is_out == "1"})),
         )
 
     def _cut_off(self, table: BidTable, rows: Ints, bids: Bids, agents: Index) -> Index:
