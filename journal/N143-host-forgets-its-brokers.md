@@ -20,3 +20,5 @@ This entry used to say that `hushgrid-host@.service` allows neither. By its text
 
 **What is left, and why no fix is possible.** A host that may write only in its `data_dir`, and loses it, has just the files that it was given. Every address in those is dead, and nobody dials a host that is behind brokers.
 It logs which file to copy to it when the brokers change. A test that is expected to fail shows it.
+
+**Independent attack on the second fix.** By reading alone: nodes whose configs share a folder may read each other's copy. One of another cell or another deployment is refused, so none does harm.

@@ -17,3 +17,5 @@ With the aggregator killed, every interval was stale with `too_little_cover`, af
 **Cost.** Such an interval takes at least four passes. Under heavy loss, a fresh interval may now lack 0.5% of the healthy homes where further passes might have left out 0.2%. One new field, in version 8 of the protocol.
 
 **Independent attack.** On real processes, the first case now gave four fresh intervals of four, in 4 or 5 passes. Five of the farm's homes were left out of each, which is N214. The other three took part, with only homes of their own host for cover, as the rules allow. No lying member was tried.
+
+A later one, on the move of such farms to other cells, is recorded under [N214](N214-no-cover-in-cell-0.md).

@@ -1,6 +1,6 @@
 # N250: the simulator's judge had no excuse for a host that started by a wrong clock
 
-Status: fixed. The mistake was the judge's.
+Status: partly fixed. The first case was the judge's mistake.
 
 **How it showed.** An independent tester played new seeds. In 8110042, with cells, two homes "that stayed up" were left out of interval 1. It does the same at b2b75f1.
 
@@ -12,9 +12,12 @@ It can't do better: to the host, this looks just like a right clock that jumps a
 
 **Test.** `tests/protocol/simulated/test_thin_passes.py` has the seed, which failed before. It also shows that with a leader the host takes part, and has no excuse.
 
-**Second fix.** Seed 8180079 has the same cause. There the coordinator runs, but the ledger is away for 70 s, so nobody leads, and the host misses three gates.
-The excuse now covers each gate until there may be a leader. A coordinator that runs counts as one, unless the ledger is away and it does not lead. `at_each_gate_while_the_ledger_is_away` is its test, since the seed now takes another course.
+**What is left.** Seed 8180079 had the same cause, but now takes another course. There the coordinator ran, but the ledger was away for 70 s, so nobody led, and the host missed three gates.
+The last of those intervals is fresh, and lacks a host whose clock has long been right. That breaks promise 5, which has no exception for it.
+`takes_part_when_the_ledger_is_back`, in the same file, is expected to fail. There the clock has been right for 44 s at the gate.
+
+**Not kept.** A wider excuse, for every gate until there may be a leader. An independent review took it out again, since the host was unchanged and its homes were still left out.
+
+**Not tried.** A host must not take up a clock that nobody has confirmed, or a jump ahead would close gates early. But it could read a second bid at the new clock's gate, and use that once a leader has confirmed the clock.
 
 **Cost.** None. No story changes.
-
-**No fix is left to try.** The host itself can't do better. If it took up a clock that nobody had confirmed, a jump ahead would close gates early.

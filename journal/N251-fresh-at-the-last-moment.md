@@ -20,3 +20,6 @@ In the simulator, an interval that runs out of time as in N20 may now give `dead
 
 **No further fix is possible.** An append or a delivery can take longer than any margin. A device must not act before the commit (promise 3), so the commit can't wait to hear that it has.
 A device that gets its record late holds, and the next record lists it in `not_acted`, under any timetable.
+
+**Independent attack.** On real processes, with a period and a deadline of 8 s, the auditor was paused across the gate. A record at 6.9 s was fresh, and every device took it as fresh.
+With longer pauses the record was stale at 7.2 s, and the next unhindered interval was fresh. Nothing was found.

@@ -15,3 +15,6 @@ The operator gains nothing: it could already name any agent as crashed, and any 
 **Tests.** The last two in `tests/protocol/simulated/test_thin_passes.py`, one for each seed. Both failed before.
 
 **Cost.** If over a tenth of a cell's agents are such generators, each pass there uses backup neighbours.
+
+**Independent attack.** On real processes, two homes cleared fresh with all three generators out, and those went to zero. For privacy, 400 fleets that name their links got random lists of crashed agents.
+Each graph was exactly the one that the operator could already have had by naming hosts as absent. Nothing was found.

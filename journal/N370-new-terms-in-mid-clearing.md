@@ -13,3 +13,5 @@ The host took that for a save, and answered the roll call. At the record its jou
 **Test.** `tests/findings/test_n370_new_terms_in_mid_clearing.py`. Both failed before.
 
 **Cost.** None seen. That interval clears on the old terms, as it does if the directory comes a moment later.
+
+**Independent attack.** The first case, on real processes, now gave every device its fresh setpoint. By reading, no other way out of the store's `note` counts as a save. Nothing was found.

@@ -170,15 +170,10 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N210](N210-new-leader-and-a-cut-concentrator.md) | a new leader wrote no record while a concentrator was cut off from its brokers | fixed |
 | [N211](N211-cells-never-move.md) | with a deadline near the period, a concentrator that was cut off kept its cells | fixed |
 | [N212](N212-dead-cell-holds-up-the-gates.md) | with a short period, a cell whose hosts were all down made intervals stale | fixed |
-| [N213](N213-one-dead-aggregator.md) | one dead aggregator made every interval stale, for a few homes beside a generator | partly fixed |
-| [N214](N214-no-cover-in-cell-0.md) | homes beside a generator have no cover while the large hosts of cell 0 are down | open |
-| [N220](N220-restart-before-the-inverter-rises.md) | a restart just before a gate freed a curtailed inverter | partly fixed |
-| [N221](N221-restart-after-a-gate-frees-a-generator.md) | a restart after a gate with no record handed back a generator that was out | fixed |
-| [N222](N222-a-stations-own-meter.md) | a charging station's own meter was counted as the car's energy | partly fixed |
 | [N213](N213-one-dead-aggregator.md) | one dead aggregator made every interval stale, for a few homes beside a generator | fixed |
 | [N214](N214-no-cover-in-cell-0.md) | homes beside a generator have no cover while the large hosts of cell 0 are down | fixed |
 | [N220](N220-restart-before-the-inverter-rises.md) | a restart just before a gate freed a curtailed inverter | fixed |
-| [N221](N221-restart-after-a-gate-frees-a-generator.md) | a restart after a gate with no record handed back a generator that was out | partly fixed |
+| [N221](N221-restart-after-a-gate-frees-a-generator.md) | a restart after a gate with no record handed back a generator that was out | fixed |
 | [N222](N222-a-stations-own-meter.md) | a charging station's own meter was counted as the car's energy | fixed |
 | [N230](N230-a-body-after-its-token.md) | a request that held back its body outlived its token | fixed |
 | [N231](N231-restore-keeps-the-wrong-prices.md) | a restore kept the wrong posted prices | fixed |
@@ -187,10 +182,6 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N241](N241-a-granted-claim-in-a-key-change.md) | in a change of key, a new leader passed over a claim that most hosts had granted | fixed |
 | [N242](N242-made-up-homes-in-the-last-record.md) | a thief's last record can make the next leader wait for a directory that does not exist | fixed |
 | [N250](N250-a-start-by-a-wrong-clock.md) | the simulator's judge had no excuse for a host that started by a wrong clock | partly fixed |
-| [N251](N251-fresh-at-the-last-moment.md) | with a deadline of the whole period, a record that is committed at the last moment says fresh, and nobody acts on it | open |
-| [N252](N252-generators-out-leave-no-cover.md) | in a tiny fleet, generators that are taken out can leave the homes with no cover | open |
-| [N242](N242-made-up-homes-in-the-last-record.md) | a thief's last record can make the next leader wait for a directory that does not exist | open |
-| [N250](N250-a-start-by-a-wrong-clock.md) | the simulator's judge had no excuse for a host that started by a wrong clock | fixed |
 | [N251](N251-fresh-at-the-last-moment.md) | with a deadline of the whole period, a record that is committed at the last moment says fresh, and nobody acts on it | fixed |
 | [N252](N252-generators-out-leave-no-cover.md) | in a tiny fleet, generators that are taken out can leave the homes with no cover | fixed |
 | [N260](N260-late-record-without-its-envelope.md) | after a restart, a record of another interval was cut without the home's envelope | fixed |
@@ -242,6 +233,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N364](N364-restore-under-another-zlib.md) | with cells, a restore that went on under another zlib said that the histories differ | fixed |
 | [N365](N365-a-backup-loses-its-posts.md) | some flipped bits in a backup dropped its posts without a word | fixed |
 | [N366](N366-a-lost-order-comes-back.md) | a lost control took effect when an old backup was restored, however late | fixed |
+| [N430](N430-a-slow-liar-beside-a-generator.md) | one slow liar got its whole cell left out, if that cell had a generator | fixed |
 | [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
 | [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |
 | [T3](T3-fragile-tests.md) | other tests that failed now and then | fixed |

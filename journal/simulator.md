@@ -82,6 +82,12 @@ Some lanes of the outside check ran beside them, on a busy machine, with storms 
 | 6bf834e, 8101 | `greedy`, `watched`, `vote`, `weak`, `slow_consumer`, `storm_commit` | `control` was caught. `forged` missed the hosts' alarm, whose words had changed, and was mended |
 | 52e2fb6, 8102 | `storm_cells`, `operations`, `stolen_keys` | `control` was caught. `forged` kept B15. It breaks B1, B2 and D2, as [is known](B15-forged-totals.md) |
 
+## New seeds at 30d134b
+
+An independent tester played 600 seeds: 150 each from 8400000 (plain), 8410000 (`--cells`), 8420000 (`--grid`) and 8430000 (both). None failed.
+The judge had the narrower excuse for [N250](N250-a-start-by-a-wrong-clock.md), as it has again now.
+No seed puts a generator outside cell 0, so none could find [N430](N430-a-slow-liar-beside-a-generator.md).
+
 ## Planted bugs
 
 `hushgrid simulate --seeds 200 --plant NAME`:

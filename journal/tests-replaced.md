@@ -192,3 +192,13 @@ By their author. They still need somebody else's review.
 | `test_n213`: `take_part_in_one_interval_of_three`, which was expected to fail | The cells now come from the authority's rule, and not from the test. It asks for all three intervals, every generator, and no finding |
 | the simulator's excuse for N250 | **wider.** It also holds while the ledger is away and no coordinator leads, and for every gate until there may be a leader. It is also given to a host that heard a leader between its start and the setting of its clock, which does not need it |
 | `test_file_gateway`: `test_setpoints_are_written_out` | It also expects the new `switched_off` column ([N381](N381-equipment-says-who-is-out.md)) |
+
+## A review of the changes for N214, N250 and the outside check
+
+By someone who did not write them. The tests for N143, N214, N251, N252 and N370 were each seen to fail with the fix taken out.
+
+| change | verdict |
+|---|---|
+| `take_part_in_one_interval_of_three` | Sound. The fix is the authority's rule, so the cells must come from it. The fault and the timetable are the same, and it asks for more. The two tests beside it keep the farm in cell 0 |
+| the simulator's wider excuse for N250 | **Undone.** It excused a healthy host's absence from a fresh interval. Its test now asks that the host takes part, and is expected to fail |
+| the outside check reads a home's saved bid | No rule is weaker, by reading. The bid was the home's own word before too. The saved one counts only if it dates from between the gate and the fault, and has that gate's base load. Otherwise the status counts, as before |

@@ -5,6 +5,7 @@ moments that matter. The last interval is left in peace, and must then get a rea
 """
 
 import dataclasses
+import math
 import random
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -221,33 +222,25 @@ class Nemesis:
         self._open.append((note, cluster.network.now + seconds + _AFTERMATH_S))
 
     def _excuse_a_start_by_a_wrong_clock(self, host: Peer) -> None:
-        """It goes by that clock until a leader confirms the new one, and misses each gate before that."""
+        """It goes by that clock until a leader confirms the new one, and misses a gate before that."""
         cluster, timetable = self._cluster, self._cluster.setup.timetable
+        interval = (timetable.interval_at(EPOCH + self._clock_set_at) or 0) + 1
+        gate_s = (timetable.gate_at(interval) or math.inf) - EPOCH
 
-        def watch(interval: int, from_s: float) -> None:
-            if (gate_at := timetable.gate_at(interval)) is None:
-                return
-            gate_s = gate_at - EPOCH
-            moment_s = min(from_s + 1, gate_s)
-
+        def watch_from(moment_s: float) -> None:
             def look() -> None:
-                if self._may_have_a_leader():
+                if not cluster.network.processes.keys().isdisjoint(cluster.coordinators):
                     return
-                if moment_s == gate_s:
+                if moment_s < gate_s:
+                    watch_from(min(moment_s + 1, gate_s))
+                else:
                     agents = cluster.setup.fleet.agents_of(host.number).tolist()
                     cluster.notes.append({"interval": interval, "kind": "wrong_clock", "agents": agents})
-                watch(interval + (moment_s == gate_s), moment_s)
 
             cluster.network.after(moment_s - cluster.network.now, look)
 
-        watch((timetable.interval_at(EPOCH + self._clock_set_at) or 0) + 1, self._clock_set_at)
-
-    def _may_have_a_leader(self) -> bool:
-        """Any coordinator that runs counts, unless the ledger is away and it does not lead."""
-        cluster = self._cluster
-        nodes: list[Any] = [p.node for c in cluster.coordinators if (p := cluster.network.processes.get(c))]
-        ledger_is_up = cluster.network.now >= cluster.ledger.down_until
-        return any(ledger_is_up or each.node.machine.leader for each in nodes)
+        if gate_s < self._clock_set_at + _AFTERMATH_S:
+            watch_from(min(self._clock_set_at + 1, gate_s))
 
     def _kill(self, peer: Peer, seconds: float) -> None:
         self._excuse([peer], "killed", seconds)

@@ -226,7 +226,8 @@ def test_so_do_homes_whose_only_link_is_to_the_host_of_a_generator_that_is_out()
     assert cluster.ledger.records[0].reason != "too_little_cover"
 
 
-def test_a_host_that_started_by_a_wrong_clock_is_excused_at_each_gate_while_the_ledger_is_away():
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N250: no leader tells it the time")
+def test_a_host_that_started_by_a_wrong_clock_takes_part_when_the_ledger_is_back():
     """N250, as seed 8180079 once was. Gates close at 41 and 81 s, and the ledger is back at 95 s."""
     cluster = cluster_for(steady(40, 4), timetable=Timetable(40.0, EPOCH + 1, 39.0, 4))
     nemesis, host = Nemesis(cluster, 0, plain=True), cluster.hosts[3]
@@ -237,5 +238,4 @@ def test_a_host_that_started_by_a_wrong_clock_is_excused_at_each_gate_while_the_
     cluster.clock_offsets_s[host] = -30
     nemesis._kill(host, 9.0)
     cluster.run()
-    assert (outcomes(cluster)[2:], audit(cluster)) == ([("fresh", {3}), ("fresh", set())], [])
-    assert [note["interval"] for note in cluster.notes if note["kind"] == "wrong_clock"] == [1, 2]
+    assert (outcomes(cluster)[2:], audit(cluster)) == ([("fresh", set())] * 2, [])

@@ -45,8 +45,8 @@ class Exchange:
     ) -> None:
         self.announce = announce = request.announce
         self.roster = roster
-        holds_generators = fleet.part and (not fleet.cell_number or len(fleet.generator_numbers))
-        self._least_s = announce.silence_s * (timeouts.CELL_0_SILENCE if holds_generators else 1)
+        is_cell_0 = fleet.part and not fleet.cell_number  # the leader gives up on any other that is slow
+        self._least_s = announce.silence_s * (timeouts.CELL_0_SILENCE if is_cell_0 else 1)
         self.patience_s = self._least_s
         """The announcement's."""
         self.gone: dict[int, Complaint] = {}
