@@ -17,3 +17,5 @@ In the simulator, a host read its bids 7 s after the gate, and they were used.
 
 **Cost.** If a clock is set forward while no leader is in reach, setpoints turn stale early. A home's devices may then run on their defaults until they report again and a setpoint comes.
 The same goes for a home that started with its clock behind, once that is set.
+
+An independent review read it for a clock that keeps a setpoint fresh, or freezes bids early, and found none. The tests fail without the fix.

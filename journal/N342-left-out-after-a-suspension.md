@@ -12,3 +12,5 @@ So the host's wall clock seemed to be that far ahead. The error shrank by only a
 **Test.** `tests/findings/test_n340_to_n344_a_suspended_machine.py`: `the_next_gate_has_everyone`, `with_cells`, `set_right_at_the_resume`.
 
 **Cost.** None beyond N340's.
+
+An independent attack set hosts' clocks to and fro in the simulator, and nobody was left out. The tests fail without the fix.

@@ -12,3 +12,5 @@ If it has missed none, the console is behind until the next record, which is wit
 **Test.** `tests/findings/test_n340_to_n344_a_suspended_machine.py`: `a_console_has_the_time_again`.
 
 **Cost.** None.
+
+An independent review read the change, and found nothing. The test fails without the fix.

@@ -13,3 +13,5 @@ A revocation is now also dated after every certificate that the authority knows 
 **Test.** `n390` in `tests/findings/test_n390_n391_a_wrong_clock_and_repeated_options.py`, which failed before. On real processes the auditor now comes back, and so does a coordinator, through a broker.
 
 **Cost.** Such a certificate is about 20 bytes longer. Until that date comes, the node's certificates can share it, so `--superseded` then goes by serial numbers alone.
+
+An independent review read every use of a certificate's name and date. The tests fail without the fix. One case is in doubt, and was not run: a backup that knows of the fast revocation, but of no certificate since, may not date a second revocation after it.

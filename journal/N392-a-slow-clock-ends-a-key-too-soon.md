@@ -16,3 +16,5 @@ The auditor's clock never sets the end, since a thief may run the auditor. Nor c
 
 **What is left.** If no replica answers, there is no other clock to go by. A test that is expected to fail shows it. To refuse then would keep a stolen key in use for as long as the auditor is away.
 By reading, `recover` and a move of the ledger also take an interval from the authority's clock, unchecked. That was not run.
+
+An independent attack tried a clock that was a day slow, which is refused, and 40 days, which was not: [N440](N440-a-clock-over-a-month-slow.md). The test fails without the fix.

@@ -226,6 +226,8 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N390](N390-a-revocation-dated-ahead.md) | after a revocation by a fast clock, the node could not come back | fixed |
 | [N391](N391-recover-reads-one-option.md) | `recover` read only the last of several `--certificate` options | fixed |
 | [N392](N392-a-slow-clock-ends-a-key-too-soon.md) | an authority whose clock was behind withdrew true records | partly fixed |
+| [N440](N440-a-clock-over-a-month-slow.md) | an authority whose clock was over a month slow still ended a key too soon | fixed |
+| [N441](N441-a-clock-that-keeps-jumping.md) | a leader whose clock keeps jumping stops the market | open |
 | [N360](N360-revoked-on-a-new-cluster.md) | a new or rebuilt etcd cluster let a revoked coordinator back in | fixed |
 | [N361](N361-an-excerpt-passes-for-a-record.md) | with cells, `verify` and `restore` passed a record whose lists had been emptied | fixed |
 | [N362](N362-damaged-lists-in-the-newest-record.md) | with cells, a flipped bit in the newest SQLite record's lists stopped the market | fixed |

@@ -174,13 +174,17 @@ By someone who did not write it. No assertion, limit, timing or seed changed, an
 | Does it hide anything on a machine that is never suspended? | No. It gives the real wall clock unless that is a second from the steady one. NTP's slewing moves both alike, and a pause between the two readings gives the later, true time |
 | Is every test as strict? | Yes. It does keep a real suspension from the product, which had bugs there. They now have tests of their own: [N340](N340-a-suspended-machine.md) |
 
-## Changes for N340 to N343, which await a review
+## Changes for N340 to N343
 
 | test | change |
 |---|---|
 | `test_one_clock_alone_writes_no_record`, with clocks a year ahead | A jump now ends the leader's term, so it says that it waits for the auditor and the hosts. The steps and the other assertions are as before. A new case, with the jump before the others go, keeps the old message for a clock that is a year ahead |
 | stand-ins in `test_ratings`, `test_sizes`, `test_w3_damaged_journal`, `test_n38_late_hold`, and the tests of N130, W12 and W13 | They gain `wall` or `latest_own`, or pass `NO_DEADLINE` for infinity. Nothing else changed |
 | the seed 8180079, for N250 | It passes now, so it has lost its mark as expected to fail. That is not because N250 was mended: jumps of the clock take the story another way |
+
+Reviewed by someone who did not write them: no limit, timing or seed was eased, and the stand-ins assert what they did. If one clock is let tell the time, the first two cases of `one_clock_alone` fail, on the message.
+The third does not, since its new term waits for witnesses anyway. So the added case is needed, and with it the test is as strict as before.
+
 ## Changes for N214, N220, N222 and N250
 
 By their author. They still need somebody else's review.

@@ -424,9 +424,9 @@ def _last_interval(deployment: Deployment, compromised_since: int | None) -> int
         return compromised_since - 1
     if (behind_s := deployment.clock_behind_s()) > CLOCK_SLACK_S:
         raise BadInput(
-            f"nothing was revoked, because this machine's clock is {behind_s:,.0f} s behind the auditor's, "
-            "and the key would end too soon. Set it, by NTP. If it is right, and the auditor's is wrong, "
-            f"give --compromised-since {last_closed + 1}"
+            f"nothing was revoked, because this machine's clock is at least {behind_s:,.0f} s behind the "
+            "auditor's, and the key would end too soon. Set it, by NTP. If it is right, and the auditor's "
+            f"is wrong, give --compromised-since {last_closed + 1}"
         )
     return last_closed
 

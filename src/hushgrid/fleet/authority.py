@@ -26,7 +26,7 @@ MOST_DRAWN_SERIAL = 1 << 62
 """The serial numbers above it are those of invitations."""
 _AUTHORITY_DAYS = 30 * 365
 _SERVICE_DAYS = 10 * 365
-_BACKDATED = timedelta(days=30)  # so that a node whose clock is behind accepts a new certificate
+BACKDATED = timedelta(days=30)  # so that a node whose clock is behind accepts a new certificate
 _EXCHANGE_KEY = x509.ObjectIdentifier("2.25.20677990579973558600570563496176297512")  # a UUID: ITU-T X.667
 _REVOKED_AUDITOR_KEYS = x509.ObjectIdentifier("2.25.131366114164187132993872721578714245355")
 
@@ -159,7 +159,7 @@ def certificate_builder(
     dated = [x509.NameAttribute(NameOID.DN_QUALIFIER, str(earliest))] if earliest > now.timestamp() else []
     subject = x509.Name([*_name(name), *dated])
     builder = x509.CertificateBuilder().subject_name(subject).issuer_name(issuer).public_key(key)
-    builder = builder.not_valid_before(now - _BACKDATED).not_valid_after(now + timedelta(days=days))
+    builder = builder.not_valid_before(now - BACKDATED).not_valid_after(now + timedelta(days=days))
     builder = builder.add_extension(x509.SubjectKeyIdentifier.from_public_key(key), critical=False)
     return builder.serial_number(serial or 1 + secrets.randbelow(MOST_DRAWN_SERIAL))
 
@@ -172,7 +172,7 @@ def revoked_auditor_keys(certificate: x509.Certificate) -> int:
 
 def date_of(valid_from: float, qualifier: str | bytes | None) -> int:
     """When a certificate counts as signed, by its start or the qualifier in its name. In Unix seconds."""
-    return int(qualifier or valid_from + _BACKDATED.total_seconds())
+    return int(qualifier or valid_from + BACKDATED.total_seconds())
 
 
 def signed_at(certificate: x509.Certificate) -> int:
@@ -182,7 +182,7 @@ def signed_at(certificate: x509.Certificate) -> int:
 
 def lifetime_s(certificate: x509.Certificate) -> float:
     """From when it was signed."""
-    return (certificate.not_valid_after_utc - certificate.not_valid_before_utc - _BACKDATED).total_seconds()
+    return (certificate.not_valid_after_utc - certificate.not_valid_before_utc - BACKDATED).total_seconds()
 
 
 def _key_usage(*, signs_certificates: bool) -> x509.KeyUsage:

@@ -13,6 +13,7 @@ import time
 from collections.abc import AsyncIterator, Iterable
 from pathlib import Path
 
+from hushgrid.fleet.authority import BACKDATED
 from hushgrid.fleet.directory import BadDirectory, Directory, open_directory
 from hushgrid.fleet.identity import AUTHORITY_FILE, read_credential, tls_context
 from hushgrid.fleet.names import Peer
@@ -21,6 +22,7 @@ from hushgrid.system.addresses import parse_address
 from hushgrid.transport.framing import HEADER_BYTES, pieces
 from hushgrid.transport.link import MOST_DIRECTORY_BYTES
 
+_NOT_YET_VALID = 9  # OpenSSL's code for such a certificate
 _ANSWER_WITHIN_S = 5.0
 
 
@@ -46,13 +48,16 @@ def ask_for_clocks(folder: Path, register: Register, peers: Iterable[Peer]) -> l
 
     async def ask(peer: Peer) -> float | None:
         address = register.directory.addresses(peer.role)[peer.number]
-        with contextlib.suppress(OSError, EOFError, ValueError, OverflowError):
+        try:
             async with asyncio.timeout(_ANSWER_WITHIN_S), _call(context, address, peer) as (reader, writer):
                 await _read_frame(reader)
                 writer.writelines(pieces(b""))
                 await _read_frame(reader)
                 return int.from_bytes(await _read_frame(reader)) - time.time()
-        return None
+        except ssl.SSLCertVerificationError as error:  # a clock that is far behind gets no further
+            return BACKDATED.total_seconds() if error.verify_code == _NOT_YET_VALID else None
+        except (OSError, EOFError, ValueError, OverflowError):
+            return None
 
     async def ask_all() -> list[float]:
         return [ahead_s for ahead_s in await asyncio.gather(*map(ask, peers)) if ahead_s is not None]
