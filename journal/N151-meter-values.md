@@ -27,3 +27,5 @@ The cost: on a register that low, a car gets more if the steps are coarser than 
 
 **What is left, and why no fix is possible.** A change of register that is no larger than the charger could have given is counted. A charger that really gave that much sends the very same messages.
 Not counting those would count no charge at all. `across_a_long_silence` is expected to fail.
+
+An independent review read the second fix for queues, pauses and coarse registers, and found no way to leave a car short but that one. Its tests fail without the fix.

@@ -26,3 +26,5 @@ On real processes, inverters that took 14 s to rise stayed at 0 kW through resta
 **Its cost.** Panels that were bid at nothing stay at nothing while the price is that low, so their bid does not grow with the sun until it rises. A bid just after a start may take a second longer.
 
 **No fix is left to try.** A device that has not answered by then is silent, and the promise for those applies: it runs on its own default, and is reported. If that is the home's meter, the whole home sits out, and the record says so. Waiting longer would risk the whole home's bid.
+
+An independent review read the second fix. With a fee, an inverter that was bid at nothing is still let go at prices from minus the fee to zero. On real processes it found [N422](N422-held-at-zero-through-sunset.md), which is older. Its tests fail without the fix.

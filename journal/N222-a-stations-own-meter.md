@@ -20,3 +20,5 @@ which OCPP defines as the connector's own. It still serves for the power. `whole
 **Its cost.** If a charger's only register is at `Body`, and the agent did not see the transaction start or `meterStart` was 0, its car gets more than `energy_kwh`: it hurries before its departure until it is full.
 
 **No fix is left to try.** A charger that gives other load as its connector's own sends the same messages as one whose car took it.
+
+An independent review read the second fix for restarts and phases, and found only its cost. Its tests fail without the fix.

@@ -21,3 +21,5 @@ A right clock stays stopped. A fast one starts again, which no slow car does, an
 **What is left, and why no fix is possible.** From 10 s until it stops, a slow charger still has the long profile, and keeps it if the agent dies for good just then. The test at 15 s is expected to fail.
 Until it stops, it has sent just what a fast clock would. So both have the same profile, and one that holds a fast clock now holds a right one that much later ([W17](W17-slow-charger-clock.md)).
 The same goes for one that begins to charge just as its profile comes, and is then that slow to stop.
+
+An independent review read the second fix for a fast clock that stops and starts, and found nothing new. With a slow clock on real processes it found [N421](N421-a-clock-over-a-day-slow.md). Its tests fail without the fix.

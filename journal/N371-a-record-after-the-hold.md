@@ -13,3 +13,5 @@ If there is none, as after a restart, or if the fuse no longer allows them, N133
 **Test.** `tests/findings/test_n371_a_record_after_the_hold.py`, which failed before.
 
 **Cost.** A late record undoes what its hold took from newer readings and choices, until the next gate. That is no later than in a home that had the record on time.
+
+An independent attack ran the first case again, which held. In 12 prompt records, a home with a fuse, an envelope and changing readings was never marked stale by mistake, nor was a generator. Its tests fail without the fix.

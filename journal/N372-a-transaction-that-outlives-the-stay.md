@@ -15,3 +15,5 @@ if the departure has passed, or if it lasted a minute and the car has had all it
 
 **Cost.** A car that has had its energy gets it again if it wakes by itself. With no note, a car that leaves short before its departure, and is back before it too, gets only the rest.
 As in W14, a swap can't be seen if the charger says nothing at all of it.
+
+An independent attack ran the first case through `ocpp-rpc`, which held. It then changed the status to `SuspendedEVSE`, and found [N420](N420-unplugged-at-a-limit-of-zero.md). Its tests fail without the fix.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `tests/findings/test_n372_to_n376_real_devices.py`: `gives_up_the_room`, which failed before.
 
 **Cost.** One more write to the device when the room changes.
+
+An independent attack ran the first case again, and the two gave 4 kW. Its tests fail without the fix.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `tests/findings/test_n372_to_n376_real_devices.py`: `only_a_generator` and `takes_up_a_setpoint`, which failed before.
 
 **Cost.** None seen.
+
+An independent attack ran the first case again, and the unit stopped at 20 kW. Its tests fail without the fix.

@@ -13,3 +13,5 @@ Status: fixed
 The tester's car then averaged 1.80 kW. It still waits between the gate and the interval's first command, which there took 4 s.
 
 **Cost.** What a car has had in advance can't be taken back if the record gives it less than its hold. A restart hands the car back to its own default, and the count starts again.
+
+An independent attack ran the first case again, and the car averaged 1.78 kW, and 2.00 with a prompt record. It read the fix for reconnections, refused profiles and a clock that is set, and found nothing new. Its tests fail without the fix.

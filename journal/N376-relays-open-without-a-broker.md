@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `tests/findings/test_n372_to_n376_real_devices.py`: `has_its_rest`, which failed before.
 
 **Cost.** After such an outage the pump misses its setpoint for up to `least_run_min`, and follows its own thermostat.
+
+An independent attack ran the first case again, and the pump stayed off. By reading, a machine that sleeps for over 30 s is not covered, since that time is on the monotonic clock. Nobody has run that. Its tests fail without the fix.

@@ -12,3 +12,5 @@ One that was not restarted stayed on its default. That breaks D3.
 **Test.** `test_n380_*` in `tests/findings/test_n380_to_n383_what_is_taken_up.py`. Both cases of a restart failed before.
 
 **Cost.** One save when a home begins to sit out. A disk that refuses that, or an older copy of it, still forgets.
+
+An independent review read the fix for a crash between a record and the file's change, and found nothing new. It did not run it on real processes. Its tests fail without the fix.

@@ -12,3 +12,5 @@ It was told 0.5, then 2, and 0.5 again at the deadline. A device that had been l
 **Test.** `test_n382_*` in `tests/findings/test_n380_to_n383_what_is_taken_up.py`. The first failed before.
 
 **Cost.** None seen.
+
+An independent review read the fix, and found nothing new. It did not run it on real processes. Its tests fail without the fix.

@@ -184,6 +184,15 @@ By someone who did not write it. No assertion, limit, timing or seed changed, an
 
 Reviewed by someone who did not write them: no limit, timing or seed was eased, and the stand-ins assert what they did. If one clock is let tell the time, the first two cases of `one_clock_alone` fail, on the message.
 The third does not, since its new term waits for witnesses anyway. So the added case is needed, and with it the test is as strict as before.
+## Verdicts on the changes for N220, N222 and N151
+
+By someone who wrote none of them. The changes are in the next section.
+
+| test | verdict |
+|---|---|
+| `the body's alone` | as strict where there is a `meterStart`: the same readings, and the same 19 kWh. **Weaker where there is none:** only "never less" is asked, and such a car now gets more. The old case and N222's could not both pass, and N222 records that cost |
+| `takes_longer_to_rise` | sound. The old check and `never_rises` could not both pass. The new one fails without the fix, and asks for the inverter's own limit. The bid of 0 kW is no longer called wrong |
+| `needed_kwh`, `whole_stations_register`, `a_step_from_the_sessions_register` | stricter: more cases, and two marks of expected failure gone. No limit, timing or seed was eased |
 
 ## Changes for N214, N220, N222 and N250
 

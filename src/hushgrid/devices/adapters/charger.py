@@ -9,7 +9,7 @@ for a clock that is slow, and is put off by as much as the charger's own timesta
 We ask for one before the first profile. A charger that gives none in the middle of a charge is not steered.
 One that has just booted is, and if it then charges at a limit of zero, its profile is put off by a whole day.
 If it was charging already, it may only be slow to stop. So once it has, it gets the ordinary profile again.
-A timestamp never shows a clock to be slow, since its message may have waited in the charger's queue.
+No profile is brought forward for an old timestamp, since its message may have waited in the charger's queue.
 So a charge for part of an interval, which such a charger would end late, is also ended by a new profile.
 A charger that gives local time with no zone, east of Greenwich, may know its zone or take that time for UTC.
 Its profiles are in local time with no zone too, which is right for both.
@@ -120,6 +120,8 @@ class Charger(ChargePoint):
         self._turn_off_at = math.inf
         self._obeyed_at = uptime()
         self._has_ignored_a_profile = False
+        self._seems_a_day_slow = False
+        """By its latest timestamp. During a charge a true one soon follows any from its queue."""
         self._may_be_slow = False
         """It was already charging when it got the last ordinary profile."""
         session.connect(time.time())
@@ -214,6 +216,7 @@ class Charger(ChargePoint):
             meanings, now_s = (stamped, stamped.replace(tzinfo=stamped.tzinfo or datetime.UTC)), uptime()
             as_local_s, as_utc_s = (each.timestamp() - (now_s + self._told_offset_s) for each in meanings)
             least_s, most_s = sorted((as_local_s, as_utc_s))
+            self._seems_a_day_slow = most_s < -_MOST_CLOCK_ERROR_S
             is_right = min(abs(least_s), abs(most_s)) < _RIGHT_WITHIN_S
             if abs(as_local_s) < _RIGHT_WITHIN_S < as_utc_s:
                 self._session.read_clock(as_utc_s, now_s, is_in_local_time=True)
@@ -233,6 +236,8 @@ class Charger(ChargePoint):
         may_draw = {"Charging"} if self._has_booted else _IN_A_TRANSACTION  # a boot ends any transaction
         if self._session.status in may_draw and not self._session.knows_clock:
             return "the charger has not told its time, so may ignore a profile; set its clock and time zone"
+        if self._session.status == "Charging" and self._seems_a_day_slow:
+            return "the charger is over a day behind the time, so ignores profiles; set its clock"
         if self._session.status == "SuspendedEV" and not self._holding_back:
             return "the car takes no charge: it is full, or on a timer of its own"
         return None
@@ -298,6 +303,8 @@ class Charger(ChargePoint):
         if status == "SuspendedEV" and _UNPLUGGED in info.lower():
             status = "Available"
         if connector_id == self._connector:
+            if status == "SuspendedEVSE" and _UNPLUGGED in info.lower():
+                self._session.set_status("Available", time.time())  # the next car may bring no new status
             self._session.set_status(status, time.time())
         return call_result.StatusNotification()
 
