@@ -12,3 +12,5 @@ The console then showed nobody as left out, under the true hash. Hosts that had 
 **Test.** `tests/findings/test_n361_n365_damage_and_restores.py`: `an_excerpt_does_not_pass` and `no_store_takes`. Both failed before. In the tester's case `verify` and `backup` now refuse the forgery, and it gets no further.
 
 **Cost.** A ledger that already took in such a forgery now reads as damaged, and needs a true backup.
+
+An independent attack ran the forgery again on real processes, and `verify` and `backup` refused it. A backup and an export with cells from b2b75f1 were still restored. The tests were seen to fail without the fix.

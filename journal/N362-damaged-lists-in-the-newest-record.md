@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `tests/findings/test_n361_n365_damage_and_restores.py`: `gives_up_a_newest_record` flips a bit in each byte of the lists, and failed before. `keeps_a_newest_record` guards against going too far. In the tester's case the market goes on.
 
 **Cost.** None.
+
+An independent attack flipped a bit of the lists again, on real processes. The market went on, and the chain was whole. The test was seen to fail without the fix.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `tests/findings/test_n361_n365_damage_and_restores.py`: `into_a_damaged_ledger`, which failed before. The tester's case now exits 1.
 
 **Cost.** A restore into a ledger that has records takes one more `verify`: 39 s for a full year in SQLite, and 82 s in etcd.
+
+An independent attack ran that case again on real processes, and it exited 1. A restore into an intact ledger that had records from b2b75f1 went through. The test was seen to fail without the fix.

@@ -11,3 +11,6 @@ Status: fixed
 **Test.** `tests/findings/test_n361_n365_damage_and_restores.py`: `where_zlib_packs_differently`, which failed before. It changes zlib's level, and has not been run with zlib-ng itself.
 
 **Cost.** None.
+
+An independent attack restored an export from b2b75f1 over an older backup, with zlib's level changed in that process. b2b75f1 refused it, and this release took it. The market then went on from the repacked records, and a host that had been away rejoined.
+The test was seen to fail without the fix.

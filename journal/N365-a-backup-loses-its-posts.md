@@ -11,3 +11,6 @@ Status: fixed
 **Test.** `tests/findings/test_n361_n365_damage_and_restores.py`: `has_lost_its_posts`, which failed before. None of the same flips is silent now.
 
 **Cost.** Such a backup has `user_version` 3, not 1. Earlier releases only ask whether it is 0. Backups that were made before lack the mark.
+
+An independent attack flipped the bit that hides the row of posts, copied that backup with `backup`, and restored the copy, on real processes. `status` exited 1 and said that the posts were damaged.
+b2b75f1 restores the records of a marked backup. Its own backups hold no posts, and are not taken for damaged. The test was seen to fail without the fix.

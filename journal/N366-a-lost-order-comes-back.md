@@ -1,6 +1,6 @@
 # N366: a lost control took effect when an old backup was restored, however late
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** An independent tester suspected it from the code, and a test confirmed it. A backup held a pending order to take a generator out. The order was lost before its gate, and the market went on without it.
 After a later loss that backup was restored, hosts supplied the newer records, and the next record took the generator out.
@@ -10,8 +10,12 @@ After a later loss that backup was restored, hosts supplied the newer records, a
 **Fix.** Every record, a stale one too, lists the orders that wait at its gate. So a restore notes for each order that it adds the last interval that may list it: the second that the backup lacks, since the first one's gate may have closed already.
 After that the order counts as lost. The note goes into later backups too.
 
-**Test.** `tests/findings/test_n366_a_lost_order_comes_back.py`. `stays_lost` and `a_later_backup` failed before. The first guards against going too far: a pending order still moves with the ledger. It was not run on real processes.
+**Test.** `tests/findings/test_n366_a_lost_order_comes_back.py`. `stays_lost` and `a_later_backup` failed before. The first guards against going too far: a pending order still moves with the ledger.
 
 **Cost.** One more field in what is posted, which earlier releases ignore. An order that waited in a ledger which lacked its newest records is lost if that ledger is backed up and moved before it gets them. Consoles then raise `control_failed`.
 
-A store that is put back whole, as from a snapshot of its disk, involves no restore. Its pending orders still wait.
+An independent attack ran it on real processes. A lost order stayed lost after a restore, and raised `control_failed`. A pending one moved with the ledger across an outage of four intervals. The tests were seen to fail without the fix.
+
+**Still open.** A store that is put back whole, as from a snapshot of its disk, involves no restore, so its pending orders still wait. In that attack a generator was taken out four intervals late, twice in two runs, and `status` exited 0.
+With a snapshot from before the order, it stayed in. `put_back_whole` is marked as expected to fail. No fix was tried.
+A console could note the last interval as it takes an order, but that would lose one that is made while the ledger lacks its newest records.

@@ -233,6 +233,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N440](N440-a-clock-over-a-month-slow.md) | an authority whose clock was over a month slow still ended a key too soon | fixed |
 | [N441](N441-a-clock-that-keeps-jumping.md) | a leader whose clock keeps jumping stops the market | open |
 | [N360](N360-revoked-on-a-new-cluster.md) | a new or rebuilt etcd cluster let a revoked coordinator back in | fixed |
+| [N360](N360-revoked-on-a-new-cluster.md) | a new or rebuilt etcd cluster let a revoked coordinator back in | partly fixed |
 | [N361](N361-an-excerpt-passes-for-a-record.md) | with cells, `verify` and `restore` passed a record whose lists had been emptied | fixed |
 | [N362](N362-damaged-lists-in-the-newest-record.md) | with cells, a flipped bit in the newest SQLite record's lists stopped the market | fixed |
 | [N363](N363-restore-into-a-damaged-ledger.md) | `restore` into a damaged ledger reported success | fixed |
@@ -240,6 +241,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N365](N365-a-backup-loses-its-posts.md) | some flipped bits in a backup dropped its posts without a word | fixed |
 | [N366](N366-a-lost-order-comes-back.md) | a lost control took effect when an old backup was restored, however late | fixed |
 | [N430](N430-a-slow-liar-beside-a-generator.md) | one slow liar got its whole cell left out, if that cell had a generator | fixed |
+| [N366](N366-a-lost-order-comes-back.md) | a lost control took effect when an old backup was restored, however late | partly fixed |
 | [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
 | [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |
 | [T3](T3-fragile-tests.md) | other tests that failed now and then | fixed |

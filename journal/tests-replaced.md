@@ -215,3 +215,11 @@ By someone who did not write them. The tests for N143, N214, N251, N252 and N370
 | `take_part_in_one_interval_of_three` | Sound. The fix is the authority's rule, so the cells must come from it. The fault and the timetable are the same, and it asks for more. The two tests beside it keep the farm in cell 0 |
 | the simulator's wider excuse for N250 | **Undone.** It excused a healthy host's absence from a fresh interval. Its test now asks that the host takes part, and is expected to fail |
 | the outside check reads a home's saved bid | No rule is weaker, by reading. The bid was the home's own word before too. The saved one counts only if it dates from between the gate and the fault, and has that gate's base load. Otherwise the status counts, as before |
+
+## Changes for N360 to N366
+
+Reviewed by an independent tester. Only one existing test was changed.
+
+| test | verdict |
+|---|---|
+| H2's `test_no_member_lets_a_revoked_coordinator_write_by_an_old_connection_or_after_a_restart`, which now also deletes the wiped member's second list | No limit, timing or workload was eased, and it still fails if members don't tell each other. But it passes if they never read the list in `data_dir`, since the second list stands in. N360's `cant_write_beside_its_certificates` now checks that, and fails without it. Together they are as strict |

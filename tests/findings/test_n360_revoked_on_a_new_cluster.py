@@ -63,3 +63,14 @@ def test_a_member_starts_although_it_cant_write_beside_its_certificates(tmp_path
     member = Clients(replace(config, data_dir=tmp_path))
     member.learn(["ab"])
     assert refused_by(member) == [0xAB]
+    assert refused_by(Clients(replace(config, data_dir=tmp_path))) == [0xAB]  # from `data_dir` alone
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="N360: new machines know only what their copy of the file says"
+)
+def test_new_members_that_all_have_an_older_file_refuse_a_revoked_key(tmp_path, cluster, enrolled):
+    serial = read_certificate(enrolled.config(STOLEN).ledger.cert_file).serial_number
+    enrolled.enroll(f"revoke {STOLEN}")
+    configs = (load_table(file, MemberConfig) for file in cluster.etcd.member_files)
+    assert any(serial in refused_by(Clients(replace(config, data_dir=tmp_path))) for config in configs)

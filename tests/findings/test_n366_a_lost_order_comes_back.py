@@ -48,3 +48,16 @@ def test_nor_does_a_later_backup_bring_it_back(sites, tmp_path):
 def test_a_console_reports_an_order_that_the_chain_has_left_behind(sites):
     restore_after(2, *sites)
     assert "lost: generator" in alarms(sites[1])["control_failed"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="N366: no restore runs when a store is put back whole"
+)
+def test_a_store_that_is_put_back_whole_does_not_bring_it_back(sites):
+    site, _ = sites
+    post(site, (FIRST, OUT))
+    snapshot = site.ledger.notice("grid")
+    site.ledger.post(b"", "grid")
+    assert [gate(site) for _ in range(3)] == [None] * 3
+    site.ledger.post(snapshot, "grid")  # and hosts supply those three records
+    assert gate(site) is None
