@@ -22,7 +22,7 @@ Honest records are as before, and those that lose their ratio raise no alarm.
 An independent attack tried a total's top bit and a wide error bound, which both got through ([N71](N71-forged-without-the-key.md)), and a choice of rows ([N73](N73-a-false-choice-of-rows.md)). By reading, no pad is used for two rows, and neither receipts nor their sum show a home's input.
 
 **What is left.**
-- Devices act on a forged record all the same.
+- Devices act on a forged record all the same. A test that is expected to fail shows it.
 - A [false choice of rows](N73-a-false-choice-of-rows.md) raises no alarm: devices only say that they can't tell. It shows only in the hidden canary, which any one host can spoil unnamed.
   An alarm for the first would be one for the second, for ever. A test that is expected to fail shows it.
 - Every host learns the key, so one member can help the operator to forge receipts. That member could also lie about its power: [L1](L1-one-member-sets-the-price.md).
@@ -32,3 +32,28 @@ For 20,000 homes on four hosts in the simulator, the auditor's check took 2 ms i
 The protocol's version rose. Records are as before, but for the `[0]`.
 
 An independent attack on the second fix looked for false alarms in the runs that [N37](N37-auditor-allows-more-than-promised.md) describes, which also retired a host's first agent. There were none. It tried no new forgery.
+
+**Two attempts to keep devices from acting.** Both ran in the simulator, with 40 homes. Neither is in.
+
+*Devices hold if the auditor has not confirmed the totals.* None followed the forged price. But one home's false receipts made the whole fleet hold for two intervals, under records that said fresh.
+Each member can do that again under each leader, so it hands one member a way to stop the market.
+
+*Receipts are checked before the pass is opened.* The leader gives the auditor the rows' names, and a hash for each probe of its sealed total and summed receipts. The auditor takes one such set for a pass.
+The key can then forge nothing, so the auditor gives it out, with each host's pads. Cells check every host, and a pass with a false receipt is run again without that host. Nothing of it has been opened, so no home is shown.
+An honest leader's totals now always pass. So the auditor refuses any that don't, or that differ from the hashes.
+
+| by tree, by gossip and in cells | today | in the trial |
+|---|---|---|
+| forged totals | alarm, and devices act | a stale record, and all hold |
+| one home's false receipt ([N72](N72-a-false-receipt.md)) | alarm | no alarm. The record is fresh without that home, which is named. It costs one more pass |
+| the same in a repair ([N110](N110-a-false-receipt-in-a-repair.md)), run only in a tree | alarm | no alarm, and one more pass |
+
+A leader that took the key and then gave other hashes was refused. The simulated tests of cells and the coordinator's tests passed.
+It is not in because it is unfinished, and nobody else has attacked it:
+- The auditor kept the hashes in memory. They must be in its log. Otherwise a restart or another replica would take new ones from an operator that has the key, which is worse than today.
+- The terms need a hash too, and every hash a salt, since the auditor knows the seals.
+- A liar costs a pass in every interval, where [one home may cost only one patience](one-bad-home.md). By reading, twenty that take turns would use up an interval's passes. A host must stay out once it is named.
+- Every pass gains a round trip to the auditor and one to the cells, with 8 bytes for each column and each host that handed in a row. That was not measured.
+- 23 of the auditor's tests ask for a countersignature with no receipts, and must be rewritten. So must the two of N73, whose forger does not get past the new step unaltered.
+
+**Is a fix left to try? Yes:** finish the second attempt. It would not stop a false choice of rows, for which see N72's hidden canary, nor an operator that has a member's key, for which see L1.

@@ -12,4 +12,9 @@ And the member gains nothing: it could already raise the same alarm by not forci
 
 **Test.** `tests/findings/test_s16_one_home_costs_one_patience.py`: `lies_in_any_field[RepairReply-tree]` has its old assertion, and is expected to fail. The test after it holds the harm to that alarm.
 
-An independent review weighed undoing the fix, and kept it: an unseen false price is worse than a false alarm that names its host. By reading, it found no small cure. The key that shows a false receipt also lets the operator forge one, so it can't be given out before the record. No cure was run.
+An independent review weighed undoing the fix, and kept it: an unseen false price is worse than a false alarm that names its host. By reading, it found no small cure.
+
+**An attempt.** The key that shows a false receipt also lets the operator forge one. But it can be given out before the record, once the leader has bound itself to the pass's totals: see [B15](B15-forged-totals.md).
+With that, none of the test's five false receipts raised the alarm, and each record was fresh. Each cost a second pass, which the test also forbids, so it would still fail.
+
+**Is a fix left to try? Yes:** finish that attempt. To spare the second pass, the repair would have to evict the host and go on under a new key.

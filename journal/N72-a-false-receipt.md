@@ -17,7 +17,7 @@ The first is forgiven, since a flipped bit must not cost a generator its place.
 
 **What is left.**
 - The alarm is still raised, twice under each leader. Rows with false receipts, and false rows with true receipts, give the auditor the same message.
-  To tell them apart, hosts would have to sign every reply, and the leader show the auditor the false one before the record. That has not been tried. It would not end false alarms: the tree's reader can sign a false ratio, and any host can say that its devices differ.
+  The attempt below tells them apart. It would not end all false alarms: the tree's reader can sign a false ratio, and any host can say that its devices differ.
 - A host that spoils the hidden canary of [N73](N73-a-false-choice-of-rows.md) is not named. It raises no alarm, but devices can't tell. A repair on that column, after the record, has not been tried.
 - Nobody is named if the leader or that cell's concentrator is replaced between the pass and the record's delivery, or the auditor's first answer is lost.
 
@@ -26,3 +26,8 @@ The first is forgiven, since a flipped bit must not cost a generator its place.
 **Cost.** After a failure, the auditor's answer has about 45 bytes for each host in a tree's correction. A host that is left out for its receipts stays out after it is mended, until the lead changes.
 
 An independent attack looked for an honest host that is named or left out for its receipts, in the runs that [N37](N37-auditor-allows-more-than-promised.md) describes, and found none.
+
+**A second attempt.** The leader binds itself to a pass's totals, and then gets the key before anything is opened. [B15](B15-forged-totals.md) has the design, and why it is not in.
+In the simulator, by tree, by gossip and in cells, a false receipt raised no alarm. Its host was named and left out of a fresh record, for one more pass. A spoiled hidden canary stayed unnamed.
+
+**Is a fix left to try? Yes, two:** finish that attempt, and try the repair on the hidden canary.

@@ -84,6 +84,11 @@ def test_devices_notice_totals_and_terms_that_are_forged_alike(consensus):
     assert shares(forged(consensus)) == (0, 1)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="B15: one host could then make all hold")
+def test_devices_do_not_act_on_forged_totals():
+    assert all(each.stale_for.all() for each in forged().setpoints(0))
+
+
 @in_both_modes
 def test_nor_can_a_forgery_hide_in_a_true_correction(consensus, caplog):
     honest = played(consensus, wrap=cut_off)
