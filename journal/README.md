@@ -242,6 +242,10 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N366](N366-a-lost-order-comes-back.md) | a lost control took effect when an old backup was restored, however late | fixed |
 | [N430](N430-a-slow-liar-beside-a-generator.md) | one slow liar got its whole cell left out, if that cell had a generator | fixed |
 | [N366](N366-a-lost-order-comes-back.md) | a lost control took effect when an old backup was restored, however late | partly fixed |
+| [N400](N400-slow-disk-after-an-outage.md) | after a long outage, a host with a slow disk stayed out for up to an hour | fixed |
+| [N401](N401-large-packets-to-the-ledger.md) | a leader that could not get large packets to etcd kept the lead | partly fixed |
+| [N402](N402-slewed-clocks.md) | after NTP slewed a clock, right clocks were called wrong for hours | fixed |
+| [N403](N403-a-long-wait-for-the-first-gate.md) | after a long wait for the first gate, hosts found its record too late | fixed |
 | [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
 | [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |
 | [T3](T3-fragile-tests.md) | other tests that failed now and then | fixed |

@@ -52,7 +52,11 @@ NO_DEADLINE = Deadline()
 
 
 class RemoteClock:
-    """Another node's monotonic clock, by the quickest message so far."""
+    """Another node's monotonic clock, by the quickest message so far.
+
+    NTP may slew either clock by far more than `_DRIFT`. Messages that all seem old do not show that, since
+    they may be. So the other node is told this estimate, and says if its clock is behind it.
+    """
 
     def __init__(self) -> None:
         self._theirs, self._ours = -np.inf, 0.0
@@ -61,9 +65,9 @@ class RemoteClock:
         """What it has at least reached."""
         return self._theirs + (now - self._ours) * (1 - _DRIFT)
 
-    def hear(self, reading: float, now: float) -> float:
+    def hear(self, reading: float, now: float, is_behind: bool) -> float:
         """Returns the latest that the reading can have been taken, by our own."""
-        if reading > self.at(now):
+        if is_behind or reading > self.at(now):
             self._theirs, self._ours = reading, now
         return now - (self.at(now) - reading)
 

@@ -125,6 +125,8 @@ class Acted(_Message, frozen=True):
     """Of the record before the newest. If the newest raises an alarm, another `Acted` brings that at once."""
     jump: Count = 0
     """Unless zero: its wall clock has jumped, so it may have been suspended, and asks for the time."""
+    is_behind: bool = False
+    """Its monotonic clock had not reached the last `Commit.uptime_s`, so one of the two has been slewed."""
 
 
 class Summon(_Message, frozen=True):
@@ -701,6 +703,8 @@ class Orders(_Message, frozen=True):
     """As in `Summon`."""
     moves: ByNumber[Count] = {}
     """By cell: how far it has been passed along the concentrators. It is kept for the next leader."""
+    uptime_s: float = 0.0
+    """The concentrator's monotonic clock stood at least here."""
 
 
 Complaint = Literal[
@@ -825,6 +829,8 @@ class CellStates(_Message, frozen=True):
     cells: ByNumber[CellState]
     moves: ByNumber[Count] = {}
     """As in the last orders that it obeyed, whoever gave them."""
+    is_behind: bool = False
+    """As in `Acted`, of the last `Orders.uptime_s`."""
 
 
 # Between a coordinator and the auditor. Sets of agents are packed as in a record.

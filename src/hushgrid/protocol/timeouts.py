@@ -115,6 +115,8 @@ LEAST_CLOCK_SLACK_S = 1.0  # however short the period
 READING_LAG_S = 0.25  # a leader this near the middle clock goes by its own, which it reads with no delay
 ASK_THE_TIME_EVERY_S = 1.0  # of the auditor
 TIME_STANDS_S = 5.0  # the auditor's answer, from when it was asked
+READING_STANDS_S = 60.0  # of a host's clocks, or two periods if that is longer; then it is asked again
+CHECK_READINGS_EVERY_S = 5.0
 WRONG_CLOCK_SHARE = 0.5  # of a period: how often hosts are asked again while their clocks hold things up
 
 # Who leads.
@@ -127,6 +129,8 @@ OFFER_STANDS_S = 3.0
 LONGEST_HOLD_S = 5.0  # of a pass that lacks much of the fleet
 SHARE_FOR_OPENING = 0.15  # of the deadline: the repeat of such a pass must leave so much
 AUDITOR_OVERDUE_S = 4.0  # about seals; then it is pinged. Any sooner, and it may only be busy adding them up
+STUCK_AFTER_S = 3.0  # of failed requests to a ledger that answers otherwise; then the leader has no reach ...
+NO_REACH_FOR_S = 30.0  # ... and none for so long after that has cost an interval or the lead
 HANDED_OVER_FOR_S = 300.0  # for so long, a coordinator must reach far more to get the lead back
 
 

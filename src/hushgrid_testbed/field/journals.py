@@ -10,6 +10,7 @@ import os
 import struct
 from array import array
 from collections import defaultdict
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple, get_args
@@ -17,7 +18,7 @@ from typing import NamedTuple, get_args
 import google_crc32c
 from greenlet import getcurrent, greenlet
 
-from hushgrid.services.host.journal import Kind
+from hushgrid.services.host.journal import Entry, Kind
 from hushgrid.services.host.journal_entry import unwrap, wrap
 from hushgrid.system.files import sync
 
@@ -186,6 +187,10 @@ class HomeJournal:
             self._disk.save(self._home, kind, interval, data)
         if self.crashed:
             raise Crashed
+
+    def save_run(self, entries: Sequence[Entry]) -> int:
+        self.save(*entries[0])
+        return 1
 
     def load(self, kind: Kind, interval: int) -> bytes | None:
         return self._disk.load(self._home, kind, interval)

@@ -2,7 +2,7 @@
 
 import errno
 import hashlib
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 
@@ -17,6 +17,7 @@ from hushgrid.protocol.auditor.log import Entry, IntervalLog, Newest
 from hushgrid.protocol.ledger import Conflict, Topic, Unavailable
 from hushgrid.protocol.messages import Claim
 from hushgrid.protocol.record import Record
+from hushgrid.services.host.journal import Entry as JournalEntry
 from hushgrid.services.host.journal import Kind
 from hushgrid.services.host.journal_entry import Damaged, unwrap, wrap
 
@@ -64,6 +65,10 @@ class VirtualJournal:
         self.disk.entries[kind, interval] = wrap(f"{kind}/{interval}", data)
         self.disk.sync(kind, interval)
         self.moment(f"after saving {kind}")
+
+    def save_run(self, entries: Sequence[JournalEntry]) -> int:
+        self.save(*entries[0])
+        return 1
 
     def load(self, kind: Kind, interval: int) -> bytes | None:
         entry = self.disk.entries.get((kind, interval))

@@ -42,6 +42,7 @@ class Concentrator:
         self._graphs: defaultdict[int, Graphs] = defaultdict(lambda: lru_cache(maxsize=3)(_graph))
         self.cells: dict[int, Cell] = {}
         self._orders: m.Orders | None = None
+        self._is_behind = False
         self._moves: dict[int, int] = {}
         """From the last orders, for the next leader."""
         self._greetings = itertools.count(1)
@@ -65,6 +66,7 @@ class Concentrator:
             return
         self._orders = orders
         self._moves = orders.moves
+        self._is_behind = orders.uptime_s > self._context.now() + timeouts.READING_LAG_S
         self.serve(sorted({*orders.cells, *others_cells} & {*self._fleet.cells}))
         ordered = [cell for cell in orders.cells if cell in self.served]
         self.cells = {cell: self.cells.get(cell) or self._new_cell(cell, orders) for cell in ordered}
@@ -115,6 +117,7 @@ class Concentrator:
             greeted=next(self._greetings),
             cells={number: cell.state(with_health) for number, cell in self.cells.items()},
             moves=self._moves,
+            is_behind=self._is_behind,
         )
 
     def step(self, event: Connected | Disconnected | Received) -> None:

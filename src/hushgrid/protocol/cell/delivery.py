@@ -51,6 +51,9 @@ class Standing:
     offset_s: float = 0.0
     gate_offset_s: float = 0.0
     """Of its wall clock, and of the clock by which it closes gates, from our monotonic one."""
+    heard_at: float = 0.0
+    markets_offset_s: float = 0.0
+    """Of the market's time, when it was heard."""
 
     def is_due(self, interval: int) -> bool:
         """A host with no chain starts from any record, so it gets none ahead of one that it may lack."""
@@ -85,6 +88,7 @@ class Delivery:
         self._fleets_offset_s: float | None = None
         self._latest_offset_s: float | None = None
         self._clocks_counted = False
+        self._readings_checked_at = context.now()
 
     def greet(self, host: int, hello: m.Hello, greeted: int) -> None:
         """It joins the back of the queue for records, so that no host can stay at the front."""
@@ -167,11 +171,28 @@ class Delivery:
         return not -timeouts.CLOCK_SLACK_S <= ahead_s <= timeouts.clock_slack_s(self._period_s)
 
     def tell_the_time(self) -> None:
-        """To hosts that ask, and newcomers whose clocks are wrong. Others hear it with the next record."""
+        """To hosts that ask, and newcomers whose clocks are wrong. Others mostly hear it with a record."""
         while self._may_lack_the_time and self._is_sure_of_the_time():
             standing = self.hosts.get(host := self._may_lack_the_time.pop())
             if standing and (standing.said.jump or self.has_wrong_clock(host)):
                 self._send_commit(host, [], False)
+        now = self._context.now()
+        if now >= self._readings_checked_at + timeouts.CHECK_READINGS_EVERY_S and self._is_sure_of_the_time():
+            self._readings_checked_at = now
+            for host in filter(self._needs_a_new_reading, self.hosts):
+                self._send_commit(host, [], False)
+
+    def _needs_a_new_reading(self, host: int) -> bool:
+        """Of its clocks, which its answer gives. If the market's time has moved, ours may be slewing."""
+        standing, period_s = self.hosts[host], self._period_s or 0.0
+        if not self.orders.is_serving or standing.acted < self.orders.next_interval:
+            return False  # its answer to the records will do
+        moved_s = abs(self.orders.offset_s - standing.markets_offset_s)
+        stands_s = max(timeouts.READING_STANDS_S, 2 * period_s)
+        if self.has_wrong_clock(host):
+            stands_s = timeouts.WRONG_CLOCK_SHARE * period_s
+        is_old = self._context.now() - standing.heard_at > stands_s
+        return is_old or moved_s > timeouts.clock_slack_s(self._period_s) / 2
 
     def _is_sure_of_the_time(self) -> bool:
         """With no period, clocks need not agree."""
@@ -305,7 +326,8 @@ class Delivery:
             self._may_lack_the_time.add(host)
         standing.said = self._last_words[host] = said
         standing.version = max(standing.version, said.version)
-        said_at = standing.clock.hear(said.uptime_s, self._context.now())
+        said_at = standing.clock.hear(said.uptime_s, self._context.now(), said.is_behind)
+        standing.heard_at, standing.markets_offset_s = self._context.now(), self.orders.offset_s
         standing.offset_s, standing.gate_offset_s = said.clock - said_at, said.gate_clock - said_at
         self._clocks_counted = False
 

@@ -185,7 +185,7 @@ class Cells:
                 self._forget(self._cells_of(number))
             link = self._links[number] = _Link(now, states.life)
         link.heard_at, link.version, link.greeted = now, states.version, states.greeted
-        link.clock.hear(states.uptime_s, now)
+        link.clock.hear(states.uptime_s, now, states.is_behind)
         self._learn_moves(number, states.moves)
         for cell, state in states.cells.items():
             if states.spell == self._spell and self.runners.get(cell) == number:
@@ -448,6 +448,7 @@ class Cells:
             else None,
             wants_last_claim=not self.is_serving and self._lacks_who_took_part(),
             moves=dict(self._moves),
+            uptime_s=0.0 if link.life is None else link.clock.at(now),
         )
         link.orders_at = now
         if number == OWN:

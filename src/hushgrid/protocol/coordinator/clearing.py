@@ -147,6 +147,7 @@ class Clearing:
             if not saving.error and saving.result():
                 self._resources.saved_passes.add(self._sealed.announce.pass_id)
                 break
+            self._resources.election.note_failure(is_needed=False)
         return ClearingPhase.OPENING
 
     def _open(self) -> Work[ClearingPhase]:

@@ -4,6 +4,9 @@ A coordinator's *reach* is the agents that it could clear for. Without an audito
 up proves little: TCP takes seconds to notice a silent cut, and never notices a stalled peer. So a peer that
 is in doubt is pinged, and stops counting until it answers.
 
+It is none, too, while the ledger says who leads but fails the leader's other requests, as when large packets
+are dropped on the way. It stays so for a while after that has cost an interval or the lead.
+
 Coordinators have no links to each other, so they share one *notice*, which the ledger's store keeps.
 
 1. The leader posts its reach, whenever that has clearly changed.
@@ -23,6 +26,8 @@ from hushgrid.fleet.names import Peer, Role
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.coordinator.jobs import Campaign, Post, Resign, Work, result_of
+from hushgrid.protocol.ledger import Unavailable
+from hushgrid.protocol.record import Record
 from hushgrid.protocol.step import Context
 from hushgrid.protocol.world import Membership
 
@@ -51,12 +56,21 @@ class Election:
         self._posted = b""
         self._better_since: float | None = None
         self._noticed_at = self._handed_over_at = -math.inf
+        self._failing_since = math.inf
+        """The first of the leader's requests that has failed since its last record."""
+        self._is_stuck = False
+        """On a request that it can't go on without."""
+        self._no_reach_until = -math.inf
 
     def campaign(self, leading: bool) -> Work[str | None]:
         """Take or keep the lead. Returns why this coordinator must not lead, if so. Raises `Unavailable`."""
         self._context.send(self.pinged_at, m.Ping())  # a ping or its answer may have been lost
         free_if = None if self._rival() else self._posted
-        has_lease, posted = yield from result_of(self._context.do(Campaign(leading, free_if)))
+        try:
+            has_lease, posted = yield from result_of(self._context.do(Campaign(leading, free_if)))
+        except Unavailable:
+            self._failing_since, self._is_stuck = math.inf, False  # its lease will see to it
+            raise
         if posted != self._posted and self.read_at > -math.inf:  # the first may be of any age
             self._noticed_at = self._context.now()
         self._posted = posted
@@ -64,8 +78,26 @@ class Election:
         if has_lease:
             self._better_since = None
             return self._keep_or_resign()
+        self._failing_since, self._is_stuck = math.inf, False
         self._offer_if_better()
         return "another coordinator leads"
+
+    def note_failure(self, is_needed: bool) -> None:
+        """Of a request to the ledger."""
+        now = self._context.now()
+        self._failing_since = since = min(self._failing_since, now)
+        self._is_stuck = is_needed and self.read_at > since and now >= since + timeouts.STUCK_AFTER_S
+
+    def note_success(self) -> None:
+        self._is_stuck = False
+
+    def note_record(self, record: Record) -> None:
+        """A stale record is small, so it may get through where the others failed."""
+        if record.status == "fresh":
+            self._no_reach_until = -math.inf
+        elif record.reason == "deadline" and self._failing_since < math.inf:
+            self._no_reach_until = self._context.now() + timeouts.NO_REACH_FOR_S
+        self._failing_since = math.inf
 
     def reach(self) -> int:
         """Any one concentrator could run all the cells that are not this coordinator's own."""
@@ -75,6 +107,9 @@ class Election:
         if self._answering("concentrator"):
             agents += fleet.agent_count - fleet.cell(0).agent_count
         return self.weighted(agents, central) if self._answering("auditor") else 0
+
+    def _reach_with_the_ledger(self) -> int:
+        return 0 if self._is_stuck or self._context.now() < self._no_reach_until else self.reach()
 
     def weighted(self, agents: int, in_cell_0: int) -> int:
         """Cell 0 of several is small, but has the generators. Without it the rest count half."""
@@ -96,9 +131,11 @@ class Election:
         return self.connected[role] - {peer.number for peer in silent if peer.role == role}
 
     def _keep_or_resign(self) -> str | None:
-        agents, notice = self.reach(), self._notice()
+        agents, notice = self._reach_with_the_ledger(), self._notice()
         if (rival := self._rival()) and rival.agents > CLEARLY_MORE * agents:
             self._context.do(Resign())
+            if self._is_stuck:
+                self._no_reach_until = self._context.now() + timeouts.NO_REACH_FOR_S
             if agents:  # or it could not take the lead back from one that reaches few hosts
                 self._handed_over_at = self._context.now()
             return f"coordinator {rival.coordinator} reaches {rival.agents} agents, and this one {agents}"
@@ -110,7 +147,7 @@ class Election:
         """It must stay so for as long as a ping takes, since peers come back to each at another moment."""
         has_just_led = self._context.now() - self._handed_over_at < timeouts.HANDED_OVER_FOR_S
         margin = _FAR_MORE if has_just_led else CLEARLY_MORE
-        if (notice := self._notice()) is None or self.reach() <= margin * notice.agents:
+        if (notice := self._notice()) is None or self._reach_with_the_ledger() <= margin * notice.agents:
             self._better_since = None
         elif self._better_since is None:
             self._better_since = self._context.now()
@@ -131,5 +168,5 @@ class Election:
         return notice if stands and notice and notice.offer and notice.coordinator != self._number else None
 
     def _post(self, offer: bool) -> None:
-        notice = Notice(self._number, self.reach(), offer, self._context.wall())
+        notice = Notice(self._number, self._reach_with_the_ledger(), offer, self._context.wall())
         self._context.do(Post("notice", msgspec.json.encode(notice)))

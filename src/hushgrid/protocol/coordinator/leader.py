@@ -199,6 +199,7 @@ class Leader:
         audience = self._cells.audience()
         record = yield from self._append(self._record_to_try, needs_a_claim=True)
         self._claims.note_appended(record)
+        self._resources.election.note_record(record)
         self._claimed = None
         self._committed_at = self._context.now()
         until_gate_s = self._until_gate_s()
@@ -335,7 +336,9 @@ class Leader:
                 result = yield from start()
             except Unavailable as error:
                 self._ledger_problem = f"the ledger is unavailable: {error}"
+                self._resources.election.note_failure(is_needed=True)
                 yield from sleep(self._context, timeouts.LEDGER_RETRY_S)
             else:
                 self._ledger_problem = None
+                self._resources.election.note_success()
                 return result

@@ -52,6 +52,7 @@ class Device:
         self._chain.start_from(recovered.head)
         self._last_commit: tuple[Peer, int, int, bool, list[m.SignedRecord]] | None = None
         self._commit_at = -math.inf
+        self._is_behind = False
         self._down: Index = np.empty(0, np.int32)
         self._passes = recovered.passes
         """Those that it has joined in the newest interval."""
@@ -94,7 +95,7 @@ class Device:
                 job.finish(result, error)
                 if isinstance(job, GiveAccount) and not error:
                     self._give_account(job, result)
-                elif isinstance(job, SaveGrant):
+                elif isinstance(job, SaveGrant) and result != "skipped":
                     self._context.send([job.leader], job.answer)
                 elif isinstance(job, Recover) and not error:
                     self._chain.start_from(result.head)
@@ -238,6 +239,7 @@ class Device:
         try:
             if commit.life != self._life:
                 raise Rejected("commit_to_an_earlier_life")
+            self._is_behind = commit.uptime_s > self._context.now() + timeouts.READING_LAG_S
             if self._awaits_the_time():
                 if commit.jump != self.clock.jump:
                     raise Rejected("clock_has_jumped")
@@ -297,4 +299,5 @@ class Device:
             contradiction=account.contradiction,
             price_check=self._checks.to_tell,
             jump=self.clock.jump,
+            is_behind=self._is_behind,
         )

@@ -1,7 +1,7 @@
 """What a device asks of its disk and its equipment. `services.host.store` carries these out."""
 
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.names import Peer
@@ -104,8 +104,11 @@ class SaveOwnPrices(Job[None]):
 
 
 @dataclass(eq=False)
-class SaveGrant(Job[None]):
-    """The leader is answered afterwards, also if the disk is full: stale records must go on."""
+class SaveGrant(Job[Literal["skipped"] | None]):
+    """The leader is answered afterwards, also if the disk is full: stale records must go on.
+
+    One is skipped, and not answered, if a later interval's is queued behind it.
+    """
 
     claim: Claim
     leader: Peer

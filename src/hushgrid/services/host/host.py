@@ -39,6 +39,9 @@ class Host(Driver):
         self.own_prices: OwnPrices | None = None
         """The newest that its devices worked out."""
         self._store = Store(journal, equipment, world, membership, expire_after, take_outlook, last_told)
+        self._last_record: jobs.FollowRecord | None = None
+        self._last_claimed = -1
+        """Of the jobs that have been queued. The worker reads them, to spare a slow disk after an outage."""
         recovered = self._store.recover()
         self._store.recall(timetable)
         recovered = recovered._replace(holds_an_old_chains=self._store.holds_an_old_chains)
@@ -82,6 +85,13 @@ class Host(Driver):
         """The last job of a host that is stopping."""
         self._start(jobs.MarkStale())
 
+    def _start(self, job: Job[Any]) -> None:
+        if isinstance(job, jobs.FollowRecord):
+            self._last_record = job
+        elif isinstance(job, jobs.SaveGrant):
+            self._last_claimed = job.claim.interval
+        super()._start(job)
+
     def _prepare_links(self) -> None:
         wiring = self._wiring
         self._world.prepare(wiring.peers(wiring.out.links), wiring.peers(wiring.into.links))
@@ -104,12 +114,14 @@ class Host(Driver):
             case jobs.NotePass(announce, agents, fleet):
                 return self._store.note(announce, agents, fleet)
             case jobs.FollowRecord():
-                return self._store.follow(job)
+                return self._store.follow(job, is_last_queued=job is self._last_record)
             case jobs.Hold():
                 return self._store.hold(job)
             case jobs.SaveOwnPrices(prices):
                 self.own_prices = prices
                 return self._store.save_prices(prices)
+            case jobs.SaveGrant(claim) if claim.interval < self._last_claimed:
+                return "skipped"
             case jobs.SaveGrant(claim):
                 return self._store.save_grant(claim)
             case jobs.Recover():

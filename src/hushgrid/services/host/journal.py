@@ -11,7 +11,9 @@ import errno
 import os
 import shutil
 from collections import deque
+from collections.abc import Sequence
 from contextlib import suppress
+from itertools import accumulate
 from pathlib import Path
 from typing import Literal, Protocol, get_args
 
@@ -21,10 +23,12 @@ from hushgrid.services.host.journal_entry import Damaged, unwrap, wrap
 from hushgrid.system.files import sync
 
 Kind = Literal["bids", "passes", "record", "setpoints", "prices", "grants", "holds"]
+Entry = tuple[Kind, int, bytes]
 SET_ASIDE_FOLDER = "set-aside"
 _ANY_NAME = "the file"  # it holds its entries' own names
 _DRAFTS = 64
 _DRAFTS_FOR_AN_INTERVAL = 16
+_MOST_BYTES_IN_A_RUN = 4_000_000  # since a load reads the whole file
 _UNREADABLE = (errno.EIO, errno.EISDIR, errno.EBADMSG)
 
 
@@ -40,6 +44,9 @@ class Journal(Protocol):
 
         With `bids`, the interval's bids are replaced too, and no later than the entry.
         """
+
+    def save_run(self, entries: Sequence[Entry]) -> int:
+        """Save the first, and as many of the next as one sync can take. Returns how many in all."""
 
     def load(self, kind: Kind, interval: int) -> bytes | None:
         """Raises `Damaged` unless it is exactly what was saved."""
@@ -67,30 +74,31 @@ class FileJournal:
 
     def save(self, kind: Kind, interval: int, data: bytes, bids: bytes | None = None) -> None:
         entries: dict[Kind, bytes] = {kind: data} if bids is None else {"bids": bids, kind: data}
-        empty = self._empty_drafts()
-        if not empty or not empty[0].exists():
-            self._renew_drafts()
-        for each in entries:
-            self._make_room(each, interval)
-        with empty[0].open("wb") as file:
-            file.write(wrap(_ANY_NAME, msgspec.msgpack.encode((interval, entries))))
-            file.flush()
-            os.fsync(file.fileno())
-        draft = empty.popleft()
-        for each in entries:
-            self._link(draft, each, interval)
+        self._write([(each, interval) for each in entries], (interval, entries))
+
+    def save_run(self, entries: Sequence[Entry]) -> int:
+        sizes = accumulate(len(data) for *_, data in entries)
+        run = entries[: sum(size <= _MOST_BYTES_IN_A_RUN for size in sizes)]
+        if len(run) < 2:
+            self.save(*entries[0])
+            return 1
+        by_interval: dict[int, dict[Kind, bytes]] = {}
+        for kind, interval, data in run:
+            by_interval.setdefault(interval, {})[kind] = data
+        self._write([(kind, interval) for kind, interval, _ in run], by_interval)
+        return len(run)
 
     def load(self, kind: Kind, interval: int) -> bytes | None:
         name = f"{kind}/{interval}"
         try:
-            saved_for, entries = _read(self._folder / name)
+            entries = _read(self._folder / name)
         except FileNotFoundError:
             return None
         except Damaged as error:
             raise Damaged(f"{name} is damaged: {error}") from error
-        if saved_for != interval or kind not in entries:
+        if (kind, interval) not in entries:
             raise Damaged(f"{name} holds another entry")
-        return entries[kind]
+        return entries[kind, interval]
 
     def set_aside(self, kind: Kind, interval: int) -> None:
         self._retire_drafts()  # or its draft would bring it back
@@ -101,6 +109,20 @@ class FileJournal:
 
     def intervals(self, kind: Kind) -> list[int]:
         return _numbers_in(self._folder / kind)
+
+    def _write(self, names: list[tuple[Kind, int]], contents: object) -> None:
+        empty = self._empty_drafts()
+        if not empty or not empty[0].exists():
+            self._renew_drafts()
+        for kind, interval in dict(names).items():
+            self._make_room(kind, interval)
+        with empty[0].open("wb") as file:
+            file.write(wrap(_ANY_NAME, msgspec.msgpack.encode(contents)))
+            file.flush()
+            os.fsync(file.fileno())
+        draft = empty.popleft()
+        for kind, interval in dict.fromkeys(names):
+            self._link(draft, kind, interval)
 
     def _make_room(self, kind: Kind, interval: int) -> None:
         if self._keep is not None:
@@ -132,8 +154,7 @@ class FileJournal:
         newest: dict[tuple[Kind, int], tuple[Path, bytes]] = {}
         for draft in drafts:
             with suppress(Damaged):
-                interval, entries = _read(draft)
-                newest |= {(kind, interval): (draft, data) for kind, data in entries.items()}
+                newest |= {name: (draft, data) for name, data in _read(draft).items()}
         for (kind, interval), (draft, data) in newest.items():
             with suppress(Damaged):
                 if self.load(kind, interval) != data:
@@ -167,14 +188,17 @@ class FileJournal:
         self._empty_drafts().extend(self._drafts / str(number) for number in range(_DRAFTS))
 
 
-def _read(path: Path) -> tuple[int, dict[Kind, bytes]]:
+def _read(path: Path) -> dict[tuple[Kind, int], bytes]:
+    """A file holds the entries of one interval, or a run of them by interval."""
     try:
         data = unwrap(_ANY_NAME, path.read_bytes())
     except OSError as error:
         if error.errno not in _UNREADABLE:
             raise
         raise Damaged(f"the file can't be read ({error.strerror})") from error
-    return msgspec.msgpack.decode(data, type=tuple[int, dict[Kind, bytes]])
+    held = msgspec.msgpack.decode(data, type=tuple[int, dict[Kind, bytes]] | dict[int, dict[Kind, bytes]])
+    run = [held] if isinstance(held, tuple) else held.items()
+    return {(kind, interval): entry for interval, entries in run for kind, entry in entries.items()}
 
 
 def _numbers_in(folder: Path) -> list[int]:

@@ -12,6 +12,7 @@ After construction every method runs on the worker thread, in the order submitte
 - Unless the host is exempt, its bids come from the signed outlook, which is frozen with them.
 - Every home's bid is rewritten for the board's fee and its envelope, whose version is frozen with it.
 - A record or a hold is saved before the equipment moves, so a restart never falls back to an older setpoint.
+- One that moves nothing waits for the next that is queued, so that a run of them takes one sync.
 - A record's age is judged at the last moment. One that is too old is never fresh: its devices hold.
 - Devices also hold if the record is not countersigned, or contradicts itself or what they bid.
 - Whatever is held is cut to the limits that the host knows, and stays cut: see `limits`.
@@ -28,6 +29,7 @@ import logging
 import math
 from collections import deque
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 from typing import NamedTuple, TypeVar
@@ -56,7 +58,7 @@ from hushgrid.protocol.world import Membership
 from hushgrid.services.host.equipment import Equipment, TakeOutlook
 from hushgrid.services.host.frozen import Frozen
 from hushgrid.services.host.generator_lines import at_its_prices, nearest_to_its_line, on_their_lines
-from hushgrid.services.host.journal import Journal, Kind
+from hushgrid.services.host.journal import Entry, Journal, Kind
 from hushgrid.services.host.journal_entry import Damaged
 from hushgrid.services.host.last_told import LastTold
 from hushgrid.services.host.limits import known_limits
@@ -152,7 +154,9 @@ class Store:
         """Read by a clock that the market had not confirmed."""
         self._awaiting_pass: tuple[Frozen, float] | None = None
         """The newest gate's, and when to save that gate if no pass has."""
-        self._unsaved: deque[tuple[Kind, int, bytes]] = deque()
+        self._unsaved: deque[Entry] = deque()
+        self._is_catching_up = False
+        """The record at hand moves no device, and a later one is queued."""
         self._granted: Claim | None = None
         """A leader repeats its request, and it is saved once."""
         self._set_aside_at: list[float] = []
@@ -203,6 +207,8 @@ class Store:
         return Account(self._followed, self._contradiction, damaged, records)
 
     def recover(self) -> Recovered:
+        with suppress(OSError):
+            self._flush()
         self._journal.prepare()
         self._stop_delivering()
         self._last = self._unfinished = self._held = None
@@ -395,7 +401,14 @@ class Store:
             self._awaiting_pass = None
         return True
 
-    def follow(self, job: FollowRecord) -> None:
+    def follow(self, job: FollowRecord, is_last_queued: bool = True) -> None:
+        self._is_catching_up = not is_last_queued and (job.superseded or not job.newest)
+        try:
+            self._follow(job)
+        finally:
+            self._is_catching_up = False
+
+    def _follow(self, job: FollowRecord) -> None:
         record, entry = job.record, msgspec.msgpack.encode(job.signed)
         self._stop_delivering()
         self._head, self._wall_offset_s = record, job.wall_offset_s
@@ -483,6 +496,7 @@ class Store:
         """Under the interval of the record that is awaited, and with the hash of the one before."""
         if (head := self._head) is not None:
             try:
+                self._flush()
                 self._journal.save("holds", head.interval + 1, replace(held, hash=head.hash).to_bytes())
             except OSError as error:
                 log.error(_DISK_FULL, error)
@@ -870,9 +884,10 @@ class Store:
         if len(self._unsaved) >= _MAX_UNSAVED:
             del self._unsaved[_MAX_UNSAVED // 2]  # the oldest are of the last interval that it took part in
         self._unsaved.append((kind, interval, data))
-        self._save_what_is_due()
+        if not self._is_catching_up or len(self._unsaved) >= _MAX_UNSAVED:
+            self._save_what_is_due()
 
     def _flush(self) -> None:
         while self._unsaved:
-            self._journal.save(*self._unsaved[0])
-            self._unsaved.popleft()
+            for _ in range(self._journal.save_run(list(self._unsaved))):
+                self._unsaved.popleft()
