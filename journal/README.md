@@ -174,7 +174,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N214](N214-no-cover-in-cell-0.md) | homes beside a generator have no cover while the large hosts of cell 0 are down | fixed |
 | [N220](N220-restart-before-the-inverter-rises.md) | a restart just before a gate freed a curtailed inverter | fixed |
 | [N221](N221-restart-after-a-gate-frees-a-generator.md) | a restart after a gate with no record handed back a generator that was out | fixed |
-| [N222](N222-a-stations-own-meter.md) | a charging station's own meter was counted as the car's energy | fixed |
+| [N222](N222-a-stations-own-meter.md) | a charging station's own meter was counted as the car's energy | partly fixed |
 | [N230](N230-a-body-after-its-token.md) | a request that held back its body outlived its token | fixed |
 | [N231](N231-restore-keeps-the-wrong-prices.md) | a restore kept the wrong posted prices | fixed |
 | [N232](N232-recover-revokes-a-renewal.md) | `recover` revoked the running auditor's certificate, unasked | fixed |
@@ -220,8 +220,8 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N376](N376-relays-open-without-a-broker.md) | an outage of the home's broker short-cycled an SG-Ready pump | fixed |
 | [N420](N420-unplugged-at-a-limit-of-zero.md) | a car that was unplugged at a limit of zero was held there when it came back | fixed |
 | [N421](N421-a-clock-over-a-day-slow.md) | a charger whose clock was over a day slow ignored its profiles, and nothing said so | fixed |
-| [N422](N422-held-at-zero-through-sunset.md) | an inverter that is held at zero goes on offering sun that has gone | open |
-| [N423](N423-a-model-that-hangs.md) | an owner's own model that hangs stops every device of its home | open |
+| [N422](N422-held-at-zero-through-sunset.md) | an inverter that is held at zero goes on offering sun that has gone | partly fixed |
+| [N423](N423-a-model-that-hangs.md) | an owner's own model that hangs stops every device of its home | fixed |
 | [N340](N340-a-suspended-machine.md) | a host that had been suspended took an old record as fresh | fixed |
 | [N341](N341-a-suspended-home.md) | after a suspension, old setpoints stayed fresh, and bids were late or from old readings | fixed |
 | [N342](N342-left-out-after-a-suspension.md) | after a suspension, a host or a whole cell seemed to have a wrong clock | fixed |

@@ -223,3 +223,14 @@ Reviewed by an independent tester. Only one existing test was changed.
 | test | verdict |
 |---|---|
 | H2's `test_no_member_lets_a_revoked_coordinator_write_by_an_old_connection_or_after_a_restart`, which now also deletes the wiped member's second list | No limit, timing or workload was eased, and it still fails if members don't tell each other. But it passes if they never read the list in `data_dir`, since the second list stands in. N360's `cant_write_beside_its_certificates` now checks that, and fails without it. Together they are as strict |
+
+## Changes for N222, N422 and N423
+
+By their author. They still need somebody else's review.
+
+| test | change |
+|---|---|
+| `the body's alone`, with no `meterStart` | It is back, with the same readings and the same 19 kWh, as `though_nothing_says_where_it_began`. It is expected to fail, as what is left of [N222](N222-a-stations-own-meter.md) |
+| N422's `through_sunset`, which is expected to fail | Its stand-in now says that it gives no state. It asks the same, and still fails |
+| N423's `does_not_hold_up_the_adapters`, which was expected to fail | It gave a tick one second by the clock, which a busy machine can miss. Now three bids and ticks must return while the model still hangs, and the waits that they ask for must add up to one second at most |
+| `SimulatedInverter` | It gives its state: running, or sleeping when it has no sun |

@@ -196,7 +196,7 @@ class SimulatedBattery(_Device):
 
 
 class SimulatedInverter(_Device):
-    """Gives `sun_kw`, unless it is held to less."""
+    """Gives `sun_kw`, unless it is held to less. With no sun, it says that it sleeps."""
 
     def __init__(self, port: int = 0, sun_kw: float = 4.0, max_kw: float = 6.0, series: int = 700) -> None:
         super().__init__(port, series, [701, 702, 704] if series == 700 else [103, 120, 121, 123], max_kw)
@@ -224,6 +224,10 @@ class SimulatedInverter(_Device):
     def _measure(self) -> None:
         setpoint_kw = self.setpoint_kw
         self._put_output(self.sun_kw if setpoint_kw is None else min(self.sun_kw, -setpoint_kw))
+        if self.series == 700:
+            self._put(701, 4, "H", 3 if self.sun_kw else 1)  # InvSt: RUNNING or SLEEPING
+        else:
+            self._put(103, 38, "H", 4 if self.sun_kw else 2)  # St: MPPT or SLEEPING
 
 
 def main() -> None:

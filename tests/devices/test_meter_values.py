@@ -68,6 +68,13 @@ def test_the_bodys_register_counts_if_the_transaction_began_with_it():
     assert needed_kwh(readings, meter_start_kwh=100) == pytest.approx(19)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N222: other load sends the same messages")
+@pytest.mark.parametrize("meter_start_kwh", [None, 0])
+def test_the_bodys_register_counts_though_nothing_says_where_it_began(meter_start_kwh):
+    readings = [[sample(100 + kwh, location="Body")] for kwh in (0, 0.5, 1)]
+    assert needed_kwh(readings, meter_start_kwh) == pytest.approx(19)
+
+
 def test_an_inlet_alone_counts_for_nothing():
     assert needed_kwh([inlet(kwh)] for kwh in (0, 0.5, 1)) == 20
 

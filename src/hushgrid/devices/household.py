@@ -29,6 +29,7 @@ from collections import deque
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
+from functools import partial
 
 import msgspec
 import numpy as np
@@ -41,6 +42,7 @@ from hushgrid.devices.models.heat_pump import SwitchedHeatPump
 from hushgrid.devices.models.model import Outlook, Segment, fixed, limits_kw, to_bids
 from hushgrid.devices.models.solar import Solar
 from hushgrid.devices.plans import plan_kw
+from hushgrid.devices.timed_model import TimedCalls
 from hushgrid.market.bids import Bids
 from hushgrid.market.outlook import FIRST_OUTLOOK, SignedOutlook
 from hushgrid.market.rewriting import ON_OR_OFF, clipped, held_within, is_base
@@ -93,6 +95,9 @@ class _Device:
     """The part of a generator's bid that it may hold within, while a shortage or a surplus lasts."""
     must_reach_kw: float | None = None
     """Of a generator whose limits are narrowed, or has left its power behind, in a shortage or a surplus."""
+    bidding: TimedCalls = field(default_factory=TimedCalls)
+    planning: TimedCalls = field(default_factory=TimedCalls)
+    """Apart, so that a late plan costs no bid."""
 
     @property
     def bid_or_guess(self) -> list[Segment]:
@@ -270,7 +275,8 @@ class Household:
         for name, device in self._devices.items():
             with suppress(Exception):  # a missing reading, or anyone's model, costs only its own plan
                 if not device.port.paused:
-                    plans[name] = plan_kw(device.port.model, device.port.reading(), outlook)
+                    model, reading = device.port.model, device.port.reading()
+                    plans[name] = device.planning.run(model, partial(plan_kw, model, reading, outlook))
         return outlook, plans
 
     def _count_sleep(self, anew: bool) -> None:
@@ -316,7 +322,7 @@ class Household:
             if (label := _label(name, device)) not in resuming_kw:
                 continue
             with suppress(DeviceProblem):
-                device.bid = _checked_bid(device.port, outlook)
+                device.bid = _checked_bid(device, outlook)
                 device.held_kw, device.problem = resuming_kw.pop(label), None
                 self._mark_resumed(device)
         if len(resuming_kw) < awaited:
@@ -366,7 +372,7 @@ class Household:
         outlook = self._outlook_over(self._period_s)._replace(room_kw=0.0)
         for name, device in self._devices.items():
             try:
-                device.bid, device.problem = _checked_bid(device.port, outlook), None
+                device.bid, device.problem = _checked_bid(device, outlook), None
             except DeviceProblem as problem:
                 if device.problem is None:
                     log.warning("%s is bid as fixed load: %s", name, problem)
@@ -397,7 +403,7 @@ class Household:
             duty_kw = rows.power_kw(-np.inf if is_short else np.inf, self._limits)[~is_base(rows)].sum()
             room_kw = max(0.0, export_kw + duty_kw if is_short else import_kw - duty_kw)
             with suppress(DeviceProblem):  # it fell silent a moment ago
-                narrowed = _checked_bid(device.port, outlook._replace(room_kw=room_kw))
+                narrowed = _checked_bid(device, outlook._replace(room_kw=room_kw))
                 device.narrowed = None if narrowed == device.bid else narrowed
             power_kw = min(0.0, device.port.fixed_kw())
             nearest_kw = float(np.clip(power_kw, *limits_kw(device.narrowed or device.bid)))
@@ -412,7 +418,7 @@ class Household:
                 taken_kw = sum(max(0.0, float(limits_kw(each.bid)[0])) for each in counted)
                 room_kw = max(0.0, min(self._bid_room_kw[0], float(outlook.import_kw)) - taken_kw)
                 with suppress(DeviceProblem):  # it fell silent a moment ago
-                    device.bid = _checked_bid(device.port, outlook._replace(room_kw=room_kw))
+                    device.bid = _checked_bid(device, outlook._replace(room_kw=room_kw))
 
     def _outlook_over(self, seconds: float) -> Outlook:
         outlook = Outlook.of(self._outlook, self._interval, self._period_s / 3600)
@@ -530,11 +536,17 @@ def _given_kw(setpoints: Setpoints) -> dict[str, float]:
     return {setpoints.names[device]: power_kw for device, power_kw in rows}
 
 
-def _checked_bid(port: Port, outlook: Outlook) -> list[Segment]:
-    outlook = outlook._replace(read_at=port.read_at())
-    reading = port.reading()
+def _checked_bid(device: _Device, outlook: Outlook) -> list[Segment]:
+    outlook = outlook._replace(read_at=device.port.read_at())
+    model, reading = device.port.model, device.port.reading()
+
+    def segments() -> list[Segment]:
+        return [Segment(*map(float, segment)) for segment in model.bid(reading, outlook)]
+
     try:
-        bid = [Segment(*map(float, segment)) for segment in port.model.bid(reading, outlook)]
+        bid = device.bidding.run(model, segments)
+    except DeviceProblem:
+        raise
     except Exception as error:  # models can be anyone's code, and one must not take the home down
         raise DeviceProblem(f"its model failed: {error!r}") from error
     rows = to_bids([("device", np.zeros(1, np.int32), bid)])

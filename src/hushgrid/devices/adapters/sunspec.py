@@ -7,6 +7,7 @@ Rules:
 - Solar that is to give all it can is limited only by its home's envelope and fuse, because the sun may grow.
   At a price at which it would give nothing, the household leaves it no such room.
   While a limit binds, the panels are taken to have what they last had or were bid at: no register says so.
+  But an inverter that says that it sleeps has no sun.
 - A reading may be low for a moment, under a cloud or as a limit ends. So the bid counts too.
   Our own start may have ended a limit, so for a while the panels are taken to have what they were bid at.
 """
@@ -140,7 +141,8 @@ class SunSpecLink:
             self._report("soc_percent", registers.soc_percent(), asked_at)
         else:
             is_at_limit = -power_kw >= _NEARLY * -self._told_kw - 0.05  # even one that has just been dropped
-            at_least_kw = max(self._available_kw, self._port.offered_kw) if is_at_limit else 0.0
+            may_have_more = is_at_limit and not registers.is_asleep()
+            at_least_kw = max(self._available_kw, self._port.offered_kw) if may_have_more else 0.0
             if asked_at - self._started_at < _RISES_WITHIN_S:
                 at_least_kw = max(at_least_kw, self._port.offered_before_kw)
             self._available_kw = max(-power_kw, at_least_kw)

@@ -22,6 +22,8 @@ Point = tuple[int, str]
 """A model's number, and a name in it."""
 
 _AC_OUTPUT = [(701, "W"), (101, "W"), (102, "W"), (103, "W"), (111, "W"), (112, "W"), (113, "W")]
+_SLEEPING = {"InvSt": 1, "St": 2}
+"""The state of an inverter that has too little light to run: in model 701, and in the older ones."""
 _BATTERY_OUTPUT = [(802, "W"), *_AC_OUTPUT]
 _CHARGE = [(713, "SoC"), (124, "ChaState"), (802, "SoC")]
 _CAPACITY = [(713, "WHRtg"), (802, "WHRtg"), (120, "WHRtg")]
@@ -68,6 +70,12 @@ class Registers:
 
     def power_kw(self, battery: bool) -> float:
         return 0.0 - self._read(_BATTERY_OUTPUT if battery else _AC_OUTPUT) / 1000
+
+    def is_asleep(self) -> bool:
+        """As of the latest `power_kw`. Off and standby don't count, since a limit of zero may cause them."""
+        number = next(point[0] for point in _AC_OUTPUT if self._point(point) is not None)
+        state = "InvSt" if number == 701 else "St"
+        return bool(self._point((number, state)) == _SLEEPING[state])
 
     def soc_percent(self) -> float:
         return self._read(_CHARGE)
