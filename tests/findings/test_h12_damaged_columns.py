@@ -1,6 +1,6 @@
 """Damage to the probes' columns, which spared the canaries, gave a fresh wrong price with no bound (H12).
 
-A member that lies about its power from the start still can (L1).
+A home that lies about its power from the start is caught by its proof (L1).
 """
 
 import numpy as np
@@ -208,7 +208,6 @@ def test_a_damaged_opening_gives_no_fresh_wrong_price():
     assert record.status == "stale" or record.price == pytest.approx(65, rel=0.005)
 
 
-@pytest.mark.xfail(strict=True, reason="L1: only a home's own host holds it to its rating")
 def test_an_altered_home_moves_the_price_no_further_than_its_rating_allows(monkeypatch):
     """It is rated 10 kW, which could move the price by 2.1. It claims 5 GW, to be given up at 290."""
     honest, lie = device_pass.inputs, Bids.from_rows([Row(AGENTS[-1], "base", 5e6, -5e6, 290.0, 290.0)])

@@ -50,6 +50,11 @@ class Fact(IntEnum):
     def secret(self) -> bool:
         return self in (Fact.SECRET_SENT, Fact.SECRET_HEARD)
 
+    @property
+    def keyed(self) -> bool:
+        """Whether an `inspection` holds it to a commitment."""
+        return self.secret or self in (Fact.MASKED_INPUT, Fact.OWN_INPUT)
+
     def width(self, columns: Columns) -> int:
         """Only the rows of the open rounds carry a weight."""
         return columns.open if self in (Fact.MASS, Fact.OPEN_SENT, Fact.OPEN_HEARD) else columns.secret
@@ -73,7 +78,11 @@ class Reports:
 
 
 class Recovery:
-    def __init__(self, graph: Graph, roll: Roll, reports: Reports, columns: Columns) -> None:
+    def __init__(
+        self, graph: Graph, roll: Roll, reports: Reports, columns: Columns, is_inspected: bool = False
+    ) -> None:
+        """An `inspection` needs every masked input."""
+        self._is_inspected = is_inspected
         self._graph = graph
         self._roll = roll
         self._reports = reports
@@ -115,7 +124,8 @@ class Recovery:
             Fact.OWN_INPUT: silent[told[silent] & ~self.evicted[silent]],
         }
         uncopied = live.copy()
-        uncopied[graph.src[self._copies[live[graph.dst[self._copies]]]]] = False
+        if not self._is_inspected:
+            uncopied[graph.src[self._copies[live[graph.dst[self._copies]]]]] = False
         wanted = self._needed | {Fact.OWN_INPUT: np.flatnonzero(uncopied).astype(np.int32)}
         return {fact: about[~self._known[fact][about]] for fact, about in wanted.items()}
 
@@ -147,6 +157,10 @@ class Recovery:
         total: Ints = np.sum([self._sum(fact) for fact in Fact], axis=0)
         total[-1:] += len(self.recovered()[0]) * self._columns.weight_unit
         return total
+
+    def secret_flow(self) -> Ints:
+        """To the evicted, less that from them. The rest of the total is the participants' masked inputs."""
+        return self._sum(Fact.SECRET_SENT) + self._sum(Fact.SECRET_HEARD)
 
     def ratio(self, readers: Flags) -> tuple[Ints, Ints] | None:
         """One device's mass, and the correction that turns its ratio into the total.

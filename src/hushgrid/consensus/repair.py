@@ -13,6 +13,8 @@ whose canaries are right:
    neighbours' word stands in for its own. It is evicted unless that adds up, for it or for all such together.
    Evicting costs privacy: its neighbours' rows, with its edges and without, differ by its secrets.
 
+In an `inspection`, a prover's row and a silent agent's must also be those that were committed to, and proved.
+
 A host that loses an edge is asked for its row again, without that edge. So the repair extends, as the
 recovery does, and needs no new pass.
 """
@@ -24,6 +26,7 @@ import numpy as np
 from hushgrid.consensus.certificate import Columns, canaries
 from hushgrid.consensus.checksum import mismatches
 from hushgrid.consensus.cover import stripped
+from hushgrid.consensus.inspection import Inspection
 from hushgrid.consensus.recovery import Fact, Recovery
 from hushgrid.consensus.roll_call import Roll
 from hushgrid.consensus.rows import add_rows
@@ -35,7 +38,14 @@ _MANY_DISPUTES = 3  # so two liars can't have their victim named alone
 
 class Repair:
     def __init__(
-        self, graph: Graph, roll: Roll, recovery: Recovery, columns: Columns, pass_id: int, canary_seals: Ints
+        self,
+        graph: Graph,
+        roll: Roll,
+        recovery: Recovery,
+        columns: Columns,
+        pass_id: int,
+        canary_seals: Ints,
+        inspection: Inspection | None = None,
     ) -> None:
         """`canary_seals` are the auditor's, by agent."""
         self._graph = graph
@@ -55,6 +65,12 @@ class Repair:
         self.counted = roll.counted & self.participants[graph.src] & self.participants[graph.dst]
         self.guilty: set[int] = set()
         """The hosts whose row did not add up."""
+        self.unproven: set[int] = set()
+        """Those among them whose canaries did, but whose proof failed."""
+        self._inspection = inspection
+        if inspection:
+            self._note_disputes(self.counted & inspection.disputed)
+            self.counted &= ~inspection.unconfirmed
 
     def hosts_to_ask(self) -> list[int]:
         return sorted(set(np.unique(self._graph.fleet.host[self.live]).tolist()) - self._rows.keys())
@@ -81,14 +97,17 @@ class Repair:
         add_rows(due, host[self.live], self._due()[self.live])
         self.guilty |= {each for each, row in self._rows.items() if (self._tested(row) != due[each]).any()}
         self.live &= np.isin(host, list(self._rows.keys() - self.guilty))
+        self._inspect_the_live()
         disputed = counted & self.live[graph.src] & self.live[graph.dst] & (self._sent != self._heard).any(1)
-        ends = host[graph.src[disputed]].tolist(), host[graph.dst[disputed]].tolist()
-        self._disputes |= set(map(frozenset, zip(*ends, strict=True)))
+        self._note_disputes(disputed)
         silent, rows = self._recovery.recovered()
         self._silent, self._silent_rows = silent[self.participants[silent]], rows[self.participants[silent]]
         self._keep(counted & ~disputed)
         errors = self._tested(self._silent_rows) - self._due()[self._silent]
         adds_up = ~errors.any(axis=1) | ~errors.sum(axis=0).any()  # nobody shows an edge between two of them
+        if self._inspection:
+            each = zip(self._silent.tolist(), self._silent_rows, strict=True)
+            adds_up &= np.array([self._inspection.vouches_for(*one, self.counted) for one in each], np.bool_)
         self._unexplained |= set(host[self._silent[~adds_up]].tolist())
         self._silent, self._silent_rows = self._silent[adds_up], self._silent_rows[adds_up]
         self._keep(self.counted)
@@ -132,6 +151,20 @@ class Repair:
     def counted_rows(self) -> tuple[list[int], Index]:
         """The hosts whose rows are in the total, and the silent agents whose masked inputs are."""
         return list(self._rows), self._silent
+
+    def _inspect_the_live(self) -> None:
+        if inspection := self._inspection:
+            for agent in np.flatnonzero(self.live & inspection.proves).tolist():
+                host = int(self._graph.fleet.host[agent])
+                if not inspection.vouches_for(agent, self._rows[host], self.counted):
+                    self.unproven.add(host)
+                    self.guilty.add(host)
+                    self.live[agent] = False
+
+    def _note_disputes(self, edges: Flags) -> None:
+        graph, host = self._graph, self._graph.fleet.host
+        ends = host[graph.src[edges]].tolist(), host[graph.dst[edges]].tolist()
+        self._disputes |= set(map(frozenset, zip(*ends, strict=True)))
 
     def _tested(self, rows: Ints) -> Ints:
         tested = rows[..., self._columns.first_canary :].copy()

@@ -49,6 +49,12 @@ class Seals:
     def __init__(self, seal_key: bytes, announcement_digest: bytes) -> None:
         key = hmac.digest(seal_key, b"hushgrid seal 1\0" + announcement_digest, "sha256")
         self.encrypt = Cipher(algorithms.AES(key), _ECB).encryptor().update
+        self._made_from = seal_key, announcement_digest
+
+    def pad_key(self) -> bytes:
+        """For `proof`."""
+        seal_key, announcement_digest = self._made_from
+        return hmac.digest(seal_key, b"hushgrid pad 1\0" + announcement_digest, "sha256")
 
     def of(self, agents: Index, columns: range) -> Ints:
         """A row for each agent."""

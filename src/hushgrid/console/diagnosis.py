@@ -51,6 +51,7 @@ _COMPLAINTS = {
     "no_seal_key": "holds no key that the directory lists for its seals; renew it, and copy the directory",
     "nonsense": "sent a reply that makes no sense",
     "spoiled_the_total": "spoiled a total",
+    "false_power": "could not prove that it bid within its rating; its software may have been altered",
     "false_receipt": "gave no receipt, or a false one, which makes devices dispute the price",
     "disputed_a_sum": "disagrees with a neighbour about what passed between them",
     "no_generator_row": "lost a generator in the middle of a pass, which had to be run again",

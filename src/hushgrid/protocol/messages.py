@@ -290,6 +290,8 @@ class Shares(InPass, frozen=True):
     """No more of this round will follow on this link."""
     digest: Short = b""
     """Of the announcement, in the secret rounds. So an edge counts only if both ends were shown the same."""
+    keys: ByAgent = b""
+    """For `consensus.inspection`: the link's in the secret rounds, and then one with each masked input."""
 
     @property
     def phase(self) -> SharesKind:
@@ -343,7 +345,49 @@ class RollCall(InPass, frozen=True):
     reader: Count
     """The agent that a tree leads to."""
 
+    turn = 3
+
+
+class CommitmentRequest(InPass, frozen=True):
+    """An inspection begins. Its edges count as in this roll call, which is sent again once it is over."""
+
+    roll: RollCall
+    challenge_hash: Short
+    key: Int64
+    """For `consensus.receipts`, under this host's seal."""
+
     turn = 1
+
+
+class CommitmentReply(InPass, frozen=True):
+    inputs: memoryview
+    """Each agent's masked input and its receipt, encrypted."""
+    to_rows: ByAgent
+    """The commitments to those. Only a prover gives the rest."""
+    to_edges: ByAgent = b""
+    """To its counted edges' secret messages: in, and then out."""
+    to_noise: Short = b""
+
+    turn = 1
+
+
+class ProofRequest(InPass, frozen=True):
+    seed: Short
+
+    turn = 2
+
+
+class ProofReply(InPass, frozen=True):
+    """About the counted edges that have a prover at either end. Only a prover gives the last two."""
+
+    heard: memoryview
+    """int64 by in-edge: the digest of its answer."""
+    sent: memoryview
+    """int64, a row of trials for each out-edge."""
+    seal: ByAgent
+    opening: ByAgent
+
+    turn = 2
 
 
 class Report(InPass, frozen=True):
@@ -362,8 +406,10 @@ class Report(InPass, frozen=True):
     """int64, a row for each of its generators: its power at each probe, under its seal alone."""
     generators_checksum: Int64
     """Of the sum of those rows."""
+    keys: ByAgent = b""
+    """In an inspection: those that came with the copies."""
 
-    turn = 1
+    turn = RollCall.turn
 
 
 class _InSteps(InPass, frozen=True):
@@ -393,6 +439,8 @@ class RecoveryReply(_InSteps, frozen=True):
     """From a cell's reader, with its mass."""
     receipts: Arrays = []
     """uint32, one for each of those rows."""
+    keys: Arrays = []
+    """In an inspection, likewise: the key of its commitment, if the fact has one."""
 
 
 class RepairRequest(_InSteps, frozen=True):
@@ -416,12 +464,16 @@ class RepairReply(_InSteps, frozen=True):
     """int64, a row for each edge: the canaries of its secret message, and its mismatch with its checksum."""
     receipt: memoryview | None = None
     """uint32, for `masked_inputs`."""
+    given_up: ByAgent = b""
+    """From a prover. int64: the secret messages of the edges that it has lost, in and then out."""
+    keys: ByAgent = b""
+    """Of its commitments to those."""
 
 
 class Hurry(_Message, frozen=True):
     """A request again, to a host that is late. It means: reply now, with what you have."""
 
-    request: Announce | RollCall | RecoveryRequest | RepairRequest
+    request: Announce | CommitmentRequest | ProofRequest | RollCall | RecoveryRequest | RepairRequest
 
 
 class Commit(_Message, frozen=True):
@@ -534,6 +586,9 @@ class Sum(_Message, frozen=True):
     """They come with the seals: see `CanarySeals`."""
     is_last_resort: bool = False
     """Backups, patience and copies have all been tried, so more homes may sit out for want of cover."""
+    seed: Short = b""
+    seal_digests: ByAgent = b""
+    """These come with the seals too."""
 
 
 class SummedReceipts(msgspec.Struct, frozen=True, array_like=True):
@@ -720,6 +775,7 @@ Complaint = Literal[
     "no_seal_key",
     "nonsense",
     "spoiled_the_total",
+    "false_power",
     "disputed_a_sum",
     "false_receipt",
     "no_generator_row",
@@ -727,6 +783,7 @@ Complaint = Literal[
 ]
 """Why a host, or some of its agents, lost their place in an interval."""
 TOO_SLOW: tuple[Complaint, ...] = ("silent", "isolated")
+PROVEN: tuple[Complaint, ...] = ("spoiled_the_total", "false_power")
 
 
 class HostHealth(msgspec.Struct, frozen=True):
@@ -915,6 +972,10 @@ class CanarySeals(_Message, frozen=True):
     """int64 by agent."""
     keys: ByAgent = b""
     """Likewise: the pass's key for `consensus.receipts`, under each one's seal."""
+    seed: Short = b""
+    """Of the challenge, if there is an inspection. No host may see it before all have committed."""
+    digests: ByAgent = b""
+    """Then also int64 by agent: of each prover's answer for its seal."""
 
 
 class AskOpening(_AuditRequest, frozen=True):
@@ -994,10 +1055,12 @@ AUDIT_REPLIES: dict[type[AuditRequest], type[AuditReply]] = {
     AskCountersignature: Countersignature,
     AskToWrite: MayWrite,
 }
-Request = Announce | RollCall | RecoveryRequest | RepairRequest
-Reply = Present | Report | RecoveryReply | RepairReply
+Request = Announce | CommitmentRequest | ProofRequest | RollCall | RecoveryRequest | RepairRequest
+Reply = Present | CommitmentReply | ProofReply | Report | RecoveryReply | RepairReply
 REPLIES: dict[type[Request], type[Reply]] = {
     Announce: Present,
+    CommitmentRequest: CommitmentReply,
+    ProofRequest: ProofReply,
     RollCall: Report,
     RecoveryRequest: RecoveryReply,
     RepairRequest: RepairReply,

@@ -9,6 +9,7 @@ its requests:
                            SUMMING    -- Muster -------> says who is ready
                                       -- Sum ----------> SECRET_ROUNDS -- Announce --> FREEZING ...
                                                                        <- Present --- AWAITING_ROLL_CALL
+    the challenge -------------------------------------> INSPECTING    -- CommitmentRequest, ProofRequest
                                                          OPEN_ROUNDS   -- RollCall --> ... OPEN_ROUNDS
                                                                        <- Report ---- ANSWERING
                                                          RECOVERING    -- RecoveryRequest, and its reply
@@ -61,6 +62,8 @@ DEVICE_MOVES: Mapping[DevicePhase, set[DevicePhase]] = {
 }
 
 DEVICE_ACCEPTS: Mapping[type[m.Request], tuple[DevicePhase, str]] = {
+    m.CommitmentRequest: (DevicePhase.AWAITING_ROLL_CALL, "commitment"),
+    m.ProofRequest: (DevicePhase.AWAITING_ROLL_CALL, "proof"),
     m.RollCall: (DevicePhase.AWAITING_ROLL_CALL, "roll_call"),
     m.RecoveryRequest: (DevicePhase.ANSWERING, "recovery"),
     m.RepairRequest: (DevicePhase.ANSWERING, "repair"),
@@ -70,6 +73,7 @@ DEVICE_ACCEPTS: Mapping[type[m.Request], tuple[DevicePhase, str]] = {
 
 class CellPhase(Enum):
     SECRET_ROUNDS = auto()
+    INSPECTING = auto()
     OPEN_ROUNDS = auto()
     RECOVERING = auto()
     CERTIFYING = auto()
@@ -79,7 +83,8 @@ class CellPhase(Enum):
 
 
 CELL_MOVES: Mapping[CellPhase, set[CellPhase]] = {
-    CellPhase.SECRET_ROUNDS: {CellPhase.OPEN_ROUNDS, CellPhase.SUMMED},
+    CellPhase.SECRET_ROUNDS: {CellPhase.INSPECTING, CellPhase.OPEN_ROUNDS, CellPhase.SUMMED},
+    CellPhase.INSPECTING: {CellPhase.OPEN_ROUNDS},
     CellPhase.OPEN_ROUNDS: {CellPhase.RECOVERING, CellPhase.SUMMED},
     CellPhase.RECOVERING: {CellPhase.CERTIFYING, CellPhase.SUMMED},
     CellPhase.CERTIFYING: {CellPhase.REPAIRING, CellPhase.SUMMED},

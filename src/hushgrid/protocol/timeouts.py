@@ -13,7 +13,7 @@ DELIVERY_S = 10.0
 # In a pass.
 
 ROUNDS_IN_A_PATIENCE = 10
-ONE_HOME_EXTRA_S = 2.0  # beyond the least patience, in a whole pass
+ONE_HOME_EXTRA_S = 2.0  # beyond the least patience, in a whole pass; and as much again in its inspection
 THIN_LINE_S_A_PROBE = 2e-3  # six messages at 0.2 Mbit/s, or TCP's slow start with 600 ms round trips
 THIN_ROW_S_A_PROBE = 3.2e-4  # a row of the recovery and its receipt at 0.3 Mbit/s, from when it was asked
 SLOWEST_REPLY_S = 7.5  # of any other host that is worth more time, from when it was asked ...

@@ -237,6 +237,9 @@ def _some(frame: m.Shares, chosen: Flags) -> m.Shares:
     rows = np.flatnonzero(chosen)
     edges = m.pack(m.view(frame.edges, np.int32)[rows])
     totals = m.view(frame.totals, np.int64, len(chosen), -1)
+    if frame.keys and frame.phase == "masked_input":
+        keys = m.view(frame.keys, np.uint8, len(totals), -1).take(rows, axis=0)
+        frame = msgspec.structs.replace(frame, keys=keys.tobytes())
     return msgspec.structs.replace(frame, edges=edges, totals=m.pack(totals.take(rows, axis=0)))
 
 

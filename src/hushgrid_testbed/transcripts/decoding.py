@@ -11,7 +11,9 @@ from msgspec.structs import replace
 from scipy.sparse import csr_array
 
 from hushgrid.consensus.certificate import Columns
+from hushgrid.consensus.inspection import decrypted_input
 from hushgrid.consensus.masks import SECRET_ROUNDS
+from hushgrid.consensus.proof import pieces
 from hushgrid.consensus.receipts import Receipts
 from hushgrid.consensus.recovery import Fact
 from hushgrid.consensus.seals import FleetSeals, Seals
@@ -149,7 +151,8 @@ def _roll_and_reports(
     sent, heard = np.full((2, len(graph)), -1, np.int16)
     for host, answer in _at_operator(entries, m.Present):
         answered[fleet.agents_of(host)] = view(answer.alive, np.bool_)
-    for host, call in _at_operator(entries, m.RollCall):
+    inspected = [(host, ask.roll) for host, ask in _at_operator(entries, m.CommitmentRequest)]
+    for host, call in [*inspected, *_at_operator(entries, m.RollCall)]:
         out = graph.out_of_host.of(host)
         turns = view(call.turns_out, np.int16)
         present[fleet.agents_of(host)] = view(call.present, np.bool_)
@@ -252,8 +255,27 @@ def _replies(graph: Graph, entries: Sequence[Entry], columns: Columns) -> Recove
                 rows = view(answer.rows[fact], np.int64, len(about), -1)
                 values.append(np.zeros((len(about), columns.open), np.int64))
                 values[-1][:, : rows.shape[1]] = rows
+    for agent, row in _decrypted(graph, entries, columns).items():  # as if handed in before the first step
+        labels.append(np.array([[agent], [0], [Fact.OWN_INPUT], [agent], [True]]))
+        values.append(np.append(row, 0)[None])
     holder, step, kind, about, received = np.concatenate(labels, axis=1).astype(np.int32)
     return RecoveryReplies(holder, step, kind.astype(np.int8), about, received > 0, np.concatenate(values))
+
+
+def _decrypted(graph: Graph, entries: Sequence[Entry], columns: Columns) -> dict[int, Ints]:
+    """By agent: the masked inputs of an inspection whose keys have reached the operator, however late."""
+    encrypted, keys = dict[int, bytes](), dict[int, bytes]()
+    for host, reply in _at_operator(entries, m.CommitmentReply):
+        agents = graph.fleet.agents_of(host).tolist()
+        encrypted.update(zip(agents, map(bytes, view(reply.inputs, np.uint8, len(agents), -1)), strict=True))
+    for host, report in _at_operator(entries, m.Report):
+        senders = graph.src[graph.into_host.of(host)[view(report.masked_inputs, np.bool_)]]
+        keys.update(zip(senders.tolist(), pieces(report.keys), strict=False))
+    return {
+        each: decrypted_input(keys[each], data, columns)[0]
+        for each, data in encrypted.items()
+        if each in keys
+    }
 
 
 def _repairs(entries: Sequence[Entry], columns: Columns) -> RepairReplies:

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from hushgrid.consensus import receipts
 from hushgrid.consensus.certificate import Columns, public_terms, signed
+from hushgrid.consensus.proof import SealDigests, is_inspected
 from hushgrid.consensus.seals import Miscounted, PassSeals
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.names import Peer
@@ -108,6 +109,7 @@ class AuditorMachine:
         self._granted: IntervalLog | None = None
         """The log that grants the first, while its seals are being added up."""
         self._pass: tuple[bytes, Fleet, Secrets, PassSeals] | None = None
+        self._digests: SealDigests | None = None
         self._set: _SealedSet | None = None
         """The last that were asked about."""
         self._receipt_key: m.ReceiptKey | None = None
@@ -315,7 +317,7 @@ class AuditorMachine:
     def _answer(self, audit: IntervalLog) -> None:
         """The log shows that the request is granted."""
         request = self._waiting[0].message
-        if isinstance(request, m.AskAboutSeals) and not self._seals(request.announce)[-1].add_up():
+        if isinstance(request, m.AskAboutSeals) and not self._add_up(request):
             self._granted = audit
             return
         self._granted = None
@@ -326,7 +328,11 @@ class AuditorMachine:
                 fleet, secrets, seals = self._seals(request.announce)
                 key = receipts.draw_key(secrets.blur_key, request.announce.digest)
                 keys = receipts.under_seals(key, seals.on_the_key) * fleet.active
-                self._finish(m.CanarySeals(request.nonce, seals.canary.tobytes(), keys.tobytes()))
+                digests = self._digests
+                inspection = (digests.seed, digests.each.tobytes()) if digests else ()
+                self._finish(
+                    m.CanarySeals(request.nonce, seals.canary.tobytes(), keys.tobytes(), *inspection)
+                )
             case m.AskOpening():
                 self._finish(
                     m.Opening(request.nonce, self._opening(request), self._sealed_set(request).canary_total)
@@ -336,6 +342,13 @@ class AuditorMachine:
             case m.AskCountersignature():
                 assert audit.record
                 self._finish(m.Countersignature(request.nonce, audit.record, self._receipt_key))
+
+    def _add_up(self, request: m.AskAboutSeals) -> bool:
+        """A few milliseconds' worth. Returns whether that is all."""
+        if not self._seals(request.announce)[-1].add_up():
+            return False
+        digests = self._digests if isinstance(request, m.AskCanarySeals) else None
+        return digests is None or digests.add_up()
 
     def _finish(self, reply: m.AuditReply) -> None:
         self._context.send([self._waiting.popleft().peer], reply)
@@ -372,6 +385,8 @@ class AuditorMachine:
             fleet, secrets = self._directories[announce.version]
             columns = Columns.of(len(announce.probes), announce.fanout, fleet.agents)
             seals = PassSeals(fleet, secrets.seal_key, announce.digest, columns.sealed)
+            about = fleet, seals, secrets.blur_key, announce.digest, announce.ladder
+            self._digests = SealDigests(*about) if is_inspected(fleet) else None
             self._pass = announce.digest, fleet, secrets, seals
         return self._pass[1:]
 

@@ -387,9 +387,7 @@ class Cell:
                 request,
                 lambda host: self._attendance.may_be_dialling(numbers[host]),
             )
-        if request.canary_seals is not None and self._summing.canary_seals is None:
-            self._summing.canary_seals = m.view(request.canary_seals, np.int64)
-            self._summing.current.keys = m.view(request.keys, np.int64) if request.keys else None
+        self._summing.take_seals(request)
         self._summing.advance()
         return self._summing.summed
 
@@ -413,6 +411,8 @@ class Cell:
                 self._complaints[numbers[host]] = why
         for host, why in (roster.offenders | (summing.current.offenders if summing else {})).items():
             self._complaints[numbers[host]] = why
+            if why == "false_power":
+                log.error("host %d could not prove that it bid within its rating", numbers[host])
         for number in summing.current.false_receipts(receipt_key) if summing else ():
             log.error("host %d gave a false receipt", number)
             self._complaints.setdefault(number, "false_receipt")

@@ -11,8 +11,10 @@ from msgspec.structs import replace
 from hushgrid.consensus.certificate import Columns, Totals, certify, is_exact, widest_bound_kw
 from hushgrid.consensus.checksum import checksums
 from hushgrid.consensus.cover import home_edges_needed
+from hushgrid.consensus.inspection import Inspection, encrypted_bytes
 from hushgrid.consensus.masks import SECRET_ROUNDS
 from hushgrid.consensus.open_rounds import gossip_rounds
+from hushgrid.consensus.proof import KEY_BYTES, OPENING_BYTES, TRIALS, Challenge
 from hushgrid.consensus.receipts import REPAIRED, Halves, names
 from hushgrid.consensus.recovery import Fact, Recovery, Reports
 from hushgrid.consensus.repair import Repair
@@ -43,6 +45,7 @@ class CellPass:
         self.announce = announce = exchange.announce
         self.rounds = 0
         self.repair: Repair | None = None
+        self.inspection: Inspection | None = None
         self._fleet = graph.fleet
         self._columns = Columns.of(len(announce.probes), announce.fanout, self._fleet.agents)
         self._answered = np.zeros(self._fleet.agents, np.bool_)
@@ -88,7 +91,8 @@ class CellPass:
         if self.repair is None:
             return named
         named |= dict.fromkeys(self.repair.disputants(), "disputed_a_sum")
-        return named | dict.fromkeys(self.repair.guilty, "spoiled_the_total")
+        named |= dict.fromkeys(self.repair.guilty, "spoiled_the_total")
+        return named | dict.fromkeys(self.repair.unproven, "false_power")
 
     def false_receipts(self, key: m.ReceiptKey | None) -> list[int]:
         """The hosts, by their numbers in the whole fleet, that spoiled the receipts."""
@@ -122,20 +126,69 @@ class CellPass:
         )
         return self._roll
 
+    # An inspection's two steps. Whoever is gone in them gets no roll call, so it leaves no copy.
+
+    def ask_for_commitments(self, seed: bytes, seal_digests: Ints) -> None:
+        challenge, pass_id = Challenge(seed, self.announce.ladder), self.announce.pass_id
+        self.inspection = Inspection(self.graph, self._roll.counted, self._columns, challenge, seal_digests)
+        requests = {
+            host: m.CommitmentRequest(pass_id, call, challenge.hash, self._key_for(host) or 0)
+            for host, call in self._roll_calls().items()
+        }
+        self.exchange.begin(requests, self._enter_commitments)
+
+    def _enter_commitments(self, host: int, reply: m.CommitmentReply) -> None:
+        assert self.inspection
+        agents = len(self._fleet.agents_of(host))
+        inputs = [
+            row.tobytes() for row in view(reply.inputs, np.uint8, agents, encrypted_bytes(self._columns))
+        ]
+        to_rows = _keys_in(reply.to_rows, agents)
+        to_edges = _keys_in(reply.to_edges, len(self.inspection.ends_of(host)))
+        self.inspection.commit(host, inputs, to_rows, to_edges, reply.to_noise)
+
+    def ask_for_proofs(self) -> None:
+        assert self.inspection
+        request = m.ProofRequest(self.announce.pass_id, self.inspection.challenge.seed)
+        self.exchange.begin(dict.fromkeys(self._present_hosts(), request), self._enter_proof)
+
+    def _enter_proof(self, host: int, reply: m.ProofReply) -> None:
+        assert self.inspection
+        (into, out), proves = self.inspection.edges_of(host), self.inspection.prover_on(host) is not None
+        self.inspection.answer(
+            host,
+            heard=view(reply.heard, np.int64, len(into)),
+            sent=view(reply.sent, np.int64, len(out), TRIALS),
+            seal=view(reply.seal, np.int64, TRIALS * proves),
+            opening=view(reply.opening, np.uint8, OPENING_BYTES * proves).tobytes(),
+        )
+
     # RollCall, and Report.
 
     def send_roll_call(self) -> None:
-        graph, roll = self.graph, self._roll
-        turns = np.where(roll.counted, np.int16(m.COUNTED), np.int16(m.VOID))
+        calls = self._roll_calls()
+        self.rounds += 1 + self._open_rounds()
+        self._reports = Reports.blank(self.graph)
+        self.exchange.begin(calls, self._enter_report)
+
+    def _open_rounds(self) -> int:
         if self.announce.fanout:
-            rounds = gossip_rounds(self.announce.fanout, self._fleet.agents)
-        else:  # the furthest from the reader go first
-            rounds = int(roll.depth.max(initial=0))
+            return gossip_rounds(self.announce.fanout, self._fleet.agents)
+        return int(self._roll.depth.max(initial=0))
+
+    def _present_hosts(self) -> list[int]:
+        hosts: list[int] = np.flatnonzero(np.bincount(self._fleet.host[self._roll.present])).tolist()
+        return hosts
+
+    def _roll_calls(self) -> dict[int, m.RollCall]:
+        graph, roll, rounds = self.graph, self._roll, self._open_rounds()
+        turns = np.where(roll.counted, np.int16(m.COUNTED), np.int16(m.VOID))
+        if not self.announce.fanout:  # the furthest from the reader go first
             routed = np.flatnonzero(roll.route >= 0)
             turns[roll.route[routed]] = rounds - roll.depth[routed]
         homes_present = int((roll.present & self._fleet.homes).sum())
         reader = roll.reader
-        calls = {
+        return {
             host: m.RollCall(
                 pass_id=self.announce.pass_id,
                 homes=homes_present,
@@ -146,11 +199,8 @@ class CellPass:
                 patience_s=self.exchange.open_patience_s,
                 reader=reader,
             )
-            for host in np.flatnonzero(np.bincount(self._fleet.host[roll.present])).tolist()
+            for host in self._present_hosts()
         }
-        self.rounds += 1 + rounds
-        self._reports = Reports.blank(graph)
-        self.exchange.begin(calls, self._enter_report)
 
     def _enter_report(self, host: int, report: m.Report) -> None:
         agents = self._fleet.agents_of(host)
@@ -160,6 +210,9 @@ class CellPass:
         self._reports.sent[out] = view(report.sent, np.int16, len(out))
         self._reports.heard[into] = view(report.heard, np.int16, len(into))
         self._reports.masked_inputs[into] = view(report.masked_inputs, np.bool_, len(into))
+        if self.inspection:
+            copies = into[self._reports.masked_inputs[into]]
+            self.inspection.decrypt(copies, _keys_in(report.keys, len(copies)))
         if len(own := agents[self._fleet.generator[agents]]):
             rows = view(report.generators, np.int64, len(own), self._columns.probes)
             places, each = np.searchsorted(self._generators, own), checksums(rows)
@@ -174,13 +227,32 @@ class CellPass:
     def begin_recovery(self) -> Flags:
         """Returns the agents that were present, and have not reported."""
         self._silence_the_gone(self._reports.alive)
-        self.recovery = Recovery(self.graph, self._roll, self._reports, self._columns)
+        self.recovery = Recovery(self.graph, self._roll, self._reports, self._columns, bool(self.inspection))
+        if self.inspection:
+            self._hand_in_the_decrypted(self.inspection.decrypted)
         return self._roll.present & ~self._reports.alive
+
+    def _hand_in_the_decrypted(self, inputs: dict[int, tuple[Ints, Halves]]) -> None:
+        for host in self._present_hosts():
+            if own := [agent for agent in self._fleet.agents_of(host).tolist() if agent in inputs]:
+                rows, receipts = map(np.array, zip(*map(inputs.pop, own), strict=True))
+                self._hand_in(host, Fact.OWN_INPUT, np.array(own, np.int32), rows, receipts)
+
+    def _hand_in(self, host: int, fact: Fact, about: Index, rows: Ints, receipts: Halves) -> None:
+        self.recovery.hand_in(fact, about, rows)
+        named = names(self._fleet.host_numbers[host], fact, self._positions(fact)[about])
+        self._receipts.enter(fact, host, self._steps, about, named, rows, receipts)
 
     def begin_repair(self, seals: Ints) -> None:
         """The auditor's on the sealed canary, by agent."""
         self.repair = Repair(
-            self.graph, self._roll, self.recovery, self._columns, self.announce.pass_id, seals
+            self.graph,
+            self._roll,
+            self.recovery,
+            self._columns,
+            self.announce.pass_id,
+            seals,
+            self.inspection,
         )
         self.ask()
 
@@ -247,13 +319,21 @@ class CellPass:
                 rows = view(reply.rows[fact], np.int64, len(about), fact.width(self._columns))
                 given = reply.receipts[fact] if len(reply.receipts) == len(Fact) else None
                 facts.append((fact, about, rows, self._receipts_in(given, host, len(about))))
+        keys = self._keys_by_fact(reply, {fact: len(about) for fact, about, *_ in facts})
         self._count_step(host, sum(len(about) for _, about, *_ in facts) < sum(map(len, self._asked[host])))
         for fact, about, rows, receipts in facts:
-            self.recovery.hand_in(fact, about, rows)
-            named = names(self._fleet.host_numbers[host], fact, self._positions(fact)[about])
-            self._receipts.enter(fact, host, self._steps, about, named, rows, receipts)
+            self._hand_in(host, fact, about, rows, receipts)
+            if self.inspection and fact.keyed:
+                self.inspection.hand_in(fact, about, rows, keys[fact])
         if host == self._fleet.host[self._roll.reader]:
             self._readers_word = reply.ratio
+
+    def _keys_by_fact(self, reply: m.RecoveryReply, given: dict[Fact, int]) -> dict[Fact, bytes]:
+        if not self.inspection:
+            return {}
+        if len(reply.keys) != len(Fact):
+            raise Rejected("impossible_answer")
+        return {fact: _keys_in(reply.keys[fact], rows) for fact, rows in given.items() if fact.keyed}
 
     def _repair_requests(self, repair: Repair) -> dict[int, m.RepairRequest]:
         return {
@@ -277,6 +357,10 @@ class CellPass:
         heard = view(reply.heard, np.int64, len(self.graph.into_host.of(host)), canaries)
         receipt = self._receipts_in(reply.receipt, host, 1)
         self._count_step(host, bool((self.repair.live[agents] & ~alive).any()))
+        if self.inspection and alive.all():
+            lost = [end for end in self.inspection.ends_of(host) if not self.repair.counted[end[1]]]
+            rows = view(reply.given_up, np.int64, len(lost), self._columns.probes)
+            self.inspection.give_up(lost, rows, _keys_in(reply.keys, len(lost)))
         self.repair.hand_in(host, alive, row.copy(), sent, heard)
         named = names(self._fleet.host_numbers[host], REPAIRED, [self._steps])
         about = np.array([host], np.int32)
@@ -310,6 +394,8 @@ class CellPass:
         seals[columns.checksum] = checksums(seals[: columns.checksum])
         total = (self.repair or self.recovery).total() - seals
         if not is_exact(columns, self.announce.pass_id, agents, total):
+            return None
+        if self.inspection and not self.repair and not self.inspection.bears_out(self.recovery):
             return None
         ratio = None if self.repair else self.recovery.ratio(self._readers())
         if ratio and self._fleet.part and not (signed and signed[1].columns == ratio[0].tolist()):
@@ -375,3 +461,7 @@ class CellPass:
         if fact.by_agent:
             return self.graph.local_index
         return self.graph.out_position if fact.at_sender else self.graph.in_position
+
+
+def _keys_in(data: memoryview | bytes, count: int) -> bytes:
+    return view(data, np.uint8, count * KEY_BYTES).tobytes()

@@ -7,8 +7,10 @@ here. The leader hears of a failure only if the whole fleet's pass must be run a
 from collections.abc import Callable
 from typing import ClassVar
 
+import numpy as np
 from msgspec.structs import replace
 
+from hushgrid.consensus.proof import is_inspected
 from hushgrid.consensus.roll_call import MAY_SIT_OUT, MAY_SIT_OUT_AT_LAST
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.graph import from_bitmap, to_bitmap
@@ -44,7 +46,7 @@ class CellSumming:
         self.phase = Phases(CELL_MOVES)
         self.summed: m.Summed | None = None
         self.canary_seals: Ints | None = None
-        """By agent. The recovery waits for them, since the keys for its receipts come with them."""
+        """By agent. The recovery and an inspection wait for them, since their keys come with them."""
         self._context = context
         self._membership = membership
         self._roster = roster
@@ -66,12 +68,18 @@ class CellSumming:
         self.exchange = Exchange(context, fleet, replace(request, announce=announce), hosts, roster.known)
         self.current = CellPass(graph, self.exchange)
 
+    def take_seals(self, request: m.Sum) -> None:
+        if request.canary_seals is not None and self.canary_seals is None:
+            self.canary_seals = m.view(request.canary_seals, np.int64)
+            self.current.keys = m.view(request.keys, np.int64) if request.keys else None
+            self._challenge = request.seed, m.view(request.seal_digests, np.int64)
+
     def advance(self) -> None:
         gossiping = self.phase.now is CellPhase.OPEN_ROUNDS and self.current.announce.consensus == "gossip"
         if gossiping and self._context.now() > self._hurry_at:
             self.exchange.hurry()
         while self.summed is None and self.exchange.is_complete():
-            if self.phase.now is CellPhase.RECOVERING and self.canary_seals is None:
+            if self.phase.now in (CellPhase.INSPECTING, CellPhase.RECOVERING) and self.canary_seals is None:
                 return
             self._WORK[self.phase.now](self)
 
@@ -92,6 +100,19 @@ class CellSumming:
             return self._finish("too_little_cover")
         if roster.has_too_few_homes(roll.present):
             return self._finish("too_few_homes")
+        if is_inspected(self._fleet):
+            self._steps = [
+                lambda: self.current.ask_for_commitments(*self._challenge),
+                self.current.ask_for_proofs,
+                self._open_the_rounds,
+            ]
+            return self.phase.enter(CellPhase.INSPECTING)
+        self._open_the_rounds()
+
+    def _inspect(self) -> None:
+        self._steps.pop(0)()
+
+    def _open_the_rounds(self) -> None:
         self.current.send_roll_call()
         self.phase.enter(CellPhase.OPEN_ROUNDS)
 
@@ -131,6 +152,7 @@ class CellSumming:
 
     _WORK: ClassVar[dict[CellPhase, Callable[["CellSumming"], None]]] = {
         CellPhase.SECRET_ROUNDS: _call_the_roll,
+        CellPhase.INSPECTING: _inspect,
         CellPhase.OPEN_ROUNDS: _take_reports,
         CellPhase.RECOVERING: _recover,
         CellPhase.CERTIFYING: _certify,

@@ -59,8 +59,8 @@ class Exchange:
         self._worth_more_time = known.slow | (known.reported if request.may_find_imbalance else set())
         """By their numbers in the whole fleet."""
         self._is_lossy = known.are_lossy(announce.interval, len(roster))
-        self._overdue_s: defaultdict[int, float] = defaultdict(float)
-        """By host: how much more time it has had in this pass."""
+        self._overdue_s: defaultdict[tuple[int, bool], float] = defaultdict(float)
+        """By host: how much more time it has had in this pass's inspection, or in its other steps."""
         self._deadline_in_s = request.deadline_in_s
         self._awake_s = 0.0
         self._looked_at = self._began_at = context.now()
@@ -166,8 +166,9 @@ class Exchange:
             stall_s = max(timeouts.STALL_SHARE * self._least_s, step.wait.third_s or 0.0)
             if now - step.late_since > stall_s and not had_refused:
                 self._known.stalled_in[number] = self.announce.interval
-            self._overdue_s[host] += max(0.0, self._extra_s(step, now))
-            if self._overdue_s[host] and self._fleet.host_sizes[host] == self._fleet.host_homes[host] == 1:
+            self._overdue_s[host, step.inspects] += max(0.0, self._extra_s(step, now))
+            is_one_home = self._fleet.host_sizes[host] == self._fleet.host_homes[host] == 1
+            if self._overdue_s[host, step.inspects] and is_one_home:
                 self._known.slow.add(number)
 
     def lose(self, host: int, complaint: Complaint) -> None:
@@ -191,7 +192,9 @@ class Exchange:
         may_be_resending = self._is_lossy and self._extra_s(step, now) < timeouts.LOSSY_EXTRA_S
         for host in sorted(wait.missing):
             number, is_single = fleet.host_numbers[host], fleet.host_sizes[host] == 1
-            spare_s = timeouts.ONE_HOME_EXTRA_S - self._overdue_s[host] - self._extra_s(step, now)
+            spare_s = (
+                timeouts.ONE_HOME_EXTRA_S - self._overdue_s[host, step.inspects] - self._extra_s(step, now)
+            )
             more_s = spare_s if is_single and fleet.host_homes[host] else left_s
             reason = self.refusals[host].reason if host in self.refusals else None
             is_saving = reason == "still_saving" and step.reply is m.Present
@@ -247,6 +250,7 @@ class _Step:
     ) -> None:
         self.requests = requests
         self.reply = m.REPLIES[type(next(iter(requests.values())))]
+        self.inspects = self.reply in (m.CommitmentReply, m.ProofReply)
         self.enter = enter
         self.wait = wait
         self.earliest_at = earliest_at

@@ -16,7 +16,7 @@ from hushgrid.market.units import Flags
 from hushgrid.protocol.cell.cell_pass import CellPass
 from hushgrid.protocol.cell.exchange import Exchange
 from hushgrid.protocol.cell.slow_hosts import SlowHosts
-from hushgrid.protocol.messages import CellGate, Complaint
+from hushgrid.protocol.messages import PROVEN, CellGate, Complaint
 
 _BEYOND_CHANCE = 1e-6
 _MANY_EDGES = 24
@@ -54,7 +54,7 @@ class Roster:
 
     @property
     def banned(self) -> set[int]:
-        return {host for host, complaint in self.offenders.items() if complaint == "spoiled_the_total"}
+        return {host for host, complaint in self.offenders.items() if complaint in PROVEN}
 
     def available(self) -> set[int]:
         return (self._ready() & self.fleet.carrying) - self.banned - self.late_hosts

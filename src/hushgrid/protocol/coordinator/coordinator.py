@@ -99,7 +99,7 @@ class CoordinatorMachine:
         if problem is None and forked:
             problem = f"host {min(forked)} is on another chain; see the runbook, under 'A fork'"
         hosts = [host for each in healths.values() for host in each.listed] if cells else self._own_hosts()
-        guilty = (host.host for host in hosts if host.complaint == "spoiled_the_total")
+        guilty = (host.host for host in hosts if host.complaint in m.PROVEN)
         connected = self._election.connected["concentrator"]
         return Health(
             coordinator=self._resources.number,

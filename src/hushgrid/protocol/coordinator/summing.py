@@ -13,6 +13,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from hushgrid.consensus.open_rounds import USUAL_FANOUT
+from hushgrid.consensus.proof import seed_for
 from hushgrid.consensus.roll_call import MAY_SIT_OUT, MAY_SIT_OUT_AT_LAST
 from hushgrid.fleet.graph import to_bitmap
 from hushgrid.market.search import Search
@@ -219,8 +220,12 @@ class Summing:
             auditor.drop()
             return self._failure() or "overtaken"
         given = auditor.take(m.CanarySeals)
-        seals = m.view(given.each + given.keys, np.int64, 2, self._fleet.agents)
-        self._cells.ask({cell: self._sum_for(cell, announce, began_at, seals) for cell in self._cells.asked})
+        seals = m.view(
+            given.each + given.keys + given.digests, np.int64, 2 + bool(given.seed), self._fleet.agents
+        )
+        self._cells.ask(
+            {cell: self._sum_for(cell, announce, began_at, seals, given.seed) for cell in self._cells.asked}
+        )
         yield from self._await_totals()
         if failure := self._failure() or self._failure_of_the_sum():
             return failure
@@ -256,8 +261,10 @@ class Summing:
             copies=min(max(1, self._ended["too_little_cover"]), m.MOST_COPIES),
         )
 
-    def _sum_for(self, cell: int, announce: m.Announce, began_at: float, seals: Ints | None) -> m.Sum:
-        """`seals` are two rows by agent: the sealed canary's, and the keys for receipts."""
+    def _sum_for(
+        self, cell: int, announce: m.Announce, began_at: float, seals: Ints | None, seed: bytes = b""
+    ) -> m.Sum:
+        """`seals` are rows by agent: the sealed canary's, the keys for receipts, and any digests."""
         fleet = self._fleet.cell(cell)
         left_s = self._gate.deadline_at - self._context.now()
         share = max(0, cell - 1) / max(1, len(self._fleet.cells) - 2)
@@ -270,6 +277,8 @@ class Summing:
             keys=None if seals is None else seals[1, fleet.agent_numbers].tobytes(),
             begin_in_s=began_at - self._context.now() + share * self._tuning.spread_s,
             is_last_resort=self._is_last_resort(),
+            seed=seed and seed_for(cell, seed),
+            seal_digests=b"" if seals is None else seals[2:, fleet.agent_numbers].tobytes(),
         )
 
     def _is_last_resort(self) -> bool:

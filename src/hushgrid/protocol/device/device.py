@@ -139,7 +139,7 @@ class Device:
                 self._checks.hear(message)
             case "leader", m.CellRatios() if self._checks.ratio:
                 self._checks.ratio.add_up(message, peer)
-            case "leader", m.Announce() | m.RollCall() | m.RecoveryRequest() | m.RepairRequest():
+            case "leader", _ if isinstance(message, m.Request):
                 self._from_leader(peer, message, hurry=False)
             case "leader", m.Hurry(request):
                 self._from_leader(peer, request, hurry=True)

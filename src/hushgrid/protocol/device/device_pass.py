@@ -19,6 +19,7 @@ from hushgrid.consensus.cover import home_edges_needed
 from hushgrid.consensus.inputs import inputs
 from hushgrid.consensus.masks import KEY_BYTES, SECRET_ROUNDS, Masks
 from hushgrid.consensus.open_rounds import OpenRounds
+from hushgrid.consensus.proof import is_inspected
 from hushgrid.consensus.receipts import Receipts
 from hushgrid.consensus.seals import Seals, in_cell
 from hushgrid.consensus.secret_rounds import SecretRounds, secret_round_of
@@ -33,6 +34,7 @@ from hushgrid.protocol.device.jobs import FreezeBids, NotePass
 from hushgrid.protocol.device.neighbours import Neighbours
 from hushgrid.protocol.device.open_phase import OpenPhase, check_roll_call
 from hushgrid.protocol.device.own_ratio import OwnRatio, Setting
+from hushgrid.protocol.device.proofs import Proofs
 from hushgrid.protocol.device.round_wait import RoundWait
 from hushgrid.protocol.messages import pack
 from hushgrid.protocol.phases import DEVICE_ACCEPTS, DEVICE_MOVES, DevicePhase, Phases
@@ -48,7 +50,7 @@ _LINKS_FOR_A_THIRD = 3
 
 class DevicePass:
     open: OpenPhase
-    """From `SENDING_MASKED_INPUT` on."""
+    """From `SENDING_MASKED_INPUT` on, or from its commitments in an inspection."""
 
     def __init__(
         self,
@@ -74,9 +76,11 @@ class DevicePass:
         self._setting = Setting(context, membership, announce, fleet, wiring, columns, self.alive)
         self._frozen = context.save(FreezeBids(announce.interval, wiring.agent_numbers, read_by))
         self._noted = context.save(NotePass(announce, wiring.agent_numbers, fleet))
-        self._neighbours = Neighbours(context, wiring, announce, self.alive)
         masks = Masks(context.entropy(KEY_BYTES), with_checksum=True)
         self._secret = SecretRounds(wiring, columns.secret, masks, columns.canaries + 1)
+        self._proofs = proofs = Proofs(self._setting, self._secret) if is_inspected(fleet) else None
+        keys_for = proofs.keys_for if proofs else None
+        self._neighbours = Neighbours(context, wiring, announce, self.alive, keys_for)
         self._open_rounds = OpenRounds(wiring, columns.open)
         self._answer = _Answer(context, leader, m.copies(len(wiring.agents)), announce.silence_s)
         self._awaited = self._neighbours.last_rounds(secret_round_of(wiring.into))
@@ -119,13 +123,14 @@ class DevicePass:
             )  # the pass's directory may list an old key, which may be stolen
         announce, agents = self.announce, self.wiring.agent_numbers
         sound = ~among(agents, frozen.unsound)
-        if self.wiring.generator.any():  # the record holds each to its rating, which may have just fallen
-            offers = frozen.sound.select(among(frozen.sound.agent, agents[self.wiring.generator]))
+        held = self.wiring.generator | bool(self._proofs and self._proofs.is_prover)
+        if held.any():  # the record or its proof holds each to its rating, which may have just fallen
+            offers = frozen.sound.select(among(frozen.sound.agent, agents[held]))
             sound &= ~among(agents, offers.unsound_agents(self._setting.fleet.rating_of))
         if not sound.any():
             return self._refuse("no_bids")  # silence would keep everyone waiting
         self.alive &= sound
-        seals = Seals(in_cell(seal_key, announce.cell_version), announce.digest)
+        self._seals = seals = Seals(in_cell(seal_key, announce.cell_version), announce.digest)
         limits, probes, columns = self._setting.fleet.limits, announce.ladder, self._setting.columns
         sealed = inputs(frozen.sound, limits, agents, probes, columns, announce.pass_id, seals)
         if frozen.is_damaged():
@@ -157,7 +162,7 @@ class DevicePass:
         self._answer.give(m.Present(self.announce.pass_id, pack(self.alive.copy()), pack(heard)))
         return self._enter(DevicePhase.AWAITING_ROLL_CALL)
 
-    def _take_roll_call(self, roll: m.RollCall) -> None:
+    def _close_secret_rounds(self, roll: m.RollCall) -> None:
         fleet, columns = self._setting.fleet, self._setting.columns
         check_roll_call(roll, fleet, self.wiring, self._secret)
         self.open = OpenPhase(
@@ -171,6 +176,12 @@ class DevicePass:
             self._receipts,
         )
         self.alive &= self.open.taking_part(fleet)
+
+    def _take_roll_call(self, roll: m.RollCall) -> None:
+        """After an inspection's, only its patience is new."""
+        if self._answer.turn < m.CommitmentRequest.turn:
+            self._close_secret_rounds(roll)
+        fleet = self._setting.fleet
         self._answer.patience_s = roll.patience_s
         now, is_gossip = self._context.now(), self.announce.fanout > 0
         self._round_wait = RoundWait(now, roll.patience_s, is_gossip, fleet.host_sizes)
@@ -198,7 +209,8 @@ class DevicePass:
                 neighbours.rounds_sent += 1
                 wait.idle_rounds += 1
             if number == self.open.roll.rounds or self._answer.hurried:
-                self._answer.give(self.open.report(self.alive, self._generator_rows))
+                report = self.open.report(self.alive, self._generator_rows)
+                self._answer.give(self._proofs.with_copies_keys(report) if self._proofs else report)
                 self.ratio = OwnRatio(self._setting, self.open)
                 return self._enter(DevicePhase.ANSWERING)
             neighbours.begin_round(rounds.push(number))
@@ -236,6 +248,8 @@ class DevicePass:
         edges, rows = self._neighbours.hear(
             host, shares, columns.open if shares.phase == "open" else columns.secret
         )
+        if self._proofs:
+            self._proofs.hear(host, shares, edges, self._open_rounds.has_copy)
         if shares.phase == "secret":
             self._secret.hear(edges, rows)
         elif shares.phase == "masked_input":
@@ -260,14 +274,24 @@ class DevicePass:
         if self.phase.now is not phase:
             raise Rejected(f"early_{name}")
         reply: m.Reply | None = None
+        proofs = self._proofs
         match request:
+            case m.CommitmentRequest() if proofs:
+                self._close_secret_rounds(request.roll)
+                reply = proofs.commit(request, self.open, self._seals)
+            case m.ProofRequest() if proofs:
+                reply = proofs.prove(request)
+            case m.CommitmentRequest() | m.ProofRequest():
+                raise Rejected("impossible_request")
             case m.RollCall():
                 self._take_roll_call(request)
             case m.RecoveryRequest():
                 assert self.ratio
                 reply = self.open.recovery_reply(request, self.alive, self.ratio.to_hand_in())
+                reply = proofs.with_keys(request, reply) if proofs else reply
             case m.RepairRequest():
                 reply = self.open.repair_reply(request, self.alive)
+                reply = proofs.with_edges(request, reply) if proofs else reply
         self._answer.owe(request.turn)
         if reply:
             self._answer.give(reply)

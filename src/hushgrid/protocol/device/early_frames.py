@@ -48,4 +48,4 @@ class EarlyFrames:
 
 
 def _size(frame: Shares) -> int:
-    return len(frame.edges) + len(frame.totals)
+    return len(frame.edges) + len(frame.totals) + len(frame.keys)

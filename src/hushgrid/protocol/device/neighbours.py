@@ -39,8 +39,16 @@ class _Piece(NamedTuple):
 
 
 class Neighbours:
-    def __init__(self, context: Context, wiring: Wiring, announce: m.Announce, alive: Flags) -> None:
-        """Agents that crash are struck from `alive` in place."""
+    def __init__(
+        self,
+        context: Context,
+        wiring: Wiring,
+        announce: m.Announce,
+        alive: Flags,
+        keys_for: Callable[[int, Index, bool], bytes] | None = None,
+    ) -> None:
+        """Agents that crash are struck from `alive` in place. `keys_for` is an inspection's."""
+        self._keys_for = keys_for
         self._context = context
         self._wiring = wiring
         self._alive = alive
@@ -119,12 +127,16 @@ class Neighbours:
         frame = partial(m.Shares, announce.pass_id, self.rounds_sent, digest=digest)
         for _, first, end, host, last in pieces:
             own = slice(first - offset, end - offset)
-            on_link, totals = places[own], rows[own]
+            sent, on_link, totals, keys = edges[own], places[own], rows[own], b""
             if alive is not None:
-                on_link, totals = on_link[alive[own]], totals.compress(alive[own], axis=0)
+                sent, on_link, totals = (
+                    each.compress(alive[own], axis=0) for each in (sent, on_link, totals)
+                )
+            if self._keys_for and self.rounds_sent < m.FIRST_OPEN_ROUND:
+                keys = self._keys_for(host, sent, self.rounds_sent < SECRET_ROUNDS)
             if len(on_link) and host not in self._off_roster:
                 for _ in range(announce.copies - 1 if digest else 0):
-                    self._context.send(out.peers[host], frame(pack(on_link), pack(totals), False))
-                self._context.send(out.peers[host], frame(pack(on_link), pack(totals), last))
+                    self._context.send(out.peers[host], frame(pack(on_link), pack(totals), False, keys=keys))
+                self._context.send(out.peers[host], frame(pack(on_link), pack(totals), last, keys=keys))
             if last and m.copies(len(self._alive)) > 1 and host not in self._off_roster:
                 self._context.send(out.peers[host], frame(_NOTHING, _NOTHING))  # the round is over

@@ -1,0 +1,236 @@
+"""A host of one agent proves that its input is within its rating, and shows nothing of it. At each probe,
+
+    its masked input = its input + its seal + what came on its in-edges - what went on its out-edges
+
+and somebody else knows each of the last three: the auditor, or the edge's other end. A *challenge* is some
+random *trials*. Each picks half of the probes, and adds a row's values at them with alternating signs. A bid
+falls as the price rises, so for a true one that sum is within the rating.
+
+1. For each trial the host draws noise, of up to eight times its rating. It commits to that noise plus pads:
+   one that it shares with the auditor, and one for each edge. It also commits to the rows above.
+2. It is shown the challenge, and gives each trial's sum of its seal, and of each edge, under those pads.
+   The auditor and the edges' other ends confirm them.
+3. It opens the trials in which its input's sum plus the noise is within seven times its rating. The pads
+   cancel, so whoever has its masked input can check that. It opens seven in eight, and a liar half at most.
+
+Whatever the bid, a trial is opened with the same chance, and what it shows is uniform over the same range.
+So any number of proofs tell nothing about a bid, even with the auditor's key. The opened trials are encrypted
+under a key that goes only with the masked input, since with every edge's pad they would tell of that input.
+"""
+
+import hashlib
+import hmac
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
+
+import numpy as np
+
+from hushgrid.consensus.seals import PassSeals, Seals, agreed
+from hushgrid.fleet.fleet import Fleet
+from hushgrid.market.units import UNITS_PER_KW, Flags, Floats, Index, Ints
+
+TRIALS = 256
+FEWEST_OPENED = 182
+"""An honest host falls short of it, and a liar reaches it, less than once in 1e11."""
+NOISE_RATINGS = 8
+KEY_BYTES = 16
+"""Also of a salt, and of a commitment."""
+OPENING_BYTES = TRIALS * (1 + 8 + KEY_BYTES)
+_ROUNDING_KW = 0.01
+_MOST_RATED_KW = 1e9  # or the noise would not fit 64 bits
+_AGENTS_AT_ONCE = 64
+
+
+def provers(fleet: Fleet) -> Flags:
+    """By agent: it has a rating, and a host to itself."""
+    if fleet.rating_kw is None:
+        return np.zeros(fleet.agents, np.bool_)
+    proves: Flags = fleet.active & (fleet.rating_kw <= _MOST_RATED_KW) & (fleet.host_sizes[fleet.host] == 1)
+    return proves
+
+
+def is_inspected(fleet: Fleet) -> bool:
+    """Whether a cell's passes are."""
+    return bool((provers(fleet) & fleet.homes).any())
+
+
+def rating_of(fleet: Fleet, agent: int) -> int:
+    """A prover's, in units."""
+    assert fleet.rating_kw is not None
+    return int((fleet.rating_kw[agent] + _ROUNDING_KW) * UNITS_PER_KW)
+
+
+class Challenge:
+    def __init__(self, seed: bytes, probes: Floats) -> None:
+        """The probes are taken by rising price, in whatever order they were announced."""
+        self.seed, self.hash, self.probes = seed, hash_of(seed), len(probes)
+        drawn = hashlib.shake_128(b"hushgrid trials" + seed).digest(TRIALS * len(probes))
+        picked = np.frombuffer(drawn, np.uint8).reshape(TRIALS, -1) & 1
+        is_odd = np.bitwise_xor.accumulate(picked, axis=1).astype(np.int8)
+        self._signs = np.empty(picked.shape, np.int64)
+        self._signs[:, np.argsort(probes)] = picked * (2 * is_odd - 1)
+        self._is_even = 1 - is_odd[:, -1].astype(np.int64)
+
+    def sums(self, row: Ints) -> Ints:
+        """By trial. They wrap at 64 bits, as mass does."""
+        return self._signs @ row
+
+    def centred(self, row: Ints, rating: int) -> Ints:
+        """An even count of a true bid's values sums to between zero and twice the rating."""
+        return self.sums(row) - rating * self._is_even
+
+
+class Shared(NamedTuple):
+    """A part of a masked input that somebody else knows too, at the probes."""
+
+    row: Ints
+    key: bytes
+    """Of its pad. It follows from the challenge's hash, so that no pad serves two challenges."""
+
+    @classmethod
+    def of_edge(cls, link_key: bytes, row: Ints, challenge_hash: bytes) -> "Shared":
+        """Without the `link_key`, the pad would confirm a guess at the row, and so at a bid."""
+        return cls(row, _keyed(link_key, hash_of(challenge_hash) + row.tobytes()))
+
+    @classmethod
+    def of_seal(cls, seals: Seals, agent: Index, probes: int, challenge_hash: bytes) -> "Shared":
+        return cls(seals.of(agent, range(probes))[0], _keyed(seals.pad_key(), challenge_hash))
+
+    @property
+    def pad(self) -> Ints:
+        return _drawn(b"pad" + self.key)
+
+    def answer(self, challenge: Challenge) -> Ints:
+        return self.pad + challenge.sums(self.row)
+
+
+class Opening(NamedTuple):
+    """By trial."""
+
+    opened: Flags
+    committed: Ints
+    """Zero unless it is opened."""
+    salts: bytes
+    """Its salt if it is opened, and otherwise its hash."""
+
+    def encrypted(self, key: bytes) -> bytes:
+        return crypted(b"opening" + key, self.opened.tobytes() + self.committed.tobytes() + self.salts)
+
+    @classmethod
+    def decrypted(cls, key: bytes, data: bytes) -> "Opening":
+        plain = crypted(b"opening" + key, data)
+        opened = np.frombuffer(plain, np.uint8, TRIALS) != 0
+        return cls(opened, np.frombuffer(plain[TRIALS:], np.int64, TRIALS), plain[-TRIALS * KEY_BYTES :])
+
+    @property
+    def commitment(self) -> bytes:
+        trials = zip(pieces(self.salts), self.committed.tolist(), self.opened.tolist(), strict=True)
+        return hash_of(b"".join(_salted(salt, value) if opened else salt for salt, value, opened in trials))
+
+
+class Prover:
+    def __init__(
+        self, secret: bytes, row: Ints, rating: int, seal: Shared, into: list[Shared], out: list[Shared]
+    ) -> None:
+        """`row` is its masked input, over these edges."""
+        self.seal = seal
+        self._rating = rating
+        self._input = row - net(seal.row, [each.row for each in into], [each.row for each in out])
+        most = NOISE_RATINGS * rating
+        self._noise = _drawn(b"noise" + secret) % (2 * most + 1) - most
+        pads = net(seal.pad, [each.pad for each in into], [each.pad for each in out])
+        self._committed = self._noise + pads
+        self._salts = pieces(hashlib.shake_128(b"salts" + secret).digest(TRIALS * KEY_BYTES))
+        self._hashes = list(map(_salted, self._salts, self._committed.tolist()))
+        self.commitment = hash_of(b"".join(self._hashes))
+
+    def prove(self, challenge: Challenge) -> Opening:
+        """If it is beyond its rating at all, it opens nothing, since which trials it could would tell."""
+        sums = challenge.centred(self._input, self._rating)
+        is_true = (np.abs(sums) <= self._rating).all()
+        return self._open(in_range(sums + self._noise, self._rating) & is_true)
+
+    def _open(self, trials: Flags) -> Opening:
+        salts = b"".join((self._salts if trials[each] else self._hashes)[each] for each in range(TRIALS))
+        return Opening(trials, self._committed * trials, salts)
+
+
+class SealDigests:
+    """The auditor's part: it draws a pass's seed, and confirms each prover's answer for its seal."""
+
+    def __init__(self, fleet: Fleet, seals: PassSeals, secret: bytes, digest: bytes, probes: Floats) -> None:
+        self.seed = _keyed(secret, b"challenge " + digest)
+        self.each = np.zeros(fleet.agents, np.int64)
+        """By agent, once all are added up."""
+        self._fleet, self._seals = fleet, seals
+        self._to_add = self._by_cell(probes)
+
+    def add_up(self) -> bool:
+        """A few milliseconds' worth. Returns whether that is all. It may raise `Miscounted`."""
+        if piece := next(self._to_add, None):
+            self.each[piece[1]] = agreed(self._digests(*piece), self._digests(*piece))
+        return piece is None
+
+    def _by_cell(self, probes: Floats) -> Iterator[tuple[Challenge, Index]]:
+        for number in self._fleet.cells:
+            cell, challenge = self._fleet.cell(number), Challenge(seed_for(number, self.seed), probes)
+            agents = cell.agent_numbers[provers(cell)]
+            for first in range(0, len(agents), _AGENTS_AT_ONCE):
+                yield challenge, agents[first : first + _AGENTS_AT_ONCE]
+
+    def _digests(self, challenge: Challenge, agents: Index) -> Ints:
+        hosts = self._fleet.host[agents].tolist()
+        seals = (
+            Shared.of_seal(self._seals.of_host(host), agent, challenge.probes, challenge.hash)
+            for host, agent in zip(hosts, agents[:, None], strict=True)
+        )
+        return np.array([digest_of(each.answer(challenge)) for each in seals], np.int64)
+
+
+def seed_for(cell: int, seed: bytes) -> bytes:
+    """Each has its own, or a home in a cell that is ahead could tell it to one that has yet to commit."""
+    return _keyed(seed, cell.to_bytes(4))
+
+
+def in_range(shown: Ints, rating: int) -> Flags:
+    """By trial: whether an input's sum plus the noise may be shown."""
+    most = (NOISE_RATINGS - 1) * rating
+    return (-most <= shown) & (shown <= most)
+
+
+def net(seal: Ints, into: Iterable[Ints], out: Iterable[Ints]) -> Ints:
+    return sum(into, seal) - sum(out, np.zeros_like(seal))
+
+
+def commitment_to(row: Ints, key: bytes) -> bytes:
+    return _keyed(key, b"row" + row.tobytes())
+
+
+def crypted(key: bytes, data: bytes) -> bytes:
+    """Either way. No key may serve twice."""
+    stream = hashlib.shake_128(b"hushgrid cipher " + key).digest(len(data))
+    return (np.frombuffer(data, np.uint8) ^ np.frombuffer(stream, np.uint8)).tobytes()
+
+
+def hash_of(data: bytes) -> bytes:
+    return hashlib.sha256(data).digest()[:KEY_BYTES]
+
+
+def digest_of(answer: Ints) -> int:
+    return int.from_bytes(hash_of(answer.tobytes())[:8], signed=True)
+
+
+def pieces(data: bytes) -> list[bytes]:
+    return [data[first : first + KEY_BYTES] for first in range(0, len(data), KEY_BYTES)]
+
+
+def _keyed(key: bytes, data: bytes) -> bytes:
+    return hmac.digest(key, data, "sha256")[:KEY_BYTES]
+
+
+def _salted(salt: bytes, value: int) -> bytes:
+    return hash_of(salt + value.to_bytes(8, signed=True))
+
+
+def _drawn(seed: bytes) -> Ints:
+    return np.frombuffer(hashlib.shake_128(b"hushgrid " + seed).digest(8 * TRIALS), "<i8")
