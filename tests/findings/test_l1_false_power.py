@@ -5,7 +5,8 @@ import pytest
 from msgspec.structs import replace
 
 from hushgrid.consensus.checksum import checksums
-from hushgrid.consensus.proof import Prover, in_range
+from hushgrid.consensus.inspection import decrypted_input
+from hushgrid.consensus.proof import Prover, in_range, pieces
 from hushgrid.consensus.recovery import Fact
 from hushgrid.fleet.names import Peer
 from hushgrid.market.bids import Bids, Row
@@ -328,7 +329,7 @@ def test_standard_faults_cost_no_interval(form):
 @pytest.mark.parametrize("kind", [*REPLIES[:-1], m.Shares])
 @in_every_form
 def test_a_crash_costs_no_repair_so_devices_check_the_price(passes, form, kind):
-    """N106, of the second attempt. A home that has left its copy stays in."""
+    """A home that has left its copy stays in."""
     cluster = played(form, wrap=crashing_before(kind))
     assert outcome(cluster)[:2] == (1, [] if kind in (m.Report, m.RecoveryReply) else [LIAR.number])
     assert not any(each.repair for each in passes)
@@ -338,7 +339,7 @@ def test_a_crash_costs_no_repair_so_devices_check_the_price(passes, form, kind):
 
 @pytest.mark.parametrize("kind", [*REPLIES[:-1], m.Shares])
 def test_a_crashed_home_gives_up_its_masked_input_or_its_edges_but_never_both(passes, kind):
-    """N105, of the second attempt. Operator and auditor together could read it from both."""
+    """Operator and auditor together could read it from both."""
     played(wrap=crashing_before(kind))
     (cell,) = passes
     has_its_row = LIAR.number in cell.inspection._rows
@@ -351,3 +352,23 @@ def test_a_home_that_crashes_with_the_holder_of_its_copy_after_their_reports_sta
     played()
     parent = int(passes[0].graph.dst[passes[0]._roll.route[9]])
     assert outcome(played(wrap=crashing_before(m.RecoveryReply, {9, parent})), {9, parent})[1] == []
+
+
+@pytest.mark.xfail(strict=True, reason="N107: the holder of its copy can't know that its report is late")
+def test_no_report_brings_the_key_of_a_home_that_is_evicted(passes):
+    played()
+    parent, keys = int(passes[0].graph.dst[passes[0]._roll.route[9]]), []
+
+    def too_late(host, said):
+        if host == parent and isinstance(said, m.Report):
+            return keys.extend(pieces(said.keys))
+        return None if host == 9 and getattr(said, "phase", "") == "open" else said
+
+    played(wrap=crashing_before(m.Report, {9}, too_late))
+    cell = passes[-1]
+    assert cell.participants[9] or not any(
+        cell.inspection._enter(
+            9, decrypted_input(key, cell.inspection._encrypted[9], cell._columns)[0][:-4], key
+        )
+        for key in keys
+    )

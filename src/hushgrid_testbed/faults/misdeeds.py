@@ -1,6 +1,6 @@
 """Ways in which a home with valid keys can misbehave: an honest host, with what it sends altered.
 
-None of them falsifies its power with a checksum to match, which nothing can catch.
+None of them falsifies its power with a checksum to match, which only an inspection can catch.
 """
 
 from collections.abc import Callable, Iterable
