@@ -71,9 +71,10 @@ class Challenge:
         self._signs[:, np.argsort(probes)] = picked * (2 * is_odd - 1)
         self._is_even = 1 - is_odd[:, -1].astype(np.int64)
 
-    def sums(self, row: Ints) -> Ints:
-        """By trial. They wrap at 64 bits, as mass does."""
-        return self._signs @ row
+    def sums(self, rows: Ints) -> Ints:
+        """By trial, for each row or the only one. They wrap at 64 bits, as mass does."""
+        sums: Ints = np.einsum("...p,tp->...t", rows, self._signs)
+        return sums
 
     def centred(self, row: Ints, rating: int) -> Ints:
         """An even count of a true bid's values sums to between zero and twice the rating."""
@@ -98,7 +99,7 @@ class Shared(NamedTuple):
 
     @property
     def pad(self) -> Ints:
-        return _drawn(b"pad" + self.key)
+        return _pad(self.key)
 
     def answer(self, challenge: Challenge) -> Ints:
         return self.pad + challenge.sums(self.row)
@@ -168,7 +169,7 @@ class SealDigests:
     def add_up(self) -> bool:
         """A few milliseconds' worth. Returns whether that is all. It may raise `Miscounted`."""
         if piece := next(self._to_add, None):
-            self.each[piece[1]] = agreed(self._digests(*piece), self._digests(*piece))
+            self.each[piece[1]] = agreed(*self._digests(*piece))
         return piece is None
 
     def _by_cell(self, probes: Floats) -> Iterator[tuple[Challenge, Index]]:
@@ -179,12 +180,11 @@ class SealDigests:
                 yield challenge, agents[first : first + _AGENTS_AT_ONCE]
 
     def _digests(self, challenge: Challenge, agents: Index) -> Ints:
-        hosts = self._fleet.host[agents].tolist()
-        seals = (
-            Shared.of_seal(self._seals.of_host(host), agent, challenge.probes, challenge.hash)
-            for host, agent in zip(hosts, agents[:, None], strict=True)
-        )
-        return np.array([digest_of(each.answer(challenge)) for each in seals], np.int64)
+        """By working, and agent."""
+        keys = [self._seals.pad_key(host) for host in self._fleet.host[agents].tolist()]
+        sums = challenge.sums(self._seals.rows(agents)[..., : challenge.probes])
+        pads = [[_pad(_keyed(key, challenge.hash)) for key in keys] for _ in sums]
+        return np.array([[*map(digest_of, working)] for working in sums + pads], np.int64)
 
 
 def seed_for(cell: int, seed: bytes) -> bytes:
@@ -230,6 +230,10 @@ def _keyed(key: bytes, data: bytes) -> bytes:
 
 def _salted(salt: bytes, value: int) -> bytes:
     return hash_of(salt + value.to_bytes(8, signed=True))
+
+
+def _pad(key: bytes) -> Ints:
+    return _drawn(b"pad" + key)
 
 
 def _drawn(seed: bytes) -> Ints:

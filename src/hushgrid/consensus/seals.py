@@ -52,9 +52,7 @@ class Seals:
         self._made_from = seal_key, announcement_digest
 
     def pad_key(self) -> bytes:
-        """For `proof`."""
-        seal_key, announcement_digest = self._made_from
-        return hmac.digest(seal_key, b"hushgrid pad 1\0" + announcement_digest, "sha256")
+        return _pad_key(*self._made_from)
 
     def of(self, agents: Index, columns: range) -> Ints:
         """A row for each agent."""
@@ -124,7 +122,7 @@ class PassSeals:
         """A few milliseconds' worth. Returns whether that is all."""
         if self._to_add:
             agents = self._to_add.pop()
-            rows = self._rows(agents)
+            rows = self.rows(agents)
             self._small_totals += rows.sum(axis=1)
             self.canary[agents], self.on_the_key[agents] = agreed(*rows[..., -2:]).T
         return not self._to_add
@@ -135,10 +133,13 @@ class PassSeals:
     def of_host(self, host: int) -> Seals:
         return Seals(self._key(host), self._digest)
 
+    def pad_key(self, host: int) -> bytes:
+        return _pad_key(self._key(host), self._digest)
+
     def totals(self, participants: Flags) -> Callable[[int], int]:
         """By column, once all are added up. Like the rest, it may raise `Miscounted`."""
         absent = self._pieces(self._on_small_host & ~participants)
-        small = self._small_totals - sum(self._rows(agents).sum(axis=1) for agents in absent)
+        small = self._small_totals - sum(self.rows(agents).sum(axis=1) for agents in absent)
         large = self.of(participants & ~self._on_small_host)
         return lambda column: int(agreed(*small[:, column] + [large.total(column) for _ in small]))
 
@@ -146,7 +147,7 @@ class PassSeals:
         listed = np.flatnonzero(agents).astype(np.int32)
         return [listed[first : first + _AGENTS_AT_ONCE] for first in range(0, len(listed), _AGENTS_AT_ONCE)]
 
-    def _rows(self, agents: Index) -> Ints:
+    def rows(self, agents: Index) -> Ints:
         """By working, agent and column. The two share only their keys, which the sealed canary checks."""
         blocks = _blocks(agents.repeat(_WORKINGS), self._columns)
         size = _WORKINGS * _BLOCK_BYTES * len(self._columns)
@@ -155,6 +156,11 @@ class PassSeals:
             for place, host in enumerate(self._fleet.host[agents].tolist())
         ]
         return _seals_from(b"".join(encrypted)).reshape(len(agents), _WORKINGS, -1).swapaxes(0, 1)
+
+
+def _pad_key(seal_key: bytes, announcement_digest: bytes) -> bytes:
+    """For `proof`."""
+    return hmac.digest(seal_key, b"hushgrid pad 1\0" + announcement_digest, "sha256")
 
 
 def _blocks(agents: Index, columns: range) -> memoryview:
