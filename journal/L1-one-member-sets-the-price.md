@@ -1,12 +1,45 @@
 # L1: one member that alters its software can set the price
 
-Status: open
+Status: partly fixed
 
 **How it showed.** One altered home added 5 GW below a price of its choice, and took it off above. Every record was fresh at that price, and nothing warned.
 
-**Cause.** Only a home's own host holds its bid to its rating. Everyone else sees the input under masks and a seal. The liar's canaries are true, and it makes [a checksum](H12-damage-that-spares-the-canaries.md) to match.
+**Cause.** Only a home's own host held its bid to its rating. Everyone else sees the input under masks and a seal. The liar's canaries are true, and it makes [a checksum](H12-damage-that-spares-the-canaries.md) to match.
 
-**Fix.** None ships. It needs a proof, or an opening, that bounds each home's input. An opening was built and tested, but it did not stand up to attack. A proof stops large lies, but has two faults of its own.
+**Fix.** [The inspection](../docs/protocol.md#the-inspection), at the third attempt. A home that has a rating and its own host proves that its input is within that rating, by the second attempt's proof, which shows nothing.
+It does so before the open rounds, so one that is silent by then has left no copy, and is evicted as safely as before. One that falls silent later is recovered, and devices keep their check of the price.
+
+A proof alone would not do, since a liar could prove one input and pass on another. So every agent also hands in its masked input, encrypted, and the total must be their sum. The key goes with its copy.
+Nobody proves twice: a home that loses an edge shows what it had committed to for that edge. Only a lie or damage leads to a repair.
+
+| tried | result |
+|---|---|
+| a liar of 5 GW, cheating in four ways under tree, gossip and cells; blaming an edge, also a dead neighbour's; silent at each step | left out of a fresh, right record, in the same pass |
+| lies of 20 MW as a relay, in a repair, or in what is handed in for a crashed neighbour | not counted |
+| a liar of 5 GW among 20 homes, on real processes | named and left out of all 8 intervals, which were fresh |
+| a liar of 20 MW among 50,000 simulated homes, with the standard faults | without ratings the price was 75 for 65. With them it was 64.5 to 65, and no crash caused a repair |
+| a lie in each new field, and dawdling in each new step | no further pass, and no other home left out |
+| 102 stories of mixed faults, with ratings as tight as the bids | no promise broken, and no honest proof failed, of 1,960. 328 intervals were fresh, against 340 without ratings, and 751 agents were left out of them, against 737. The faults fall at other moments, so the stories differ |
+| a home on a line of 285 to 500 kbit/s, or one that lags by 0.6 to 2.2 s | left out just as often as without ratings |
+
+**Cost,** only in a cell that has such a home. The protocol's messages changed.
+
+| | without ratings | with |
+|---|---|---|
+| steps of a pass | 3 | 5, and hosts wait for the auditor before the second |
+| 20 one-home hosts, on real processes (one run each, on a busy machine) | 0.32 s, 125 kB and 26 ms of CPU a home | 0.47 s, 170 kB and 39 ms |
+| 1,000 one-home hosts, simulated | 48 kB a home and pass | 77 kB, and 1.7 times the CPU |
+| 50,000 homes on 32 hosts, one of which has a single home | 6.5 kB | 8.9 kB, and 1.7 times the CPU |
+| the auditor's work for each one-home host, at 100 and at 880 probes | 17 and 130 µs | 74 and 380 µs. **For 400,000 that would be 30 and 150 s a pass,** of a deadline of 240. No such fleet was run |
+| a pass with one home that lags by 1.8 s | 5.5 s | 9.1 s. It has 2 s more in the inspection, or it would never get in |
+
+A home that dies in the two new steps is evicted, where it might have left its copy by then. And [N107](N107-a-late-report-brings-a-key.md) is new.
+
+**What is left.** A proof passes a lie of 7 to 14 times the rating, and up to 290 times if it rises and falls across the ladder (see the second attempt's table). That still sets a small fleet's price.
+A host of several agents proves nothing, nor does an agent with no rating. A liar that is caught costs devices that interval's check of the price, as any repair does. Two members that lie together were not tried.
+
+**What went wrong on the way.** At first the recovery asked everybody for their masked inputs. A home and the holder of its copy that crashed after their reports were then evicted, and operator and auditor had their total. Hence the encryption.
+All cells had one challenge, which a home in a faster cell could have told to a liar. Now each has its own.
 
 **The first attempt.** An inspection before every countersignature, after tree or gossip. Each host showed the sum of its sealed inputs at the record's two prices, under 400 kW of noise a link, which cancels over the cell.
 The auditor showed each host's seals under up to 5,000 kW of its own, once an interval and only for the exact set. A host beyond its ratings and the most that the noise can be was named, and kept out for a day.
@@ -36,7 +69,7 @@ So what it shows is uniform, whatever the bid and the rating, and nothing need b
 | the largest lie that a home of 100 kW gets through half of the time, of four shapes | 0.7 MW as a step, and 1.4 MW as a slope. One that rises and then falls reaches 7 MW at 100 probes, 19 MW at 880, and 29 MW on the whole grid |
 | cost | two more steps a pass, and again whenever a host is lost in them. At 1,000 one-home hosts, 94 kB a home and pass against 55. At 50,000 homes the simulator took twice as long |
 
-**Why that is not in.** Nobody else has attacked it yet, and its developer found two faults. Both come of evicting a home that crashes in mid-pass, which today is recovered from its copy. A liar would use that copy.
+**Why that is not in.** Its developer found two faults. Both come of evicting a home that crashes in mid-pass, which is otherwise recovered from its copy. A liar would use that copy.
 - **Operator and auditor together can read a home that crashes during the inspection,** by listening alone. The totals with it and without differ by its sealed input.
 - **Devices can't check the price once anybody has been evicted,** since their ratio still holds that home. At 50,000 homes under the standard faults, that was each of three intervals.
 
@@ -44,9 +77,8 @@ It also does not hold a host with an unrated agent, and a shared host gets its s
 
 **What would not do.** The total alone proves little: 400,000 homes of 100 kW may bid 40 GW, so a lie of 5 GW is well within it. An inspection only when the price moves would let a liar hold it still.
 
-**Left to try.** Have the proof come before the roll call. A home that crashes after it could then be recovered as it is today, and devices would keep their check.
-
-**Test.** `test_an_altered_home_moves_the_price_no_further_than_its_rating_allows`, in `tests/findings/test_h12_damaged_columns.py`, is expected to fail.
+**Test.** `test_an_altered_home_moves_the_price_no_further_than_its_rating_allows`, in `tests/findings/test_h12_damaged_columns.py`, failed before and now passes. `tests/findings/test_l1_false_power.py` has the attacks, and two cases of what is left, which are expected to fail.
+`tests/consensus/test_proof.py` checks that a proof shows nothing.
 
 **A generator's row.** A generator's host can also hand in a false row, with a checksum to match. The price stays right, but the record misstated that generator and `homes_kw` by any amount.
 The leader now holds each generator's line to its rating, and logs one that claims more (`test_a_false_row_for_a_generator_counts_only_up_to_its_rating_and_it_is_named`).

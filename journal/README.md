@@ -126,7 +126,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N92](N92-note-lost-or-too-old.md) | a host's unit lost its note at each restart, and a note from another boot was believed | fixed |
 | [N93](N93-setpoints-of-another-chain.md) | devices were told the setpoints of an old chain, or of a fork | fixed |
 | [N94](N94-ended-call-keeps-a-lock.md) | ending a call of `act` could leave the equipment's lock taken for ever | fixed |
-| [N107](N107-a-late-report-brings-a-key.md) | a late report brings the key to an evicted home's masked input | open |
+| [N107](N107-a-late-report-brings-a-key.md) | an inspection can show operator and auditor the total of a few more homes | open |
 | [N110](N110-a-false-receipt-in-a-repair.md) | a false receipt in a repair now raises the alarm too | open |
 | [N115](N115-no-cover-again-and-again.md) | a home whose neighbours stayed down was left out of every interval | fixed |
 | [N120](N120-other-types-of-number.md) | bids in other types of number came back from the journal as other bids | fixed |
