@@ -16,10 +16,11 @@ Nobody proves twice: a home that loses an edge shows what it had committed to fo
 |---|---|
 | a liar of 5 GW, cheating in four ways under tree, gossip and cells; blaming an edge, also a dead neighbour's; silent at each step | left out of a fresh, right record, in the same pass |
 | lies of 20 MW as a relay, in a repair, or in what is handed in for a crashed neighbour | not counted |
-| a liar of 5 GW among 20 homes, on real processes | named and left out of all 8 intervals, which were fresh |
+| a liar of 5 GW among 20 homes, on real processes | named and left out of all 8 intervals, which were fresh and right |
 | a liar of 20 MW among 50,000 simulated homes, with the standard faults | without ratings the price was 75 for 65. With them it was 64.5 to 65, and no crash caused a repair |
 | a lie in each new field, and dawdling in each new step | no further pass, and no other home left out |
-| 102 stories of mixed faults, with ratings as tight as the bids | no promise broken, and no honest proof failed, of 1,960. 328 intervals were fresh, against 340 without ratings, and 751 agents were left out of them, against 737. The faults fall at other moments, so the stories differ |
+| 293 stories of mixed faults, with ratings as tight as the bids | no promise broken, and no honest proof failed, of 5,310. 911 intervals were fresh, against 938 without ratings, and 2,002 agents were left out of them, against 2,043. More were stale by `deadline` (78 against 52) and fewer by `auditor_refused` (83 against 107), which was not traced. The faults fall at other moments, so the stories differ |
+| 409 older tests of crashes, lies, repairs, receipts and slow hosts, with ratings forced on | 7 failed. In four, a lie came to nothing, where the test wants a repair or an eviction. Three limit a pass's time by three steps |
 | a home on a line of 285 to 500 kbit/s, or one that lags by 0.6 to 2.2 s | left out just as often as without ratings |
 
 **Cost,** only in a cell that has such a home. The protocol's messages changed.
