@@ -4,9 +4,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from hushgrid.consensus import inputs, proof
 from hushgrid.consensus.checksum import checksums
 from hushgrid.consensus.inspection import decrypted_input
-from hushgrid.consensus.proof import Prover, in_range, pieces
+from hushgrid.consensus.proof import Prover, Shared, in_range, pieces
 from hushgrid.consensus.recovery import Fact
 from hushgrid.fleet.names import Peer
 from hushgrid.market.bids import Bids, Row
@@ -217,6 +218,48 @@ def test_nor_is_that_of_a_host_of_two_homes(monkeypatch):
     bids_falsely(monkeypatch, 5e6)
     (record,) = played(hosts=AGENTS - (LIAR.number < AGENTS)).ledger.records
     assert LIAR.number in record.left_out
+
+
+@pytest.mark.xfail(strict=True, reason="N410: two neighbours share the trials that they fail")
+def test_nor_is_that_of_a_home_whose_neighbour_helps(monkeypatch, passes):
+    """Only half of the trials show the lie. In every other one of those, their edge carries it across."""
+    played()
+    out = passes[0].graph.dst[passes[0].graph.src == LIAR.number].tolist()
+    pair = LIAR.number, next(each for each in out if each >= GENERATORS and out.count(each) == 1)
+    honest, shared, lies = inputs.responses, proofs.Proofs._shared, []
+
+    def lying(bids, agents, probes, *rest):
+        lies.append((probes < 78.0) * 5_000_000 * int(UNITS_PER_KW))
+        rows = honest(bids, agents, probes, *rest)
+        rows[:, : len(probes)] += lies[-1] * (agents[0] == LIAR.number)
+        return rows
+
+    class Bent(Shared):
+        def answer(self, challenge):
+            carried = challenge.sums(lies[-1])
+            carried[np.flatnonzero(carried)[::2]] = 0
+            return super().answer(challenge) - carried
+
+    def bending(own, at_sender, edges):
+        wiring = own._setting.wiring
+        far = (wiring.out if at_sender else wiring.into).neighbour[edges]
+        is_theirs = (wiring.agents[0] == pair[not at_sender]) & (far == pair[at_sender])
+        found = zip(shared(own, at_sender, edges), is_theirs, strict=True)
+        return [Bent(*each) if bent else each for each, bent in found]
+
+    class Noiseless(Prover):
+        def __init__(self, *arguments):
+            with monkeypatch.context() as patch:
+                patch.setattr(proof, "NOISE_RATINGS", 0)
+                super().__init__(*arguments)
+
+        def prove(self, challenge):
+            return self._open(np.ones(proof.TRIALS, np.bool_))
+
+    monkeypatch.setattr(inputs, "responses", lying)
+    monkeypatch.setattr(proofs.Proofs, "_shared", bending)
+    monkeypatch.setattr(proofs, "Prover", Noiseless)
+    assert played().ledger.records[0].price < 70
 
 
 # A true bid, and a lie in what it passes on.

@@ -55,7 +55,8 @@ RESEND_GROWTH = 1.3
 LONGEST_RESEND_S = 5.0
 LEDGER_RETRY_S = 0.2
 AUDITOR_ANSWERS_WITHIN_S = 1.0  # or health says that it does not, and it is pinged
-SEALS_S_A_HOST = 5e-5  # and so much more
+SEALS_S_A_HOST = 5e-5  # and so much more ...
+DIGEST_S_A_PROVER = 2e-4  # ... and for an inspection, whose digests took 80 microseconds each at 78 probes
 
 # The leader, between passes.
 

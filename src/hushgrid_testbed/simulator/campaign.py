@@ -148,6 +148,7 @@ class Nemesis:
 
     def _moment(self, peer: Peer, name: str) -> None:
         cluster, now = self._cluster, self._cluster.network.now
+        kind = name.replace("Commitment", "")  # an inspection's messages are no `Commit`
         self._open = [(note, ends_at) for note, ends_at in self._open if now < ends_at]
         newest_gate = cluster.setup.timetable.interval_at(EPOCH + now) or 0
         for note, _ in self._open:  # while the market is down, gates close that have no record yet
@@ -155,7 +156,7 @@ class Nemesis:
         if peer.role == "host" and self._draw.random() < 0.01:
             self._snapshots[peer] = dict(cluster.disks[peer].entries)
         chance = (
-            0.12 if "appending" in name else 0.02 if any(rare in name for rare in _RARE_MOMENTS) else 0.001
+            0.12 if "appending" in name else 0.02 if any(rare in kind for rare in _RARE_MOMENTS) else 0.001
         )
         if self._left and cluster.interval < _INTERVALS - 1 and self._draw.random() < chance:
             self._left -= 1
@@ -163,7 +164,7 @@ class Nemesis:
             strike = self._draw.choice(self._strikes(peer))
             if peer.role != "auditor" and self._more.random() < self._more_often:
                 strike = self._damage_disk if peer.role == "host" else self._lose_quorum
-                if "appending" in name or "Commit" in name:
+                if "appending" in name or "Commit" in kind:
                     strike, seconds = (
                         self._more.choice([self._lose_quorum, self._pause, self._partition]),
                         _OUTAGE_S,

@@ -73,6 +73,8 @@ class CellSumming:
             self.canary_seals = m.view(request.canary_seals, np.int64)
             self.current.keys = m.view(request.keys, np.int64) if request.keys else None
             self._challenge = request.seed, m.view(request.seal_digests, np.int64)
+            if request.seed:  # the auditor may have taken long, and the leader's patience runs from now
+                self.exchange.move_deadline(request.deadline_in_s)
 
     def advance(self) -> None:
         gossiping = self.phase.now is CellPhase.OPEN_ROUNDS and self.current.announce.consensus == "gossip"

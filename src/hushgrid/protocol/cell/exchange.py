@@ -108,6 +108,9 @@ class Exchange:
         self._step = _Step(requests, enter, wait, earliest_at, self._context.now() - self._began_at)
         self._send(requests, hurry=False)
 
+    def move_deadline(self, in_s: float) -> None:
+        self._deadline_in_s = self._context.now() - self._began_at + in_s
+
     def hurry(self) -> None:
         """The missing are late from now on."""
         if self._step:

@@ -6,6 +6,7 @@ answers a repeated request the same way.
 
 from typing import TypeVar
 
+from hushgrid.consensus.proof import provers
 from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
@@ -54,6 +55,7 @@ class AuditorLink:
         """Until it is answered."""
         self._reply: m.AuditReply | None = None
         self._asked_at = context.now()
+        self._digests_s = 0.0
         self._again = Resend()
         self._refusal: m.AuditRefusalReason | None = None
         """Of the latest request, unless it has since been granted."""
@@ -93,6 +95,8 @@ class AuditorLink:
 
     def ask(self, request: m.AuditRequest) -> None:
         self._request = request
+        digests = provers(self._membership.fleet).sum() if isinstance(request, m.AskCanarySeals) else 0
+        self._digests_s = timeouts.DIGEST_S_A_PROVER * int(digests)
         self._reply = self._refusal = None
         self._asked_at = self._context.now()
         self._again = Resend()
@@ -159,8 +163,9 @@ class AuditorLink:
         self._unanswered = False
 
     def _waited_s(self) -> float:
-        """Beyond what adding up the hosts' seals may take."""
-        return self._context.now() - self._asked_at - timeouts.SEALS_S_A_HOST * self._membership.fleet.hosts
+        """Beyond what adding up the hosts' seals, and an inspection's digests, may take."""
+        work_s = timeouts.SEALS_S_A_HOST * self._membership.fleet.hosts + self._digests_s
+        return self._context.now() - self._asked_at - work_s
 
     def _check(self, request: m.AuditRequest, reply: m.AuditReply) -> None:
         """Devices would hold on a record whose countersignature they can't verify."""
