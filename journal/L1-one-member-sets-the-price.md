@@ -19,7 +19,7 @@ Nobody proves twice: a home that loses an edge shows what it had committed to fo
 | a liar of 5 GW among 20 homes, on real processes | named and left out of all 8 intervals, which were fresh and right |
 | a liar of 20 MW among 50,000 simulated homes, with the standard faults | without ratings the price was 75 for 65. With them it was 64.5 to 65, and no crash caused a repair |
 | a lie in each new field, and dawdling in each new step | no further pass, and no other home left out |
-| 293 stories of mixed faults, with ratings as tight as the bids | no promise broken, and no honest proof failed, of 5,310. 911 intervals were fresh, against 938 without ratings, and 2,002 agents were left out of them, against 2,043. More were stale by `deadline` (78 against 52) and fewer by `auditor_refused` (83 against 107), which was not traced. The faults fall at other moments, so the stories differ |
+| 293 stories of mixed faults, with ratings as tight as the bids | no promise broken, and no honest proof failed, of 5,310. 911 intervals were fresh, against 938 without ratings, and 2,002 agents were left out of them, against 2,043. More were stale by `deadline` (78 against 52) and fewer by `auditor_refused` (83 against 107). The faults fall at other moments, so the stories differ: see the independent attack, below |
 | 409 older tests of crashes, lies, repairs, receipts and slow hosts, with ratings forced on | 7 failed. In four, a lie came to nothing, where the test wants a repair or an eviction. Three limit a pass's time by three steps |
 | a home on a line of 285 to 500 kbit/s, or one that lags by 0.6 to 2.2 s | left out just as often as without ratings |
 
@@ -37,7 +37,12 @@ Nobody proves twice: a home that loses an edge shows what it had committed to fo
 A home that dies in the two new steps is evicted, where it might have left its copy by then. And [N107](N107-a-late-report-brings-a-key.md) is new.
 
 **What is left.** A proof passes a lie of 7 to 14 times the rating, and up to 290 times if it rises and falls across the ladder (see the second attempt's table). That still sets a small fleet's price.
-A host of several agents proves nothing, nor does an agent with no rating. A liar that is caught costs devices that interval's check of the price, as any repair does. Two members that lie together were not tried.
+A host of several agents proves nothing, nor does an agent with no rating. A liar that is caught costs devices that interval's check of the price, as any repair does. Two neighbours together can claim anything ([N410](N410-two-neighbours-share-a-lie.md)).
+
+**An independent attack** found N410, [N411](N411-a-slow-inspection.md) and [N412](N412-five-steps-in-the-time-for-three.md). By reading, it found no way for one home to pass a large lie, to stop the market or to have another thrown out, and no leak beyond N107.
+On real processes, three of 16 homes were killed or paused in each of 24 intervals. All were fresh and right, with no healthy home left out, but took 3.7 s on average, against 1.6 s without ratings. The pass is longer, so more of the blows fell in it.
+The extra `deadline` records came from the campaign itself. It aims its outages of 70 s at messages with `Commit` in their names, and so hit the inspection's too. Without that, 244 stories had 44 against 41.
+The testbed's fleets have no ratings unless a test gives them. So its campaign, benchmarks and privacy results are all without the inspection, which `init`'s default rating turns on.
 
 **What went wrong on the way.** At first the recovery asked everybody for their masked inputs. A home and the holder of its copy that crashed after their reports were then evicted, and operator and auditor had their total. Hence the encryption.
 All cells had one challenge, which a home in a faster cell could have told to a liar. Now each has its own.

@@ -247,6 +247,9 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N401](N401-large-packets-to-the-ledger.md) | a leader that could not get large packets to etcd kept the lead | partly fixed |
 | [N402](N402-slewed-clocks.md) | after NTP slewed a clock, right clocks were called wrong for hours | fixed |
 | [N403](N403-a-long-wait-for-the-first-gate.md) | after a long wait for the first gate, hosts found its record too late | fixed |
+| [N410](N410-two-neighbours-share-a-lie.md) | two neighbours can get any lie through the inspection | open |
+| [N411](N411-a-slow-inspection.md) | nothing allowed for the time that the auditor's digests take | fixed |
+| [N412](N412-five-steps-in-the-time-for-three.md) | in an inspected cell, a very slow host of several agents is always left out | open |
 | [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
 | [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |
 | [T3](T3-fragile-tests.md) | other tests that failed now and then | fixed |

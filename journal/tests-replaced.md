@@ -234,3 +234,13 @@ By their author. They still need somebody else's review.
 | N422's `through_sunset`, which is expected to fail | Its stand-in now says that it gives no state. It asks the same, and still fails |
 | N423's `does_not_hold_up_the_adapters`, which was expected to fail | It gave a tick one second by the clock, which a busy machine can miss. Now three bids and ticks must return while the model still hangs, and the waits that they ask for must add up to one second at most |
 | `SimulatedInverter` | It gives its state: running, or sleeping when it has no sun |
+## A review of the inspection's changes (L1)
+
+By an independent tester.
+
+| test | verdict |
+|---|---|
+| `test_an_altered_home_moves_the_price_no_further_than_its_rating_allows` | Only its mark as expected to fail has gone. It fails without the inspection |
+| `_some`, in the testbed's faults | As strict. It keeps each key with its row, and drops or repeats the same rows as before |
+| the transcript's decoder | Stricter: attacks get every masked input whose key reached the operator, however late. It leaves out the edges that a prover shows one by one in a repair (`given_up`), so it may count too few exposures there |
+| the campaign's moments, changed by that tester | An inspection's messages no longer count as a `Commit`. No story without ratings has them, so none changes |
