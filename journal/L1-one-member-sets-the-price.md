@@ -41,6 +41,7 @@ A host of several agents proves nothing, nor does an agent with no rating. A lia
 
 **An independent attack** found N410, [N411](N411-a-slow-inspection.md) and [N412](N412-five-steps-in-the-time-for-three.md). By reading, it found no way for one home to pass a large lie, to stop the market or to have another thrown out, and no leak beyond N107.
 On real processes, three of 16 homes were killed or paused in each of 24 intervals. All were fresh and right, with no healthy home left out, but took 3.7 s on average, against 1.6 s without ratings. The pass is longer, so more of the blows fell in it.
+With 5% of packets lost, 22 intervals left nobody out. The outside check's `storm_street` (200 s) and `false_power` lanes were kept.
 The extra `deadline` records came from the campaign itself. It aims its outages of 70 s at messages with `Commit` in their names, and so hit the inspection's too. Without that, 244 stories had 44 against 41.
 The testbed's fleets have no ratings unless a test gives them. So its campaign, benchmarks and privacy results are all without the inspection, which `init`'s default rating turns on.
 
