@@ -195,23 +195,26 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N290](N290-slow-to-report-in-an-outage.md) | after a restart in an outage, a device that is slow to report goes unsteered until the next deadline | fixed |
 | [N291](N291-restart-before-a-deadline-in-an-outage.md) | a home that restarts between a gate and its deadline holds nothing until that deadline | fixed |
 | [N292](N292-homes-that-sit-out-add-up.md) | homes that lack cover add up over an interval's openings, to more than 0.5% | open |
-| [N310](N310-old-journal-says-who-is-out.md) | a hold took from an old journal whether a generator was out | fixed |
-| [N311](N311-equipment-alters-its-arguments.md) | custom equipment that altered its setpoints in place changed what the host held | fixed |
-| [N350](N350-a-line-swallows-a-row.md) | a damaged line in `bids.csv` swallowed the next agent's row | partly fixed |
-| [N351](N351-nulls-in-parquet.md) | a null in a dictionary column of `bids.parquet` was read as another row's value | fixed |
-| [N352](N352-told-in-other-types.md) | equipment whose `told` used other types of number kept its host from starting | fixed |
 | [N300](N300-late-sealed-totals.md) | a deposed leader's sealed totals could replace its successor's | fixed |
 | [N301](N301-slow-etcd-disks.md) | with slow disks, no write to etcd was ever confirmed | fixed |
 | [N302](N302-a-claim-signed-again.md) | one host and a replaced key could alter the details of a claim | fixed |
-| [N380](N380-a-restart-ends-sitting-out.md) | a home that sat out went back to its old setpoints when it restarted | fixed |
-| [N381](N381-equipment-says-who-is-out.md) | after a boot on an old disk, a hold started a generator that was out | partly fixed |
-| [N382](N382-an-earlier-hold-undoes-a-cut.md) | after a restart in an outage, the hold of the interval before undid a gate's cut | fixed |
-| [N383](N383-erased-flash-swallows-a-row.md) | a block of 0xFF in `bids.csv` swallowed the next agent's row | fixed |
-| [N384](N384-recover-drops-a-repeated-option.md) | `recover` used only the last `--certificate` or `--directory` | fixed |
-| [N450](N450-a-concentrators-moves.md) | one altered concentrator stopped the market, by what it said of the cells' moves | fixed |
-| [N451](N451-a-concentrators-votes.md) | the leader believes any concentrator's count of any cell's votes | partly fixed |
-| [N452](N452-a-column-twice.md) | a bid file with a column twice was misread, or failed with no `problems.txt` | fixed |
-| [N453](N453-told-names-a-device-twice.md) | a `told` that named a device twice was believed | fixed |
+| [N310](N310-old-journal-says-who-is-out.md) | a hold took from an old journal whether a generator was out | fixed |
+| [N311](N311-equipment-alters-its-arguments.md) | custom equipment that altered its setpoints in place changed what the host held | fixed |
+| [N340](N340-a-suspended-machine.md) | a host that had been suspended took an old record as fresh | fixed |
+| [N341](N341-a-suspended-home.md) | after a suspension, old setpoints stayed fresh, and bids were late or from old readings | fixed |
+| [N342](N342-left-out-after-a-suspension.md) | after a suspension, a host or a whole cell seemed to have a wrong clock | fixed |
+| [N343](N343-a-suspended-console.md) | a console that had been suspended kept the old time for two records | fixed |
+| [N344](N344-resumed-with-the-old-time.md) | a machine that resumes with its wall clock behind takes an old record as fresh | open |
+| [N350](N350-a-line-swallows-a-row.md) | a damaged line in `bids.csv` swallowed the next agent's row | partly fixed |
+| [N351](N351-nulls-in-parquet.md) | a null in a dictionary column of `bids.parquet` was read as another row's value | fixed |
+| [N352](N352-told-in-other-types.md) | equipment whose `told` used other types of number kept its host from starting | fixed |
+| [N360](N360-revoked-on-a-new-cluster.md) | a new or rebuilt etcd cluster let a revoked coordinator back in | partly fixed |
+| [N361](N361-an-excerpt-passes-for-a-record.md) | with cells, `verify` and `restore` passed a record whose lists had been emptied | fixed |
+| [N362](N362-damaged-lists-in-the-newest-record.md) | with cells, a flipped bit in the newest SQLite record's lists stopped the market | fixed |
+| [N363](N363-restore-into-a-damaged-ledger.md) | `restore` into a damaged ledger reported success | fixed |
+| [N364](N364-restore-under-another-zlib.md) | with cells, a restore that went on under another zlib said that the histories differ | fixed |
+| [N365](N365-a-backup-loses-its-posts.md) | some flipped bits in a backup dropped its posts without a word | fixed |
+| [N366](N366-a-lost-order-comes-back.md) | a lost control took effect when an old backup was restored, however late | partly fixed |
 | [N370](N370-new-terms-in-mid-clearing.md) | new terms in mid-clearing left every home of a fresh record without a setpoint | fixed |
 | [N371](N371-a-record-after-the-hold.md) | a record that came after the deadline's hold was cut to a second bid, and called fresh | fixed |
 | [N372](N372-a-transaction-that-outlives-the-stay.md) | a car that came back was held at 0 A, if its charger kept the transaction | fixed |
@@ -219,30 +222,14 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N374](N374-a-lone-generators-envelope.md) | a home with only a generator was commanded past its envelope in a long shortage | fixed |
 | [N375](N375-a-cars-share-of-the-time.md) | a car below its least current had its share of the time again with each command | fixed |
 | [N376](N376-relays-open-without-a-broker.md) | an outage of the home's broker short-cycled an SG-Ready pump | fixed |
-| [N420](N420-unplugged-at-a-limit-of-zero.md) | a car that was unplugged at a limit of zero was held there when it came back | fixed |
-| [N421](N421-a-clock-over-a-day-slow.md) | a charger whose clock was over a day slow ignored its profiles, and nothing said so | fixed |
-| [N422](N422-held-at-zero-through-sunset.md) | an inverter that is held at zero goes on offering sun that has gone | partly fixed |
-| [N423](N423-a-model-that-hangs.md) | an owner's own model that hangs stops every device of its home | fixed |
-| [N340](N340-a-suspended-machine.md) | a host that had been suspended took an old record as fresh | fixed |
-| [N341](N341-a-suspended-home.md) | after a suspension, old setpoints stayed fresh, and bids were late or from old readings | fixed |
-| [N342](N342-left-out-after-a-suspension.md) | after a suspension, a host or a whole cell seemed to have a wrong clock | fixed |
-| [N343](N343-a-suspended-console.md) | a console that had been suspended kept the old time for two records | fixed |
-| [N344](N344-resumed-with-the-old-time.md) | a machine that resumes with its wall clock behind takes an old record as fresh | open |
+| [N380](N380-a-restart-ends-sitting-out.md) | a home that sat out went back to its old setpoints when it restarted | fixed |
+| [N381](N381-equipment-says-who-is-out.md) | after a boot on an old disk, a hold started a generator that was out | partly fixed |
+| [N382](N382-an-earlier-hold-undoes-a-cut.md) | after a restart in an outage, the hold of the interval before undid a gate's cut | fixed |
+| [N383](N383-erased-flash-swallows-a-row.md) | a block of 0xFF in `bids.csv` swallowed the next agent's row | fixed |
+| [N384](N384-recover-drops-a-repeated-option.md) | `recover` used only the last `--certificate` or `--directory` | fixed |
 | [N390](N390-a-revocation-dated-ahead.md) | after a revocation by a fast clock, the node could not come back | fixed |
 | [N391](N391-recover-reads-one-option.md) | `recover` read only the last of several `--certificate` options | fixed |
 | [N392](N392-a-slow-clock-ends-a-key-too-soon.md) | an authority whose clock was behind withdrew true records | partly fixed |
-| [N440](N440-a-clock-over-a-month-slow.md) | an authority whose clock was over a month slow still ended a key too soon | fixed |
-| [N441](N441-a-clock-that-keeps-jumping.md) | a leader whose clock keeps jumping stops the market | open |
-| [N360](N360-revoked-on-a-new-cluster.md) | a new or rebuilt etcd cluster let a revoked coordinator back in | fixed |
-| [N360](N360-revoked-on-a-new-cluster.md) | a new or rebuilt etcd cluster let a revoked coordinator back in | partly fixed |
-| [N361](N361-an-excerpt-passes-for-a-record.md) | with cells, `verify` and `restore` passed a record whose lists had been emptied | fixed |
-| [N362](N362-damaged-lists-in-the-newest-record.md) | with cells, a flipped bit in the newest SQLite record's lists stopped the market | fixed |
-| [N363](N363-restore-into-a-damaged-ledger.md) | `restore` into a damaged ledger reported success | fixed |
-| [N364](N364-restore-under-another-zlib.md) | with cells, a restore that went on under another zlib said that the histories differ | fixed |
-| [N365](N365-a-backup-loses-its-posts.md) | some flipped bits in a backup dropped its posts without a word | fixed |
-| [N366](N366-a-lost-order-comes-back.md) | a lost control took effect when an old backup was restored, however late | fixed |
-| [N430](N430-a-slow-liar-beside-a-generator.md) | one slow liar got its whole cell left out, if that cell had a generator | fixed |
-| [N366](N366-a-lost-order-comes-back.md) | a lost control took effect when an old backup was restored, however late | partly fixed |
 | [N400](N400-slow-disk-after-an-outage.md) | after a long outage, a host with a slow disk stayed out for up to an hour | fixed |
 | [N401](N401-large-packets-to-the-ledger.md) | a leader that could not get large packets to etcd kept the lead | partly fixed |
 | [N402](N402-slewed-clocks.md) | after NTP slewed a clock, right clocks were called wrong for hours | fixed |
@@ -250,6 +237,17 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N410](N410-two-neighbours-share-a-lie.md) | two neighbours can get any lie through the inspection | open |
 | [N411](N411-a-slow-inspection.md) | nothing allowed for the time that the auditor's digests take | fixed |
 | [N412](N412-five-steps-in-the-time-for-three.md) | in an inspected cell, a very slow host of several agents is always left out | open |
+| [N420](N420-unplugged-at-a-limit-of-zero.md) | a car that was unplugged at a limit of zero was held there when it came back | fixed |
+| [N421](N421-a-clock-over-a-day-slow.md) | a charger whose clock was over a day slow ignored its profiles, and nothing said so | fixed |
+| [N422](N422-held-at-zero-through-sunset.md) | an inverter that is held at zero goes on offering sun that has gone | partly fixed |
+| [N423](N423-a-model-that-hangs.md) | an owner's own model that hangs stops every device of its home | fixed |
+| [N430](N430-a-slow-liar-beside-a-generator.md) | one slow liar got its whole cell left out, if that cell had a generator | fixed |
+| [N440](N440-a-clock-over-a-month-slow.md) | an authority whose clock was over a month slow still ended a key too soon | fixed |
+| [N441](N441-a-clock-that-keeps-jumping.md) | a leader whose clock keeps jumping stops the market | open |
+| [N450](N450-a-concentrators-moves.md) | one altered concentrator stopped the market, by what it said of the cells' moves | fixed |
+| [N451](N451-a-concentrators-votes.md) | the leader believes any concentrator's count of any cell's votes | partly fixed |
+| [N452](N452-a-column-twice.md) | a bid file with a column twice was misread, or failed with no `problems.txt` | fixed |
+| [N453](N453-told-names-a-device-twice.md) | a `told` that named a device twice was believed | fixed |
 | [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
 | [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |
 | [T3](T3-fragile-tests.md) | other tests that failed now and then | fixed |

@@ -22,3 +22,10 @@ And with the protocol's version 8, in which hosts are asked about every record, 
 | 3d388dd | 1.89 to 1.91 s | 2.19 s | about 2% more, which is within the runs' spread |
 
 Those fleets are on large hosts. That round was not timed where each home is a host. None of this has been timed at 400,000 homes.
+
+With N290 to N403, but before the proof of [L1](L1-one-member-sets-the-price.md), which has its own figures, likewise:
+
+| commit | median clearing | worst interval | CPU |
+|---|---|---|---|
+| fd8d51c | 1.92 to 1.99 s | 2.67 s | |
+| 61dc837 | 1.86 to 2.07 s | 2.31 s | the same, within the runs' spread |
