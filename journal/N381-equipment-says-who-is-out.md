@@ -11,7 +11,7 @@ One that was out, on an old disk or on none, was told 3 kW. One that had been pu
 
 **A second fix.** `setpoints.csv` had no such list, so a gateway's generator was still started. The file now ends with a `switched_off` column, which the host reads back. A file without it is read as before.
 
-**Test.** `test_n381_*` in `tests/findings/test_n380_to_n383_what_is_taken_up.py`. Four cases failed before the first fix, and two more before the second. The second was run only in the simulator, with a real file.
+**Test.** `test_n381_*` in `tests/findings/test_n380_to_n383_what_is_taken_up.py`. Four cases failed before the first fix, and two more before the second.
 
 **What is left.** Custom equipment whose `told` leaves `switched_off` empty, against [its contract](../docs/deployment.md). A generator that was taken out since the copy is then held at its least output. That case is expected to fail.
 It is the same with a gateway's folder that was put back too ([W16](W16-old-and-lost-disks.md)), or whose file has no row for that generator.
@@ -20,3 +20,5 @@ It is the same with a gateway's folder that was put back too ([W16](W16-old-and-
 If it took every generator at zero to be out, an idle one would never expire, nor keep to a least output that it gains.
 
 **Cost.** `setpoints.csv` has one more column, at the end.
+
+An independent attack ran the second fix on real processes. A generator that was out stayed at zero after a boot on an old disk. A host with no journal held from a `setpoints.csv` of the last release.

@@ -14,3 +14,7 @@ A record that moves no device waits for the next that is queued, and up to 64 en
 **Cost.** A journal's file can hold several intervals, which an earlier release can't read. Damage to such a file loses all of its entries on that host.
 A host may say that it has an old record before that is on disk, as with a full disk.
 A file takes at most 4 MB of them, so a host of many thousands of homes gains less.
+
+An independent attack killed a host with a slow disk 86 times during a catch-up, on real processes. Most kills were followed by a power cut, made by tearing the last draft and removing links.
+No saved entry was lost, nor the grant of any record that needed it. It found [N470](N470-a-sync-for-each-entry-at-a-restart.md). Hosts also held from journals that the last release had written.
+By reading, a newest record that comes too late makes devices hold just before the run is saved. A power cut then leaves the journal as if those records had not come.

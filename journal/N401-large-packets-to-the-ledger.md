@@ -17,3 +17,5 @@ In the tester's case, with a deadline of 12 s, one interval was stale where five
 **Test.** `tests/findings/test_n401_large_packets_to_the_ledger.py`. What is left is expected to fail.
 
 **Cost.** If no coordinator can write a fresh record, they take turns at the lead until the deadline.
+
+An independent review read the fix, and saw its tests fail without it. It found nothing, but ran no new case.

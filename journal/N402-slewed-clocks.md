@@ -17,3 +17,5 @@ One whose clock seems wrong is sent one every half period.
 **Test.** `tests/findings/test_n402_n403_slewed_clocks.py`. The tester's cases were run again: after the slew, all 10 intervals had everyone.
 
 **Cost.** A field each in `Acted`, `Orders` and `CellStates`. While the leader or a concentrator is slewed, its hosts get a message and send one every minute at the default period.
+
+An independent review read the fix, and saw its tests fail without it. It found nothing, but ran no new case.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `waited_long` in `tests/findings/test_n402_n403_slewed_clocks.py`.
 
 **Cost.** That message and its answer, only while there are no records.
+
+An independent review read the fix, and saw its tests fail without it. It found nothing, but ran no new case.

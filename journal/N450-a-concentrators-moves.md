@@ -15,3 +15,5 @@ A liar can still hand cells to another live concentrator. Doing so every 0.3, 7 
 **Test.** `test_n450_*` in `tests/findings/test_n450_n451_an_altered_concentrator.py`. Three failed before. False values in a concentrator's other fields were not tried.
 
 **Cost.** If only the concentrator that got a cell remembers the move, a new leader has to find the cut again, as for one that no leader has seen.
+
+An independent attack killed a concentrator and the leader together, on real processes. That cost one interval. It tried no new lie.

@@ -19,3 +19,5 @@ With the auditor up, false refusals cost nothing.
 **Test.** `test_n451_*` in `tests/findings/test_n450_n451_an_altered_concentrator.py`. The one for false grants is expected to fail.
 
 **Cost.** None seen.
+
+An independent attack killed the auditor of a fleet in cells, on real processes. Stale records went on by the hosts' grants. It tried no new lie.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `test_n452_*` in `tests/findings/test_n452_n453_named_twice.py`. Fourteen cases failed before.
 
 **Cost.** A CSV file that repeats such a column with the same values is now refused too.
+
+An independent attack gave a real host a CSV file with a column twice. `problems.txt` named the column, and the mended file cleared.

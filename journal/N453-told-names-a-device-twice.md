@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `test_n453_*` in `tests/findings/test_n452_n453_named_twice.py`. Both cases failed before.
 
 **Cost.** None seen.
+
+An independent review read the fix, and saw its tests fail without it. It found nothing, but ran no new case.

@@ -248,6 +248,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N451](N451-a-concentrators-votes.md) | the leader believes any concentrator's count of any cell's votes | partly fixed |
 | [N452](N452-a-column-twice.md) | a bid file with a column twice was misread, or failed with no `problems.txt` | fixed |
 | [N453](N453-told-names-a-device-twice.md) | a `told` that named a device twice was believed | fixed |
+| [N470](N470-a-sync-for-each-entry-at-a-restart.md) | after a catch-up, a host with a slow disk took minutes to restart | fixed |
 | [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
 | [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |
 | [T3](T3-fragile-tests.md) | other tests that failed now and then | fixed |

@@ -244,3 +244,11 @@ By an independent tester.
 | `_some`, in the testbed's faults | As strict. It keeps each key with its row, and drops or repeats the same rows as before |
 | the transcript's decoder | Stricter: attacks get every masked input whose key reached the operator, however late. It leaves out the edges that a prover shows one by one in a repair (`given_up`), so it may count too few exposures there |
 | the campaign's moments, changed by that tester | An inspection's messages no longer count as a `Commit`. No story without ratings has them, so none changes |
+## Changes for N381, N400 to N403 and N450 to N453
+
+Reviewed by an independent tester. Each fix has a test that fails without it.
+
+| test | verdict |
+|---|---|
+| `test_setpoints_are_written_out` | As strict. It still compares every cell, and has one more column |
+| `test_n381_equipment_outranks_an_old_journal_on_who_is_out` | As strict. It has three more cases, and the others are unchanged |

@@ -67,6 +67,21 @@ def test_a_run_takes_one_sync_and_outlasts_a_power_loss(monkeypatch, tmp_path):
         journal.load("record", 5)
 
 
+@pytest.mark.parametrize("keep", [2, None], ids=["some were pruned", "power was lost"])
+def test_n470_a_restart_takes_no_sync_for_each_entry_of_a_run(monkeypatch, tmp_path, keep):
+    journal, syncs = FileJournal(tmp_path, keep), []
+    journal.save_run(RUN)
+    journal.save("record", 5, b"newest")
+    if keep is None:
+        shutil.rmtree(tmp_path / "setpoints")
+    monkeypatch.setattr(os, "fsync", syncs.append)
+    journal = FileJournal(tmp_path, keep)
+    journal.prepare()
+
+    assert len(syncs) == 2  # the folder and the run
+    assert [journal.load(kind, 4) for kind in ("setpoints", "record")] == [b"setpoints 4", b"record 4"]
+
+
 @pytest.mark.parametrize(("most_bytes", "saved"), [(1, 1), (30, 3)])
 def test_a_run_is_cut_short_if_it_is_large(monkeypatch, tmp_path, most_bytes, saved):
     monkeypatch.setattr(journals, "_MOST_BYTES_IN_A_RUN", most_bytes)

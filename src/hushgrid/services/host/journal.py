@@ -13,6 +13,7 @@ import shutil
 from collections import deque
 from collections.abc import Sequence
 from contextlib import suppress
+from functools import cache
 from itertools import accumulate
 from pathlib import Path
 from typing import Literal, Protocol, get_args
@@ -155,10 +156,11 @@ class FileJournal:
         for draft in drafts:
             with suppress(Damaged):
                 newest |= {name: (draft, data) for name, data in _read(draft).items()}
+        sync_once = cache(sync)  # a run has dozens of entries
         for (kind, interval), (draft, data) in newest.items():
             with suppress(Damaged):
                 if self.load(kind, interval) != data:
-                    sync(draft)
+                    sync_once(draft)
                     self._link(draft, kind, interval)
 
     def _retire_drafts(self) -> None:
