@@ -28,7 +28,7 @@ The forced case no longer breaks `never_late`. It still breaks `stale_on_time`, 
 A host whose clock jumps sits out while no two of the market's three clocks agree. If it jumps between a record's arrival and the act, that setpoint is stale.
 [N341](N341-a-suspended-home.md) to [N344](N344-resumed-with-the-old-time.md) have the rest.
 
-**An independent attack** set the clocks of each role to and fro in the simulator, and the leader's on real processes. It found no wrong answer and no early record, but one clock can now stop the market: [N441](N441-a-clock-that-keeps-jumping.md).
+**An independent attack** set the clocks of each role to and fro in the simulator, and the leader's on real processes. It found no wrong answer and no early record, but one clock could stop the market: [N441](N441-a-clock-that-keeps-jumping.md), since fixed.
 The outside check kept `clocks` and `boot_clock`. It ran `clock_at_the_act` three times, on a busy machine. The first broke D9: an interval was stale after the home had reported in its pass.
 Passes in two other lanes were slow in the same seconds, so a stall of the machine is the likely cause, but that was not shown. The second broke nothing but had full cores, and the third was kept.
 Three of the nine steps just after a commit cost the home that interval's setpoint, which is the cost named above.

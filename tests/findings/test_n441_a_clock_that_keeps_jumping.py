@@ -1,15 +1,21 @@
-"""N441: a jump of the wall clock restarts a leader or a concentrator, so one in every pass stops them."""
+"""N441: a jump of the wall clock restarted a leader or a concentrator, so one in every pass stopped them."""
+
+from functools import partial
 
 import pytest
 
-from tests.findings.simulated import outcomes
-from tests.findings.test_n340_to_n344_a_suspended_machine import EVERYONE, in_cells
+from tests.findings.simulated import LEADER, once_at, outcomes
+from tests.findings.test_n340_to_n344_a_suspended_machine import (
+    EVERYONE,
+    HOST,
+    Machines,
+    in_cells,
+    play_a_suspension,
+)
 from tests.findings.wrong_clocks import Clocks, gate_s
 
-STILL_OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="N441: no pass is ever finished")
 
-
-@pytest.mark.parametrize("by_s", [0.5, pytest.param(30.0, marks=STILL_OPEN)])
+@pytest.mark.parametrize("by_s", [0.5, 30.0, -30.0])
 @pytest.mark.parametrize("role", ["coordinator", "concentrator"])
 def test_a_clock_that_is_set_to_and_fro_costs_nobody_an_interval(monkeypatch, role, by_s):
     clocks = Clocks(monkeypatch, 2, **({"coordinators": 2} if role == "coordinator" else in_cells()))
@@ -26,3 +32,45 @@ def test_a_clock_that_is_set_to_and_fro_costs_nobody_an_interval(monkeypatch, ro
     clocks.cluster.on_moment = in_each_pass
     clocks.play_to(gate_s(1.95))
     assert struck and outcomes(clocks.cluster) == [EVERYONE] * 2
+
+
+@pytest.mark.parametrize("every_s", [0.3, 1.0])
+@pytest.mark.parametrize("who", ["the leader", "concentrators"])
+def test_nor_does_one_that_never_rests(monkeypatch, who, every_s):
+    machines = Machines(monkeypatch, 3, **in_cells())
+    for jump in range(int(40 / every_s)):
+        machines.play_to(gate_s(0.5) + jump * every_s)
+        machines.step(machines.named(who), 30.0 * (jump % 2))
+    machines.step(machines.named(who), 0.0)
+    assert machines.finish() == []
+    assert outcomes(machines.cluster) == [EVERYONE] * 3
+
+
+@pytest.mark.parametrize("moment", ["sending RollCall", "sending Commit", 0.9])
+@pytest.mark.parametrize(
+    "who", ["the leader", "the servers and a host", "concentrators", "a concentrator and a host", "all"]
+)
+def test_a_clock_that_has_jumped_as_far_before_hides_no_suspension(monkeypatch, who, moment):
+    machines = Machines(monkeypatch, 6, **in_cells())
+    jumping = [LEADER, *machines.cluster.concentrators]
+    for at, ahead_s in (0.2, 35.0), (0.4, 0.0):
+        machines.network.after(gate_s(at), partial(machines.step, jumping, ahead_s))
+    play_a_suspension(machines, who, moment, 35.0)
+
+
+STILL_OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="N445: it confirms the old time")
+
+
+@pytest.mark.parametrize("earlier_jump_s", [0.0, pytest.param(30.0, marks=STILL_OPEN)])
+def test_the_word_of_an_auditor_that_slept_too_is_not_taken(monkeypatch, earlier_jump_s):
+    machines = Machines(monkeypatch, 4)
+    for at, ahead_s in (0.2, earlier_jump_s), (0.4, 0.0):
+        machines.network.after(gate_s(at), partial(machines.step, [LEADER], ahead_s))
+
+    def strike():
+        machines.suspend([LEADER, HOST, *machines.cluster.auditors], 35.0)
+        machines.step(machines.cluster.auditors, -35.0)
+
+    once_at(machines.cluster, "sending Commit", 2, lambda: machines.network.after(0, strike))
+    machines.play_to(gate_s(3.5))
+    assert machines.taken_too_late == []

@@ -10,8 +10,10 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import ArrayLike
 
+from hushgrid.fleet.names import Peer
+from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
-from hushgrid.protocol.step import Senses
+from hushgrid.protocol.step import Context, Senses
 
 _DRIFT = 1e-3
 
@@ -35,6 +37,49 @@ class WallClock:
     def _least_and_most_offset_s(self) -> tuple[float, float]:
         before, wall, after = self._senses.now(), self._senses.wall(), self._senses.now()
         return wall - after, wall - before
+
+
+class SleepCheck:
+    """Whether a leader or a concentrator must start over, since its machine may have been suspended.
+
+    After one jump of the wall clock it does, since that rests on nobody's word. But if the clock keeps
+    jumping, it would never finish a pass. So after a further jump it stops work and asks another node for the
+    time. If that is the time that it has carried forward, it did not sleep, and goes on where it was.
+    """
+
+    def __init__(self, context: Context, slack_s: float) -> None:
+        self._context = context
+        self._slack_s = slack_s
+        self._jumped_at = -np.inf
+        self.begin()
+
+    def begin(self) -> None:
+        """For a node that carries no time forward from before now."""
+        self._wall = WallClock(self._context)
+        self.is_waiting = False
+        self._offsets_s: list[float] = []
+        """Of the answers, from the monotonic clock. A slow link can only make them seem later."""
+
+    def hear(self, time: m.Time) -> None:
+        if self.is_waiting and time.asked_at == self._jumped_at:
+            self._offsets_s.append(time.clock - time.asked_at)
+
+    def may_have_slept(self, ask: list[Peer], offset_s: float) -> bool:
+        """`offset_s` is the market's time less the monotonic clock. It must stay put while `is_waiting`."""
+        if self._wall.has_jumped(self._slack_s):
+            now = self._context.now()
+            self.is_waiting = bool(ask) and now < self._jumped_at + timeouts.JUMPS_REPEAT_S
+            self._jumped_at, self._offsets_s = now, []
+            if not self.is_waiting:
+                return True
+            self._context.send(ask, m.AskTime(now))
+        if not self.is_waiting:
+            return False
+        if not self._offsets_s:
+            self.is_waiting = self._context.now() < self._jumped_at + timeouts.TIME_AFTER_A_JUMP_S
+            return not self.is_waiting
+        self.is_waiting = False
+        return any(abs(each_s - offset_s) > self._slack_s / 2 for each_s in self._offsets_s)
 
 
 class Deadline(NamedTuple):

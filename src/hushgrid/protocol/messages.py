@@ -894,8 +894,10 @@ class CellStates(_Message, frozen=True):
 
 
 class AskTime(_Message, frozen=True):
+    """Also from a concentrator whose clock keeps jumping, to its leader."""
+
     asked_at: Seconds
-    """On the coordinator's monotonic clock. The reply quotes it."""
+    """On the sender's monotonic clock. The reply quotes it."""
 
 
 class Time(_Message, frozen=True):

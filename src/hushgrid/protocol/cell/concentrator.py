@@ -19,7 +19,7 @@ from hushgrid.protocol.cell.attendance import Attendance
 from hushgrid.protocol.cell.cell import Cell, HostMessage
 from hushgrid.protocol.cell.cell_summing import Graphs
 from hushgrid.protocol.cell.poll import Poll
-from hushgrid.protocol.clocks import WallClock
+from hushgrid.protocol.clocks import SleepCheck
 from hushgrid.protocol.step import Connected, Context, Disconnected, Event, Received, Senses, Step, Tick
 from hushgrid.protocol.world import Membership
 from hushgrid.system.errors import Rejected
@@ -193,19 +193,25 @@ class ConcentratorMachine:
         self._context = Context(senses)
         self._membership = membership
         self.concentrator = Concentrator(self._context, membership)
-        self._wall = WallClock(self._context)
+        self._sleep = SleepCheck(self._context, timeouts.LEAST_CLOCK_SLACK_S)
+        self._offset_s = -math.inf
+        """Of the market's time, by the last orders that it obeyed."""
         self._leader: Peer | None = None
         self._cells_given: dict[Peer, tuple[float, list[int]]] = {}
         """By each coordinator's last orders, and when they came."""
         self._ordered_at = self._reported_at = self._directory_at = -math.inf
 
     def step(self, event: Event) -> Step:
-        if self._wall.has_jumped(timeouts.LEAST_CLOCK_SLACK_S):
+        if self._sleep.may_have_slept([self._leader] if self._leader else [], self._offset_s):
             # It may have been suspended, and then the time in its orders is behind. So it is as if restarted.
             self.concentrator.life = self._context.nonce()
             self.concentrator.stand_down()
         try:
             match event:
+                case Received(Peer("coordinator"), m.Time() as time):
+                    self._sleep.hear(time)
+                case Tick() | Received(Peer("coordinator"), m.Orders()) if self._sleep.is_waiting:
+                    pass  # orders are sent again
                 case Received(Peer("coordinator") as peer, m.Orders() as orders):
                     self._obey(peer, orders)
                 case Received(Peer("coordinator") as peer, m.PollHosts() as poll):
@@ -236,6 +242,7 @@ class ConcentratorMachine:
         ):
             self._directory_at = now
             self._context.send([leader], m.NewDirectory(self._membership.signed))
+        self._offset_s = orders.offset_s
         self._cells_given[leader] = now, orders.cells
         recent = (cells for at, cells in self._cells_given.values() if now - at <= timeouts.ORDERS_STAND_S)
         self.concentrator.obey(orders, itertools.chain(*recent))

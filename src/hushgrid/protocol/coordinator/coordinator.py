@@ -13,6 +13,7 @@ from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.concentrator import Concentrator
+from hushgrid.protocol.clocks import SleepCheck
 from hushgrid.protocol.coordinator.auditor_link import AuditorLink
 from hushgrid.protocol.coordinator.claims import Overtaken
 from hushgrid.protocol.coordinator.election import Election
@@ -59,6 +60,7 @@ class CoordinatorMachine:
             self._auditor,
             self._auditor_for_claims,
             MarketTime(context, membership),
+            SleepCheck(context, timeouts.clock_slack_s(timetable.period_s)),
             senses.now(),
             may_close_gate,
         )
@@ -152,9 +154,13 @@ class CoordinatorMachine:
             case "concentrator", m.Polled():
                 if self.leader and self.leader.cells:
                     self.leader.cells.hear_votes(peer.number, message)
+            case "concentrator", m.AskTime():
+                if self.leader:  # it may have slept too, and then only its wall clock is right
+                    clock = max(self._context.wall(), self.leader.time.read())
+                    self._context.send([peer], m.Time(asked_at=message.asked_at, clock=clock))
             case "auditor", m.Time():
                 if self.leader:
-                    self.leader.time.hear_auditor(peer.number, message)
+                    self.leader.hear_auditor(peer.number, message)
             case "auditor", _ if isinstance(message, m.AuditReply):
                 self._auditor.receive(peer.number, message)
                 self._auditor_for_claims.receive(peer.number, message)

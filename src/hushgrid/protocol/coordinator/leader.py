@@ -19,7 +19,6 @@ import numpy as np
 from hushgrid.market.controls import AtGate
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
-from hushgrid.protocol.clocks import WallClock
 from hushgrid.protocol.coordinator.cells import Cells
 from hushgrid.protocol.coordinator.claims import Claims, Overtaken
 from hushgrid.protocol.coordinator.clearing import Clearing
@@ -61,7 +60,8 @@ class Leader:
         self._timetable = resources.timetable
         self.time = resources.time
         self.time.begin_term()
-        self._wall = WallClock(self._context)
+        self._sleep = resources.sleep
+        self._sleep.begin()
         self._claims = Claims(resources, overtaken)
         self._overtaken = overtaken
         self._claimed: Record | None = None
@@ -91,10 +91,17 @@ class Leader:
         idle = self._cells.not_acted(healths) & self._resources.membership.fleet.generator
         return [agent for agent in np.flatnonzero(idle).tolist() if agent in head.generators]
 
+    def hear_auditor(self, replica: int, time: m.Time) -> None:
+        self.time.hear_auditor(replica, time)
+        self._sleep.hear(time)
+
     def tick(self) -> float:
         """Returns the seconds until the next is due. Raises `StartOver`."""
-        if self._wall.has_jumped(timeouts.clock_slack_s(self._timetable.period_s)):
+        if self._sleep.may_have_slept(self.time.auditors, self.time.offset_s):
             raise StartOver("this machine's clock has jumped, so it may have been suspended")
+        if self._sleep.is_waiting:
+            self.time.is_agreed = False
+            return timeouts.LEADER_TICK_S
         self.time.tick()
         if self.cells and self._context.now() - self._tended_at >= timeouts.LEADER_TICK_S:
             self._tend()

@@ -50,6 +50,14 @@ class MarketTime:
         """Two clocks are near each other."""
         self.problem: str | None = None
 
+    @property
+    def offset_s(self) -> float:
+        return self._offset_s
+
+    @property
+    def auditors(self) -> list[Peer]:
+        return [Peer("auditor", replica) for replica in range(self._membership.auditors)]
+
     def read(self) -> float:
         """Unix seconds."""
         return self._context.now() + self._offset_s
@@ -65,8 +73,7 @@ class MarketTime:
         own_s = self._context.wall() - now
         if now >= self._ask_at and self._needs_the_auditors(own_s):
             self._ask_at = now + timeouts.ASK_THE_TIME_EVERY_S
-            replicas = [Peer("auditor", replica) for replica in range(self._membership.auditors)]
-            self._context.send(replicas, m.AskTime(now))
+            self._context.send(self.auditors, m.AskTime(now))
         self._choose(own_s, self._auditors_offset_s(), self.hosts_offset_s)
 
     def _needs_the_auditors(self, own_s: float) -> bool:

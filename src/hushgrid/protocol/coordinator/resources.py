@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from hushgrid.market.search import Search
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.cell.concentrator import Concentrator
+from hushgrid.protocol.clocks import SleepCheck
 from hushgrid.protocol.coordinator.auditor_link import AuditorLink
 from hushgrid.protocol.coordinator.election import Election
 from hushgrid.protocol.coordinator.market_time import MarketTime
@@ -32,6 +33,7 @@ class Resources:
     auditor_for_claims: AuditorLink
     """So that a claim that is granted does not hide why the auditor has refused to clear."""
     time: MarketTime
+    sleep: SleepCheck
     started_at: float
     may_close_gate: Callable[[int], bool]
     """Of an interval. With no period, whoever runs the market may hold a gate open."""
