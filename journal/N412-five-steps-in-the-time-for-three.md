@@ -1,11 +1,20 @@
 # N412: in an inspected cell, a very slow host of several agents is always left out
 
-Status: open
+Status: fixed
 
 **How it showed.** An independent tester found it, in the simulator. In a fleet of several cells, a host of two homes lagged by 4 or 5 s. Without ratings it was left out once, and with them in every interval. At 3 s it was left out once either way.
 
-**Cause.** A cell has 20 s for a pass, and a slow host gets at most half of what is left for each reply. [The inspection](L1-one-member-sets-the-price.md) makes five steps of three.
+**Cause.** A cell had 20 s for a pass, and a slow host gets at most half of what is left for each reply. [The inspection](L1-one-member-sets-the-price.md) makes five steps of three.
 
-**Why it is open.** No fix was tried in code. The leader's patience with every cell would have to grow too, or it would give up on the whole cell for that host's sake.
+**Fix.** If any cell is inspected, a cell has five thirds of that, 33 s, and the leader waits as much longer for it. Both come from one function, or the leader would give up on a whole cell for one host's sake, as in [N430](N430-a-slow-liar-beside-a-generator.md).
+The time still runs from the auditor's answer ([N411](N411-a-slow-inspection.md)). It does not grow past half of what is left of the deadline, so that one host or cell can't use up a short one.
+In the simulator, a host that lags by 3 to 5.5 s is now left out once. Without ratings that holds up to 5 s.
 
-**Test.** `test_a_shared_host_that_lags_by_four_seconds_is_left_out_of_its_cell_only_once`, in `tests/findings/test_n411_a_slow_inspection.py`, is expected to fail with ratings.
+**Failed attempt.** With 30 s, a lag of 4.9 s got in, but one of 5 s did not.
+
+**Cost,** only in a fleet of several cells of which one is inspected, and then in every cell but cell 0. A cell that never gives its total holds up a pass for about 37 s, where it was 22.
+A host that dawdled as long as it could, and also spoiled its sums, made a pass take 31 s. Nobody else was left out. So with such a fault, fewer passes fit the deadline.
+With under 67 s left a cell gets less of the extra time, and with under 40 s none. Such a host may then still be left out, since a stale interval for all would be worse. None of this was run on real processes.
+
+**Test.** In `tests/findings/test_n411_a_slow_inspection.py`, the cases of a lag of 4 s with ratings, and of 5 s, failed before. The second also fails if only the cell gets more time.
+`test_a_cell_that_never_gives_its_total_gets_no_more_of_a_short_deadline` fails without the limit of a half.

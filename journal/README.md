@@ -249,7 +249,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N403](N403-a-long-wait-for-the-first-gate.md) | after a long wait for the first gate, hosts found its record too late | fixed |
 | [N410](N410-two-neighbours-share-a-lie.md) | two neighbours can get any lie through the inspection | open |
 | [N411](N411-a-slow-inspection.md) | nothing allowed for the time that the auditor's digests take | fixed |
-| [N412](N412-five-steps-in-the-time-for-three.md) | in an inspected cell, a very slow host of several agents is always left out | open |
+| [N412](N412-five-steps-in-the-time-for-three.md) | in an inspected cell, a very slow host of several agents is always left out | fixed |
 | [N420](N420-unplugged-at-a-limit-of-zero.md) | a car that was unplugged at a limit of zero was held there when it came back | fixed |
 | [N421](N421-a-clock-over-a-day-slow.md) | a charger whose clock was over a day slow ignored its profiles, and nothing said so | fixed |
 | [N422](N422-held-at-zero-through-sunset.md) | an inverter that is held at zero goes on offering sun that has gone | partly fixed |

@@ -1,6 +1,6 @@
 """The auditor takes 35 s over a pass of 400,000 provers, and leader and cells allowed for less (N411).
 
-Nor does a cell allow for the two more steps (N412).
+Nor did a cell allow for the two more steps (N412).
 """
 
 import numpy as np
@@ -9,10 +9,11 @@ import pytest
 from hushgrid.fleet.names import Peer
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
+from hushgrid.protocol.cell.cell_summing import CellSumming
 from hushgrid_testbed.faults.injection import Relay
 from hushgrid_testbed.simulator.cluster import Cluster, Setup, make_fleet
 from hushgrid_testbed.simulator.machines import EPOCH
-from tests.findings.simulated import outcomes
+from tests.findings.simulated import clearing_s, outcomes
 from tests.findings.test_l1_false_power import AGENTS, BIDS, GENERATORS, LIMITS
 from tests.protocol.coordinator.test_auditor_link import Link
 
@@ -23,7 +24,7 @@ SLOW = Peer("host", int(HOSTS[-1]))
 ONLY_ONCE = [("fresh", {SLOW.number})] + [("fresh", set())] * 2
 
 
-def played(auditor_s, delay_s=1.4, rating_kw=100.0):
+def played(auditor_s, delay_s=1.4, rating_kw=100.0, deadline_s=240.0):
     class Slow(Relay):
         def send(self, peers, said):
             late_s = auditor_s if isinstance(said, m.CanarySeals) else delay_s * (self.peer == SLOW)
@@ -45,7 +46,7 @@ def played(auditor_s, delay_s=1.4, rating_kw=100.0):
         host_cell=np.where(numbers < GENERATORS, 0, 1 + numbers % 2).astype(np.int32),
         cell_versions=(1,) * 3,
     )
-    timetable = Timetable(300.0, EPOCH + 11, 240.0, 3)
+    timetable = Timetable(300.0, EPOCH + 11, deadline_s, 3)
     cluster = Cluster(Setup(fleet, lambda _: BIDS, timetable, concentrators=1, wrap=wrap), 0)
     cluster.run(limit_s=1000.0)
     return cluster
@@ -55,17 +56,23 @@ def test_a_cells_wait_for_the_auditor_costs_a_slow_host_none_of_its_time():
     assert outcomes(played(AUDITOR_S)) == ONLY_ONCE
 
 
-@pytest.mark.parametrize(
-    "rating_kw",
-    [
-        np.inf,
-        pytest.param(
-            100.0, marks=pytest.mark.xfail(strict=True, reason="N412: five steps, in the time for three")
-        ),
-    ],
-)
+@pytest.mark.parametrize("rating_kw", [np.inf, 100.0])
 def test_a_shared_host_that_lags_by_four_seconds_is_left_out_of_its_cell_only_once(rating_kw):
     assert outcomes(played(0.0, 4.0, rating_kw)) == ONLY_ONCE
+
+
+def test_so_is_one_that_lags_by_five_and_the_leader_waits_for_its_cell():
+    cluster = played(0.0, 5.0)
+    assert outcomes(cluster) == ONLY_ONCE
+    assert max(clearing_s(cluster)) > 23
+
+
+def test_a_cell_that_never_gives_its_total_gets_no_more_of_a_short_deadline(monkeypatch):
+    advance = CellSumming.advance
+    monkeypatch.setattr(CellSumming, "advance", lambda cell: cell._fleet.cell_number == 2 or advance(cell))
+    cluster = played(0.0, 0.0, deadline_s=30.0)
+    assert [reason for reason, _ in outcomes(cluster)] == ["fresh"] * 3
+    assert max(clearing_s(cluster)) > 20
 
 
 @pytest.mark.parametrize(("rating_kw", "is_blamed"), [(100.0, False), (np.inf, True)])

@@ -226,7 +226,7 @@ class Summing:
         self._cells.ask(
             {cell: self._sum_for(cell, announce, began_at, seals, given.seed) for cell in self._cells.asked}
         )
-        yield from self._await_totals()
+        yield from self._await_totals(inspected=bool(given.seed))
         if failure := self._failure() or self._failure_of_the_sum():
             return failure
         self._invited, self._took_s = ready, self._context.now() - began_at
@@ -271,7 +271,7 @@ class Summing:
         return m.Sum(
             announce=replace(announce, cell_version=fleet.version if fleet.part else None),
             hurry_in_s=self._gossip_left_s(),
-            deadline_in_s=min(left_s, timeouts.CELL_PATIENCE * self._tuning.silence_s) if cell else left_s,
+            deadline_in_s=min(left_s, self._cell_patience_s(inspected=bool(seed))) if cell else left_s,
             may_find_imbalance=self._search.may_find_imbalance,
             canary_seals=None if seals is None else seals[0, fleet.agent_numbers].tobytes(),
             keys=None if seals is None else seals[1, fleet.agent_numbers].tobytes(),
@@ -287,10 +287,16 @@ class Summing:
     def _gossip_left_s(self) -> float:
         return self._gate.began_at + timeouts.GOSSIP_SHARE * self._gate.deadline_s - self._context.now()
 
-    def _await_totals(self) -> Work[None]:
+    def _cell_patience_s(self, inspected: bool) -> float:
+        """A cell's slow hosts get their time out of this, so the cell and the leader must go by the same."""
+        silence_s, left_s = self._tuning.silence_s, self._gate.deadline_at - self._context.now()
+        longer_s = min(timeouts.INSPECTED_CELL_PATIENCE * silence_s, timeouts.INSPECTED_CELL_SHARE * left_s)
+        return max(timeouts.CELL_PATIENCE * silence_s, longer_s if inspected else 0.0)
+
+    def _await_totals(self, inspected: bool) -> Work[None]:
         """Cells but the first are waited for by the rule for hosts, with far more patience."""
         asked, now = self._cells.asked, self._context.now
-        patience_s = timeouts.CELL_PATIENCE * self._tuning.silence_s + self._tuning.spread_s
+        patience_s = self._cell_patience_s(inspected) + self._tuning.spread_s
         sizes = np.zeros(len(self._fleet.cells), np.int32)
         wait = Wait(now(), asked.keys() - {0}, sizes, 0.0, patience_s, math.inf)
         while not self._hear_cells() and (missing := asked.keys() - self._summed.keys()):
