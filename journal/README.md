@@ -230,19 +230,6 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N390](N390-a-revocation-dated-ahead.md) | after a revocation by a fast clock, the node could not come back | fixed |
 | [N391](N391-recover-reads-one-option.md) | `recover` read only the last of several `--certificate` options | fixed |
 | [N392](N392-a-slow-clock-ends-a-key-too-soon.md) | an authority whose clock was behind withdrew true records | partly fixed |
-| [N440](N440-a-clock-over-a-month-slow.md) | an authority whose clock was over a month slow still ended a key too soon | fixed |
-| [N441](N441-a-clock-that-keeps-jumping.md) | a leader whose clock keeps jumping stops the market | fixed |
-| [N445](N445-a-hidden-suspension.md) | after an earlier jump, an auditor's wrong clock can hide a leader's suspension | open |
-| [N360](N360-revoked-on-a-new-cluster.md) | a new or rebuilt etcd cluster let a revoked coordinator back in | fixed |
-| [N360](N360-revoked-on-a-new-cluster.md) | a new or rebuilt etcd cluster let a revoked coordinator back in | partly fixed |
-| [N361](N361-an-excerpt-passes-for-a-record.md) | with cells, `verify` and `restore` passed a record whose lists had been emptied | fixed |
-| [N362](N362-damaged-lists-in-the-newest-record.md) | with cells, a flipped bit in the newest SQLite record's lists stopped the market | fixed |
-| [N363](N363-restore-into-a-damaged-ledger.md) | `restore` into a damaged ledger reported success | fixed |
-| [N364](N364-restore-under-another-zlib.md) | with cells, a restore that went on under another zlib said that the histories differ | fixed |
-| [N365](N365-a-backup-loses-its-posts.md) | some flipped bits in a backup dropped its posts without a word | fixed |
-| [N366](N366-a-lost-order-comes-back.md) | a lost control took effect when an old backup was restored, however late | fixed |
-| [N430](N430-a-slow-liar-beside-a-generator.md) | one slow liar got its whole cell left out, if that cell had a generator | fixed |
-| [N366](N366-a-lost-order-comes-back.md) | a lost control took effect when an old backup was restored, however late | partly fixed |
 | [N400](N400-slow-disk-after-an-outage.md) | after a long outage, a host with a slow disk stayed out for up to an hour | fixed |
 | [N401](N401-large-packets-to-the-ledger.md) | a leader that could not get large packets to etcd kept the lead | partly fixed |
 | [N402](N402-slewed-clocks.md) | after NTP slewed a clock, right clocks were called wrong for hours | fixed |
@@ -256,7 +243,8 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N423](N423-a-model-that-hangs.md) | an owner's own model that hangs stops every device of its home | fixed |
 | [N430](N430-a-slow-liar-beside-a-generator.md) | one slow liar got its whole cell left out, if that cell had a generator | fixed |
 | [N440](N440-a-clock-over-a-month-slow.md) | an authority whose clock was over a month slow still ended a key too soon | fixed |
-| [N441](N441-a-clock-that-keeps-jumping.md) | a leader whose clock keeps jumping stops the market | open |
+| [N441](N441-a-clock-that-keeps-jumping.md) | a leader whose clock keeps jumping stops the market | fixed |
+| [N445](N445-a-hidden-suspension.md) | after an earlier jump, an auditor's wrong clock can hide a leader's suspension | open |
 | [N450](N450-a-concentrators-moves.md) | one altered concentrator stopped the market, by what it said of the cells' moves | fixed |
 | [N451](N451-a-concentrators-votes.md) | the leader believes any concentrator's count of any cell's votes | partly fixed |
 | [N452](N452-a-column-twice.md) | a bid file with a column twice was misread, or failed with no `problems.txt` | fixed |

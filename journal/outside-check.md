@@ -2,6 +2,20 @@
 
 [The outside check](../tools/outside-check/README.md) holds a real deployment against [the promises](../docs/promise-list.md).
 
+## 2027-01-06, seed 93017
+
+Commit 2182190, "Say what could be tried against two neighbours that share a lie (N410)". All 49 default lanes, 16 at once: 1,329 intervals and 879 faults in 17 minutes. No other heavy work ran, but the hypervisor took up to 15% of the cores.
+**45 lanes were kept, both controls were caught, and two were `BROKEN`.** No breach was excused for load, and no lane was run twice. None of the 47 lost or forked a record, or was out of balance. The worst price was 0.41% from the central solver's.
+
+| lane | verdict | cause |
+|---|---|---|
+| `storm_brief_sqlite` | BROKEN D9 | What is left of [N70](N70-lone-auditors-power-cut.md). The only auditor lost power for 1 s, just after an opening. It came back and logged that its log may be an older copy, so interval 17 was stale with `auditor_refused`, though 25 s were left. The next was fresh |
+| `storm_grid` | BROKEN B7 | The check was wrong. All 16 cases are one warning in `/api/health`, that a generator was "scheduled for 87.0 kW" in interval 57. That committed record has 87.028 kW. The check did not allow for the rounding, and took it for the price of 87.36 that the stale interval 59 would have had |
+
+The check's rule is unchanged, and can raise that false alarm again. `lossy`, `outage` and `readings`, which the last run broke, were kept. S26 is still only partly fixed.
+
+In 9 intervals of `limits`, the check could not solve the market again, since it lacked a bid. The default lanes do not aim at the open bugs, so this run does not clear them.
+
 ## 2027-01-06, seed 83003
 
 Commit fd8d51c, "Record four lanes for open bugs, with seed 71017". All 49 default lanes, 16 at once: 1,327 intervals and 850 faults in 17 minutes. No other heavy work ran, but in one sample the hypervisor took 11% of the cores.

@@ -226,7 +226,7 @@ Reviewed by an independent tester. Only one existing test was changed.
 
 ## Changes for N222, N422 and N423
 
-By their author. They still need somebody else's review.
+By their author. [The verdicts](#verdicts-on-the-changes-for-n222-n412-n422-n423-and-n441) are below.
 
 | test | change |
 |---|---|
@@ -252,3 +252,17 @@ Reviewed by an independent tester. Each fix has a test that fails without it.
 |---|---|
 | `test_setpoints_are_written_out` | As strict. It still compares every cell, and has one more column |
 | `test_n381_equipment_outranks_an_old_journal_on_who_is_out` | As strict. It has three more cases, and the others are unchanged |
+
+## Verdicts on the changes for N222, N412, N422, N423 and N441
+
+Commits d3a1bdc, 3c55eea and 4f7b28d, read by an independent tester. No seed changed. One limit was eased, and one case asks a little less.
+
+| test | verdict |
+|---|---|
+| N423's `does_not_hold_up_the_adapters` | **Eased in its timing.** A tick that began during the hang had 1 s by the clock. Now no tick begins until the bid has returned, and each call has 60 s. Only the waits on the model's thread must add up to 1 s, so any other wait under the lock would pass. The fix keeps the lock for that whole second, so it misses the old limit: the old test failed in three runs of three, on an idle machine. No test shows that now. Stricter in the rest: three gates, one call of the model, and the home's other device |
+| N422's `through_sunset` | As strict, with the same readings and assertion, and still expected to fail. Without the new line its stand-in would seem to sleep, and it would pass for no reason |
+| `SimulatedInverter` | As strict wherever there is sun. N220's `never_rises` has none, so its inverter now sleeps. It still checks that the earlier bid lapses, but would no longer notice a limit that is wrongly thought to bind there |
+| N222's `though_nothing_says_where_it_began` | Only added. It has the readings and the 19 kWh of `the body's alone`, and a second case |
+| N441's `set_to_and_fro` | Stricter. The mark of expected failure has gone, and it has a jump of -30 s too. Its body is unchanged. The new mark, for N445, is on a new test |
+| N412's `lags_by_four_seconds` | As strict. Only the mark has gone: the lag, the ratings and the outcomes are the same |
+| `played`, in that file | As strict. The deadline is now a parameter, and every old test keeps its 240 s and its seed |
