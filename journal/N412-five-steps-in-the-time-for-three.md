@@ -1,6 +1,6 @@
 # N412: in an inspected cell, a very slow host of several agents is always left out
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** An independent tester found it, in the simulator. In a fleet of several cells, a host of two homes lagged by 4 or 5 s. Without ratings it was left out once, and with them in every interval. At 3 s it was left out once either way.
 
@@ -18,3 +18,5 @@ With under 67 s left a cell gets less of the extra time, and with under 40 s non
 
 **Test.** In `tests/findings/test_n411_a_slow_inspection.py`, the cases of a lag of 4 s with ratings, and of 5 s, failed before. The second also fails if only the cell gets more time.
 `test_a_cell_that_never_gives_its_total_gets_no_more_of_a_short_deadline` fails without the limit of a half.
+
+**What is left.** With a deadline of 30 or 45 s, a host that lags by 4 s is still left out of every interval, and without ratings only of one. With 60 s it gets in. `under_a_short_deadline` is expected to fail.

@@ -67,6 +67,11 @@ def test_so_is_one_that_lags_by_five_and_the_leader_waits_for_its_cell():
     assert max(clearing_s(cluster)) > 23
 
 
+@pytest.mark.xfail(strict=True, reason="N412: a short deadline has no room for the two more steps")
+def test_so_is_one_that_lags_by_four_under_a_short_deadline():
+    assert outcomes(played(0.0, 4.0, deadline_s=30.0)) == ONLY_ONCE
+
+
 def test_a_cell_that_never_gives_its_total_gets_no_more_of_a_short_deadline(monkeypatch):
     advance = CellSumming.advance
     monkeypatch.setattr(CellSumming, "advance", lambda cell: cell._fleet.cell_number == 2 or advance(cell))
