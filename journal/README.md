@@ -236,11 +236,11 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N403](N403-a-long-wait-for-the-first-gate.md) | after a long wait for the first gate, hosts found its record too late | fixed |
 | [N410](N410-two-neighbours-share-a-lie.md) | two neighbours can get any lie through the inspection | open |
 | [N411](N411-a-slow-inspection.md) | nothing allowed for the time that the auditor's digests take | fixed |
-| [N412](N412-five-steps-in-the-time-for-three.md) | in an inspected cell, a very slow host of several agents is always left out | fixed |
+| [N412](N412-five-steps-in-the-time-for-three.md) | in an inspected cell, a very slow host of several agents is always left out | partly fixed |
 | [N420](N420-unplugged-at-a-limit-of-zero.md) | a car that was unplugged at a limit of zero was held there when it came back | fixed |
 | [N421](N421-a-clock-over-a-day-slow.md) | a charger whose clock was over a day slow ignored its profiles, and nothing said so | fixed |
 | [N422](N422-held-at-zero-through-sunset.md) | an inverter that is held at zero goes on offering sun that has gone | partly fixed |
-| [N423](N423-a-model-that-hangs.md) | an owner's own model that hangs stops every device of its home | fixed |
+| [N423](N423-a-model-that-hangs.md) | an owner's own model that hangs stops every device of its home | partly fixed |
 | [N430](N430-a-slow-liar-beside-a-generator.md) | one slow liar got its whole cell left out, if that cell had a generator | fixed |
 | [N440](N440-a-clock-over-a-month-slow.md) | an authority whose clock was over a month slow still ended a key too soon | fixed |
 | [N441](N441-a-clock-that-keeps-jumping.md) | a leader whose clock keeps jumping stops the market | fixed |

@@ -259,7 +259,7 @@ Commits d3a1bdc, 3c55eea and 4f7b28d, read by an independent tester. No seed cha
 
 | test | verdict |
 |---|---|
-| N423's `does_not_hold_up_the_adapters` | **Eased in its timing.** A tick that began during the hang had 1 s by the clock. Now no tick begins until the bid has returned, and each call has 60 s. Only the waits on the model's thread must add up to 1 s, so any other wait under the lock would pass. The fix keeps the lock for that whole second, so it misses the old limit: the old test failed in three runs of three, on an idle machine. No test shows that now. Stricter in the rest: three gates, one call of the model, and the home's other device |
+| N423's `does_not_hold_up_the_adapters` | **Eased in its timing.** A tick that began during the hang had 1 s by the clock. Now no tick begins until the bid has returned, and each call has 60 s. Only the waits on the model's thread must add up to 1 s, so any other wait under the lock would pass. The fix keeps the lock for that whole second, so it misses the old limit: the old test failed in three runs of three, on an idle machine. It has since been put back beside the new one, and is expected to fail. Stricter in the rest: three gates, one call of the model, and the home's other device |
 | N422's `through_sunset` | As strict, with the same readings and assertion, and still expected to fail. Without the new line its stand-in would seem to sleep, and it would pass for no reason |
 | `SimulatedInverter` | As strict wherever there is sun. N220's `never_rises` has none, so its inverter now sleeps. It still checks that the earlier bid lapses, but would no longer notice a limit that is wrongly thought to bind there |
 | N222's `though_nothing_says_where_it_began` | Only added. It has the readings and the 19 kWh of `the body's alone`, and a second case |

@@ -152,3 +152,23 @@ def test_n423_a_plan_that_hangs_costs_only_that_plan(hung_home):
     plans = {}
     assert returns(lambda: plans.update(hung_home.plans()[1]))
     assert (len(plans["own"]), len(plans["battery"])) == (0, 24)
+
+
+# Not strict: the hang and this wait are both a second long, so a busy machine may let it pass.
+@pytest.mark.xfail(raises=AssertionError, reason="N423: the lock is kept for the model's whole second")
+def test_n423_a_tick_that_begins_during_the_hang_is_over_in_a_second():
+    hangs, is_over = threading.Event(), threading.Event()
+    port = parse_device("base", {}, "test").port
+    port.report("power_kw", 1)
+    port.model = mock.Mock(**{"bid.side_effect": lambda *_: (hangs.set(), is_over.wait())})
+    household = Household({"own": port}, 300)
+    bidding = threading.Thread(target=household.bids, args=(0, AGENT))
+    ticking = threading.Thread(target=household.tick)
+    bidding.start()
+    hangs.wait(60)
+    ticking.start()
+    ticking.join(1)
+    is_held_up = ticking.is_alive()
+    is_over.set()
+    bidding.join()
+    assert not is_held_up
