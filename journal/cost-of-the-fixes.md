@@ -21,7 +21,7 @@ And with the protocol's version 8, in which hosts are asked about every record, 
 | b2b75f1 | 1.79 to 1.86 s | 2.33 s | |
 | 3d388dd | 1.89 to 1.91 s | 2.19 s | about 2% more, which is within the runs' spread |
 
-Those fleets are on large hosts. That round was not timed where each home is a host. None of this has been timed at 400,000 homes.
+Those fleets are on large hosts. That round was not timed where each home is a host.
 
 With N290 to N403, but before the proof of [L1](L1-one-member-sets-the-price.md), which has its own figures, likewise:
 
@@ -29,3 +29,12 @@ With N290 to N403, but before the proof of [L1](L1-one-member-sets-the-price.md)
 |---|---|---|---|
 | fd8d51c | 1.92 to 1.99 s | 2.67 s | |
 | 61dc837 | 1.86 to 2.07 s | 2.31 s | the same, within the runs' spread |
+
+At 400,000 homes, with 12,500 to a host and so without that proof, likewise:
+
+| commit | median clearing | worst interval | CPU | bytes for a home |
+|---|---|---|---|---|
+| b2b75f1 | 4.49 to 4.52 s | 5.05 s | | 8.3 kB |
+| 9e7f43c | 4.38 to 4.90 s | 5.62 s | about 3% more, which is within the runs' spread | 8.5 kB |
+
+The hypervisor held back the cores in the slowest run. No interval was stale, and `hushgrid check` passed all six runs.

@@ -12,7 +12,7 @@ Commit 2182190, "Say what could be tried against two neighbours that share a lie
 | `storm_brief_sqlite` | BROKEN D9 | What is left of [N70](N70-lone-auditors-power-cut.md). The only auditor lost power for 1 s, just after an opening. It came back and logged that its log may be an older copy, so interval 17 was stale with `auditor_refused`, though 25 s were left. The next was fresh |
 | `storm_grid` | BROKEN B7 | The check was wrong. All 16 cases are one warning in `/api/health`, that a generator was "scheduled for 87.0 kW" in interval 57. That committed record has 87.028 kW. The check did not allow for the rounding, and took it for the price of 87.36 that the stale interval 59 would have had |
 
-The check's rule is unchanged, and can raise that false alarm again. `lossy`, `outage` and `readings`, which the last run broke, were kept. S26 is still only partly fixed.
+The check has since been told of that rounding, and the same history is then kept. `lossy`, `outage` and `readings`, which the last run broke, were kept. S26 is still only partly fixed.
 
 In 9 intervals of `limits`, the check could not solve the market again, since it lacked a bid. The default lanes do not aim at the open bugs, so this run does not clear them.
 

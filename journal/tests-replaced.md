@@ -266,3 +266,7 @@ Commits d3a1bdc, 3c55eea and 4f7b28d, read by an independent tester. No seed cha
 | N441's `set_to_and_fro` | Stricter. The mark of expected failure has gone, and it has a jump of -30 s too. Its body is unchanged. The new mark, for N445, is on a new test |
 | N412's `lags_by_four_seconds` | As strict. Only the mark has gone: the lag, the ratings and the outcomes are the same |
 | `played`, in that file | As strict. The deadline is now a parameter, and every old test keeps its 240 s and its seed |
+
+## `never_rises`, as strict as it first was
+
+It now also has an inverter that does not say that it sleeps, which is the case that it had before N422's fix.

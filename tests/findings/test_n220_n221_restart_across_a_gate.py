@@ -76,8 +76,11 @@ def test_a_bid_just_after_a_start_waits_for_the_inverters_first_reading(tmp_path
             agent.home.close()
 
 
-def test_one_that_never_rises_is_believed_after_a_while(monkeypatch):
+@pytest.mark.parametrize("says_that_it_sleeps", [False, True])
+def test_one_that_never_rises_is_believed_after_a_while(says_that_it_sleeps, monkeypatch):
     monkeypatch.setattr(sunspec, "_RISES_WITHIN_S", 3600, raising=False)
+    if not says_that_it_sleeps:
+        monkeypatch.setattr(sunspec.Registers, "is_asleep", lambda _: False)
     with SlowInverter(sun_kw=0) as inverter, connected(inverter.port) as device:
         device.port.offered_before_kw = 5
         reads(device, "available_kw", 5)

@@ -896,6 +896,9 @@ class Judge:
                     "",
                     text,
                 )
+                for kw in re.findall(r"scheduled for (\d+\.\d) kW", text):  # committed, and rounded
+                    if np.abs(known - float(kw)).min() <= 0.05:
+                        text = text.replace(f"scheduled for {kw} kW", "")
                 near = [
                     x
                     for x in map(float, DECIMAL.findall(text))
