@@ -1,6 +1,6 @@
 # N366: a lost control took effect when an old backup was restored, however late
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** An independent tester suspected it from the code, and a test confirmed it. A backup held a pending order to take a generator out. The order was lost before its gate, and the market went on without it.
 After a later loss that backup was restored, hosts supplied the newer records, and the next record took the generator out.
@@ -16,6 +16,10 @@ After that the order counts as lost. The note goes into later backups too.
 
 An independent attack ran it on real processes. A lost order stayed lost after a restore, and raised `control_failed`. A pending one moved with the ledger across an outage of four intervals. The tests were seen to fail without the fix.
 
-**Still open.** A store that is put back whole, as from a snapshot of its disk, involves no restore, so its pending orders still wait. In that attack a generator was taken out four intervals late, twice in two runs, and `status` exited 0.
-With a snapshot from before the order, it stayed in. `put_back_whole` is marked as expected to fail. No fix was tried.
-A console could note the last interval as it takes an order, but that would lose one that is made while the ledger lacks its newest records.
+**A second round.** A store that is put back whole, as from a snapshot of its disk, involves no restore, so its pending orders still waited. In that attack a generator was taken out four intervals late, twice in two runs, and `status` exited 0.
+Now the console notes the last interval as it takes an order, so every copy holds it. The ledger alone can't give that interval, since it may lack its newest records. Nor can the clock alone, since it may be slow.
+So it is the later of two: the interval after the ledger's next, and the first whose gate is over 15 s ahead. That allows for a slow post, and for clocks that disagree.
+`put_back_whole` failed before. Two more tests guard against going too far, one for the ledger and one for the clock.
+
+It costs an order that is made while the ledger lacks records, if the console's clock is slow too. Consoles then raise `control_failed`.
+A lost order can still come back within that bound: one interval late, at a period of five minutes. Nothing is noted for an order that an earlier release took, or in a test run whose gates have no period.

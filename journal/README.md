@@ -214,7 +214,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N363](N363-restore-into-a-damaged-ledger.md) | `restore` into a damaged ledger reported success | fixed |
 | [N364](N364-restore-under-another-zlib.md) | with cells, a restore that went on under another zlib said that the histories differ | fixed |
 | [N365](N365-a-backup-loses-its-posts.md) | some flipped bits in a backup dropped its posts without a word | fixed |
-| [N366](N366-a-lost-order-comes-back.md) | a lost control took effect when an old backup was restored, however late | partly fixed |
+| [N366](N366-a-lost-order-comes-back.md) | a lost control took effect when an old backup was restored, however late | fixed |
 | [N370](N370-new-terms-in-mid-clearing.md) | new terms in mid-clearing left every home of a fresh record without a setpoint | fixed |
 | [N371](N371-a-record-after-the-hold.md) | a record that came after the deadline's hold was cut to a second bid, and called fresh | fixed |
 | [N372](N372-a-transaction-that-outlives-the-stay.md) | a car that came back was held at 0 A, if its charger kept the transaction | fixed |

@@ -1,5 +1,7 @@
 """N366: an order that was lost before its gate took effect when an old backup was restored, however late."""
 
+import time
+
 import pytest
 
 from tests.console.support import HOMES, Site
@@ -50,14 +52,37 @@ def test_a_console_reports_an_order_that_the_chain_has_left_behind(sites):
     assert "lost: generator" in alarms(sites[1])["control_failed"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="N366: no restore runs when a store is put back whole"
-)
-def test_a_store_that_is_put_back_whole_does_not_bring_it_back(sites):
+def catch_up(site: Site) -> None:
+    """Until the ledger has a record of every gate that has closed."""
+    while site.ledger.head().interval < site.timetable.interval_at(time.time()):
+        site.commit()
+
+
+@pytest.mark.parametrize("records", [2, 3])
+def test_a_store_that_is_put_back_whole_does_not_bring_it_back(sites, records):
     site, _ = sites
+    catch_up(site)
     post(site, (FIRST, OUT))
     snapshot = site.ledger.notice("grid")
     site.ledger.post(b"", "grid")
-    assert [gate(site) for _ in range(3)] == [None] * 3
-    site.ledger.post(snapshot, "grid")  # and hosts supply those three records
+    assert [gate(site) for _ in range(records)] == [None] * records
+    site.ledger.post(snapshot, "grid")  # and hosts supply those records
     assert gate(site) is None
+    assert "lost: generator" in alarms(site)["control_failed"]
+
+
+def test_an_order_that_is_made_while_the_ledger_lacks_its_newest_records_waits_for_them(sites):
+    site, _ = sites
+    post(site, (FIRST, OUT))
+    catch_up(site)
+    assert gate(site).generators_out == (HOMES,)
+
+
+def test_one_that_a_slow_clock_dates_before_the_gate_that_is_clearing_waits_for_the_next(sites, monkeypatch):
+    site, _ = sites
+    catch_up(site)
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "time", lambda real=time.time: real() - 3600)
+        post(site, (FIRST, OUT))
+    site.commit()
+    assert gate(site).generators_out == (HOMES,)

@@ -39,7 +39,7 @@ from hushgrid.market.timetable import NOMINAL_PERIOD_S, Timetable
 from hushgrid.market.units import MAX_PRICE
 from hushgrid.protocol.ledger import Unavailable
 from hushgrid.protocol.record import Record
-from hushgrid.protocol.timeouts import POST_STANDS_S
+from hushgrid.protocol.timeouts import CLOCK_SLACK_S, POST_STANDS_S
 from hushgrid.services.coordinator.config import GridConfig
 
 _MOST_PRICES = 1000
@@ -135,7 +135,9 @@ class _Writer:
         """Even one that seems to alter nothing is posted, since this ledger may lack its newest records."""
 
         def edit(posted: Posted, head: Record | None) -> Posted:
-            posted = posted.with_order(order, *controls_and_next_interval(head))
+            recorded, interval = controls_and_next_interval(head)
+            last_interval = _last_to_list(order, interval, self._board.timetable)
+            posted = posted.with_order(order, recorded, interval, last_interval)
             controls = _controls(self._board, posted, head)
             if controls and (what := controls.changes[-1].what).startswith(REFUSED):
                 raise HTTPException(400, f"{what}.")
@@ -279,6 +281,15 @@ def _connection(board: Board) -> GridConfig:
             409, "This market is an island. To connect it, give each coordinator a [grid] table."
         )
     return board.grid
+
+
+def _last_to_list(order: Order, next_interval: int, timetable: Timetable) -> int | None:
+    """Every record lists the orders that wait at its gate, so this is the first gate that is surely ahead.
+
+    The ledger may lack its newest records, and the clock may be slow. So it is the later by the two.
+    """
+    closed = timetable.interval_at(order.at + POST_STANDS_S + CLOCK_SLACK_S)
+    return None if closed is None else max(closed, next_interval) + 1
 
 
 def _controls(board: Board, posted: Posted, head: Record | None) -> Controls | None:

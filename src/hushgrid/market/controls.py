@@ -156,7 +156,7 @@ class Posted(msgspec.Struct, frozen=True):
     restored: Restored | None = None
     """Until prices are next posted."""
     last_intervals: dict[float, int] = {}
-    """By the `at` of each order that came from a backup. If no record has listed it by then, it was lost."""
+    """By an order's `at`. If no record has listed it by then, it was lost, and no old copy brings it back."""
 
     @classmethod
     def for_chain(cls, data: bytes, timetable: Timetable) -> Self:
@@ -214,8 +214,8 @@ class Posted(msgspec.Struct, frozen=True):
         orders = {order.at: order for order in (*backup.orders, *own.orders)}
         kept = sorted(orders)[-MOST_CHANGES:]
         # The gate of the first interval that the backup lacks may have closed before an order was made.
-        taken = orders.keys() - {order.at for order in own.orders}
-        ends = {at: backup.last_intervals.get(at, restored.interval + 1) for at in taken} | own.last_intervals
+        taken, last = orders.keys() - {order.at for order in own.orders}, restored.interval + 1
+        ends = {at: min(backup.last_intervals.get(at, last), last) for at in taken} | own.last_intervals
         readings = filter(None, (own.reading, backup.reading))
         return msgspec.structs.replace(
             own,
@@ -235,14 +235,18 @@ class Posted(msgspec.Struct, frozen=True):
         unlisted = (order for order in self.orders if recorded is None or order.at > recorded.changes[-1].at)
         return [order for order in unlisted if interval <= self.last_intervals.get(order.at, interval)]
 
-    def with_order(self, order: Order, recorded: Controls | None, interval: int = 0) -> Self:
+    def with_order(
+        self, order: Order, recorded: Controls | None, interval: int = 0, last_interval: int | None = None
+    ) -> Self:
         """It is put after every other, whatever its console's clock says. May overflow."""
         if len(self.waiting(recorded, interval)) >= MOST_CHANGES:
             raise OverflowError(f"{MOST_CHANGES} changes are waiting for the next gate")
         earlier: list[Order | Change] = [*self.orders, *(recorded.changes if recorded else ())]
         at = max([order.at, *(each.at + _BETWEEN_POSTS_S for each in earlier)])
-        orders = (*self.orders, msgspec.structs.replace(order, at=at))
-        return msgspec.structs.replace(self, orders=orders[-MOST_CHANGES:], was_damaged=False)
+        orders = (*self.orders, msgspec.structs.replace(order, at=at))[-MOST_CHANGES:]
+        ends = self.last_intervals | ({} if last_interval is None else {at: last_interval})
+        ends = {each.at: ends[each.at] for each in orders if each.at in ends}
+        return msgspec.structs.replace(self, orders=orders, last_intervals=ends, was_damaged=False)
 
     def controls_after(
         self, recorded: Controls | None, configured: Terms | None, interval: int = 0
