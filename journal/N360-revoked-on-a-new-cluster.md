@@ -18,8 +18,16 @@ H2's test of members that tell each other now deletes the second list along with
 **Cost.** A member writes one file outside `data_dir`, and only logs a warning if it can't.
 Three new machines that are all given an old `coordinators.crt` still can't know of a later revocation. [The ledger's page](../docs/ledger.md#who-may-write) and the runbook say to copy the newest.
 
-**Still open.** An independent attack, on real processes, gave three new members a file from before the revocation. The revoked coordinator posted a price of 9000, and later records were cleared with it, with no warning.
+**A second round.** An independent attack, on real processes, gave three new members a file from before the revocation. The revoked coordinator posted a price of 9000, and later records were cleared with it, with no warning.
 The same followed with the *newest* file, twice, where the key was revoked at b2b75f1: the authority adds the list only when it next signs. After `enroll list` the key was refused, so the steps for upgrading now include that.
-Members that are still at b2b75f1 read the new file, but not its list. `older_file` is marked as expected to fail. No fix was tried. One to try: a new cluster refuses coordinators' keys until `restore` has shown it a directory.
+Members that are still at b2b75f1 read the new file, but not its list.
+
+Now the file says when it was written, and every `enroll` command writes it anew. A member founds an empty cluster only if that was within a day, and otherwise logs what to do. A file from an earlier release has no date, so it is refused too.
+A member that refuses gives way to the next, so one recent copy is enough. `has_a_recent_file`, with real members, failed before.
+This costs availability: a cluster that has lost all three disks waits for a file from the authority. It already waited for a restore. [The ledger's page](../docs/ledger.md#who-may-write) says what to do if the authority is out of reach.
+
+**Still open.** A key that was revoked within that day, after the copy, is still let in. `older_file` is marked as expected to fail. So is any, if the members first start with no such file and get an old one later, or are all put back to old copies of their machines.
+Members can't close that gap: all that they hold is as it was before the revocation, when they had to let that key in. A shorter limit only narrows it.
+To wait for `restore` to show a directory would not do, since a first cluster has no restore, and a thief could show an old one. To sign each post would, but every console and `restore` would need a coordinator's key. Neither was built.
 
 Upgraded members that lost only their `data_dir` refused the key. A plain etcd 3.4.23 trusted the new file, and the market cleared on it. It ignores the list, so the revoked key could read there ([H2](H2-revoked-leader.md)). The first two tests were seen to fail without the fix.

@@ -26,9 +26,10 @@ from cryptography.hazmat.primitives.serialization import Encoding
 from hushgrid.fleet.authority import certificate_pem
 from hushgrid.fleet.directory import BadDirectory, NewerDirectory, open_directory
 from hushgrid.fleet.identity import public_key, read_certificate
-from hushgrid.fleet.ledger_access import COORDINATORS_FILE, DIRECTORIES, revoked_in, serials_for
+from hushgrid.fleet.ledger_access import COORDINATORS_FILE, DIRECTORIES, revoked_in, serials_for, written_at
 from hushgrid.ledger.gateway import Gateway, encoded
 from hushgrid.protocol.ledger import Unavailable
+from hushgrid.protocol.timeouts import COORDINATORS_FILE_STANDS_S
 from hushgrid.system.files import replace_file
 from hushgrid_etcd.config import MemberConfig
 
@@ -59,7 +60,7 @@ class Clients:
         self._listed: frozenset[str] = frozenset()
         if self._ca_file and (path := self._ca_file.with_name(COORDINATORS_FILE)).exists():
             self._coordinators = read_certificate(path)
-            self.learn(revoked_in(path))
+            self.learn(revoked_in(path.read_bytes()))
             for copy in (self._files.revoked, path.with_name(_REVOKED_FILE)):
                 with suppress(OSError, ValueError):  # then the other members say
                     kept = x509.load_pem_x509_crl(copy.read_bytes())
@@ -73,6 +74,20 @@ class Clients:
     def learn(self, serials: Iterable[str]) -> None:
         with self._lock:
             self.revoked = self.revoked.union(serials)
+
+    def require_a_recent_file(self) -> None:
+        """For an empty cluster. Nothing else may tell it of a revocation before a thief has written."""
+        if self._ca_file is None or self._coordinators is None:
+            return
+        path = self._ca_file.with_name(COORDINATORS_FILE)
+        listed = path.read_bytes()
+        self.learn(revoked_in(listed))
+        if abs(time.time() - written_at(listed)) > COORDINATORS_FILE_STANDS_S:
+            raise Unavailable(
+                f"every member's disk is empty, and {path} may lack a revocation, since by this machine's "
+                "clock it was not written within a day. Run `hushgrid enroll DIR list` at the authority, "
+                "and copy that file here again"
+            )
 
     def write_files(self) -> ClientFiles | None:
         """For an etcd that is about to start. None if it has only the ledger's own clients."""

@@ -165,6 +165,7 @@ class Supervisor:
 
     def _found(self, invitee: Status, life: Life | None, members: Sequence[Status]) -> Path:
         if life is None:
+            self._clients.require_a_recent_file()
             self._say("every member's disk is empty: starting a new ledger")
             folder, flags = self._disk.begin_life(keep=None), [f"--initial-cluster-token={self._status.wait}"]
         else:

@@ -1,13 +1,17 @@
 """N360: members with empty disks let a revoked coordinator in, until an honest one had started."""
 
+import re
 import shutil
+import time
 from contextlib import closing
+from unittest import mock
 
 import pytest
 from cryptography import x509
 from msgspec.structs import replace
 
 from hushgrid.fleet.identity import read_certificate
+from hushgrid.protocol.ledger import Unavailable
 from hushgrid.system.config import load_table
 from hushgrid_etcd.clients import Clients
 from hushgrid_etcd.config import MemberConfig
@@ -15,6 +19,8 @@ from tests.findings.enrolled import Enrolled
 from tests.findings.test_h2_revoked_coordinator import HONEST, STOLEN, let_in_by
 from tests.ledger.support import ALL, Cluster
 from tests.support import eventually, free_port
+
+DAY_S = 86_400
 
 
 @pytest.fixture
@@ -66,8 +72,46 @@ def test_a_member_starts_although_it_cant_write_beside_its_certificates(tmp_path
     assert refused_by(Clients(replace(config, data_dir=tmp_path))) == [0xAB]  # from `data_dir` alone
 
 
+def hand_out_a_file(cluster, enrolled, age_s):
+    with mock.patch.object(time, "time", lambda real=time.time: real() - age_s):
+        enrolled.enroll("list")
+    for file in cluster.etcd.member_files:
+        shutil.copy(enrolled.grid / "coordinators.crt", file.parent)
+
+
+def test_an_empty_cluster_waits_until_one_member_has_a_recent_file(cluster, enrolled, capfd):
+    logged = []
+
+    def members_that_said(words):
+        logged.append(capfd.readouterr().err)
+        lines = [line for line in "".join(logged).splitlines() if words in line]
+        return [number for number in ALL if any(f"ledger-{number}" in line for line in lines)]
+
+    hand_out_a_file(cluster, enrolled, 2 * DAY_S)
+    enrolled.enroll(f"revoke {STOLEN}")
+    cluster.start(*ALL)
+    eventually(lambda: members_that_said("may lack a revocation") or members_that_said("a new ledger"), 120)
+    assert not members_that_said("a new ledger")
+    shutil.copy(enrolled.grid / "coordinators.crt", cluster.etcd.member_files[1].parent)
+    eventually(lambda: let_in_by(cluster, enrolled.config(HONEST).ledger) == [*ALL], 120)
+    assert not let_in_by(cluster, enrolled.config(STOLEN).ledger)
+
+
+@pytest.mark.parametrize("age_s", [2 * DAY_S, -2 * DAY_S, None], ids=["old", "ahead", "an earlier release's"])
+def test_the_command_that_the_refusal_names_gives_a_file_that_will_do(tmp_path, cluster, enrolled, age_s):
+    hand_out_a_file(cluster, enrolled, age_s or 0)
+    path = cluster.etcd.member_files[0].with_name("coordinators.crt")
+    if age_s is None:
+        path.write_text(re.sub("written .*\n", "", path.read_text()))
+    member = Clients(replace(load_table(cluster.etcd.member_files[0], MemberConfig), data_dir=tmp_path))
+    with pytest.raises(Unavailable, match="enroll DIR list"):
+        member.require_a_recent_file()
+    hand_out_a_file(cluster, enrolled, 0)
+    member.require_a_recent_file()
+
+
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="N360: new machines know only what their copy of the file says"
+    strict=True, raises=AssertionError, reason="N360: the key was revoked within a day of the file's date"
 )
 def test_new_members_that_all_have_an_older_file_refuse_a_revoked_key(tmp_path, cluster, enrolled):
     serial = read_certificate(enrolled.config(STOLEN).ledger.cert_file).serial_number

@@ -313,6 +313,12 @@ class Deployment:
         self._write_out(changes, self.register.save(authority))
         (authority / UNFINISHED_FILE).unlink()
 
+    def write_for_members(self) -> None:
+        """Even if nothing has changed, since a new cluster goes by the date in it."""
+        if self.issues_ledger_keys:
+            revoked_keys = self.register.directory.revoked_keys
+            write_coordinators_file(self.folder / COORDINATORS_FILE, self.register.authority, revoked_keys)
+
     def _write_out(self, changes: list[Writes], signed: bytes) -> None:
         """In the order that nodes need things: the auditor's key, the directory, and then their own keys."""
         address = self.register.directory.address  # `recover` may have dropped a node
@@ -324,9 +330,7 @@ class Deployment:
         for peer in touched.intersection(self.nodes("auditor")):
             write_auditor_key(self.node_folder(peer), self.register.auditor_key)
         replace_file(self.folder / DIRECTORY_FILE, signed)
-        if self.issues_ledger_keys:
-            revoked_keys = self.register.directory.revoked_keys
-            write_coordinators_file(self.folder / COORDINATORS_FILE, self.register.authority, revoked_keys)
+        self.write_for_members()
         revoked = self.register.revoked_before_expiry(time.time())
         access = BrokerAccess(self.register.authority, revoked)
         peers = sorted(touched.union(*map(self.nodes, _WHOLE_DIRECTORY_ROLES)))

@@ -170,6 +170,8 @@ def _change(arguments: argparse.Namespace) -> int:
         if changed or not listing:
             deployment.save(arguments.action, "" if listing else report)
             _tell_auditor(deployment)
+        else:
+            deployment.write_for_members()
     actions = arguments.action, *(change.action for change in cut_short)
     if changed and "replace-auditor-key" not in actions:  # which needs the other order
         # Said first, because other nodes must know of a node or a key before they meet it.

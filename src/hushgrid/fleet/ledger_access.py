@@ -6,6 +6,7 @@ lets it in. The serial number follows from the record key, so any directory says
 
 import hashlib
 import re
+import time
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -16,9 +17,9 @@ from hushgrid.fleet.names import Peer, peer_name
 from hushgrid.system.files import replace_file, write_key
 
 COORDINATORS_FILE = "coordinators.crt"
-"""The authority's certificate under that name, for the members. The serial numbers to refuse come before it,
-so a copy that is cut short lets nobody in. They are plain text, since etcd takes every PEM block for a
-certificate."""
+"""The authority's certificate under that name, for the members. The serial numbers to refuse and then the
+date come before it, so a copy that is cut short lets nobody in. They are plain text, since etcd takes every
+PEM block for a certificate."""
 LEDGER_KEY_FILE = "ledger-client.pem"
 """The key and its certificate are one file, so that they can't arrive apart."""
 DIRECTORIES = "hushgrid-directories/"
@@ -26,6 +27,7 @@ DIRECTORIES = "hushgrid-directories/"
 
 _SERIAL_BYTES = 16
 _REVOKED_LINE = re.compile(rb"^revoked ([0-9a-f]+)", re.MULTILINE)
+_WRITTEN_LINE = re.compile(rb"^written ([0-9]{1,12})", re.MULTILINE)
 
 
 def coordinators_certificate(authority: Authority) -> x509.Certificate:
@@ -33,14 +35,18 @@ def coordinators_certificate(authority: Authority) -> x509.Certificate:
 
 
 def write_coordinators_file(path: Path, authority: Authority, revoked_keys: Iterable[bytes]) -> None:
-    serials = serials_for(revoked_keys)
-    if not path.exists() or revoked_in(path) != serials:
-        lines = "".join(f"revoked {serial}\n" for serial in sorted(serials))
-        replace_file(path, lines.encode() + certificate_pem(coordinators_certificate(authority)))
+    lines = [f"revoked {serial}\n" for serial in sorted(serials_for(revoked_keys))]
+    lines.append(f"written {int(time.time())}\n")
+    replace_file(path, "".join(lines).encode() + certificate_pem(coordinators_certificate(authority)))
 
 
-def revoked_in(coordinators_file: Path) -> frozenset[str]:
-    return frozenset(serial.decode() for serial in _REVOKED_LINE.findall(coordinators_file.read_bytes()))
+def revoked_in(coordinators_file: bytes) -> frozenset[str]:
+    return frozenset(serial.decode() for serial in _REVOKED_LINE.findall(coordinators_file))
+
+
+def written_at(coordinators_file: bytes) -> int:
+    """In Unix seconds. Zero if an earlier release wrote it."""
+    return max(map(int, _WRITTEN_LINE.findall(coordinators_file)), default=0)
 
 
 def write_ledger_key(folder: Path, authority: Authority, coordinator: Peer, record_key: bytes) -> None:

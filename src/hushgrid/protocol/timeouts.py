@@ -111,6 +111,10 @@ STRAYS_EVERY_S = 2.0  # a host that has come to the wrong cell is sent its own c
 
 POST_STANDS_S = 5.0  # a post that has waited longer is refused: a newer one may have gone to another console
 
+# A member of the ledger's etcd.
+
+COORDINATORS_FILE_STANDS_S = 86_400.0  # an older list of revoked keys starts no empty etcd cluster
+
 # Clocks.
 
 CLOCK_SLACK_S = 10.0  # clocks further apart than this disagree
