@@ -25,4 +25,4 @@ For the second round, `before_an_honest_leader`, `before_the_theft` and `old_cla
 An independent tester read the tracing of the chain, and saw its ten tests fail without it. Nothing was found. It was not attacked on real processes.
 
 Another ran the second round on real processes, with an altered coordinator as the thief. The leader waited at fd8d51c, and now gets every record back.
-By reading, one date covers all the hashes. So a thief that adds a false one has the true ones withdrawn with it. That was not run.
+That tester also saw that a false hash can take the true ones with it: [N522](N522-a-false-override-withdraws-true-ones.md).

@@ -14,4 +14,4 @@ A revocation is now also dated after every certificate that the authority knows 
 
 **Cost.** Such a certificate is about 20 bytes longer. Until that date comes, the node's certificates can share it, so `--superseded` then goes by serial numbers alone.
 
-An independent review read every use of a certificate's name and date. The tests fail without the fix. One case is in doubt, and was not run: a backup that knows of the fast revocation, but of no certificate since, may not date a second revocation after it.
+An independent review read every use of a certificate's name and date. The tests fail without the fix. It doubted one case, rightly: [N521](N521-a-second-revocation-dated-too-early.md).

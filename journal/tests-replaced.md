@@ -270,3 +270,14 @@ Commits d3a1bdc, 3c55eea and 4f7b28d, read by an independent tester. No seed cha
 ## `never_rises`, as strict as it first was
 
 It now also has an inverter that does not say that it sleeps, which is the case that it had before N422's fix.
+## Changes for N366, N392 and N522
+
+By their developer, and not yet reviewed. No limit, timing or seed changed.
+
+| test | change |
+|---|---|
+| N366's `put_back_whole`, which was expected to fail | It made its order while the ledger lacked three closed intervals. Such an order must wait for them, so the test was wrong. The ledger now first catches up. It also tries two records in place of three, and asks for the alarm |
+| N392's `names_the_interval` and `n440` | They look for the refusal's new words. The exit codes and the keys' ends are the same |
+| N392's `no_auditor_answers`, which was expected to fail | Stricter: four commands, each must be refused and change nothing, and its advice must then work |
+| `Enrolled.enroll`, the outside check's `authority`, and three tests in `cli/test_enroll.py` | They give `--trust-clock`, as no auditor may answer. The first two do so only after a refusal that asks for it. Tests of that refusal call the command directly |
+| N22's `a_true_override_outlasts` | Its case is unchanged, and it has two more, for N522 |

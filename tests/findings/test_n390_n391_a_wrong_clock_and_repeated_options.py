@@ -1,6 +1,8 @@
 """N390: after a revocation by a fast clock, no later certificate of that node was valid.
 
 N391: `recover` read only the last of several `--certificate` or `--directory` options.
+
+N521: a second revocation could be dated no later than that one, and miss a certificate.
 """
 
 import shutil
@@ -61,6 +63,19 @@ def test_n390_a_renewal_that_is_then_forgotten_is_still_revoked_with_its_node(tm
     lost = _put_back(enrolled, backup)
     enrolled.enroll(f"revoke {AUDITOR}")
     assert objection(_directory(enrolled), _identity(lost, AUDITOR).credential) == "revoked"
+
+
+@pytest.mark.parametrize("name", [AUDITOR, COORDINATOR, "host-0"])
+def test_n521_so_is_a_new_key_if_the_backup_knows_only_of_the_revocation(tmp_path, name):
+    enrolled = Enrolled(tmp_path, 1)
+    _by_a_clock(enrolled, 10, f"revoke {name}")
+    backup = shutil.copytree(enrolled.grid, tmp_path / "backup")
+    enrolled.enroll(f"renew {name} --new-key")
+    enrolled.enroll(f"renew {name}")
+    lost = _put_back(enrolled, backup)
+    enrolled.enroll(f"recover --directory {lost / 'directory.signed'} --drop-unknown")
+    enrolled.enroll(f"revoke {name}")
+    assert objection(_directory(enrolled), _identity(lost, name).credential) == "revoked"
 
 
 def test_n391_recover_reads_every_certificate_that_it_is_given(tmp_path):

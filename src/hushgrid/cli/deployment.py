@@ -18,6 +18,7 @@ import os
 import time
 from collections import defaultdict
 from collections.abc import Iterator, Mapping
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
 
@@ -44,6 +45,7 @@ from hushgrid.fleet.names import Peer, Role, parse_peer, peer_name
 from hushgrid.fleet.register import AUTHORITY_KEY_FILE, REGISTER_FILE, Register
 from hushgrid.ledger.location import LedgerConfig
 from hushgrid.market.timetable import Timetable
+from hushgrid.protocol.timeouts import CLOCK_SLACK_S
 from hushgrid.services.auditor.config import AuditorConfig
 from hushgrid.services.concentrator.config import ConcentratorConfig
 from hushgrid.services.coordinator.config import CoordinatorConfig, GridConfig
@@ -189,9 +191,24 @@ class Deployment:
         listening = self.nodes("auditor") + ([] if self.has_brokers else self.nodes("coordinator"))
         return ask_for_directories(self.authority_folder, self.register, listening)
 
-    def clock_behind_s(self) -> float:
-        """Behind every replica of the auditor that answers. Zero if none does."""
-        return min(ask_for_clocks(self.authority_folder, self.register, self.nodes("auditor")), default=0.0)
+    def confirm_clock(self, is_trusted: bool) -> None:
+        """For a change that ends a key or a ledger's place at `last_closed_interval`.
+
+        By a slow clock it would end too soon, for good, and hosts would drop true records. The auditor's
+        clock only stops the command, and the operator can overrule it, since a thief may run the auditor.
+        """
+        if is_trusted or self.settings.timetable.period_s is None:
+            return
+        apart_s = ask_for_clocks(self.authority_folder, self.register, self.nodes("auditor"))
+        if apart_s and min(apart_s) <= CLOCK_SLACK_S:
+            return
+        why = f"the auditor's differs by {min(apart_s):,.0f} s" if apart_s else "no auditor has confirmed it"
+        raise BadInput(
+            f"nothing was signed, because this change goes by this machine's clock, and {why}. "
+            f"It says {datetime.fromtimestamp(time.time(), UTC):%Y-%m-%d %H:%M:%S} UTC, so the next gate is "
+            f"that of interval {self.last_closed_interval() + 1}. If that is wrong, set it by NTP. "
+            "If it is right, add --trust-clock"
+        )
 
     def check_against_nodes(self) -> bool:
         """An authority that was restored from a backup must sign nothing. Returns whether a node answered."""

@@ -7,6 +7,7 @@ import sys
 import time
 from collections.abc import Callable, Iterable, Iterator
 from datetime import UTC, datetime
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -21,7 +22,7 @@ from hushgrid.fleet.authority import CERTIFICATE_DAYS, PublicKeys, key_pem, requ
 from hushgrid.fleet.broker_access import BROKER_AUTHORITY_FILE, TOKEN_FILE
 from hushgrid.fleet.broker_servers import SERVER_CONFIG_FILE, server_name
 from hushgrid.fleet.cells import overfull_pairs
-from hushgrid.fleet.directory import NO_INTERVAL, BadDirectory, Directory, RecordKey, open_directory
+from hushgrid.fleet.directory import BadDirectory, Directory, RecordKey, open_directory
 from hushgrid.fleet.identity import AUDITOR_KEY_FILE, CERTIFICATE_FILE, KEY_FILE, read_issued
 from hushgrid.fleet.invitations import is_an_invitations
 from hushgrid.fleet.key_files import own_key
@@ -29,7 +30,6 @@ from hushgrid.fleet.ledger_access import LEDGER_KEY_FILE
 from hushgrid.fleet.names import Peer, parse_peer, peer_name
 from hushgrid.fleet.register import Issued, Register, newest_whole
 from hushgrid.market.units import Index
-from hushgrid.protocol.timeouts import CLOCK_SLACK_S
 from hushgrid.system.errors import BadInput
 from hushgrid.system.files import replace_file, write_key
 from hushgrid.system.process import locked
@@ -76,7 +76,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     rate = action("rate", _rate, "change the most that agents may bid, either way")
     rules = action("rules", _change_rules, "change the least share of homes that a fresh interval needs")
     terms.add_arguments(action("terms", terms.change, "change the fee or the envelopes, from midnight"))
-    chain.add_arguments(action("chain", chain.change, "change the deadline, or move the ledger or the log"))
+    change_chain = action("chain", chain.change, "change the deadline, or move the ledger or the log")
+    chain.add_arguments(change_chain)
     chain.add_arguments(action("new-chain", chain.begin, "give up the chain of records, and begin another"))
     renew = action("renew", _renew, "issue a node a new certificate")
     revoke = action("revoke", _revoke, "cut off everyone who holds a node's certificates")
@@ -133,6 +134,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
             metavar="INTERVAL",
             help="the first whose record the key may not sign; default: the next to close",
         )
+    # Gains: a key ends, or the ledger moves, while the auditor is away or lies (nothing to measure). Off
+    # because a slow clock withdraws true records for good. Turn it on once you have checked the clock. See
+    # journal/N392-a-slow-clock-ends-a-key-too-soon.md.
+    for command in (revoke, revoke_keys, recover, change_chain):
+        command.add_argument("--trust-clock", action="store_true", help="even if no auditor confirms it")
     AUDITOR_ETCD.add_to(auditor)
     files: dict[str, Any] = {"type": Path, "nargs": "+", "action": "extend", "default": [], "metavar": "FILE"}
     recover.add_argument(
@@ -221,6 +227,7 @@ def _recover(deployment: Deployment, arguments: argparse.Namespace) -> str:
     last_interval = deployment.last_closed_interval(newest_whole(held).chain)
     paths = [*deployment.handed_out(), *arguments.certificate]
     found = [read_issued(path, register.authority.certificate) for path in paths]
+    ended = _ended_keys(register.directory, *held)
     unlisted = register.recover(held, found, last_interval)
     unknown = [*register.without_certificate(), *register.renewed_unseen(newest_whole(held))]
     if unknown and not arguments.drop_unknown:
@@ -230,6 +237,8 @@ def _recover(deployment: Deployment, arguments: argparse.Namespace) -> str:
             "--certificate. For one that can't be had, add --drop-unknown"
         )
     register.drop_unknown_keys(last_interval)
+    if _ended_keys(register.directory) - ended:
+        deployment.confirm_clock(arguments.trust_clock)
     lines = [
         f"Recovered from version {max(directory.fleet.version for directory in held)}. Every revocation "
         "stands. Any other change that the nodes never took is dropped: make it again."
@@ -367,9 +376,7 @@ def _revoke(deployment: Deployment, arguments: argparse.Namespace) -> str:
     )
     if keeps_its_key and arguments.compromised_since is not None:
         raise BadInput(f"nothing was revoked. {same_key}")
-    signs_records = peer.role == "coordinator"
-    last_interval = _last_interval(deployment, arguments.compromised_since) if signs_records else NO_INTERVAL
-    register.revoke(chosen, last_interval)
+    _end_keys(deployment, arguments, partial(register.revoke, chosen))
     lines = [f"Revoked {len(chosen)} of the {len(certificates)} certificates of {arguments.node}."]
     if keeps_its_key:
         lines.append(same_key)
@@ -408,29 +415,27 @@ def _replace_auditor_key(deployment: Deployment, _arguments: argparse.Namespace)
 
 
 def _revoke_auditor_keys(deployment: Deployment, arguments: argparse.Namespace) -> str:
-    deployment.register.revoke_auditor_keys(_last_interval(deployment, arguments.compromised_since))
+    _end_keys(deployment, arguments, deployment.register.revoke_auditor_keys)
     keys = deployment.register.directory.auditor.record_keys
     return "\n".join([f"The auditor now has only its key {len(keys)}.", *_ended(keys)])
 
 
-def _last_interval(deployment: Deployment, compromised_since: int | None) -> int:
-    """The last that a key may sign, if it is revoked now.
-
-    By a slow clock it would end too soon, for good, and hosts would drop true records. The auditor's clock
-    only stops the command, and the operator can overrule it, since a thief may run the auditor.
-    """
-    if compromised_since is not None and compromised_since < 0:
+def _end_keys(deployment: Deployment, arguments: argparse.Namespace, revoke: Callable[[int], None]) -> None:
+    """`revoke` is given the last interval that a key may sign, if it is revoked now."""
+    since, last_closed = arguments.compromised_since, deployment.last_closed_interval()
+    if since is not None and since < 0:
         raise BadInput("--compromised-since takes an interval from 0 up")
-    last_closed = deployment.last_closed_interval()
-    if compromised_since is not None and compromised_since - 1 <= last_closed:
-        return compromised_since - 1
-    if (behind_s := deployment.clock_behind_s()) > CLOCK_SLACK_S:
-        raise BadInput(
-            f"nothing was revoked, because this machine's clock is at least {behind_s:,.0f} s behind the "
-            "auditor's, and the key would end too soon. Set it, by NTP. If it is right, and the auditor's "
-            f"is wrong, give --compromised-since {last_closed + 1}"
-        )
-    return last_closed
+    if since is not None and since - 1 <= last_closed:
+        return revoke(since - 1)
+    ended = _ended_keys(deployment.register.directory)
+    revoke(last_closed)
+    if _ended_keys(deployment.register.directory) - ended:
+        deployment.confirm_clock(arguments.trust_clock)
+
+
+def _ended_keys(*directories: Directory) -> set[RecordKey]:
+    lists = (keys for each in directories for keys in (*each.record_keys, each.auditor.record_keys))
+    return {key for keys in lists for key in keys if key.last_interval is not None}
 
 
 def _ended(keys: Iterable[RecordKey]) -> list[str]:

@@ -504,7 +504,8 @@ class Register:
         self.directory = dataclasses.replace(self.directory, revoked=revoked)
         for node in {issued.node for issued in certificates}:
             spared = (one.signed_at for one in self.issued if one.node == node and one.serial not in revoked)
-            latest = max(int(time.time()), *(one.signed_at for one in self.issued if one.node == node))
+            dates = [one.signed_at for one in self.issued if one.node == node]
+            latest = max(int(time.time()), self.directory.revoked_before.get(node, 0), *dates)
             self._revoke_before({node: min(spared, default=latest + 1)})
         self._end_revoked_keys(certificates, last_interval)
         self._list_exchange_keys()

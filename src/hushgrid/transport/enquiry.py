@@ -13,7 +13,6 @@ import time
 from collections.abc import AsyncIterator, Iterable
 from pathlib import Path
 
-from hushgrid.fleet.authority import BACKDATED
 from hushgrid.fleet.directory import BadDirectory, Directory, open_directory
 from hushgrid.fleet.identity import AUTHORITY_FILE, read_credential, tls_context
 from hushgrid.fleet.names import Peer
@@ -22,7 +21,6 @@ from hushgrid.system.addresses import parse_address
 from hushgrid.transport.framing import HEADER_BYTES, pieces
 from hushgrid.transport.link import MOST_DIRECTORY_BYTES
 
-_NOT_YET_VALID = 9  # OpenSSL's code for such a certificate
 _ANSWER_WITHIN_S = 5.0
 
 
@@ -43,7 +41,7 @@ def ask_for_directories(
 
 
 def ask_for_clocks(folder: Path, register: Register, peers: Iterable[Peer]) -> list[float]:
-    """How many seconds each that answers is ahead of this machine, at least."""
+    """By how many seconds each that answers differs from this machine, at least."""
     context = _context(folder)
 
     async def ask(peer: Peer) -> float | None:
@@ -51,16 +49,16 @@ def ask_for_clocks(folder: Path, register: Register, peers: Iterable[Peer]) -> l
         try:
             async with asyncio.timeout(_ANSWER_WITHIN_S), _call(context, address, peer) as (reader, writer):
                 await _read_frame(reader)
+                asked_at = int(time.time())  # as the answer is in whole seconds
                 writer.writelines(pieces(b""))
                 await _read_frame(reader)
-                return int.from_bytes(await _read_frame(reader)) - time.time()
-        except ssl.SSLCertVerificationError as error:  # a clock that is far behind gets no further
-            return BACKDATED.total_seconds() if error.verify_code == _NOT_YET_VALID else None
+                told = int.from_bytes(await _read_frame(reader))
+                return max(told - time.time(), float(asked_at - told), 0.0)
         except (OSError, EOFError, ValueError, OverflowError):
             return None
 
     async def ask_all() -> list[float]:
-        return [ahead_s for ahead_s in await asyncio.gather(*map(ask, peers)) if ahead_s is not None]
+        return [apart_s for apart_s in await asyncio.gather(*map(ask, peers)) if apart_s is not None]
 
     return asyncio.run(ask_all())
 

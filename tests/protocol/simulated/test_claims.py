@@ -128,7 +128,13 @@ def test_nor_if_it_puts_its_word_on_an_honest_leaders_old_claim(replayed):
     story.assert_one_chain_that_clears()
 
 
-def test_but_a_true_override_outlasts_the_key_of_the_newest_claim(old_key):  # noqa: F811
+N522 = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="N522: a thief's false override takes the true ones with it"
+)
+
+
+@pytest.mark.parametrize("false", [[], pytest.param([5], marks=N522), pytest.param([0], marks=N522)], ids=str)
+def test_but_a_true_override_outlasts_the_key_of_the_newest_claim(false, old_key):  # noqa: F811
     """The host with most of the agents still holds the records that were given up."""
     story = Story(host=[0, 0, 0, *range(1, 8), *[8] * 12])
     story.play_to(2.5)
@@ -139,7 +145,7 @@ def test_but_a_true_override_outlasts_the_key_of_the_newest_claim(old_key):  # n
     story.override(1, "meant")
     story.play_to(4.7)
     acted_on = list(story.ledger.records)
-    claim = m.Claim(99, 1, 5, story.forgery().body, b"")
+    claim = m.Claim(99, 1, 5, story.forgery().body, b"", overrides=dict.fromkeys(false, "0" * 64))
     ask_the_auditor(story, sign_claim(claim, OLD_KEY, FixedMembership(None, OLD_KEY)))
     old_key(3)
     story.stop(story.hosts[:-1], until=5.8)
