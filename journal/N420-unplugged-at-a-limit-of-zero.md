@@ -11,4 +11,4 @@ When that was unplugged it said `SuspendedEVSE`, with the note "EV side disconne
 
 **Test.** `test_n420_*` in `tests/findings/test_n420_to_n423_more_real_devices.py`, which failed before.
 
-**Cost.** The home bids for a car that is not there, until a limit above zero makes the charger say `SuspendedEV`. A charger that stays at `SuspendedEVSE` and gives no note says nothing of the swap, as in N372.
+**Cost.** The home bids for a car that is not there, until a limit above zero makes the charger say `SuspendedEV`. That came back in every other interval: [N562](N562-an-absent-car-was-scheduled.md). A charger that stays at `SuspendedEVSE` and gives no note says nothing of the swap, as in N372.

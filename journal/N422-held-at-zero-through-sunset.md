@@ -17,3 +17,6 @@ For 10 s after a start the earlier bid still counts, as in [N220](N220-restart-b
 
 **What is left.** Sun that fades or grows, and an inverter that gives no state. `through_sunset` is expected to fail. At zero, such an inverter gives the same power and state with sun and without, so no rule on those can be right for both.
 Two ways were not tried. Lifting the limit before each gate breaks the setpoint. DC voltage hardly changes with the light until dusk, and not every inverter gives it.
+
+Another independent tester found a second way into it, on real processes. A battery filled the export envelope at dawn, so the inverter was held at zero, and stayed there in full sun for all seven intervals seen.
+The home gave what it was scheduled, but from its battery. `though_a_battery_fills_the_envelope` shows it, and is expected to fail. No fix was tried: only room beyond the envelope, or a bid of sun that nobody has seen, would let the inverter climb without idling part of the envelope.

@@ -249,10 +249,18 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N451](N451-a-concentrators-votes.md) | the leader believes any concentrator's count of any cell's votes | partly fixed |
 | [N452](N452-a-column-twice.md) | a bid file with a column twice was misread, or failed with no `problems.txt` | fixed |
 | [N453](N453-told-names-a-device-twice.md) | a `told` that named a device twice was believed | fixed |
+| [N470](N470-a-sync-for-each-entry-at-a-restart.md) | after a catch-up, a host with a slow disk took minutes to restart | fixed |
 | [N520](N520-recover-and-a-move-by-a-slow-clock.md) | by a slow clock, `recover` ended keys too soon, and a move the ledger's old place | fixed |
 | [N521](N521-a-second-revocation-dated-too-early.md) | after a revocation by a fast clock, a restored authority's next one missed a certificate | fixed |
 | [N522](N522-a-false-override-withdraws-true-ones.md) | a thief's false override withdraws the true ones | open |
-| [N470](N470-a-sync-for-each-entry-at-a-restart.md) | after a catch-up, a host with a slow disk took minutes to restart | fixed |
+| [N560](N560-a-spike-makes-duties.md) | after a price spike, homes passed their envelope and main fuse | fixed |
+| [N561](N561-a-solar-plant-that-is-out.md) | a solar plant that was out gave power when the sun came back | fixed |
+| [N562](N562-an-absent-car-was-scheduled.md) | a car that had left was scheduled in every other interval | fixed |
+| [N563](N563-least-current-past-the-fuse.md) | a car's least current passed the main fuse for part of each interval | partly fixed |
+| [N564](N564-a-second-meter-stood-in.md) | a home took part with a dead meter, if it had a second one | fixed |
+| [N565](N565-two-slips-with-the-fee.md) | with a fee, panels exported below their price, and a generator's battery bid too high | fixed |
+| [N566](N566-parquet-checksums.md) | a damaged page of bids.parquet cleared, though it had a checksum | fixed |
+| [N567](N567-a-price-after-its-gate.md) | a price that came after its gate was confirmed, and not used | fixed |
 | [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
 | [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |
 | [T3](T3-fragile-tests.md) | other tests that failed now and then | fixed |

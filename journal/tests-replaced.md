@@ -281,3 +281,8 @@ By their developer, and not yet reviewed. No limit, timing or seed changed.
 | N392's `no_auditor_answers`, which was expected to fail | Stricter: four commands, each must be refused and change nothing, and its advice must then work |
 | `Enrolled.enroll`, the outside check's `authority`, and three tests in `cli/test_enroll.py` | They give `--trust-clock`, as no auditor may answer. The first two do so only after a refusal that asks for it. Tests of that refusal call the command directly |
 | N22's `a_true_override_outlasts` | Its case is unchanged, and it has two more, for N522 |
+
+## A change for N565
+
+`at_a_price_that_it_would_take` had a case with a price of -5 and a fee of 10, and asked that panels have no limit. That is the bug: they would export at a price below their `curtail_below_price`.
+Its successor, `only_the_fee_makes_up_for`, has the same price and fee, and asks for exactly the room that the house uses.

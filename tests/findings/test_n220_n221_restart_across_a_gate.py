@@ -53,7 +53,7 @@ def test_so_does_one_that_takes_longer_to_rise_than_is_allowed(monkeypatch):
         eventually(lambda: inverter.setpoint_kw == 0)
 
 
-@pytest.mark.parametrize(("price", "fee"), [(80.0, 0.0), (0.0, 0.0), (-5.0, 10.0)])
+@pytest.mark.parametrize(("price", "fee"), [(80.0, 0.0), (0.0, 0.0)])
 def test_at_a_price_that_it_would_take_it_may_follow_the_sun(tmp_path, price, fee):
     agent = Agent(tmp_path, SOLAR)
     agent.home.take_outlook(FIRST_OUTLOOK, replace(NO_TERMS, fee=fee))
@@ -61,6 +61,16 @@ def test_at_a_price_that_it_would_take_it_may_follow_the_sun(tmp_path, price, fe
     agent.home.bids(0, AGENT)
     agent.home.act(replace(fresh(solar=0), price=price))
     assert agent.ports["solar"].spare_kw == math.inf
+
+
+def test_at_a_price_that_only_the_fee_makes_up_for_it_may_cover_the_house_and_no_more(tmp_path):
+    agent = Agent(tmp_path, f"[devices.base]\n{SOLAR}")
+    agent.home.take_outlook(FIRST_OUTLOOK, replace(NO_TERMS, fee=10.0))
+    agent.report("base", power_kw=0.3)
+    agent.report("solar", power_kw=0, available_kw=0)
+    agent.home.bids(0, AGENT)
+    agent.home.act(replace(fresh(base=0.3, solar=0), price=-5.0))
+    assert agent.ports["solar"].spare_kw == pytest.approx(0.3)
 
 
 def test_a_bid_just_after_a_start_waits_for_the_inverters_first_reading(tmp_path, monkeypatch):

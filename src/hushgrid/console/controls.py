@@ -205,10 +205,15 @@ def _add_inputs(router: APIRouter, board: Board, writer: _Writer) -> None:
         _connection(board)
         spans = _spans(body, board.timetable)
 
+        def next_gate() -> int:
+            """An interval that is being cleared already has its price."""
+            present = board.timetable.interval_at(board.records.clock.now())
+            return 0 if present is None else present + 1
+
         def edit(posted: Posted, head: Record | None) -> Posted:
             next_interval = head.interval + 1 if head else 0
-            if spans[-1].end <= next_interval:
-                raise HTTPException(400, f"These prices all end before the next interval, {next_interval}.")
+            if spans[-1].end <= (first := max(next_interval, next_gate())):
+                raise HTTPException(400, f"These prices all end before the next interval, {first}.")
             present = max(next_interval, board.timetable.interval_at(board.records.clock.now()) or 0)
             period_s = board.timetable.period_s or NOMINAL_PERIOD_S
             if spans[-1].end > present + 1 + _MOST_PRICES * _LONGEST_STEP_S / period_s:
@@ -218,7 +223,7 @@ def _add_inputs(router: APIRouter, board: Board, writer: _Writer) -> None:
             return posted.with_prices(spans, next_interval, board.records.clock.now())
 
         await writer.post(request, edit)
-        return FiledPrices(first_interval=spans[0].first, last_interval=spans[-1].end - 1)
+        return FiledPrices(first_interval=max(spans[0].first, next_gate()), last_interval=spans[-1].end - 1)
 
 
 def _add_controls(router: APIRouter, board: Board, writer: _Writer) -> None:

@@ -11,7 +11,8 @@ Rules:
   when a gate fails to come, the held setpoint is cut to the device's present limits and renewed.
 - A fresh setpoint turns stale when its period ends. If the next gate has closed on time, it first runs on
   into its grace for a moment, since its successor is probably about to come.
-- Bids and held setpoints alike are clipped to the main fuse and to the home's envelope.
+- Bids and held setpoints alike are clipped to the main fuse and to the home's envelope. Only a duty passes
+  those, and no price makes one: what a device may do without, it gives up by the market's floor or cap.
 - After two shortages running, or two surpluses, generators narrow the limits that they hold within, and never
   their offers: see `generator`. Those count once the next record says the same, even with nothing to hold.
 - A generator that the operator has taken out is commanded zero, whatever its limits and its readings.
@@ -43,7 +44,7 @@ from hushgrid.devices.models.model import Outlook, Segment, fixed, limits_kw, to
 from hushgrid.devices.models.solar import Solar
 from hushgrid.devices.plans import plan_kw
 from hushgrid.devices.timed_model import TimedCalls
-from hushgrid.market.bids import Bids
+from hushgrid.market.bids import NO_LIMITS, Bids
 from hushgrid.market.outlook import FIRST_OUTLOOK, SignedOutlook
 from hushgrid.market.rewriting import ON_OR_OFF, clipped, held_within, is_base
 from hushgrid.market.setpoints import Setpoints
@@ -121,9 +122,10 @@ class Household:
         objection: Callable[[Bids], str | None] = lambda _: None,
         since_gate_s: Callable[[int], float] = lambda _: 0.0,
         hosts_time: Callable[[], float] | None = None,
+        pays_fee: Callable[[Index], bool] = lambda _: True,
     ) -> None:
         """`objection` says why the host will leave out those bids, if it will."""
-        self._objection = objection
+        self._objection, self._pays_fee = objection, pays_fee
         self._devices = {name: _Device(port) for name, port in ports.items()}
         self._period_s, self._wall = period_s, wall
         self._slept_s = 0.0
@@ -289,12 +291,19 @@ class Household:
             self._hosts_offset_s = -self._now() + self._hosts_time()
 
     def _has_readings(self) -> bool:
-        """An idle battery or inverter reports a zero that anyone could guess, so a meter has to be heard."""
+        """An idle battery or inverter reports a zero that anyone could guess, so a meter has to be heard.
+
+        So do panels at night. Of several meters `base` is the house's, and with none of that name any may be.
+        """
         ports = [device.port for device in self._devices.values()]
-        meters = [port for port in ports if isinstance(port.model, BaseLoad)]
+        meters = {name: each.port for name, each in self._devices.items() if _is_a_meter(each)}
         if all(isinstance(port.model, Generator) for port in ports):  # it is public, and hides nobody
             return any(port.has_reported_power for port in ports)
-        return any(port.knows_power for port in meters or ports)
+        if "base" in meters:
+            return meters["base"].knows_power
+        if meters:
+            return all(port.knows_power for port in meters.values())
+        return any(port.knows_power for port in ports)
 
     def _learn_agent(self, setpoints: Setpoints) -> None:
         """Its envelope goes by its number."""
@@ -322,7 +331,7 @@ class Household:
             if (label := _label(name, device)) not in resuming_kw:
                 continue
             with suppress(DeviceProblem):
-                device.bid = _checked_bid(device, outlook)
+                device.bid = self._bid_of(device, outlook)
                 device.held_kw, device.problem = resuming_kw.pop(label), None
                 self._mark_resumed(device)
         if len(resuming_kw) < awaited:
@@ -372,7 +381,7 @@ class Household:
         outlook = self._outlook_over(self._period_s)._replace(room_kw=0.0)
         for name, device in self._devices.items():
             try:
-                device.bid, device.problem = _checked_bid(device, outlook), None
+                device.bid, device.problem = self._bid_of(device, outlook), None
             except DeviceProblem as problem:
                 if device.problem is None:
                     log.warning("%s is bid as fixed load: %s", name, problem)
@@ -385,6 +394,15 @@ class Household:
         if imbalance_kw := self._lasting_imbalance_kw():
             self._move_generators(outlook, is_short=imbalance_kw > 0)
         self._give_cars_the_room(outlook)
+        self._keep_cars_within_the_fuse()
+
+    def _bid_of(self, device: _Device, outlook: Outlook) -> list[Segment]:
+        """A generator's prices are its owner's. The others' follow the outlook, which a spike widens."""
+        bid = _checked_bid(device, outlook)
+        if isinstance(device.port.model, Generator):
+            return bid
+        floor, cap = self._limits
+        return [_given_up_by(segment, floor, cap + outlook.fee) for segment in bid]
 
     def _lasting_imbalance_kw(self) -> float:
         """That of the latest setpoints, if the interval before theirs had one of the same kind."""
@@ -403,7 +421,7 @@ class Household:
             duty_kw = rows.power_kw(-np.inf if is_short else np.inf, self._limits)[~is_base(rows)].sum()
             room_kw = max(0.0, export_kw + duty_kw if is_short else import_kw - duty_kw)
             with suppress(DeviceProblem):  # it fell silent a moment ago
-                narrowed = _checked_bid(device, outlook._replace(room_kw=room_kw))
+                narrowed = self._bid_of(device, outlook._replace(room_kw=room_kw))
                 device.narrowed = None if narrowed == device.bid else narrowed
             power_kw = min(0.0, device.port.fixed_kw())
             nearest_kw = float(np.clip(power_kw, *limits_kw(device.narrowed or device.bid)))
@@ -418,13 +436,29 @@ class Household:
                 taken_kw = sum(max(0.0, float(limits_kw(each.bid)[0])) for each in counted)
                 room_kw = max(0.0, min(self._bid_room_kw[0], float(outlook.import_kw)) - taken_kw)
                 with suppress(DeviceProblem):  # it fell silent a moment ago
-                    device.bid = _checked_bid(device, outlook._replace(room_kw=room_kw))
+                    device.bid = self._bid_of(device, outlook._replace(room_kw=room_kw))
+
+    def _keep_cars_within_the_fuse(self) -> None:
+        """Any power at all means a car's least current for a while, and a fuse goes by no average."""
+        for device in self._devices.values():
+            if not isinstance(car := device.port.model, Car) or device.is_unsteered:
+                continue
+            others = to_bids(
+                (name, self._agent, each.bid) for name, each in self._devices.items() if each is not device
+            )
+            others_kw = others.power_kw(float(max(segment.price_hi for segment in device.bid))).sum()
+            would_get_a_share = 0 < self._main_fuse_kw - others_kw < car.min_amps * car.kw_per_amp - _SAME_KW
+            if would_get_a_share and limits_kw(device.bid)[0] == 0:
+                device.bid = [segment._replace(p_max_kw=segment.p_min_kw) for segment in device.bid]
 
     def _outlook_over(self, seconds: float) -> Outlook:
         outlook = Outlook.of(self._outlook, self._interval, self._period_s / 3600)
         outlook = outlook._replace(starts_at=self._bid_at + self._period_s - seconds)
         import_kw = min(self._envelope_kw()[0], _FUSE_SHARE_TO_PLAN_ON * self._main_fuse_kw)
-        return outlook._replace(interval_h=seconds / 3600, fee=self._terms.fee, import_kw=import_kw)
+        return outlook._replace(interval_h=seconds / 3600, fee=self._fee(), import_kw=import_kw)
+
+    def _fee(self) -> float:
+        return self._terms.fee if self._terms.fee and self._pays_fee(self._agent) else 0.0
 
     def _envelope_kw(self) -> list[float]:
         return [limit_kw.item() for limit_kw in self._terms.envelopes_of(self._agent)]
@@ -446,7 +480,7 @@ class Household:
             for name, device in self._devices.items()
         )
         import_kw, export_kw = (np.full(len(bids.agent), room_kw) for room_kw in self._bid_room_kw)
-        return clipped(bids, import_kw, export_kw, self._limits)
+        return clipped(bids, import_kw, export_kw, NO_LIMITS)
 
     def _bid_left_s(self) -> float:
         return self._bid_at + self._period_s - self._now()
@@ -464,34 +498,43 @@ class Household:
         ends_at = self._wall() + self._bid_left_s() if stale else period_ends_at
         is_out = self._is_switched_off()
         powers_kw = self._powers_kw()
-        spare_kw = self._spare_kw(powers_kw)
         left_s = self._bid_left_s() if stale else self._period_over_at - self._now()
         for device, power_kw in zip(self._devices.values(), powers_kw, strict=True):
             if is_out and not host_is_silent:
+                device.port.spare_kw = 0.0
                 device.port.give(Command(0.0, stale, ends_at, ends_at + GRACE_S), left_s)
             elif device.held_kw is None or host_is_silent:
                 device.port.command = None
             else:
-                device.port.spare_kw = 0.0 if self._is_priced_out(device) else spare_kw
+                device.port.spare_kw = self._spare_kw(device, powers_kw)
                 is_stale = stale or (device.is_resumed and _is_cut(device, power_kw))
                 device.port.give(Command(power_kw, is_stale, ends_at, ends_at + GRACE_S), left_s)
 
-    def _is_priced_out(self, device: _Device) -> bool:
-        """Solar that would give nothing at this price must not follow the sun, even if it bid nothing."""
-        model, price = device.port.model, self._latest.price if self._latest else None
-        if not isinstance(model, Solar) or price is None:
-            return False
-        return bool(price + self._terms.fee < model.curtail_below_price)
+    def _spare_kw(self, device: _Device, powers_kw: list[float]) -> float:
+        """A solar device's share of what the home could give beyond those powers, if the sun grows.
 
-    def _spare_kw(self, powers_kw: list[float]) -> float:
-        """Each solar device's share of what the home could give beyond those powers."""
-        models = [device.port.model for device in self._devices.values()]
-        net_kw = sum(
-            kw for model, kw in zip(models, powers_kw, strict=True) if not isinstance(model, BaseLoad)
+        At a price that it would not take, that is nothing, even if it bid nothing. Exports earn no fee.
+        """
+        model, price = device.port.model, self._latest.price if self._latest else None
+        devices, room_kw = self._devices.values(), self._bid_room_kw[1]
+        if isinstance(model, Solar) and price is not None and price < model.curtail_below_price:
+            if price + self._fee() < model.curtail_below_price:
+                return 0.0
+            room_kw = min(room_kw, sum(each.port.fixed_kw() for each in devices if _is_a_meter(each)))
+        net_kw = sum(kw for each, kw in zip(devices, powers_kw, strict=True) if not _is_a_meter(each))
+        return max(0.0, room_kw + net_kw) / max(
+            1, sum(isinstance(each.port.model, Solar) for each in devices)
         )
-        return max(0.0, self._bid_room_kw[1] + net_kw) / max(
-            1, sum(isinstance(each, Solar) for each in models)
-        )
+
+
+def _given_up_by(segment: Segment, floor: float, cap: float) -> Segment:
+    """So that it gives nothing at the floor, and takes nothing at the cap, but what it must."""
+    most_kw, least_kw, low, high = map(float, segment)
+    if least_kw < min(most_kw, 0.0):
+        low, high = max(low, floor), max(high, floor)
+    if most_kw > max(least_kw, 0.0):
+        low, high = min(low, cap), min(high, cap)
+    return Segment(most_kw, least_kw, low, high)
 
 
 def _label(name: str, device: _Device) -> str:
@@ -499,6 +542,10 @@ def _label(name: str, device: _Device) -> str:
     if isinstance(device.port.model, SwitchedHeatPump):
         return name + ON_OR_OFF
     return f"base ({name})" if isinstance(device.port.model, BaseLoad) and name != "base" else name
+
+
+def _is_a_meter(device: _Device) -> bool:
+    return isinstance(device.port.model, BaseLoad)
 
 
 def _is_commanded_afresh(device: _Device) -> bool:

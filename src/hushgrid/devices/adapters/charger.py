@@ -105,7 +105,7 @@ class Charger(ChargePoint):
         self._car, self._port, self._session, self._connector = port.model, port, session, config.connector
         self._transactions = itertools.count(int(time.time()) % 2**30)
         self._refused_at: float | None = None
-        self._holding_back = False
+        self._holding_back = self._is_left_on = False
         self._start_tag = config.start_tag
         self._may_start_at = 0.0
         self._stack_levels = list(_STACK_LEVELS)
@@ -173,7 +173,8 @@ class Charger(ChargePoint):
         command = self._port.command
         clock_has_moved = abs(self._ahead_s() - self._sent_ahead_s) > _CLOCK_SLACK_S
         clock_has_moved |= self._zone() != self._sent_zone
-        if command != self._sent or (command and (clock_has_moved or uptime() > self._turn_off_at)):
+        is_outdated = clock_has_moved or self._session.must_be_left_on != self._is_left_on
+        if command != self._sent or (command and (is_outdated or uptime() > self._turn_off_at)):
             self._sent = command
             await self._follow(command)
         elif self._refused_at is not None and time.monotonic() - self._refused_at > _RETRY_S:
@@ -256,6 +257,8 @@ class Charger(ChargePoint):
         if not self._has_ignored_a_profile:
             self._may_be_slow = self._session.status == "Charging"
         amps, share = map(float, self._car.current(command.setpoint_kw))
+        self._is_left_on = self._session.must_be_left_on
+        share = 1.0 if self._is_left_on else share
         on_s = self._session.time_share.follow(share, uptime(), command.ends_at - time.time())
         self._turn_off_at = uptime() + on_s if on_s > 0 else math.inf
         for level in self._stack_levels:
@@ -300,12 +303,8 @@ class Charger(ChargePoint):
         self, connector_id: int, status: str, timestamp: str = "", info: str = "", **_: object
     ) -> object:
         self._read_clock(timestamp)
-        if status == "SuspendedEV" and _UNPLUGGED in info.lower():
-            status = "Available"
         if connector_id == self._connector:
-            if status == "SuspendedEVSE" and _UNPLUGGED in info.lower():
-                self._session.set_status("Available", time.time())  # the next car may bring no new status
-            self._session.set_status(status, time.time())
+            self._session.hear_status(status, _UNPLUGGED in info.lower(), time.time())
         return call_result.StatusNotification()
 
     @on("StartTransaction")

@@ -73,7 +73,9 @@ class ChargingSession:
         self._status_since = math.inf
         self.time_share = TimeShare()
         self._config, self._port = config, port
-        self._has_car = False
+        self._has_car = self._is_unplugged = False
+        self.must_be_left_on = False
+        """Its car is away, and at a limit of zero the next would bring no new status."""
         self.knows_clock = False
         self.fast_by_s = 0.0
         """The charger's clock, than the time that it last had from us."""
@@ -143,6 +145,18 @@ class ChargingSession:
             self._less_fast_since = min(self._less_fast_since, now_s)
             return
         self.is_in_local_time = is_in_local_time
+
+    def hear_status(self, status: str, says_unplugged: bool, wall_s: float) -> None:
+        """Some keep their transaction while the car is away, and only add a note to their status."""
+        is_at_zero = says_unplugged and status == "SuspendedEVSE"
+        self._is_unplugged = (says_unplugged and status == "SuspendedEV") or (
+            is_at_zero and self._is_unplugged
+        )
+        self.must_be_left_on = self._is_unplugged and (is_at_zero or self.must_be_left_on)
+        if self._is_unplugged or is_at_zero:
+            self.set_status("Available", wall_s)
+        if not self._is_unplugged:  # at zero, the next car may have come with no new status
+            self.set_status(status, wall_s)
 
     def set_status(self, status: str, wall_s: float) -> None:
         if status != self.status:

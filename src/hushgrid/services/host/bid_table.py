@@ -164,7 +164,7 @@ def _read_parquet(path: Path) -> BidTable:
         return np.array([text.decode(errors="replace") for text in texts], object)
 
     try:
-        file = pq.ParquetFile(path)
+        file = pq.ParquetFile(path, page_checksum_verification=True)
         _check_columns(file.schema_arrow.names)
         table = file.read(["interval", *_REQUIRED], use_threads=False)
         columns = {name: cells(table[name]) for name in table.column_names}

@@ -1,0 +1,198 @@
+"""What passed a home's limits in plain use (N560, N561, N563), and smaller slips of its agent."""
+
+import asyncio
+import math
+import struct
+import time
+from dataclasses import replace
+from unittest import mock
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from hushgrid.devices.adapters.port import Command
+from hushgrid.devices.adapters.settings import SunSpecConfig, parse_device
+from hushgrid.devices.adapters.sunspec import SunSpecLink
+from hushgrid.devices.household import Household
+from hushgrid.market.outlook import FIRST_OUTLOOK
+from hushgrid.market.rewriting import under_terms
+from hushgrid.market.terms import NO_TERMS
+from hushgrid.market.timetable import Timetable
+from hushgrid.services.host.bid_table import read_table
+from hushgrid.system.errors import BadInput
+from tests.console.support import Site
+from tests.findings.test_n130_to_n133_taking_up_a_setpoint import AGENT, Agent, fresh
+from tests.findings.test_n372_to_n376_real_devices import Garage
+
+LIMITS = -1000, 17_500
+AFTER_A_SPIKE = FIRST_OUTLOOK._replace(spread=15_000.0)
+UNPLUGGED = "EV side disconnected"
+
+
+def base(power_kw):
+    return {"kind": "base"}, {"power_kw": power_kw}
+
+
+def solar(sun_kw, **more):
+    return {"kind": "solar", "peak_kw": 15, **more}, {"power_kw": -sun_kw, "available_kw": sun_kw}
+
+
+def battery(soc_percent):
+    return {"kind": "battery", "capacity_kwh": 13, "max_kw": 5}, {"power_kw": 0, "soc_percent": soc_percent}
+
+
+def car(needed_kwh=20, **more):
+    table = {"kind": "car", "max_amps": 16, "phases": 3, **more}
+    return table, {"power_kw": 0, "needed_kwh": needed_kwh, "leaves_in_h": 10}
+
+
+class Home:
+    def __init__(self, fuse_kw=math.inf, limits=LIMITS, outlook=FIRST_OUTLOOK, terms=NO_TERMS, **devices):
+        self.devices = {name: parse_device(name, table, "test") for name, (table, _) in devices.items()}
+        ports = {name: device.port for name, device in self.devices.items()}
+        for name, (_, readings) in devices.items():
+            for reading, value in readings.items():
+                ports[name].report(reading, value)
+        self.household = Household(ports, 300, main_fuse_kw=fuse_kw, limits=limits)
+        self.household.take_outlook(outlook, terms)
+        self._limits, self._terms = limits, terms
+
+    def power_kw(self, price, device=None):
+        """At a gate, as the market sees it."""
+        bids = under_terms(self.household.bids(0, AGENT), self._terms, AGENT[:0], self._limits)
+        row_kw = bids.power_kw(price, self._limits)
+        return (row_kw[bids.device == bids.names.index(device)] if device else row_kw).sum()
+
+
+def envelope(limit_kw):
+    return NO_TERMS.with_envelopes(np.full(1, limit_kw), np.full(1, limit_kw))
+
+
+@pytest.mark.parametrize("device", [solar(10), battery(95)], ids=["solar", "battery"])
+def test_n560_after_a_spike_a_home_keeps_its_envelope_and_gives_nothing_at_the_floor(device):
+    home = Home(outlook=AFTER_A_SPIKE, terms=envelope(2.0), own=device)
+    assert home.power_kw(100) == pytest.approx(-2)
+    assert home.power_kw(-math.inf) >= 0
+
+
+def test_n560_a_car_that_can_wait_keeps_its_envelope_and_takes_nothing_at_the_cap():
+    home = Home(outlook=AFTER_A_SPIKE._replace(usual_price=15_000.0), terms=envelope(4.2), car=car(40))
+    assert home.power_kw(100) == pytest.approx(4.2)
+    assert home.power_kw(math.inf) == 0
+
+
+def test_n560_a_low_cap_and_a_fee_take_no_battery_past_the_fuse():
+    home = Home(9, (-1000, 300), terms=replace(NO_TERMS, fee=200.0), base=base(7), battery=battery(10))
+    assert home.power_kw(40) == pytest.approx(9)
+
+
+def test_n560_nor_do_panels_that_take_any_price():
+    home = Home(6, base=base(7), solar=solar(15, curtail_below_price=-1000))
+    assert home.power_kw(40) == pytest.approx(-6)
+
+
+def test_n561_a_solar_plant_that_is_out_stays_at_zero_when_the_sun_comes():
+    home = Home(solar=solar(0))
+    home.power_kw(80)
+    home.household.act(replace(fresh(solar=0), switched_off=(0,)))
+    device = home.devices["solar"]
+    assert SunSpecLink(SunSpecConfig("127.0.0.1"), device)._power_to_tell_kw(device.port.command) == 0
+
+
+def limit_amps(garage):
+    asyncio.run(garage.link._keep_on_command())
+    schedule = garage.link._ask.call_args.args[0].cs_charging_profiles["charging_schedule"]
+    return schedule["charging_schedule_period"][0]["limit"]
+
+
+@pytest.mark.parametrize("comes_back_as", ["Charging", "SuspendedEV"])
+def test_n562_a_car_that_has_left_stays_away_until_it_shows_itself(monkeypatch, comes_back_as):
+    garage = Garage(monkeypatch)
+    garage.charge(5)
+    garage.say("SuspendedEV", info=UNPLUGGED)
+    garage.device.port.give(Command(0.0, False, garage.now_s + 300, garage.now_s + 320), 0)
+    assert limit_amps(garage) == 0
+    for status in "SuspendedEVSE", "SuspendedEV":
+        garage.say(status, info=UNPLUGGED)
+        assert (garage.needed_kwh, limit_amps(garage)) == (0, 6)
+    garage.say(comes_back_as, after_s=10)
+    assert (garage.needed_kwh, limit_amps(garage)) == (20, 0)
+
+
+@pytest.mark.parametrize(("base_kw", "car_kw"), [(12, 5), (14.5, 0)])
+def test_n563_a_car_that_can_wait_does_if_its_least_current_would_pass_the_fuse(base_kw, car_kw):
+    assert Home(17, base=base(base_kw), car=car()).power_kw(-500, "car") == pytest.approx(car_kw)
+
+
+def test_n563_also_beside_a_battery_that_would_pay_more():
+    assert Home(17, base=base(10), battery=battery(10), car=car()).power_kw(-500, "car") == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N563: these are kept only on average")
+@pytest.mark.parametrize("limit", ["an envelope", "the fuse, with charge now"])
+def test_n563_no_car_is_run_past_a_limit_for_part_of_the_interval(limit):
+    if limit == "an envelope":
+        home = Home(terms=envelope(2.5), car=car(10))
+    else:
+        home = Home(17, base=base(14.5), car=car())
+        port = home.devices["car"].port
+        port.model = msgspec.structs.replace(port.model, charge_now=True)
+    assert home.power_kw(-500, "car") == 0
+
+
+@pytest.mark.parametrize("name", ["base", "house"])
+def test_n564_a_second_meter_does_not_stand_in_for_the_houses(name):
+    home = Home(roof=base(0), **{name: ({"kind": "base"}, {})})
+    assert len(home.household.bids(0, AGENT).unsound_agents())
+
+
+def test_n564_but_one_that_sleeps_keeps_no_home_out():
+    assert Home(base=base(1), roof=({"kind": "base"}, {})).power_kw(80) == 1
+
+
+def test_n565_a_battery_that_is_enrolled_as_a_generator_bids_as_if_there_were_no_fee(tmp_path):
+    agent = Agent(tmp_path, "[devices.battery]\ncapacity_kwh = 10\nmax_kw = 5\n")
+    agent.home._membership.fleet.generator_numbers = AGENT
+    agent.report("battery", power_kw=0, soc_percent=60)
+    without = agent.home.bids(0, AGENT).price_lo.tolist()
+    agent.home.take_outlook(FIRST_OUTLOOK, replace(NO_TERMS, fee=150.0))
+    assert agent.home.bids(0, AGENT).price_lo.tolist() == without
+
+
+def test_n566_a_parquet_page_that_fails_its_checksum_is_refused(tmp_path):
+    path = tmp_path / "bids.parquet"
+    row = {
+        "agent": 0,
+        "device": "heat",
+        "p_max_kw": 3.0,
+        "p_min_kw": 0.0,
+        "price_lo": 200.0,
+        "price_hi": 210.0,
+    }
+    pq.write_table(pa.Table.from_pylist([row]), path, write_page_checksum=True, compression="none")
+    read_table(path)
+    path.write_bytes(path.read_bytes().replace(struct.pack("<d", 3.0), struct.pack("<d", 6.0), 1))
+    with pytest.raises(BadInput, match="checksum"):
+        read_table(path)
+
+
+def test_n567_no_price_is_confirmed_for_an_interval_that_is_being_cleared(tmp_path):
+    site = Site(tmp_path, Timetable(first_gate_at=int(time.time()) - 601))
+    site.commit(2)
+    meter = site.client(site.board(), "meter")
+    post = {"first_interval": 2, "step_s": 300}
+    assert meter.post("/api/prices", json=post | {"prices": [900]}).status_code == 400
+    filed = meter.post("/api/prices", json=post | {"prices": [900, 900]})
+    assert filed.json() == {"first_interval": 3, "last_interval": 3}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N422: with no room, it never sees its sun")
+def test_n422_an_inverter_sees_the_sun_rise_though_a_battery_fills_the_envelope():
+    home = Home(terms=envelope(5.0), solar=solar(0), battery=battery(90))
+    home.household.act(replace(fresh(solar=0, battery=home.power_kw(400, "battery")), price=400.0))
+    link, registers = SunSpecLink(SunSpecConfig("127.0.0.1"), home.devices["solar"]), mock.Mock()
+    link._follow(registers)
+    assert link._told_kw < 0
