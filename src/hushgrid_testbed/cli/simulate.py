@@ -5,13 +5,17 @@ import logging
 import os
 import traceback
 from collections import Counter
+from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import nullcontext
 from functools import partial
 from multiprocessing import get_context
 
 from hushgrid_testbed.simulator.campaign import play
+from hushgrid_testbed.simulator.cluster import Cluster
 from hushgrid_testbed.simulator.planted import BUGS
+
+_Story = Callable[[int], tuple[Cluster, list[str], list[str]]]
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -21,11 +25,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--homes", type=int, help="instead of 2 to 60. From 1,000 on, the search uses blurred openings"
     )
-    # These two gain stories with cells, and with a grid connection (not measured). They are off because they
-    # change the story that a seed tells. Turn them on after a change to either part. See
-    # journal/simulator.md.
+    # These three gain stories with cells, a grid connection and an inspection. They are off because they
+    # change the story that a seed tells. Turn them on after a change to that part. See journal/simulator.md.
     parser.add_argument("--cells", action="store_true", help="divide each fleet into cells")
     parser.add_argument("--grid", action="store_true", help="add a grid connection, and use the controls")
+    parser.add_argument(
+        "--ratings", action="store_true", help="rate the agents, so that passes are inspected"
+    )
     parser.add_argument("--plant", choices=BUGS, help="plant this bug, to see it caught")
 
 
@@ -36,18 +42,15 @@ def main(arguments: argparse.Namespace) -> int:
 
 
 def _simulate(arguments: argparse.Namespace) -> int:
+    story = partial(
+        play, homes=arguments.homes, cells=arguments.cells, grid=arguments.grid, ratings=arguments.ratings
+    )
     if arguments.seeds == 1:
-        return _tell(arguments.seed, arguments.homes, arguments.cells, arguments.grid)
+        return _tell(story, arguments.seed)
     seeds, failed, tally = range(arguments.seed, arguments.seed + arguments.seeds), 0, Counter[str]()
     with ProcessPoolExecutor(max(1, arguments.jobs), get_context("fork")) as pool:
         for seed, (findings, counts) in zip(
-            seeds,
-            pool.map(
-                partial(_try, homes=arguments.homes, cells=arguments.cells, grid=arguments.grid),
-                seeds,
-                chunksize=4,
-            ),
-            strict=True,
+            seeds, pool.map(partial(_try, story), seeds, chunksize=4), strict=True
         ):
             tally += counts
             failed += bool(findings)
@@ -58,9 +61,9 @@ def _simulate(arguments: argparse.Namespace) -> int:
     return int(failed > 0)
 
 
-def _try(seed: int, homes: int | None, cells: bool, grid: bool) -> tuple[list[str], Counter[str]]:
+def _try(story: _Story, seed: int) -> tuple[list[str], Counter[str]]:
     try:
-        cluster, struck, findings = play(seed, homes=homes, cells=cells, grid=grid)
+        cluster, struck, findings = story(seed)
     except Exception:
         return [traceback.format_exc(limit=-2)], Counter()
     outcomes = (f"interval:{record.reason or 'fresh'}" for record in cluster.ledger.records)
@@ -68,8 +71,8 @@ def _try(seed: int, homes: int | None, cells: bool, grid: bool) -> tuple[list[st
     return findings, Counter([*outcomes, *dropped, *(f"fault:{line.split()[2]}" for line in struck)])
 
 
-def _tell(seed: int, homes: int | None, cells: bool, grid: bool) -> int:
-    cluster, struck, findings = play(seed, homes=homes, cells=cells, grid=grid)
+def _tell(story: _Story, seed: int) -> int:
+    cluster, struck, findings = story(seed)
     setup = cluster.setup
     print(f"hosts of {setup.fleet.host_sizes.tolist()} agents, {setup.coordinators} coordinators")
     if setup.fleet.host_cell is not None:

@@ -120,6 +120,27 @@ def in_cells(seed: int, setup: Setup) -> Setup:
     )
 
 
+def with_ratings(seed: int, setup: Setup) -> Setup:
+    """The same story, inspected: agents are rated at their largest bids, and some get their own hosts."""
+    draw, fleet = random.Random(f"ratings {seed}"), setup.fleet
+    rating_kw = np.zeros(fleet.agents)
+    for bids in map(setup.bids_of, range(_INTERVALS)):
+        sound = bids.select(~np.isin(bids.agent, bids.unsound_agents()))
+        for side_kw in (sound.p_max_kw, -sound.p_min_kw):
+            rating_kw = np.maximum(rating_kw, np.bincount(sound.agent, side_kw, fleet.agents))
+    rating_kw[[draw.random() < 0.1 for _ in rating_kw]] = np.inf
+    share = draw.choice([0.1, 0.5, 1.0])
+    leaves = np.array([draw.random() < share for _ in rating_kw])
+    _, first, host = np.unique(
+        np.where(leaves, fleet.hosts + np.arange(fleet.agents), fleet.host),
+        return_index=True,
+        return_inverse=True,
+    )
+    host_cell = None if fleet.host_cell is None else fleet.host_cell[fleet.host[first]]
+    placed = {"hosts": len(first), "host": host.astype(np.int32), "host_cell": host_cell, "links": None}
+    return dataclasses.replace(setup, fleet=dataclasses.replace(fleet, rating_kw=rating_kw, **placed))  # type: ignore[arg-type]
+
+
 def _tuning(fanout: int) -> Tuning:
     return Tuning("gossip" if fanout else "tree", fanout or None, rejoin_s=5.0)
 
@@ -365,6 +386,7 @@ def play(
     homes: int | None = None,
     cells: bool = False,
     grid: bool = False,
+    ratings: bool = False,
 ) -> tuple[Cluster, list[str], list[str]]:
     """The finished cluster, the faults that struck it, and every promise that it broke.
 
@@ -375,6 +397,7 @@ def play(
     else:
         setup = draw_setup(seed, plain, fanouts, homes)
     setup = with_grid(seed, setup) if grid else setup
+    setup = with_ratings(seed, setup) if ratings else setup
     liar = None if plain else draw_liar(seed, setup)
     cluster = Cluster(dataclasses.replace(setup, wrap=misbehaving(*liar)) if liar else setup, seed)
     nemesis = Nemesis(cluster, seed, plain)
