@@ -34,16 +34,17 @@ Nobody proves twice: a home that loses an edge shows what it had committed to fo
 | the auditor's work for each one-home host, at 100 and at 880 probes | 17 and 130 µs | 74 and 380 µs. **For 400,000 that would be 30 and 150 s a pass,** of a deadline of 240. No such fleet was run |
 | a pass with one home that lags by 1.8 s | 5.5 s | 9.1 s. It has 2 s more in the inspection, or it would never get in |
 
-A home that dies in the two new steps is evicted, where it might have left its copy by then. And [N107](N107-a-late-report-brings-a-key.md) is new.
+A home that dies in the two new steps is evicted, where it might have left its copy by then. And [N107](N107-a-late-report-brings-a-key.md) was new.
 
-**What is left.** A proof passes a lie of 7 to 14 times the rating, and up to 290 times if it rises and falls across the ladder (see the second attempt's table). That still sets a small fleet's price.
-A host of several agents proves nothing, nor does an agent with no rating. A liar that is caught costs devices that interval's check of the price, as any repair does. Two neighbours together can claim anything ([N410](N410-two-neighbours-share-a-lie.md)).
+**What is left.** A proof passes a lie of three to five times the rating, and up to 26 times if it rises and falls across the whole grid. That still sets a small fleet's price.
+It was 7 to 14 times, and 290, until the fix for [N410](N410-two-neighbours-share-a-lie.md) changed the proof's noise. The tables here are from before that.
+A host of several agents proves nothing, nor does an agent with no rating. A liar that is caught costs devices that interval's check of the price, as any repair does.
 
 **An independent attack** found N410, [N411](N411-a-slow-inspection.md) and [N412](N412-five-steps-in-the-time-for-three.md). By reading, it found no way for one home to pass a large lie, to stop the market or to have another thrown out, and no leak beyond N107.
 On real processes, three of 16 homes were killed or paused in each of 24 intervals. All were fresh and right, with no healthy home left out, but took 3.7 s on average, against 1.6 s without ratings. The pass is longer, so more of the blows fell in it.
 With 5% of packets lost, 22 intervals left nobody out. The outside check's `storm_street` (200 s) and `false_power` lanes were kept.
 The extra `deadline` records came from the campaign itself. It aims its outages of 70 s at messages with `Commit` in their names, and so hit the inspection's too. Without that, 244 stories had 44 against 41.
-The testbed's fleets have no ratings unless a test gives them. So its campaign, benchmarks and privacy results are all without the inspection, which `init`'s default rating turns on.
+The testbed's fleets have no ratings unless a test gives them. So its benchmarks and published privacy results are without the inspection, which `init`'s default rating turns on. The campaign and the attacks have since been [played with ratings](simulator.md#with-ratings).
 
 **What went wrong on the way.** At first the recovery asked everybody for their masked inputs. A home and the holder of its copy that crashed after their reports were then evicted, and operator and auditor had their total. Hence the encryption.
 All cells had one challenge, which a home in a faster cell could have told to a liar. Now each has its own.

@@ -1,6 +1,6 @@
 # N410: two neighbours can get any lie through the inspection
 
-Status: open
+Status: partly fixed
 
 **How it showed.** An independent tester found it, on real processes. Among 14 homes rated 100 kW, each with its own host, two that shared an edge altered their software. One claimed 5 GW.
 All six intervals were fresh at 290, where 65 was right. Nobody was left out, and nothing warned. With an honest partner, the liar was named and left out of all six.
@@ -8,19 +8,27 @@ All six intervals were fresh at 290, where 65 was right. Nobody was left out, an
 **Cause.** A lie that is one step on the ladder shows in only half of the 256 trials, and a proof needs 182. Only an edge's other end confirms its answer, and both give theirs after they have seen the trials.
 So in half of the trials that show the lie, the two let their edge carry it to the partner. Each then passes about 192, which is enough over 99 times in 100.
 
-**Why it is open.** No fix was tried in code. Asking for more trials does not close it: four neighbours would each pass 224, as an honest home does.
-An edge's answer would have to be bound before the trials are shown, without showing its message. It is no worse than before [the inspection](L1-one-member-sets-the-price.md), when one home was enough.
-Nobody picks a neighbour, but each home has twelve. So in a small fleet many pairs are neighbours, and in a cell of 2,500 about one pair in 200.
+**Fix.** A true bid now passes every trial, so none may fail. Whatever liars say of the edges between them cancels. So in each trial that shows their lie, one of them fails.
 
-**What could be tried.** Nothing shows that a fix is impossible. These two are reasoning and binomial sums alone: neither was run, or attacked.
+A true bid used to withhold a trial that came out near the edge of the noise's range, since that would have told of the bid. Now the sum wraps round, so it is uniform in every trial.
+For each draw of noise a home commits to a pair in no order: the noise, and the noise less the width of its range. It opens the one that brings the sum back within its rating. Nobody sees which it was.
+A liar could commit to a pair that is 5 GW apart. So there are 256 draws for 128 trials, and the challenge has the other half opened in full. Those serve no trial, so they show only noise.
 
-1. **Count the trials that both ends of an edge pass.** An edge's answer cancels between its ends, so in each trial that shows the lie, one of the two fails. Together they pass about 128, and two honest homes about 196.
-   An edge between provers with under 155 would count as disputed. The repair already takes such an edge off, and each end shows the message and the pad that it had committed to. The liar's proof then fails, and an honest end's holds.
-   No message changes. An honest edge would fall short 4 times in 1e9, which costs a repair, and the pair would escape 4 times in 10,000. With 512 trials and a limit of 325, both are under 1e-9.
-   It stops two, but not three: each two of those would pass about 171. Nor does it stop a partner that proves nothing, but that one can claim any power by itself.
-   To check: a liar can withhold trials to get all of its own edges taken off, so that must cost its neighbours no more than a dispute does now.
-2. **Bind each edge's answer,** which would stop any number. The sender commits to the message and the pad with commitments that can be added up, such as Pedersen's, and both ends confirm them.
-   Once the trials are shown, it proves that its answer follows from those, by one random sum over the trials. Its sums wrap at 64 bits, and the proof must allow for that.
-   That is a new primitive, and some hundreds of operations on a curve for each edge and pass, also for the cell that checks them. Its time would have to be measured first.
+It needs no new step or primitive. Each proof is judged alone, on answers that its home has given or confirmed, so nobody can make a true one fail. Nor can chance any more.
+The noise is smaller too, so one home can claim three to five times its rating, where it was 7 to 14. A lie that rises and falls reaches 6, 17 and 26 times at 100, 880 and 1,926 probes, where it was 70, 190 and 290.
 
-**Test.** `test_nor_is_that_of_a_home_whose_neighbour_helps`, in `tests/findings/test_l1_false_power.py`, is expected to fail.
+| tried | before | now |
+|---|---|---|
+| the same pair among 14 homes, on real processes | all six intervals fresh at 290 | both left out of all six, in the first pass. Balance and price were right |
+| a liar with 1, 3 or all of its neighbours, under tree, gossip and cells | it set the price in all nine | left out of a fresh, right record in the same pass, and no honest home left out or named |
+| the campaign and the privacy attacks | | [no fault of the proof](simulator.md#with-ratings) |
+
+**Not chosen.** To dispute an edge whose ends pass too few trials together would stop two, but not three. Commitments that can be added up, such as Pedersen's, would need hundreds of operations on a curve for each edge and pass.
+
+**Cost.** The protocol's version is now 9. A proof's reply is 17 kB, where it was 20. It takes twice the hashes: about 1 ms to make and 0.6 ms to check, against 0.3 and 0.2, in one run on a busy machine. The auditor has half as many trials to add up.
+
+**What is left,** by reasoning. Each member of a group can risk one false pair, and fall silent if that is opened. A group of 256 then has one for every trial, and can carry any lie. One of 180 succeeds about 3 times in 1e10.
+A group can also choose which of its own edges to dispute, once it has seen the trials. Each such edge at most doubles its chance, from 2^-128, so that takes about a hundred.
+Either group must be joined by edges in one cell, and nobody picks a neighbour. A hundred homes can claim 50 MW without that. More draws would raise the number, at a cost in proportion. Only a proof of each pair would close it, which needs a curve for each trial. That was not tried.
+
+**Test.** `test_nor_is_that_of_a_home_whose_neighbours_help`, in `tests/findings/test_l1_false_power.py`, failed before. In `tests/consensus/test_proof.py`, `a_member_for_each_draw` is expected to fail.

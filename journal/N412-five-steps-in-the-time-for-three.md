@@ -20,3 +20,15 @@ With under 67 s left a cell gets less of the extra time, and with under 40 s non
 `test_a_cell_that_never_gives_its_total_gets_no_more_of_a_short_deadline` fails without the limit of a half.
 
 **What is left.** With a deadline of 30 or 45 s, a host that lags by 4 s is still left out of every interval, and without ratings only of one. With 60 s it gets in. `under_a_short_deadline` is expected to fail.
+
+**A second attempt, which is not in.** A cell got two thirds of the time left, or 85%, in place of half. In the simulator, with a host that lags by 4 s:
+
+| share | gets in, where one pass finds the price | 1,500 homes and two passes, of a deadline of 45 s | a cell that never gives its total, of 30 s |
+|---|---|---|---|
+| half | at 60 s | left out, after 19 s | 25.5 s |
+| two thirds | from 40 s | still left out, after 38 s | 25.5 s |
+| 85% | from 30 s | still left out, after 39 s | 28.1 s |
+
+With a lag of 4.8 s the two passes took 41 s. So one host could use up nearly all of the deadline, and gain nothing by it. A stale interval for all is worse than the bug.
+
+Fewer steps would not do either, by reasoning. A shared host could commit and answer in one, but must answer for its edges before it leaves its copies. That is four replies. The last would begin after 12 s of the 20, with just under 4 s allowed.

@@ -88,6 +88,26 @@ An independent tester played 600 seeds: 150 each from 8400000 (plain), 8410000 (
 The judge had the narrower excuse for [N250](N250-a-start-by-a-wrong-clock.md), as it has again now.
 No seed puts a generator outside cell 0, so none could find [N430](N430-a-slow-liar-beside-a-generator.md).
 
+## With ratings
+
+`--ratings` rates nine agents in ten at their largest bid, and gives a tenth, half or all of the agents a host of their own. So passes are [inspected](../docs/protocol.md#the-inspection). These were played after the fixes for N410 and N107:
+
+| first seed | seeds | also | failed |
+|---|---|---|---|
+| 9400000 | 200 | | none |
+| 9410000 | 200 | `--cells` | none |
+| 9420000 | 150 | `--cells --grid` | 9420041, which is [N541](N541-a-concentrators-clock-jumps.md), and not the inspection's fault |
+
+The privacy attacks were played on rated fleets too, by hand, since `hushgrid attack` has no such option.
+
+| attack | result |
+|---|---|
+| listening, under nine kinds of trouble: crashes in each round, late reports, a repair, gossip, stalled and delayed hosts, and the standard faults. Each had 3 or 15 fleets of 150 to 1,500 homes | no attack gained, and no reading was unexplained. Many had too few victims to rule a gain out |
+| 118 games of an operator that cheats, by name and at random, with cells and without. It ran the inspection, or skipped it | no home read. Earlier games crashed a retired host: [N540](N540-a-pass-for-a-retired-host.md) |
+
+At a `min_share` of a half the random operator read a home in a few games, as it [does without ratings](seals-under-attack.md).
+The attacks see the masked inputs that an inspection decrypts, but not its trials. Only `tests/consensus/test_proof.py` checks that those show nothing.
+
 ## Planted bugs
 
 `hushgrid simulate --seeds 200 --plant NAME`:

@@ -286,3 +286,16 @@ By their developer, and not yet reviewed. No limit, timing or seed changed.
 
 `at_a_price_that_it_would_take` had a case with a price of -5 and a fee of 10, and asked that panels have no limit. That is the bug: they would export at a price below their `curtail_below_price`.
 Its successor, `only_the_fee_makes_up_for`, has the same price and fee, and asks for exactly the room that the house uses.
+## Changed for N410 and N107
+
+The proof no longer withholds trials, so the tests that knew its inside had to change. No seed changed. Nobody else has checked these yet.
+
+| test | change |
+|---|---|
+| `test_proof.py`: `chance_neither_accuses` | Gone. A true bid now passes every trial, which `shows_the_same` asserts. A large lie must pass all 128, and `no_noise_that_a_liar_may_choose` bounds its chance in each |
+| `shows_the_same` | The same count of values, in as many bins, to the same 7%. The share of trials opened has become the share of pairs opened at the lesser hash, to the same 0.006 |
+| `shows_nothing_more`, and `no_noise_that_a_liar_may_choose` | The first asserts that the whole opening is zeros. The second has the new noise's reach, as many sums, and a smaller lie as well |
+| `test_l1_false_power.py`: `a_smaller_lie` | Its liar is written for the new proof. The case of 130 kW is still expected to fail, and one of 210 kW is new |
+| `whose_neighbour_helps` | Now `whose_neighbours_help`, and no longer expected to fail. It has the same assertion, more helpers, all three forms, and checks who is left out |
+| `fits its noise to the challenge` | The same cheat, on the new opening |
+| `no_report_brings_the_key` | Only the mark of expected failure has gone |

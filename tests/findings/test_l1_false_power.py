@@ -4,10 +4,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from hushgrid.consensus import inputs, proof
+from hushgrid.consensus import inputs
 from hushgrid.consensus.checksum import checksums
 from hushgrid.consensus.inspection import decrypted_input
-from hushgrid.consensus.proof import Prover, Shared, in_range, pieces
+from hushgrid.consensus.proof import Prover, Shared, pieces
 from hushgrid.consensus.recovery import Fact
 from hushgrid.fleet.names import Peer
 from hushgrid.market.bids import Bids, Row
@@ -137,17 +137,29 @@ class Cheat(Prover):
         elif self.way != "proves truly":
             row = row - self._lie
         super().__init__(secret, row, rating, seal, into, out)
+        if self.way == "commits to false pairs" and self._lie.any():
+            greater = self._committed[::2] - self._noise
+            self._commit(np.column_stack([greater, greater - self._lie.max()]).ravel())
 
     def prove(self, challenge):
+        if self.way == "commits to false pairs" and self._lie.any():  # each trial would pass
+            return self._open(challenge, challenge.sums(self._lie) != 0)
         opening = super().prove(challenge)
         if self.way == "fits its noise to the challenge":
-            return opening._replace(committed=opening.committed - challenge.sums(self._lie) * opening.opened)
+            opening.committed[challenge.in_trial] -= challenge.sums(self._lie)
         return opening
 
 
 @in_every_form
 @pytest.mark.parametrize(
-    "way", ["proves truly", "proves a true bid", "fits its noise to the challenge", "blames its seal"]
+    "way",
+    [
+        "proves truly",
+        "proves a true bid",
+        "fits its noise to the challenge",
+        "blames its seal",
+        "commits to false pairs",
+    ],
 )
 def test_a_liar_of_5_gw_is_named_and_left_out_of_the_same_pass(monkeypatch, way, form):
     bids_falsely(monkeypatch, 5e6)
@@ -201,14 +213,26 @@ def test_no_cell_is_shown_the_challenge_of_another(passes):
     assert len(seeds) == len(set(seeds)) == 2
 
 
-@pytest.mark.xfail(strict=True, reason="L1: a proof passes a lie of some times the rating")
-def test_a_smaller_lie_is_not_counted_either(monkeypatch):
-    class Daring(Prover):
-        def prove(self, challenge):
-            sums = challenge.centred(self._input, self._rating)
-            return self._open(in_range(sums + self._noise, self._rating))
+class Daring(Prover):
+    """It draws no noise, so that its pairs reach as far both ways, and opens whatever comes of them."""
 
-    bids_falsely(monkeypatch, 130.0)
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self._commit(self._committed - self._noise.repeat(2) + self._rating)
+
+    def prove(self, challenge):
+        return self._open(challenge, challenge.centred(self._input, self._rating) > 0)
+
+
+@pytest.mark.parametrize(
+    "kw",
+    [
+        pytest.param(130.0, marks=pytest.mark.xfail(strict=True, reason="L1: a proof has some slack")),
+        210.0,
+    ],
+)
+def test_a_smaller_lie_is_not_counted_either(monkeypatch, kw):
+    bids_falsely(monkeypatch, kw)
     monkeypatch.setattr(proofs, "Prover", Daring)
     assert played().ledger.records[0].left_out.tolist() == [LIAR.number]
 
@@ -220,12 +244,15 @@ def test_nor_is_that_of_a_host_of_two_homes(monkeypatch):
     assert LIAR.number in record.left_out
 
 
-@pytest.mark.xfail(strict=True, reason="N410: two neighbours share the trials that they fail")
-def test_nor_is_that_of_a_home_whose_neighbour_helps(monkeypatch, passes):
-    """Only half of the trials show the lie. In every other one of those, their edge carries it across."""
-    played()
-    out = passes[0].graph.dst[passes[0].graph.src == LIAR.number].tolist()
-    pair = LIAR.number, next(each for each in out if each >= GENERATORS and out.count(each) == 1)
+@pytest.mark.parametrize("helpers", [1, 3, 12])
+@in_every_form
+def test_nor_is_that_of_a_home_whose_neighbours_help(monkeypatch, passes, form, helpers):
+    """Only half of the trials show the lie. Their edges carry it, so that each has its share (N410)."""
+    played(form)
+    (graph,) = (each.graph for each in passes if LIAR.number in each.graph.fleet.agent_numbers)
+    src, dst = graph.fleet.agent_numbers[graph.src], graph.fleet.agent_numbers[graph.dst]
+    others = [*dst[src == LIAR.number], *src[dst == LIAR.number]]
+    group = [int(each) for each in others if each >= GENERATORS and others.count(each) == 1][:helpers]
     honest, shared, lies = inputs.responses, proofs.Proofs._shared, []
 
     def lying(bids, agents, probes, *rest):
@@ -236,30 +263,33 @@ def test_nor_is_that_of_a_home_whose_neighbour_helps(monkeypatch, passes):
 
     class Bent(Shared):
         def answer(self, challenge):
-            carried = challenge.sums(lies[-1])
-            carried[np.flatnonzero(carried)[::2]] = 0
-            return super().answer(challenge) - carried
+            carried = challenge.sums(lies[-1]) * (-1 if self.sender == LIAR.number else 1)
+            turns = np.cumsum(carried != 0) % (len(group) + 1)
+            return super().answer(challenge) + carried * (turns == group.index(self.helper))
+
+    def bent(each, sender, receiver):
+        if LIAR.number not in (sender, receiver) or (helper := sender + receiver - LIAR.number) not in group:
+            return each
+        each = Bent(*each)
+        each.sender, each.helper = sender, helper
+        return each
 
     def bending(own, at_sender, edges):
-        wiring = own._setting.wiring
-        far = (wiring.out if at_sender else wiring.into).neighbour[edges]
-        is_theirs = (wiring.agents[0] == pair[not at_sender]) & (far == pair[at_sender])
-        found = zip(shared(own, at_sender, edges), is_theirs, strict=True)
-        return [Bent(*each) if bent else each for each, bent in found]
-
-    class Noiseless(Prover):
-        def __init__(self, *arguments):
-            with monkeypatch.context() as patch:
-                patch.setattr(proof, "NOISE_RATINGS", 0)
-                super().__init__(*arguments)
-
-        def prove(self, challenge):
-            return self._open(np.ones(proof.TRIALS, np.bool_))
+        wiring, numbers = own._setting.wiring, own._setting.fleet.agent_numbers
+        near, far = (
+            wiring.agent_numbers[0],
+            numbers[(wiring.out if at_sender else wiring.into).neighbour[edges]],
+        )
+        ends = [(near, each) if at_sender else (each, near) for each in far]
+        return [bent(each, *its) for each, its in zip(shared(own, at_sender, edges), ends, strict=True)]
 
     monkeypatch.setattr(inputs, "responses", lying)
     monkeypatch.setattr(proofs.Proofs, "_shared", bending)
-    monkeypatch.setattr(proofs, "Prover", Noiseless)
-    assert played().ledger.records[0].price < 70
+    monkeypatch.setattr(proofs, "Prover", Daring)
+    cluster = played(form)
+    assert cluster.ledger.records[0].price < 70
+    count, left_out, named = outcome(cluster, {LIAR.number, *group})
+    assert count == 1 and LIAR.number in left_out and {*left_out, *named} <= {LIAR.number, *group}
 
 
 # A true bid, and a lie in what it passes on.
@@ -397,8 +427,40 @@ def test_a_home_that_crashes_with_the_holder_of_its_copy_after_their_reports_sta
     assert outcome(played(wrap=crashing_before(m.RecoveryReply, {9, parent})), {9, parent})[1] == []
 
 
-@pytest.mark.xfail(strict=True, reason="N107: the holder of its copy can't know that its report is late")
+def test_so_does_one_whose_mass_its_holder_kept_if_that_crashes_after_handing_it_in(passes):
+    """Its key was in no report, so its copy must come with that mass."""
+    played()
+    graph, roll = passes[0].graph, passes[0]._roll
+    child = int(np.flatnonzero((roll.depth == 1) & graph.fleet.homes)[0])
+
+    def only_once(host, said):
+        return None if host == roll.reader and isinstance(said, m.RecoveryReply) and said.step > 1 else said
+
+    cluster = played(wrap=crashing_before(m.RecoveryReply, {child}, only_once))
+    assert outcome(cluster, {child, roll.reader})[:2] == (1, [])
+
+
+def test_no_report_brings_the_key_of_a_home_that_is_evicted_for_its_neighbour(passes):
+    """It left its copy, but passed nothing on (N107)."""
+    played()
+    graph, roll = passes[0].graph, passes[0]._roll
+    is_deep = (roll.depth > 1) & graph.fleet.homes
+    deep = is_deep[graph.src] & is_deep[graph.dst] & (roll.depth[graph.src] == roll.depth[graph.dst])
+    home, beside = int(graph.src[deep][0]), int(graph.dst[deep][0])
+
+    def only_its_copy(host, said):
+        return (
+            None
+            if host == home and (isinstance(said, m.Report) or getattr(said, "phase", "") == "open")
+            else said
+        )
+
+    played(wrap=crashing_before(m.Shares, {beside}, only_its_copy))
+    assert len(passes) == 2 and not passes[-1].participants[home] and home not in passes[-1].inspection._rows
+
+
 def test_no_report_brings_the_key_of_a_home_that_is_evicted(passes):
+    """Not even one that comes late (N107)."""
     played()
     parent, keys = int(passes[0].graph.dst[passes[0]._roll.route[9]]), []
 

@@ -17,7 +17,6 @@ import numpy as np
 
 from hushgrid.consensus.certificate import Columns
 from hushgrid.consensus.proof import (
-    FEWEST_OPENED,
     TRIALS,
     Challenge,
     Opening,
@@ -83,8 +82,8 @@ class Inspection:
         """By prover: its answer for its seal, and its encrypted opening."""
         self._rows: dict[int, Ints] = {}
         """By agent: its masked input, if it is the one committed to."""
-        self._shown: dict[int, tuple[Flags, Ints]] = {}
-        """By prover: the trials that it has opened, and their sums, with its edges still in them."""
+        self._shown: dict[int, Ints] = {}
+        """By prover: each trial's sum plus its noise, with its edges still in them."""
         self._given_up: dict[_End, Shared | None] = {}
 
     def edges_of(self, host: int) -> tuple[Index, Index]:
@@ -186,10 +185,10 @@ class Inspection:
         self._rows[agent] = row
         if agent in self._proofs:
             seal, encrypted = self._proofs.pop(agent)
-            opening = Opening.decrypted(key, encrypted)
-            if opening.commitment == self._to_noise[agent]:
-                sums = self.challenge.centred(self._rows[agent], rating_of(self._graph.fleet, agent))
-                self._shown[agent] = opening.opened, opening.committed + sums - seal
+            opening, rating = Opening.decrypted(key, encrypted), rating_of(self._graph.fleet, agent)
+            if opening.commitment(self.challenge, rating) == self._to_noise[agent]:
+                sums = self.challenge.centred(row, rating)
+                self._shown[agent] = opening.committed[self.challenge.in_trial] + sums - seal
         return True
 
     def _holds(self, agent: int, kept: Flags) -> bool:
@@ -198,13 +197,11 @@ class Inspection:
         lost = self._lost(agent, kept)
         if agent not in self._shown or not all(map(all, lost)):
             return False
-        opened, shown = self._shown[agent]
         into, out = (
             [*self._answers[edges[kept[edges]]], *(each.answer(self.challenge) for each in given_up if each)]
             for edges, given_up in zip(self.edges_of(self._graph.fleet.host[agent]), lost, strict=True)
         )
-        passed = opened & in_range(net(shown, out, into), rating_of(self._graph.fleet, agent))
-        return bool(passed.sum() >= FEWEST_OPENED)
+        return bool(in_range(net(self._shown[agent], out, into), rating_of(self._graph.fleet, agent)).all())
 
     def _lost(self, agent: int, kept: Flags) -> tuple[list[Shared | None], list[Shared | None]]:
         """In, and out: a prover's edges that are not `kept`, as it has given them up."""

@@ -6,16 +6,21 @@ and somebody else knows each of the last three: the auditor, or the edge's other
 random *trials*. Each picks half of the probes, and adds a row's values at them with alternating signs. A bid
 falls as the price rises, so for a true one that sum is within the rating.
 
-1. For each trial the host draws noise, of up to eight times its rating. It commits to that noise plus pads:
-   one that it shares with the auditor, and one for each edge. It also commits to the rows above.
-2. It is shown the challenge, and gives each trial's sum of its seal, and of each edge, under those pads.
-   The auditor and the edges' other ends confirm them.
-3. It opens the trials in which its input's sum plus the noise is within seven times its rating. The pads
-   cancel, so whoever has its masked input can check that. It opens seven in eight, and a liar half at most.
+1. The host draws noise 256 times, from between zero and twice its rating. For each draw it commits to a pair
+   in no order: that noise, and that noise less the width of its range. Both are under pads: one that it
+   shares with the auditor, and one for each edge. It also commits to the rows above.
+2. It is shown the challenge, which gives half of the draws to the trials. It gives each trial's sum of its
+   seal, and of each edge, under those pads. The auditor and the edges' other ends confirm them.
+3. For each trial it opens the one of the pair that brings its input's sum back within its rating. The pads
+   cancel, so whoever has its masked input can check that. It opens the other draws in full, to show that its
+   pairs are true ones.
 
-Whatever the bid, a trial is opened with the same chance, and what it shows is uniform over the same range.
-So any number of proofs tell nothing about a bid, even with the auditor's key. The opened trials are encrypted
-under a key that goes only with the masked input, since with every edge's pad they would tell of that input.
+A true bid passes every trial, so none may fail. That also holds neighbours who lie together: what they say
+of an edge between them cancels, so in a trial that shows their lie, one of them fails.
+
+Whatever the bid, what a trial shows is uniform over the same range, and nobody sees which of the pair it was.
+So any number of proofs tell nothing about a bid, even with the auditor's key. What is opened is encrypted
+under a key that goes only with the masked input, since with every edge's pad it would tell of that input.
 """
 
 import hashlib
@@ -29,13 +34,13 @@ from hushgrid.consensus.seals import PassSeals, Seals, agreed
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.units import UNITS_PER_KW, Flags, Floats, Index, Ints
 
-TRIALS = 256
-FEWEST_OPENED = 182
-"""An honest host falls short of it, and a liar reaches it, less than once in 1e11."""
-NOISE_RATINGS = 8
+TRIALS = 128
+"""A large lie shows in each with a chance of a half, or more."""
+DRAWS = 2 * TRIALS
+"""Of noise. A false pair could pass its trial, but is as likely to be opened in full."""
 KEY_BYTES = 16
 """Also of a salt, and of a commitment."""
-OPENING_BYTES = TRIALS * (1 + 8 + KEY_BYTES)
+OPENING_BYTES = DRAWS * (8 + 2 * KEY_BYTES)
 _ROUNDING_KW = 0.01
 _MOST_RATED_KW = 1e9  # or the noise would not fit 64 bits
 _AGENTS_AT_ONCE = 64
@@ -70,6 +75,8 @@ class Challenge:
         self._signs = np.empty(picked.shape, np.int64)
         self._signs[:, np.argsort(probes)] = picked * (2 * is_odd - 1)
         self._is_even = 1 - is_odd[:, -1].astype(np.int64)
+        self.in_trial: Flags = np.argsort(_drawn(b"draws" + seed), kind="stable") < TRIALS
+        """By draw of noise: whether a trial uses it."""
 
     def sums(self, rows: Ints) -> Ints:
         """By trial, for each row or the only one. They wrap at 64 bits, as mass does."""
@@ -102,31 +109,30 @@ class Shared(NamedTuple):
         return _pad(self.key)
 
     def answer(self, challenge: Challenge) -> Ints:
-        return self.pad + challenge.sums(self.row)
+        return self.pad[challenge.in_trial] + challenge.sums(self.row)
 
 
 class Opening(NamedTuple):
-    """By trial."""
+    """By draw of noise."""
 
-    opened: Flags
     committed: Ints
-    """Zero unless it is opened."""
+    """The one of its pair that a trial uses, and otherwise the greater."""
     salts: bytes
-    """Its salt if it is opened, and otherwise its hash."""
+    """Two each. The first is that one's. The second is the other's, or in a trial only the other's hash."""
 
     def encrypted(self, key: bytes) -> bytes:
-        return crypted(b"opening" + key, self.opened.tobytes() + self.committed.tobytes() + self.salts)
+        return crypted(b"opening" + key, self.committed.tobytes() + self.salts)
 
     @classmethod
     def decrypted(cls, key: bytes, data: bytes) -> "Opening":
         plain = crypted(b"opening" + key, data)
-        opened = np.frombuffer(plain, np.uint8, TRIALS) != 0
-        return cls(opened, np.frombuffer(plain[TRIALS:], np.int64, TRIALS), plain[-TRIALS * KEY_BYTES :])
+        return cls(np.frombuffer(plain, np.int64, DRAWS), plain[8 * DRAWS :])
 
-    @property
-    def commitment(self) -> bytes:
-        trials = zip(pieces(self.salts), self.committed.tolist(), self.opened.tolist(), strict=True)
-        return hash_of(b"".join(_salted(salt, value) if opened else salt for salt, value, opened in trials))
+    def commitment(self, challenge: Challenge, rating: int) -> bytes:
+        salts, pairs = pieces(self.salts), _pairs(self.committed, rating).tolist()
+        is_hidden = np.column_stack([np.zeros(DRAWS, np.bool_), challenge.in_trial]).ravel().tolist()
+        each = zip(salts, pairs, is_hidden, strict=True)
+        return _commitment([salt if hidden else _salted(salt, value) for salt, value, hidden in each])
 
 
 class Prover:
@@ -137,23 +143,32 @@ class Prover:
         self.seal = seal
         self._rating = rating
         self._input = row - net(seal.row, [each.row for each in into], [each.row for each in out])
-        most = NOISE_RATINGS * rating
-        self._noise = _drawn(b"noise" + secret) % (2 * most + 1) - most
+        self._noise = _drawn(b"noise" + secret) % _width(rating)
         pads = net(seal.pad, [each.pad for each in into], [each.pad for each in out])
-        self._committed = self._noise + pads
-        self._salts = pieces(hashlib.shake_128(b"salts" + secret).digest(TRIALS * KEY_BYTES))
-        self._hashes = list(map(_salted, self._salts, self._committed.tolist()))
-        self.commitment = hash_of(b"".join(self._hashes))
+        self._salts = pieces(hashlib.shake_128(b"salts" + secret).digest(2 * DRAWS * KEY_BYTES))
+        self._commit(_pairs(self._noise + pads, rating))
 
     def prove(self, challenge: Challenge) -> Opening:
-        """If it is beyond its rating at all, it opens nothing, since which trials it could would tell."""
+        """If it is beyond its rating at all, it opens nothing, since that would tell of its bid."""
         sums = challenge.centred(self._input, self._rating)
-        is_true = (np.abs(sums) <= self._rating).all()
-        return self._open(in_range(sums + self._noise, self._rating) & is_true)
+        if not in_range(sums, self._rating).all():
+            return Opening(np.zeros(DRAWS, np.int64), bytes(2 * DRAWS * KEY_BYTES))
+        return self._open(challenge, sums + self._noise[challenge.in_trial] > self._rating)
 
-    def _open(self, trials: Flags) -> Opening:
-        salts = b"".join((self._salts if trials[each] else self._hashes)[each] for each in range(TRIALS))
-        return Opening(trials, self._committed * trials, salts)
+    def _commit(self, pairs: Ints) -> None:
+        self._committed = pairs
+        self._hashes = list(map(_salted, self._salts, pairs.tolist()))
+        self.commitment = _commitment(self._hashes)
+
+    def _open(self, challenge: Challenge, takes_the_lesser: Flags) -> Opening:
+        """`takes_the_lesser` is by trial."""
+        places = 2 * np.arange(DRAWS)
+        places[challenge.in_trial] += takes_the_lesser
+        salts = b"".join(
+            self._salts[place] + (self._hashes if in_trial else self._salts)[place ^ 1]
+            for place, in_trial in zip(places.tolist(), challenge.in_trial.tolist(), strict=True)
+        )
+        return Opening(self._committed[places], salts)
 
 
 class SealDigests:
@@ -183,7 +198,7 @@ class SealDigests:
         """By working, and agent."""
         keys = [self._seals.pad_key(host) for host in self._fleet.host[agents].tolist()]
         sums = challenge.sums(self._seals.rows(agents)[..., : challenge.probes])
-        pads = [[_pad(_keyed(key, challenge.hash)) for key in keys] for _ in sums]
+        pads = [[_pad(_keyed(key, challenge.hash))[challenge.in_trial] for key in keys] for _ in sums]
         return np.array([[*map(digest_of, working)] for working in sums + pads], np.int64)
 
 
@@ -192,10 +207,8 @@ def seed_for(cell: int, seed: bytes) -> bytes:
     return _keyed(seed, cell.to_bytes(4))
 
 
-def in_range(shown: Ints, rating: int) -> Flags:
-    """By trial: whether an input's sum plus the noise may be shown."""
-    most = (NOISE_RATINGS - 1) * rating
-    return (-most <= shown) & (shown <= most)
+def in_range(sums: Ints, rating: int) -> Flags:
+    return (-rating <= sums) & (sums <= rating)
 
 
 def net(seal: Ints, into: Iterable[Ints], out: Iterable[Ints]) -> Ints:
@@ -228,6 +241,21 @@ def _keyed(key: bytes, data: bytes) -> bytes:
     return hmac.digest(key, data, "sha256")[:KEY_BYTES]
 
 
+def _width(rating: int) -> int:
+    return 2 * rating + 1
+
+
+def _pairs(greater: Ints, rating: int) -> Ints:
+    """One after another."""
+    return np.column_stack([greater, greater - _width(rating)]).ravel()
+
+
+def _commitment(hashes: list[bytes]) -> bytes:
+    """Each pair is sorted, or its order would show which one a trial has opened."""
+    pairs = zip(hashes[::2], hashes[1::2], strict=True)
+    return hash_of(b"".join(one + other if one < other else other + one for one, other in pairs))
+
+
 def _salted(salt: bytes, value: int) -> bytes:
     return hash_of(salt + value.to_bytes(8, signed=True))
 
@@ -237,4 +265,4 @@ def _pad(key: bytes) -> Ints:
 
 
 def _drawn(seed: bytes) -> Ints:
-    return np.frombuffer(hashlib.shake_128(b"hushgrid " + seed).digest(8 * TRIALS), "<i8")
+    return np.frombuffer(hashlib.shake_128(b"hushgrid " + seed).digest(8 * DRAWS), "<i8")

@@ -123,10 +123,15 @@ class Recovery:
             Fact.MASKED_INPUT: masked_inputs[~self.evicted[graph.src[masked_inputs]]],
             Fact.OWN_INPUT: silent[told[silent] & ~self.evicted[silent]],
         }
-        uncopied = live.copy()
-        if not self._is_inspected:
-            uncopied[graph.src[self._copies[live[graph.dst[self._copies]]]]] = False
-        wanted = self._needed | {Fact.OWN_INPUT: np.flatnonzero(uncopied).astype(np.int32)}
+        uncopied, copies = live.copy(), self._copies[live[graph.dst[self._copies]]]
+        wanted = dict(self._needed)
+        if self._is_inspected:  # kept mass goes with its senders' copies, since no report had their keys
+            src, holding = graph.src[copies], reports.holding
+            kept = copies[holding[graph.dst[copies]] & ~holding[src] & live[src] & ~told[src]]
+            wanted[Fact.MASKED_INPUT] = np.union1d(wanted[Fact.MASKED_INPUT], kept).astype(np.int32)
+        else:
+            uncopied[graph.src[copies]] = False
+        wanted[Fact.OWN_INPUT] = np.flatnonzero(uncopied).astype(np.int32)
         return {fact: about[~self._known[fact][about]] for fact, about in wanted.items()}
 
     def stripped(self) -> int:

@@ -24,7 +24,7 @@ from hushgrid.market.outlook import SignedOutlook
 from hushgrid.market.price_grid import price_grid
 from hushgrid.market.units import Floats, Limits
 
-VERSION = 8
+VERSION = 9
 """Every frame starts with it. Nodes of different versions do not talk to each other."""
 MAX_PASSES = 1000
 MOST_COPIES = 3

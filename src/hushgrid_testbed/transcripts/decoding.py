@@ -274,7 +274,7 @@ def _decrypted(graph: Graph, entries: Sequence[Entry], columns: Columns) -> dict
     return {
         each: decrypted_input(keys[each], data, columns)[0]
         for each, data in encrypted.items()
-        if each in keys
+        if any(keys.get(each, b""))
     }
 
 

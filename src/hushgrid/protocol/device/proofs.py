@@ -35,7 +35,7 @@ class Proofs:
         self._secret_rounds = secret_rounds
         self._secret = setting.context.entropy(KEY_BYTES)
         self._proves = provers(setting.fleet)
-        self.is_prover = bool(self._proves[wiring.agents[0]])
+        self.is_prover = bool(self._proves[wiring.agents].any())
         drawn = hashlib.shake_128(b"inputs" + self._secret).digest(KEY_BYTES * len(wiring.agents))
         self._own_keys = np.frombuffer(drawn, np.uint8).reshape(-1, KEY_BYTES)
         """By agent: to its masked input, its commitment to that, and its proof."""
@@ -95,8 +95,14 @@ class Proofs:
         )
 
     def with_copies_keys(self, report: m.Report) -> m.Report:
-        """Never its own: if the report came late, it may have been evicted."""
-        return replace(report, keys=self._copies_keys[view(report.masked_inputs, np.bool_)].tobytes())
+        """Only those of inputs that have gone on with the mass, and never its own. The others are zeros.
+
+        If the report comes late, their agents may have been evicted. The open sums then tell as much anyway.
+        """
+        holding = view(report.holding, np.bool_)[self._setting.wiring.into.local_index]
+        has_gone_on = (view(report.heard, np.int16) >= 0) & ~holding
+        keys = self._copies_keys * has_gone_on[:, None]
+        return replace(report, keys=keys[view(report.masked_inputs, np.bool_)].tobytes())
 
     def with_keys(self, request: m.RecoveryRequest, reply: m.RecoveryReply) -> m.RecoveryReply:
         """Only for the rows that it gives."""
