@@ -264,6 +264,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N470](N470-a-sync-for-each-entry-at-a-restart.md) | after a catch-up, a host with a slow disk took minutes to restart | fixed |
 | [N540](N540-a-pass-for-a-retired-host.md) | in a cell with ratings, a host with no agent left crashed on an announcement | fixed |
 | [N541](N541-a-concentrators-clock-jumps.md) | one jump of a concentrator's clock can leave its cells out of an interval | open |
+| [N542](N542-a-jump-before-the-act.md) | a jump of a host's clock just as a record arrives costs it that setpoint | open |
 | [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
 | [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |
 | [T3](T3-fragile-tests.md) | other tests that failed now and then | fixed |

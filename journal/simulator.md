@@ -98,6 +98,8 @@ No seed puts a generator outside cell 0, so none could find [N430](N430-a-slow-l
 | 9410000 | 200 | `--cells` | none |
 | 9420000 | 150 | `--cells --grid` | 9420041, which is [N541](N541-a-concentrators-clock-jumps.md), and not the inspection's fault |
 
+Without ratings, 300 seeds from 9430000 and 300 with cells from 9440000 had one failure each, which the code before those fixes has too. 9430159 is [N542](N542-a-jump-before-the-act.md), and 9440037 is [N20](N20-small-cells-run-out-of-passes.md).
+
 The privacy attacks were played on rated fleets too, by hand, since `hushgrid attack` has no such option.
 
 | attack | result |
