@@ -2,6 +2,43 @@
 
 [The outside check](../tools/outside-check/README.md) holds a real deployment against [the promises](../docs/promise-list.md).
 
+## 2027-01-06, seed 104729
+
+Commit 9e7f43c, "Put back N423's first test, as what is left of it". All 49 default lanes, 16 at once: 1,328 intervals and 840 faults in 17 minutes. After the first seconds, no other heavy work ran.
+**47 lanes were kept, and both controls were caught.** No breach was excused for load, and no lane was run twice. None of the 47 lost or forked a record, or was out of balance. The worst price was 0.41% from the central solver's.
+
+In 10 intervals of `limits`, the check could not solve the market again, since it lacked a bid. The default lanes do not aim at the open bugs, so this run does not clear them.
+
+**Afterwards,** on the same code and seed, beside other heavy work. All but the first four also ended as `ERROR` for full cores, so their times prove little.
+
+| lane | verdict | cause |
+|---|---|---|
+| `churn`, `churn_field`, `diameter`, `transcripts` | kept | All neighbours but one read none of 12,834 rows, with the auditor's seals |
+| `upgrade` from 567e67d, `five_minutes`, `false_power` | broke nothing | |
+| `forged` | BROKEN B1 B2 D2 | What is left of B15 |
+| `boots` | BROKEN B1 D3 D5 | What is left of N14, W16 and N9 |
+| `cut_files` | BROKEN B2 D2 D26 | What is left of W15 |
+| `all_put_back` | BROKEN B4 B5 D14 | What is left of F2. The replaced records then also count against B7, D5 and D19 |
+| `long_shortage`, `lone_auditor`, `stalled`, `alternate` | BROKEN D5; D9; B13; B8 B10 | N91, N70, N45 and P13 |
+| `restarted_car` | BROKEN D3, once | It saw 0 kW before the kill and 4 kW after, so it probably looked before a slow clearing had ended. Run again, it broke nothing |
+
+Scripts and further lanes, which are not in the repository, found five faults. Each was on unaltered programs, and all but the last were absent from a control.
+
+| breaks | what happened | cause |
+|---|---|---|
+| B2, D1, D2, D24 | [N122](N122-retired-at-the-host-first.md) was not fixed in a fleet of cells. A generator that its host had seen retired first took part at 0 kW, and the price was 300 for 50, until the leader had the directory | The host looked the agent up in its cell's arrays, by its number in the whole fleet |
+| D20 | When a generator's own host was enrolled or retired across a gate, it refused an honest record, and the console raised `record_refused` | It took a generator that is neither in `left_out` nor in the record to have taken part |
+| D7 | A rated home with a round trip of 600 ms was left out of 4 of 12 intervals, under 4 of 6 new leaders. Without ratings it was left out of none. One on 0.5 Mbit/s was left out of 1 of 6 | A home that is not known to be slow has no more time for the inspection's replies |
+| B15, D37 | With gossip and that far home, no device could work out the price, in 10 of 10 intervals. A home on 0.5 Mbit/s was left out of 1 of 4, and with a period of 30 s of every other | Probably its late shares, which keep the ratios from converging |
+| D20 | A console that woke from a pause answered a waiting request with an overdue record and no warning: once in a storm, and in 1 of 3 tries | It serves the warnings that it last worked out |
+
+These broke nothing else: 71 kills, pauses and power cuts among 36 rated homes on their own hosts; a storm on such homes in cells, with a grid connection; a disk that hangs, at each role but the brokers in turn;
+a leader's disk that answers every 4 s; a shortage with hosts of 2,500 homes under inspection; and a fleet that grew from one cell to five and shrank again.
+In the last, the check also said B1, B2, D1 and D2 in two intervals, where it had counted a new host that the pass's directory lacked.
+
+With `--cell-hosts 3`, three intervals were stale with `too_little_cover`, after one home bid beyond its rating. That seems to have left another alone in its cell, as in [N292](N292-homes-that-sit-out-add-up.md). It was not repeated.
+`make demo` worked in a new clone. The far home's delay was real for TCP, but only with BBR. A try at the five weeks of D18 was stopped, as too slow.
+
 ## 2027-01-06, seed 93017
 
 Commit 2182190, "Say what could be tried against two neighbours that share a lie (N410)". All 49 default lanes, 16 at once: 1,329 intervals and 879 faults in 17 minutes. No other heavy work ran, but the hypervisor took up to 15% of the cores.
