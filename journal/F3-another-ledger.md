@@ -27,6 +27,10 @@ Claims are signed, so a false auditor can't make one up, and a leader that it re
 **What is left.** One leader reaches only the auditor, and the other only the hosts. To the first that is an outage of the hosts, and to the second an outage of the auditor, and in each of those stale records must go on.
 Ending it means that either the auditor alone, or one host with most of the agents, could stop them. Neither can clear, so both write stale records with the same schedule. A test that is expected to fail shows it.
 
+**Failed attempt: make both write the same bytes.** A stale record with no opened set was made to follow from the record before it alone: the reason `deadline`, no passes, an empty `not_acted`, and the deadline as its time.
+That test then passed. But every outage then puts false statements in the ledger, and hides its reason, so `a_failover_with_no_auditor` failed.
+Nor did it end the fork. When the first leader lost the hosts just after its pass, the stores still differed. That leader writes one fresh record, which no host gets.
+
 **Two races.** A leader with the auditor's grant did not ask the hosts, so one without the auditor forked the ledger if the first was a second slow to append.
 And a fresh record whose leader died between its append and telling anybody gave way, after the deadline, to a stale one in the other store.
 - Hosts now keep the claim that they grant, as the auditor does, and are asked about every stale record. The second leader is refused, starts over, and writes the same record.

@@ -8,12 +8,15 @@ That record named the host's other homes, but not this one. W22's fix had added 
 **Cause.** The leader, the cells and the hosts all spoke only of the agents in their newest directories.
 
 **Fix.** The leader goes by the participants of the pass, and by the generators of its record. A host says of all the agents that it has ever had whether they acted, so a retired one that did is not named.
-The auditor's copy of a claim has all the participants again, for a successor that lacks the sealed totals. The hosts' copy still has only the last.
+The auditor's copy of a claim has all the participants again, for a successor that lacks the sealed totals.
 
 **Test.** `tests/findings/test_n200_retired_and_idle.py`, four cases of which failed before. The lane `retired_idle` was `BROKEN` before, and is `kept`.
 
-**What is left.** If the leader, the sealed totals and the auditor's log are all lost in that same interval, retired homes are omitted. A test that is expected to fail shows it.
-Only a list of the participants at every host would end it, and that is too much to send to each home.
+**A second round.** If the leader, the sealed totals and the auditor's log were all lost in that same interval, retired homes were omitted. Now the hosts that the leader runs itself keep the whole list with their grant, and one of them is enough.
+That case of the test failed before. Their claim is larger by at most a bit for each agent. The hosts of a concentrator get no list: at up to 50 kB, 400,000 of them would take 20 GB an interval.
+
+**What is left, and why.** If none of those hosts shows its grant either, no copy of the list is in reach. The record and the directory are then the same whether a home was retired just before the pass or just after, so no rule can tell.
+It would take a new format of both. A case that is expected to fail shows it.
 
 **Cost.** Each answer of a host to a record has four more bytes for each of its agents that was ever retired. The leader signs each claim twice.
 A new leader names the last participants of a host that was revoked in that interval, since it can't confirm to that leader. The same holds for any host that is down.

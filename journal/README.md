@@ -29,7 +29,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [W19](W19-chargers-that-were-never-steered.md) | some lawful chargers were let go, or never steered | fixed |
 | [W20](W20-rounding-called-a-surplus.md) | rounding was called a surplus, and gossip gave a small shortage the wrong size | fixed |
 | [W21](W21-extreme-prices.md) | rows with prices very near zero, or very far from it | fixed |
-| [W22](W22-false-statements.md) | a change of directory put false statements in the ledger | partly fixed |
+| [W22](W22-false-statements.md) | a change of directory put false statements in the ledger | fixed |
 | [W23](W23-clock-set-back-and-rating.md) | a clock that was set back lengthened commands, and a home over its rating held | fixed |
 | [H1](H1-fresh-without-a-bid.md) | a home with no sound bid took a fresh setpoint | fixed |
 | [H2](H2-revoked-leader.md) | revoking the leader did nothing, and a revoked coordinator could write the ledger | partly fixed |
@@ -246,10 +246,16 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N441](N441-a-clock-that-keeps-jumping.md) | a leader whose clock keeps jumping stops the market | fixed |
 | [N445](N445-a-hidden-suspension.md) | after an earlier jump, an auditor's wrong clock can hide a leader's suspension | open |
 | [N450](N450-a-concentrators-moves.md) | one altered concentrator stopped the market, by what it said of the cells' moves | fixed |
-| [N451](N451-a-concentrators-votes.md) | the leader believes any concentrator's count of any cell's votes | partly fixed |
+| [N451](N451-a-concentrators-votes.md) | the leader believes any concentrator's count of any cell's votes | fixed |
 | [N452](N452-a-column-twice.md) | a bid file with a column twice was misread, or failed with no `problems.txt` | fixed |
 | [N453](N453-told-names-a-device-twice.md) | a `told` that named a device twice was believed | fixed |
 | [N470](N470-a-sync-for-each-entry-at-a-restart.md) | after a catch-up, a host with a slow disk took minutes to restart | fixed |
+| [N510](N510-a-concentrator-vouches.md) | an altered concentrator vouched for a ledger that had lost records | partly fixed |
+| [N511](N511-a-made-up-lost-record.md) | an altered concentrator put an unsigned record into the ledger | fixed |
+| [N512](N512-a-false-trace.md) | an altered concentrator had a record restored that was given up | fixed |
+| [N513](N513-a-concentrator-says-who-acted.md) | an altered concentrator said that other cells' agents had acted | partly fixed |
+| [N514](N514-a-concentrators-total.md) | an altered concentrator can change its cells' totals | open |
+| [N515](N515-no-device-and-a-restart.md) | after a restart, `not_acted` named an agent that has no device | fixed |
 | [N520](N520-recover-and-a-move-by-a-slow-clock.md) | by a slow clock, `recover` ended keys too soon, and a move the ledger's old place | fixed |
 | [N521](N521-a-second-revocation-dated-too-early.md) | after a revocation by a fast clock, a restored authority's next one missed a certificate | fixed |
 | [N522](N522-a-false-override-withdraws-true-ones.md) | a thief's false override withdraws the true ones | open |

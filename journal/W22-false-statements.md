@@ -1,6 +1,6 @@
 # W22: a change of directory put false statements in the ledger
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** Homes that had just been enrolled stood in `not_acted`, for an interval in which they did not exist. A successor that finished a pass under an older directory wrote a `homes_enrolled` that
 was not `homes` plus those left out. The members' log showed "countersigned at" a price for an interval whose record came too late, and ended stale. `hushgrid check` read neither count, nor `not_acted`.
@@ -17,11 +17,13 @@ was not `homes` plus those left out. The members' log showed "countersigned at" 
 **Test.** `tests/findings/test_w22_false_statements.py`.
 
 **Cost.** The JSON lines of the auditor's log have lost `price`. The sealed totals have one more field, and a new leader reads them once as it takes over.
-The auditor keeps the participants too, with the record's [claim](F3-another-ledger.md). So does each host that granted that claim, and a leader that lacks them asks for it as it takes over. Its hellos are then a record larger. The hosts' copy names only the last participant, since numbers rise. If nobody has them, its first `not_acted` may omit the newest homes, at most as many as have ever been retired: a record does not name its directory, and naming too few is the safe side. `docs/ledger.md` says so.
+The auditor keeps the participants too, with the record's [claim](F3-another-ledger.md). So does each host that granted that claim, and a leader that lacks them asks for it as it takes over. Its hellos are then a record larger.
 
 **Afterwards.** An independent attack killed the leader at four moments, in a fleet that had retired 20 homes. At first a successor went by the record's counts alone, and omitted 5 of the 20 homes that had not acted. That is mended, and tested.
 
 `test_so_does_a_successor_that_finds_no_sealed_totals` failed until the auditor kept them. With its log lost too it failed until the hosts kept them, as did `only_the_hosts_to_ask`.
-That one is expected to fail if every host has lost its disk as well. Claims also count only under a key that is in use. Only a new version of the record, which names its last participant, would end both.
+That one still failed if every host had lost its disk as well: the leader omitted the newest homes, since a record does not name its directory.
+Now the low 25 bits of a pass's id are the last agent that is enrolled, and numbers rise. So the record itself says enough, and needs no new version, which every outside verifier would have had to learn.
+The case `lose their disks` failed before. An id has 38 random bits left, and the last record of an earlier release is read as it was.
 
 The exception for agents that had been retired since was a bug of its own: [N200](N200-retired-and-idle.md). An independent tester saw the tests of the hosts' claims fail without that fix, and did not attack it on real processes.

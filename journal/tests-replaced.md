@@ -299,3 +299,11 @@ The proof no longer withholds trials, so the tests that knew its inside had to c
 | `whose_neighbour_helps` | Now `whose_neighbours_help`, and no longer expected to fail. It has the same assertion, more helpers, all three forms, and checks who is left out |
 | `fits its noise to the challenge` | The same cheat, on the new opening |
 | `no_report_brings_the_key` | Only the mark of expected failure has gone |
+## Changed for N451, N510, W22 and N200
+
+Listed by their author. No limit, timing or seed changed.
+
+| test | change |
+|---|---|
+| `Story`, in `test_lost_records.py` | A hello that a test alters is signed again with that host's key, as an altered host would do. Otherwise it would count as silence, and three tests of fleets with concentrators would no longer reach their case |
+| N451's `false_grants`, W22's `lose their disks`, N200's case with the log | Only the mark of expected failure has gone. N200 has a new case for what is left |

@@ -70,7 +70,6 @@ def test_n451_false_refusals_do_not_cancel_the_grants_that_another_has_counted()
     assert without_the_auditor(dict.fromkeys(range(4), m.Votes(0, 1000, True))) == ["stale"] * 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N451: hosts do not sign their grants")
 def test_n451_false_grants_do_not_let_a_leader_write_with_no_witness():
     assert without_the_auditor(dict.fromkeys([1, 2, 3], m.Votes(8, 0, True)), grants_are_lost=True) == []
 

@@ -88,15 +88,7 @@ def test_so_does_a_successor_that_finds_no_sealed_totals(log_is_lost_too):
     assert cluster.ledger.records[1].not_acted.tolist() == cluster.setup.fleet.agents_of(3).tolist()
 
 
-_NOR_ANY_HOST = pytest.param(
-    "lose their disks",
-    marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="W22: a record does not name its directory"
-    ),
-)
-
-
-@pytest.mark.parametrize("hosts", ["restart", _NOR_ANY_HOST])
+@pytest.mark.parametrize("hosts", ["restart", "lose their disks"])
 def test_so_does_one_that_has_only_the_hosts_to_ask(hosts):
     fleet = {"active": ~np.isin(AGENTS, range(40, 60))}
     cluster = cluster_for(steady(HOMES, 2), timetable=TIMETABLE, coordinators=2, fleet=fleet)

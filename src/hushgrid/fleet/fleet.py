@@ -15,6 +15,8 @@ import numpy as np
 from hushgrid.market.terms import NO_TERMS, HomeTerms
 from hushgrid.market.units import Flags, Floats, Index
 
+SAMPLE_SIZE = 256
+
 
 class Part(NamedTuple):
     """One cell's place in a fleet of several. Both arrays ascend."""
@@ -98,6 +100,17 @@ class Fleet:
     @cached_property
     def host_homes(self) -> Index:
         return np.bincount(self.host[self.homes], minlength=self.hosts).astype(np.int32)
+
+    @cached_property
+    def sample(self) -> dict[int, int]:
+        """By host: how many of its agents are among about `SAMPLE_SIZE`, drawn by lot. All, with few hosts.
+
+        An agent's lot is the same in every directory, so an enrolment hardly changes the sample.
+        """
+        share = SAMPLE_SIZE / self.agent_count if len(self.carrying) > SAMPLE_SIZE else 1.0
+        lots = np.random.PCG64(int.from_bytes(self.seed)).random_raw(self.agents) / 2.0**64
+        hosts, agents = np.unique(self.host[self.active & (lots <= share)], return_counts=True)
+        return dict(zip(hosts.tolist(), agents.tolist(), strict=True))
 
     def agents_of(self, host: int) -> Index:
         """A host's active agents, ascending."""

@@ -40,6 +40,7 @@ HELLO_RECORDS_BYTES = 1 << 18
 """A `Hello` takes no further record once it holds this much."""
 OVERRIDES_KEPT = 64
 GRANTS_LISTED = 4
+CLAIMS_SEEN_LISTED = 64
 _OTHER_COLUMNS = 64  # the canaries, the checksum, the weight, and what names the row
 
 Count = Annotated[int, msgspec.Meta(ge=0, lt=2**31)]
@@ -150,7 +151,7 @@ class Claim(msgspec.Struct, frozen=True, array_like=True):
     interval: Count
     record: RecordBody
     took_part: ByAgent
-    """The participants of a fresh record, packed. Hosts get only the last: any higher was enrolled since."""
+    """The participants of a fresh record, packed. The hosts of a concentrator get none."""
     is_appended: bool = False
     """A store has confirmed it, so nothing may take its place."""
     signer: Count = 0
@@ -169,6 +170,13 @@ class Claim(msgspec.Struct, frozen=True, array_like=True):
         return self.term, self.attempt
 
 
+class HostSignature(msgspec.Struct, frozen=True, array_like=True):
+    """On an answer that a concentrator passes on: see `coordinator.sample`."""
+
+    signature: Short
+    certificate: Annotated[bytes, msgspec.Meta(max_length=2048)]
+
+
 class Hello(_Message, frozen=True):
     nonce: int
     """The summons' own."""
@@ -184,6 +192,20 @@ class Hello(_Message, frozen=True):
     """It followed its newest record in this life. Otherwise its journal may be an old copy."""
     granted: Claim | None = None
     """The last that it granted, if that is for an interval asked about and it has no record to show."""
+    signed: HostSignature | None = None
+    """Of its `HelloSummary`, for a leader that is taking over."""
+
+
+class HelloSummary(msgspec.Struct, frozen=True, array_like=True):
+    """What a `Hello` says of the ledger's end."""
+
+    next_interval: Count
+    head_hash: Hash | None
+    has_run_since: bool
+    records: Annotated[list[Short], msgspec.Meta(max_length=256)]
+    granted: Short | None
+    """Both are digests."""
+    signed: HostSignature | None = None
 
 
 class NewDirectory(_Message, frozen=True):
@@ -196,7 +218,7 @@ class Announce(_Message, frozen=True, dict=True):
     interval: Count
     number: Annotated[int, msgspec.Meta(ge=1, lt=2**31)]
     pass_id: int
-    """Random. Later messages of the pass quote it, and it seeds the canaries."""
+    """Random, but for its low bits. Later messages of the pass quote it, and it seeds the canaries."""
     version: Count
     gate_closed_at: Seconds
     off_roster: Hosts
@@ -501,6 +523,10 @@ class AskGrant(_Message, frozen=True):
     spell: int
     saved_pass: int | None
     """Whose sealed totals its store holds. A claim that was made for that same store is no rival."""
+    seen: Annotated[list[Short], msgspec.Meta(max_length=CLAIMS_SEEN_LISTED)] = []
+    """Digests of the records whose claims hosts showed it as it took over."""
+    signature: Short = b""
+    """Of all that, by the key of the claim. So a concentrator can't make a host give up a grant."""
 
 
 class Grant(_Message, frozen=True):
@@ -510,6 +536,7 @@ class Grant(_Message, frozen=True):
     rival: Claim | None = None
     head: SignedRecord | None = None
     """A refusal counts only with one of these: another leader's claim, or a record that is as new."""
+    signed: HostSignature | None = None
 
 
 class Ping(_Message, frozen=True):
@@ -694,6 +721,8 @@ class Votes(msgspec.Struct, frozen=True, array_like=True):
     refusing: Count
     is_complete: bool
     """Every host that is connected has answered."""
+    sampled: ByNumber[HostSignature | None] = {}
+    """By host: the grants of those in the fleet's sample."""
 
 
 class Polled(_Message, frozen=True):
@@ -709,8 +738,8 @@ class TraceChain(_Message, frozen=True):
 
 
 class Traced(_Message, frozen=True):
-    earlier: Annotated[dict[Hash, Hash | None], msgspec.Meta(max_length=256)]
-    """By hash, the `prev_hash` of that record and of those before it, as far as hosts have shown them."""
+    headers: Annotated[list[RecordBody], msgspec.Meta(max_length=256)]
+    """Of that record and of those before it, as far as hosts have shown them."""
 
 
 CellRequest = AwaitHosts | Muster | Sum | TraceChain | Deliver
@@ -838,6 +867,10 @@ class Witnesses(msgspec.Struct, frozen=True, array_like=True):
     """Of the agents in `nothing_newer`, those whose hosts have not restarted since their newest record."""
     granted: Annotated[list[tuple[Count, Claim]], msgspec.Meta(max_length=GRANTS_LISTED)] = []
     """Claims that were asked about, each with the number of agents whose hosts granted it last."""
+    sampled: ByNumber[HelloSummary] = {}
+    """By host: the answers of those in the fleet's sample."""
+    sampled_claims: Annotated[dict[Short, Claim], msgspec.Meta(max_length=1 << 10)] = {}
+    """By digest: those that they have granted."""
 
 
 class ShownRecord(msgspec.Struct, frozen=True, array_like=True):

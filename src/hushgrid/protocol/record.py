@@ -87,7 +87,7 @@ class Record(msgspec.Struct, frozen=True, dict=True, kw_only=True):
 
     A price beyond the floor or cap stands for that limit seen from outside, as `market.bids` explains."""
     pass_id: int | None = None
-    """The pass that found the answer."""
+    """The pass that found the answer. See `pass_id_for`."""
     homes: int = 0
     """How many took part."""
     homes_enrolled: int = 0
@@ -245,6 +245,15 @@ class Record(msgspec.Struct, frozen=True, dict=True, kw_only=True):
             | tables
             | {"outlooks": [each.stored for each in self.outlooks], "hash": self.hash}
         )
+
+
+def pass_id_for(enrolled: Flags, nonce: int) -> int:
+    """Its low bits are the last agent that is enrolled, since a record does not name its directory."""
+    return nonce - last_agent_in(nonce) + int(np.flatnonzero(enrolled).max(initial=0))
+
+
+def last_agent_in(pass_id: int) -> int:
+    return pass_id % MAX_AGENTS
 
 
 def pack_agents(agents: Index) -> bytes:

@@ -6,7 +6,15 @@ import msgspec
 
 from hushgrid.fleet.directory import END_OF_TIME, MAX_AGENTS
 from hushgrid.market.outlook import FIRST_OUTLOOK, HOUR, SignedOutlook
-from hushgrid.protocol.messages import Claim, SignedRatio, SignedRecord
+from hushgrid.protocol.messages import (
+    AskGrant,
+    Claim,
+    Hello,
+    HelloSummary,
+    HostSignature,
+    SignedRatio,
+    SignedRecord,
+)
 from hushgrid.protocol.record import BadRecord, Record, header_of, parse_record
 from hushgrid.protocol.world import Membership
 from hushgrid.system.errors import Rejected
@@ -14,6 +22,7 @@ from hushgrid.system.errors import Rejected
 _ENROLLED_SINCE = 1 << 20
 """A record may be from a newer directory than this node's, and name so many more agents. A cell's
 does not say how many there are."""
+_DIGEST_BYTES = 16
 
 
 def sign_record(record: Record, coordinator: int, membership: Membership) -> SignedRecord:
@@ -95,6 +104,58 @@ def is_rival(other: Claim, own: Claim, membership: Membership) -> bool:
     return claimed_record(other, membership) is not None
 
 
+def sign_request(request: AskGrant, membership: Membership) -> AskGrant:
+    signature = membership.sign(_request_statement(request), as_certified=True)
+    return msgspec.structs.replace(request, signature=signature)
+
+
+def is_a_leaders(request: AskGrant, membership: Membership) -> bool:
+    """On the same terms as a claim."""
+    claim, signed = request.claim, (_request_statement(request), request.signature)
+    return membership.verify(claim.signer, END_OF_TIME, *signed, True) or membership.verify_coordinator(
+        claim.signer, claim.certificate, *signed
+    )
+
+
+def sign_as_host(statement: bytes, membership: Membership) -> HostSignature:
+    return HostSignature(membership.sign(statement), membership.certificate)
+
+
+def is_signed_by(host: int, statement: bytes, signed: HostSignature | None, membership: Membership) -> bool:
+    return signed is not None and membership.verify_host(
+        host, signed.certificate, statement, signed.signature
+    )
+
+
+def grant_statement(claim: Claim) -> bytes:
+    return b"hushgrid granted " + msgspec.msgpack.encode([claim.interval, *claim.name])
+
+
+def hello_statement(spell: int, records_from: int, summary: HelloSummary) -> bytes:
+    unsigned = msgspec.structs.replace(summary, signed=None)
+    return b"hushgrid hello " + msgspec.msgpack.encode([spell, records_from, unsigned])
+
+
+def summary_of(hello: Hello) -> HelloSummary:
+    return HelloSummary(
+        hello.standing.next_interval,
+        hello.head_hash,
+        hello.has_run_since,
+        [record_digest(each.body) for each in hello.records],
+        claim_digest(hello.granted) if hello.granted else None,
+        hello.signed,
+    )
+
+
+def record_digest(body: bytes) -> bytes:
+    """The same for an excerpt."""
+    return hashlib.sha256(header_of(body)).digest()[:_DIGEST_BYTES]
+
+
+def claim_digest(claim: Claim) -> bytes:
+    return hashlib.sha256(msgspec.msgpack.encode(claim)).digest()
+
+
 def sign_ratio(pass_id: int, columns: list[int], membership: Membership) -> SignedRatio:
     return SignedRatio(columns, membership.sign(_ratio_statement(pass_id, columns)), membership.certificate)
 
@@ -108,6 +169,11 @@ def _claim_statement(claim: Claim) -> bytes:
     signed = [claim.term, claim.attempt, claim.interval, claim.record, claim.took_part, claim.is_appended]
     signed.append(claim.is_pass_saved)
     return b"hushgrid claimed " + hashlib.sha256(msgspec.msgpack.encode(signed)).hexdigest().encode()
+
+
+def _request_statement(request: AskGrant) -> bytes:
+    unsigned = msgspec.msgpack.encode(msgspec.structs.replace(request, signature=b""))
+    return b"hushgrid asks a grant " + hashlib.sha256(unsigned).hexdigest().encode()
 
 
 def _ratio_statement(pass_id: int, columns: list[int]) -> bytes:

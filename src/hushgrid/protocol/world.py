@@ -118,3 +118,8 @@ class Membership(Protocol):
         For `END_OF_TIME` that is only its newest key. With `any_place`, it may have been signed for a place
         that the ledger had left by then.
         """
+
+
+def sample_of(membership: Membership) -> dict[int, int]:
+    """The fleet's. Empty with no concentrator, since a leader then hears every host itself."""
+    return membership.fleet.sample if membership.concentrators else {}

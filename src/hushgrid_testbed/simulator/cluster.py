@@ -183,7 +183,8 @@ class Cluster:
         )
 
     def _concentrator(self, process: Process, world: World) -> Node:
-        number, membership = process.peer.number, FixedMembership(self.setup.fleet, process.peer.number)
+        number = process.peer.number
+        membership = FixedMembership(self.setup.fleet, number, concentrators=range(self.setup.concentrators))
         return FaultyCoordinator(
             _Momentous(world, partial(self._moment, process)),
             self.setup.faults,

@@ -13,7 +13,7 @@ from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.ledger import Override
 from hushgrid.protocol.record import Record
-from hushgrid.protocol.signing import sign_record
+from hushgrid.protocol.signing import hello_statement, sign_as_host, sign_record, summary_of
 from hushgrid_testbed.faults.injection import Relay
 from hushgrid_testbed.scenario.markets import HARD_MARKETS
 from hushgrid_testbed.simulator.machines import EPOCH
@@ -41,10 +41,11 @@ class Story:
         if layout != "one cell":
             fleet |= {"host_cell": np.array([0, *[1] * 7, *[2] * 8], np.int32), "cell_versions": (1, 1, 1)}
         self.alter = lambda peer, message: message
+        self._summonses: dict[int, m.Summon] = {}
 
         def altering(peer, world, build):
             relay = Relay(world)
-            relay.send = lambda peers, message: world.send(peers, self.alter(peer, message))
+            relay.send = lambda peers, message: world.send(peers, self._altered(peer, message))
             return build(relay)
 
         solar = HARD_MARKETS["zero_price"](len(host) - 3)  # it clears without any one host
@@ -62,6 +63,17 @@ class Story:
             self.cluster.ledger,
             self.cluster.auditors,
         )
+
+    def _altered(self, peer, message):
+        """A host has its own key, so it signs a hello that it has changed."""
+        said = self.alter(peer, message)
+        if isinstance(said, m.Summon):
+            self._summonses[said.nonce] = said
+        if isinstance(said, m.Hello) and said != message and said.signed and said.signed == message.signed:
+            summons = self._summonses[message.nonce]
+            statement = hello_statement(summons.spell, summons.records_from, summary_of(said))
+            return replace(said, signed=sign_as_host(statement, FixedMembership(None, peer.number)))
+        return said
 
     def play_to(self, interval: float) -> None:
         network = self.cluster.network

@@ -9,7 +9,6 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
-from itertools import islice, pairwise
 from typing import Literal
 
 from msgspec.structs import replace
@@ -27,9 +26,10 @@ from hushgrid.protocol.signing import (
     claimed_record,
     is_countersigned,
     open_held_record,
+    summary_of,
 )
 from hushgrid.protocol.step import Context
-from hushgrid.protocol.world import Membership
+from hushgrid.protocol.world import Membership, sample_of
 from hushgrid.system.errors import Rejected
 
 Answer = Literal["nothing_newer", "empty", "ahead", "forked"]
@@ -60,6 +60,7 @@ class LostRecords:
         self._membership = membership
         self._answers: dict[int, Answer] = {}
         """By host, also of those that have gone since."""
+        self._hellos: dict[int, m.Hello] = {}
         self._have_run_since: set[int] = set()
         self._granted: dict[int, m.Claim] = {}
         self._offers: dict[int, list[m.SignedRecord]] = {}
@@ -67,7 +68,7 @@ class LostRecords:
         self._shown: dict[str, _Shown] = {}
         """By hash."""
         self._version = membership.fleet.version
-        self._witnesses: tuple[Fleet, m.Witnesses] | None = None
+        self._witnesses: tuple[tuple[Fleet, Fleet], m.Witnesses] | None = None
         self._listed: tuple[int, list[m.ShownRecord]] | None = None
         """Both are kept until something changes, since they are asked for many times a second."""
 
@@ -78,6 +79,7 @@ class LostRecords:
                 shown.hosts.discard(host)
             self._shown = {name: shown for name, shown in self._shown.items() if shown.hosts}
         answer = self._answers[host] = self._answer(hello, orders)
+        self._hellos[host] = hello
         self._have_run_since.discard(host)
         if hello.has_run_since and answer == "nothing_newer":
             self._have_run_since.add(host)
@@ -94,7 +96,8 @@ class LostRecords:
         return {host for host, answer in self._answers.items() if answer == "ahead"}
 
     def witnesses(self, cell: Fleet) -> m.Witnesses:
-        if self._witnesses is None or self._witnesses[0] is not cell:
+        fleets = cell, self._membership.fleet
+        if self._witnesses is None or self._witnesses[0] != fleets:
             agents: defaultdict[Answer | None, int] = defaultdict(int)
             missing = {}
             for host, size in zip(cell.host_numbers, cell.host_sizes.tolist(), strict=True):
@@ -104,8 +107,17 @@ class LostRecords:
             named = heapq.nlargest(_MISSING_NAMED, missing, key=missing.__getitem__)
             counts = agents["nothing_newer"], agents["empty"], agents["ahead"], agents["forked"]
             have_run = int(self._membership.fleet.host_sizes[list(self._have_run_since)].sum())
-            self._witnesses = cell, m.Witnesses(*counts, len(missing), named, have_run, self._most_granted())
+            granted, sampled = self._most_granted(), self._sampled()
+            self._witnesses = fleets, m.Witnesses(*counts, len(missing), named, have_run, granted, *sampled)
         return self._witnesses[1]
+
+    def _sampled(self) -> tuple[dict[int, m.HelloSummary], dict[bytes, m.Claim]]:
+        summaries, claims = {}, {}
+        for host in sorted(sample_of(self._membership).keys() & self._hellos.keys()):
+            summaries[host] = summary_of(hello := self._hellos[host])
+            if hello.granted and (digest := summaries[host].granted):
+                claims[digest] = hello.granted
+        return summaries, claims
 
     def _most_granted(self) -> list[tuple[int, m.Claim]]:
         granted = ((self._membership.fleet.size_of(host), claim) for host, claim in self._granted.items())
@@ -173,7 +185,7 @@ class Trace:
         self._membership = membership
         self._request = request
         self._first = max(first, request.interval + 1 - BATCH)
-        self._earlier: dict[str, str | None] = {}
+        self._shown: dict[str, Record] = {}
         self._asked: dict[int, m.Summon] = {}
         self._over_at = context.now() + timeouts.PROMPT_HELLO_S
         for host in random.Random(context.nonce()).sample(sorted(hosts), min(len(hosts), _ASKED_TO_TRACE)):
@@ -187,17 +199,16 @@ class Trace:
         with suppress(Rejected):
             for signed in hello.records[:BATCH]:
                 record = open_held_record(signed, self._membership)
-                self._earlier[record.hash], reached = record.prev_hash, record.interval + 1
+                self._shown[record.hash], reached = record, record.interval + 1
         if first < reached <= self._request.interval:
             self._ask(host, reached)
 
     def reply(self) -> m.Traced | None:
-        chain = {
-            each: before for each, before in pairwise(leading_to(self._request.hash, self._earlier)) if each
-        }
+        earlier = {name: record.prev_hash for name, record in self._shown.items()}
+        chain = [self._shown[name] for name in leading_to(self._request.hash, earlier)[:-1] if name]
         is_whole = len(chain) > self._request.interval - self._first
         if is_whole or not self._asked or self._context.now() >= self._over_at:
-            return m.Traced(dict(islice(chain.items(), BATCH)))
+            return m.Traced([record.header for record in chain[:BATCH]])
         return None
 
     def _ask(self, host: int, first: int) -> None:

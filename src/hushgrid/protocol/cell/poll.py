@@ -8,7 +8,7 @@ from hushgrid.protocol import timeouts
 from hushgrid.protocol.resend import Resend
 from hushgrid.protocol.signing import is_rival, open_held_record
 from hushgrid.protocol.step import Context
-from hushgrid.protocol.world import Membership
+from hushgrid.protocol.world import Membership, sample_of
 from hushgrid.system.errors import Rejected
 
 
@@ -21,6 +21,7 @@ class Poll:
         self._missing: set[int] = set()
         self._answered: set[int] = set()
         self._granting = self._refusing = 0
+        self._sampled: dict[int, m.HostSignature | None] = {}
         wait_s = max(timeouts.FIRST_RESEND_S, timeouts.RESEND_S_A_HOST * self._cell.hosts)
         self._again = Resend(wait_s=wait_s)
 
@@ -40,10 +41,12 @@ class Poll:
         had_most, agents = self._has_most(), self._membership.fleet.size_of(host)
         self._granting += agents * grant.is_given
         self._refusing += agents * (not grant.is_given and self._has_grounds(grant))
+        if grant.is_given and host in sample_of(self._membership):
+            self._sampled[host] = grant.signed
         return not self._missing or self._has_most() != had_most
 
     def votes(self) -> m.Votes:
-        return m.Votes(self._granting, self._refusing, is_complete=not self._missing)
+        return m.Votes(self._granting, self._refusing, not self._missing, dict(self._sampled))
 
     def _has_most(self) -> bool:
         return 2 * self._granting > self._cell.agent_count

@@ -19,7 +19,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from hushgrid.fleet.names import Peer
-from hushgrid.market.units import Flags
+from hushgrid.market.units import Flags, Index
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.delivery import BATCH
@@ -28,8 +28,9 @@ from hushgrid.protocol.coordinator.health import CellHealth
 from hushgrid.protocol.coordinator.jobs import ReadPage, Work, until
 from hushgrid.protocol.coordinator.market_time import MarketTime
 from hushgrid.protocol.coordinator.resources import Resources
-from hushgrid.protocol.record import Record, unpack_agents
-from hushgrid.protocol.signing import sign_record
+from hushgrid.protocol.coordinator.sample import SampledGrants, SampledHellos
+from hushgrid.protocol.record import Record, last_agent_in, unpack_agents
+from hushgrid.protocol.signing import sign_claim, sign_record, sign_request
 
 log = logging.getLogger(__name__)
 
@@ -69,6 +70,10 @@ class Cells:
         self.is_serving = False
         self.numbers = resources.membership.fleet.cells
         self._spell = self._context.nonce()
+        head_hash = head.hash if head else None
+        self.sampled = SampledHellos(self._membership, self._spell, self.next_interval, head_hash)
+        self.claims_seen: list[bytes] = []
+        """As in `AskGrant`."""
         self._links = {OWN: _Link(self._context.now())}
         self.runners = dict.fromkeys(self._own.served, OWN)
         """By cell: its concentrator."""
@@ -116,26 +121,35 @@ class Cells:
         """The agents whose hosts grant it, and refuse it. It ends once most have granted, or all answered.
 
         Every concentrator is asked, since another leader may have taken them from this one.
+        Their hosts are too many to be sent the participants, so only the leader's own keep those.
         """
-        request = m.AskGrant(claim, self._spell, min(self._resources.saved_passes, default=None))
-        poll, over_at = m.PollHosts(self._context.nonce(), request), self._context.now() + within_s
+        brief = sign_claim(replace(claim, took_part=b""), self._resources.number, self._membership)
+        poll = m.PollHosts(self._context.nonce(), self._request_for(brief))
+        own_poll = replace(poll, request=self._request_for(claim))
+        sampled, over_at = SampledGrants(self._membership, claim), self._context.now() + within_s
         self._poll_nonce, self._votes, again_at = poll.nonce, {}, -math.inf
         while True:
             if (now := self._context.now()) >= again_at:
                 again_at = now + timeouts.POLL_AGAIN_S
-                self._own.poll(None, poll)
+                self._own.poll(None, own_poll)
                 if connected := sorted(self._resources.election.connected["concentrator"]):
                     self._context.send([Peer("concentrator", number) for number in connected], poll)
             yield
             over_at += max(0.0, self._context.now() - now - timeouts.LONGEST_TICK_S)  # it was paused
             self._votes[OWN] = self._own.polled(None).cells
-            granting = self._counted(lambda votes: votes.granting)
+            for number, votes in self._votes.items():
+                sampled.hear(number, votes.values(), is_own=number == OWN)
+            granting = sampled.at_most(self._counted(lambda votes: votes.granting))
             has_most = 2 * granting > self._membership.fleet.agent_count
             if has_most or all(map(self._has_voted, self.numbers)) or self._context.now() >= over_at:
                 return granting, self._counted(lambda votes: votes.refusing)
 
+    def _request_for(self, claim: m.Claim) -> m.AskGrant:
+        saved_pass = min(self._resources.saved_passes, default=None)
+        return sign_request(m.AskGrant(claim, self._spell, saved_pass, self.claims_seen), self._membership)
+
     def hear_votes(self, number: int, polled: m.Polled) -> None:
-        if polled.nonce == self._poll_nonce:
+        if polled.nonce == self._poll_nonce and number in self._membership.concentrators:
             self._votes[number] = polled.cells
 
     def _counted(self, kind: Callable[[m.Votes], int]) -> int:
@@ -190,6 +204,8 @@ class Cells:
         for cell, state in states.cells.items():
             if states.spell == self._spell and self.runners.get(cell) == number:
                 self._note(cell, state)
+                if state.witnesses and not self.is_serving:
+                    self.sampled.hear(state.witnesses, is_own=number == OWN)
 
     def _learn_moves(self, number: int, moves: Mapping[int, int]) -> None:
         """An earlier leader's. No concentrator's own word gives it a cell: the others repeat a true move."""
@@ -244,14 +260,20 @@ class Cells:
         if self.head is None or self.head.status == "stale":
             return np.zeros(fleet.agents, np.bool_)
         acted = [
-            m.view(each.acted, np.int32)
-            for each in healths.values()
+            self._agents_in(cell, each.acted)
+            for cell, each in healths.items()
             if each.next_interval == self.next_interval
         ]
         excused = np.concatenate([self.head.left_out, *acted])
         waited_for = self._were_enrolled(self.head)
         waited_for[excused[excused < fleet.agents]] = False
         return waited_for
+
+    def _agents_in(self, cell: int, named: bytes) -> Index:
+        """No concentrator speaks for another's cell."""
+        fleet, agents = self._membership.fleet, np.frombuffer(named, np.int32, len(named) // 4)
+        agents = agents[(agents >= 0) & (agents < fleet.agents)]
+        return agents if fleet.host_cell is None else agents[fleet.host_cell[fleet.host[agents]] == cell]
 
     def _lacks_who_took_part(self) -> bool:
         head = self.head
@@ -260,13 +282,16 @@ class Cells:
     def _were_enrolled(self, record: Record) -> Flags:
         """When it was cleared. It is right for the agents that were not left out.
 
-        Hosts keep only the last participant. Numbers rise and are never reused, so that says enough of those
-        who are still enrolled. If nobody knows even that, it is the least that the record's counts prove.
+        If nobody has kept the participants, the pass's id names the last agent. Numbers rise and are never
+        reused, so that says enough of those who are still enrolled. An earlier release's id was all random,
+        and then it is the least that the record's counts prove.
         """
         fleet, took_part = self._membership.fleet, self._resources.took_part
         known = np.array([*record.generators], np.int32)
         if record.pass_id in took_part:
             named = known = np.concatenate([known, unpack_agents(took_part[record.pass_id])])
+        elif (last := last_agent_in(record.pass_id or 0)) < fleet.agents:
+            named = np.array([last])
         else:
             homes = np.setdiff1d(np.flatnonzero(~fleet.generator), record.left_out)
             named = np.concatenate([known, homes[: record.homes][-1:], record.left_out[-1:]])

@@ -21,15 +21,13 @@ import math
 from collections.abc import Generator
 from contextlib import suppress
 
-from msgspec.structs import replace
-
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.coordinator.auditor_link import Refused
 from hushgrid.protocol.coordinator.cells import Cells
 from hushgrid.protocol.coordinator.jobs import Work, sleep
 from hushgrid.protocol.coordinator.resources import Resources, StartOver
-from hushgrid.protocol.record import Record, pack_agents, unpack_agents
+from hushgrid.protocol.record import Record
 from hushgrid.protocol.signing import claimed_record, sign_claim
 
 log = logging.getLogger(__name__)
@@ -144,11 +142,6 @@ class Claims:
         )
         return sign_claim(claim, self._resources.number, self._membership)
 
-    def _for_hosts(self, claim: m.Claim) -> m.Claim:
-        """It goes to every home, so it names only the last participant."""
-        brief = replace(claim, took_part=pack_agents(unpack_agents(claim.took_part)[-1:]))
-        return sign_claim(brief, self._resources.number, self._membership)
-
     def _overrides_with(self, record: Record) -> dict[int, str]:
         """The first record after the operator's order, also if the leader that had it wrote none."""
         is_first = self._is_overridden or record.interval == self._overridden_at
@@ -182,7 +175,7 @@ class Claims:
 
     def _tell_the_hosts(self, claim: m.Claim, cells: Cells, within_s: float) -> Work[None]:
         """The auditor has granted it, so hosts can neither hold it up nor make it start over twice."""
-        granting, refusing = yield from cells.poll(self._for_hosts(claim), within_s)
+        granting, refusing = yield from cells.poll(claim, within_s)
         if not self._times_overtaken(claim) and not self._is_overridden:
             self._check_refusals(claim, granting, refusing)
 
@@ -212,7 +205,7 @@ class Claims:
             wait_s *= 1 + self._times_overtaken(claim)
         yield from sleep(self._context, wait_s)
         lapse_at = self._context.now() + timeouts.GRANT_STANDS_S
-        granting, refusing = yield from cells.poll(self._for_hosts(claim), timeouts.POLL_S)
+        granting, refusing = yield from cells.poll(claim, timeouts.POLL_S)
         if self._context.now() >= lapse_at:  # it was paused, and they may since have granted it to another
             yield False
         self._check_refusals(claim, granting, refusing)

@@ -165,6 +165,7 @@ class Leader:
             return LeaderPhase.RECOVERING  # the hosts may hold more
         claim, claimed = self._check.claim_to_finish() or (self._check.claim, self._check.claimed)
         known, self._claimed = self._claimed, claimed if claimed and claimed.follows(head) else None
+        cells.claims_seen = self._check.claims_seen()
         self._claims.take_over(self._check.claim, self._check.is_overridden)
         if claim and claimed:
             lacks_the_pass = knows_its_pass and claimed.pass_id not in self._resources.saved_passes

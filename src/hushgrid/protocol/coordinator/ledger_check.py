@@ -19,12 +19,14 @@ hosts, with half of the agents, that hold it or granted its claim. A fresh one m
 a stale one must repeat the schedule before it.
 None is restored until most hosts have answered, since it may be one that was given up.
 The auditor knows which record took the place of such a one, so it is waited for too, unless all hosts agree.
+
+What concentrators say of the hosts counts only as far as a `sample` of those has signed it.
 """
 
 import logging
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 
 import numpy as np
@@ -39,14 +41,17 @@ from hushgrid.protocol.coordinator.jobs import ReadHead, ReadOverride, Work, sle
 from hushgrid.protocol.coordinator.market_time import MarketTime
 from hushgrid.protocol.coordinator.resources import Resources, StartOver
 from hushgrid.protocol.ledger import Override
-from hushgrid.protocol.record import Record, parse_record, unpack_agents
+from hushgrid.protocol.record import BadRecord, Record, parse_header, parse_record, unpack_agents
 from hushgrid.protocol.signing import (
     by_key_in_use,
     claimed_by_key_in_use,
     claimed_record,
     is_countersigned,
     may_have_overridden,
+    open_held_record,
+    record_digest,
 )
+from hushgrid.protocol.world import sample_of
 from hushgrid.system.errors import Rejected
 
 log = logging.getLogger(__name__)
@@ -62,6 +67,7 @@ class LedgerCheck:
         self._context = resources.context
         self._membership = resources.membership
         self._cells = cells
+        self._sampled = cells.sampled
         self._time = time
         self.problem: str | None = None
         """Whom it waits for, once that has taken longer than is usual."""
@@ -143,6 +149,12 @@ class LedgerCheck:
             if record and record.pass_id is not None and claim.took_part
         }
 
+    def claims_seen(self) -> list[bytes]:
+        """The digests of their records."""
+        claims = (claim for _, claim in sorted(self._claims_shown(), key=lambda pair: -pair[0]))
+        seen = (record_digest(each.record) for each in claims if each.interval == self._cells.next_interval)
+        return [*dict.fromkeys(seen)][: m.CLAIMS_SEEN_LISTED]
+
     def _granted_by_hosts(self) -> list[tuple[int, m.Claim]]:
         """With their agents. As for a record, any key but one in use needs several hosts, with half."""
         fleet = self._membership.fleet
@@ -160,7 +172,11 @@ class LedgerCheck:
         ]
 
     def _claims_shown(self) -> list[tuple[int, m.Claim]]:
-        return [pair for cell in self._cells.numbers for pair in self._witnesses_in(cell).granted]
+        """With their agents. If there is a sample, that alone counts them."""
+        listed = [pair for cell in self._cells.numbers for pair in self._witnesses_in(cell).granted]
+        if not sample_of(self._membership):
+            return listed
+        return self._sampled.granted() + [(0, claim) for _, claim in listed]
 
     def _agents_granting(self, record: Record) -> int:
         """A host that shows a record shows no claim, so none is counted for both."""
@@ -203,7 +219,7 @@ class LedgerCheck:
 
     def _before_the_claim(self) -> list[str | None]:
         """The hashes of the records before it, newest first, as far as they are known."""
-        shown = (parse_record(each.signed.body) for copies in self._shown().values() for each in copies)
+        shown = (record for copies in self._shown().values() for record, _ in _parsed(copies))
         earlier = self._traced | {each.hash: each.prev_hash for each in shown}
         return leading_to(self.claimed.prev_hash if self.claimed else None, earlier)
 
@@ -218,7 +234,8 @@ class LedgerCheck:
                     self._cells.ask(dict.fromkeys(self._cells.numbers, m.TraceChain(interval, chain[-1])))
                     yield from until(self._cells.have_replied)
                     for reply in self._cells.replies(m.Traced).values():
-                        self._traced |= reply.earlier
+                        with suppress(BadRecord):
+                            self._traced |= {it.hash: it.prev_hash for it in map(parse_header, reply.headers)}
             if len(self._traced) == known:
                 yield from sleep(self._context, timeouts.SUMMON_EVERY_S)
             yield
@@ -235,10 +252,13 @@ class LedgerCheck:
         """The one that most agents' hosts show comes first."""
         fleet, timetable = self._membership.fleet, self._resources.timetable
         by_hash = defaultdict(list)
-        for shown in of_one_interval:
-            by_hash[parse_record(shown.signed.body).hash].append(shown)
-        for copies in sorted(by_hash.values(), key=lambda copies: -sum(each.agents for each in copies)):
+        for record, shown in _parsed(of_one_interval):
+            by_hash[record.hash].append(shown)
+        counted = []
+        for copies in by_hash.values():
             record = min((parse_record(each.signed.body) for each in copies), key=lambda it: bool(it.excerpt))
+            counted.append((*self._showing(record, copies), record, copies))
+        for agents, hosts, record, copies in sorted(counted, key=lambda each: -each[0]):
             if (gate_at := timetable.gate_at(record.interval)) is not None and (
                 gate_at != record.gate_closed_at or gate_at > self._time.read() + timeouts.CLOCK_SLACK_S
             ):
@@ -246,15 +266,24 @@ class LedgerCheck:
             if record.status == "fresh" and not is_countersigned(record, self._membership):
                 continue
             granting = self._agents_granting(record)
-            several = sum(each.hosts for each in copies) + (granting > 0) >= min(2, len(fleet.carrying))
-            half = 2 * (sum(each.agents for each in copies) + granting) >= fleet.agent_count
-            if (several and half) or any(self._by_key_in_use(each.signed) for each in copies):
+            several = hosts + (granting > 0) >= min(2, len(fleet.carrying))
+            half = 2 * (agents + granting) >= fleet.agent_count
+            if any(self._is_signed(each.signed, by_any_key=several and half) for each in copies):
                 yield record
 
-    def _by_key_in_use(self, signed: m.SignedRecord) -> bool:
-        """A concentrator may have gone by another directory."""
+    def _showing(self, record: Record, copies: list[m.ShownRecord]) -> tuple[int, int]:
+        """Agents, and hosts. Once it has taken over, a count can only make the leader look again."""
+        agents, hosts = sum(each.agents for each in copies), sum(each.hosts for each in copies)
+        if self._cells.is_serving or not sample_of(self._membership):
+            return agents, hosts
+        sampled = self._sampled.showing(record)
+        return self._sampled.at_most(agents, sampled), min(hosts, len(sampled))
+
+    def _is_signed(self, signed: m.SignedRecord, by_any_key: bool) -> bool:
+        """A concentrator may have gone by another directory, or made the record up."""
         try:
-            return by_key_in_use(signed, self._membership)
+            open_held_record(signed, self._membership)
+            return by_any_key or by_key_in_use(signed, self._membership)
         except Rejected:
             return False
 
@@ -264,15 +293,15 @@ class LedgerCheck:
         """To going on: with the `next_lost` record if there is one, and otherwise with a new one."""
         first, log_end = self._cells.next_interval, self._log_end
         cells = [self._witnesses_in(cell) for cell in self._cells.numbers]
-        if self.next_lost():
-            return None if self.is_overridden else self._objection_to_restoring(cells)
+        if lost := self.next_lost():
+            return None if self.is_overridden else self._objection_to_restoring(lost, cells)
         if not self.is_overridden and any(map(self._was_given_up, self._successors())):
             return f"a host holds a record {first} that was given up for another; {self._awaited(cells)}"
         if self.finds_a_loss():
             return f"hosts hold newer records than the ledger, but not {first}; restore a backup"
         if self.is_overridden:
             return None
-        answered = sum(cell.nothing_newer + cell.empty for cell in cells)
+        answered = self._vouching(cells)
         have_all_answered = 0 < self._agents() <= answered and not any(cell.missing_hosts for cell in cells)
         claimed = self.claimed
         reached = max(log_end.next_interval - 1 if log_end else 0, claimed.interval if claimed else 0)
@@ -294,7 +323,9 @@ class LedgerCheck:
             and self._is_overdue(first)
         ):
             return "it gives hosts that its directory may lack a moment to call"
-        have_run = self._has_never_cleared() or 2 * sum(c.have_run_since for c in cells) > self._agents()
+        running = self._sampled.hosts(lambda said: self._sampled.vouches(said) and said.has_run_since)
+        still_running = self._sampled.at_most(sum(cell.have_run_since for cell in cells), running)
+        have_run = self._has_never_cleared() or 2 * still_running > self._agents()
         if have_all_answered and (log_end or (has_had_a_moment and have_run)):
             return None
         unknown = f"it can't tell whether interval {first} has a record already"
@@ -303,18 +334,28 @@ class LedgerCheck:
             return f"{unknown}; it waits for the auditor{hosts}"
         return None if self._are_enough(cells, log_end) else f"{unknown}; {self._awaited(cells)}"
 
-    def _objection_to_restoring(self, cells: list[m.Witnesses]) -> str | None:
+    def _vouching(self, cells: list[m.Witnesses]) -> int:
+        """The agents whose hosts hold nothing newer, or nothing at all."""
+        counted = sum(cell.nothing_newer + cell.empty for cell in cells)
+        return self._sampled.at_most(counted, self._sampled.hosts(self._sampled.vouches))
+
+    def _objection_to_restoring(self, lost: Record, cells: list[m.Witnesses]) -> str | None:
         doubt = f"a host holds a record {self._cells.next_interval}, but others may hold another"
-        answered = sum(cell.nothing_newer + cell.empty + cell.ahead for cell in cells)
+        sampled, vouching = self._sampled, self._sampled.hosts(self._sampled.vouches)
+        counted = sum(cell.nothing_newer + cell.empty + cell.ahead for cell in cells)
+        answered = sampled.at_most(counted, vouching | sampled.hosts(sampled.is_ahead))
         if not self._are_most(answered, self._agents() - answered, cells):
             return f"{doubt}; {self._awaited(cells)}"
-        all_agree = answered == self._agents() and len(self._successors()) == 1
+        agreeing = sampled.at_most(counted, vouching | sampled.showing(lost))
+        all_agree = agreeing == self._agents() and len(self._successors()) == 1
         return None if self._log_end or all_agree else f"{doubt}; it waits for the auditor"
 
     def _are_enough(self, cells: list[m.Witnesses], log_end: m.LogEnd) -> bool:
         """A host with an empty journal may have lost records too, so it counts only beside the auditor."""
         first = self._cells.next_interval
-        vouching, empty = sum(cell.nothing_newer for cell in cells), sum(cell.empty for cell in cells)
+        holding = self._sampled.hosts(lambda said: self._sampled.vouches(said) and bool(said.head_hash))
+        vouching = self._sampled.at_most(sum(cell.nothing_newer for cell in cells), holding)
+        empty = self._vouching(cells) - vouching
         missing = self._agents() - vouching - empty
         if log_end.next_interval > first and 0 < log_end.participants <= missing:
             sat_out = np.isin(self._largest_missing(cells), unpack_agents(log_end.packed_left_out)).sum()
@@ -336,7 +377,9 @@ class LedgerCheck:
     def _largest_missing(self, cells: list[m.Witnesses]) -> Index:
         """That host's agents."""
         fleet = self._membership.fleet
-        each = (fleet.agents_of(host) for cell in cells for host in cell.missing if host < fleet.hosts)
+        named = {host for cell in cells for host in cell.missing if host < fleet.hosts}
+        named |= sample_of(self._membership).keys()  # one that has signed badly is missing too
+        each = map(fleet.agents_of, sorted(named - self._sampled.hosts(self._sampled.vouches)))
         return max(each, key=len, default=np.empty(0, np.int32))
 
     def _agents(self) -> int:
@@ -398,6 +441,10 @@ class LedgerCheck:
             )
         if forked := sum(cell.forked for cell in cells):
             said += f". Hosts of {forked} are on another chain: is this the right ledger?"
+        if self._vouching(cells) < fleet.agent_count - agents:
+            unsigned = sample_of(self._membership).keys() - self._sampled.hosts(lambda _: True)
+            hosts = ", ".join(map(str, sorted(unsigned)[:_HOSTS_NAMED])) or "none"
+            said += f". The hosts' signatures bear out fewer than the concentrators count (lacking: {hosts})"
         return said
 
     def _ask_the_auditor(self) -> Work[None]:
@@ -452,6 +499,12 @@ class LedgerCheck:
             self._logged_at = now
             log.error("writing no record: %s", objection)
         self.problem = objection
+
+
+def _parsed(shown: Iterable[m.ShownRecord]) -> Iterator[tuple[Record, m.ShownRecord]]:
+    for each in shown:
+        with suppress(BadRecord):
+            yield parse_record(each.signed.body), each
 
 
 def _repeats_if_stale(record: Record, previous: Record | None) -> bool:

@@ -15,7 +15,7 @@ from hushgrid.protocol.device.jobs import FollowRecord, Hold
 from hushgrid.protocol.device.market_clock import MarketClock
 from hushgrid.protocol.messages import AskGrant, Claim, Commit, Grant, SignedRecord, Summon
 from hushgrid.protocol.record import Record, parse_record
-from hushgrid.protocol.signing import is_rival, open_held_record, open_record
+from hushgrid.protocol.signing import is_rival, open_held_record, open_record, record_digest
 from hushgrid.protocol.step import Context
 from hushgrid.protocol.world import Membership
 from hushgrid.system.errors import Rejected
@@ -110,7 +110,10 @@ class Chain:
         claim, held = request.claim, self._granted
         if claim.interval < self.next_interval:
             return Grant(claim.name, False, head=self._signed_head)
-        stands = self._context.now() < self._lapses_at or request.spell not in self._told
+        if held and held.term == claim.term and held.attempt > claim.attempt:
+            return Grant(claim.name, False)  # it is late, or has been played again
+        is_told = request.spell in self._told and held is not None and _may_have_seen(request, held)
+        stands = self._context.now() < self._lapses_at or not is_told
         if held and stands and is_rival(held, claim, self._membership) and not _gives_way(held, request):
             return Grant(claim.name, False, rival=held)
         self._granted = claim
@@ -161,6 +164,11 @@ class Chain:
         if self._timetable.intervals is not None:
             overdue = min(overdue, self._timetable.intervals - 1)
         return overdue
+
+
+def _may_have_seen(request: AskGrant, held: Claim) -> bool:
+    """A concentrator can keep a claim from its leader. One of another interval is never shown."""
+    return held.interval != request.claim.interval or record_digest(held.record) in request.seen
 
 
 def _gives_way(held: Claim, request: AskGrant) -> bool:

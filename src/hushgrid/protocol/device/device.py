@@ -6,6 +6,7 @@ from contextlib import suppress
 from functools import lru_cache
 
 import numpy as np
+from msgspec.structs import replace
 
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.graph import draw_edges
@@ -24,6 +25,7 @@ from hushgrid.protocol.device.gates import Gates
 from hushgrid.protocol.device.jobs import Account, GiveAccount, Recover, Recovered, Retry, SaveGrant
 from hushgrid.protocol.device.market_clock import MarketClock
 from hushgrid.protocol.device.price_checks import PriceChecks
+from hushgrid.protocol.signing import grant_statement, hello_statement, is_a_leaders, sign_as_host, summary_of
 from hushgrid.protocol.step import Context, Disconnected, Done, Event, Received, Senses, Step, Tick
 from hushgrid.protocol.world import Membership
 from hushgrid.system.errors import Rejected
@@ -253,8 +255,14 @@ class Device:
             self._acknowledge()
 
     def _grant(self, leader: Peer, request: m.AskGrant) -> None:
+        is_passed_on = leader.role == "concentrator"
+        if is_passed_on and not is_a_leaders(request, self._membership):
+            raise Rejected("unsigned_claim")
         answer = self._chain.grant(request)
         if answer.is_given:
+            if is_passed_on:
+                signed = sign_as_host(grant_statement(request.claim), self._membership)
+                answer = replace(answer, signed=signed)
             self._context.save(SaveGrant(request.claim, leader, answer))
         else:
             self._context.send([leader], answer)
@@ -283,6 +291,9 @@ class Device:
             has_run_since=self._chain.has_followed,
             granted=None if account.records else granted,
         )
+        if job.leader.role == "concentrator" and job.summons.spell is not None:
+            statement = hello_statement(job.summons.spell, job.summons.records_from, summary_of(hello))
+            hello = replace(hello, signed=sign_as_host(statement, self._membership))
         self._context.send([job.leader], hello)
 
     def _standing(self, next_interval: int, account: Account) -> m.Acted:

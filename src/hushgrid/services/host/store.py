@@ -237,12 +237,22 @@ class Store:
         self._contradiction = self._judge(head[0]).fault if head else None
         if head and self._last and self._last.hash == head[0].hash:
             self._followed = self._last.agent[(self._last.stale_for == 0) & ~np.isnan(self._last.acted_at)]
+            if len(self._followed) or not len(self._last.agent):  # or else the record came too late
+                self._followed = np.union1d(self._followed, self._with_no_device(self._judge(head[0])))
         # Only the newest is needed, but damage to any recent entry is reported.
         recent = [self._passes(at) for at in self._journal.intervals("passes")[-self._expire_after - 1 :]]
         passes = [noted.announce for noted in next(filter(None, reversed(recent)), list[NotedPass]())]
         granted = self._newest_grant()
         self._journal.prepare()  # again, since setting an entry aside uses up its drafts
         return Recovered(head[1] if head else None, passes, granted)
+
+    def _with_no_device(self, judged: Judged) -> Index:
+        """They have no setpoint to show that they acted. Other hosts' agents are among them."""
+        if not (judged.fresh and judged.joined and judged.frozen) or judged.fault:
+            return _NOBODY
+        agents, frozen = self._membership.fleet.agent_numbers, judged.frozen
+        with_bids = np.concatenate([frozen.whole.agent, frozen.unsound])
+        return agents[(agents < frozen.enrolled_below) & ~among(agents, with_bids)]
 
     @property
     def holds_an_old_chains(self) -> bool:
