@@ -33,3 +33,22 @@ def test_it_takes_part_with_its_own_bid(retired):
     told = cluster.setpoints(1)
     assert any(retired in each.agent for each in told)
     assert sum(each.setpoint_kw.sum() for each in told) == pytest.approx(0, abs=1e-3)
+
+
+@pytest.mark.parametrize("retired", [4, 6], ids=["cell 0", "cell 1"])
+def test_n610_also_in_a_fleet_of_cells(retired):
+    cells = {"host_cell": np.array([0, 0, 1, 1], np.int32), "cell_versions": (1, 1)}
+    cluster = cluster_for(
+        MARKET, host=AGENTS % 4, fleet=cells, timetable=Timetable(60.0, EPOCH + 12, 50.0, 2)
+    )
+    play_until(cluster, 40)
+    membership = cluster.network.processes[Peer("host", retired % 4)].node._membership
+    newer = dataclasses.replace(
+        cluster.setup.fleet, version=2, cell_versions=(2, 2), active=retired != AGENTS
+    )
+    object.__setattr__(membership, "fleet", newer.cell(retired % 4 // 2))
+    play_until(cluster, 130)
+    record = cluster.ledger.records[1]
+    assert (record.status, record.homes) == ("fresh", 60)
+    assert record.homes_kw == pytest.approx(60, abs=1e-3)
+    assert any(retired in each.agent for each in cluster.setpoints(1))

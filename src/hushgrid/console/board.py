@@ -14,7 +14,7 @@ import msgspec
 
 from hushgrid.console.alarms import Alarms, acknowledgements
 from hushgrid.console.damage import Damage
-from hushgrid.console.diagnosis import Report, diagnose
+from hushgrid.console.diagnosis import Report, diagnose, overdue
 from hushgrid.console.market_problems import control_problems, price_problems
 from hushgrid.console.orders import Orders
 from hushgrid.console.records import RECENT_RECORDS, Records
@@ -47,7 +47,16 @@ class Board:
         self._report: Report | None = None
         self._started_at = time.time()
         self.alarms = Alarms(self._started_at)
-        self.health = self._diagnose(self._started_at)
+        self._health = self._diagnose(self._started_at)
+
+    @property
+    def health(self) -> ClusterHealth:
+        """As last polled. But after a pause a request may come first, and must not take old news for new."""
+        health = self._health
+        if any(problem.code == "overdue" for problem in health.problems):
+            return health
+        late = overdue(self.records.recent, self.timetable, time.time(), self._started_at)
+        return health.model_copy(update={"problems": [*late, *health.problems]}) if late else health
 
     @property
     def generators(self) -> list[int]:
@@ -79,7 +88,7 @@ class Board:
             if clearing_s != self.clearing_s:
                 self.clearing_s = clearing_s
         health = self._diagnose(now)
-        self.health = health.model_copy(update={"problems": self.alarms.follow(health.problems, now)})
+        self._health = health.model_copy(update={"problems": self.alarms.follow(health.problems, now)})
 
     def _diagnose(self, now: float) -> ClusterHealth:
         recent, report = self.records.recent, self._report
@@ -91,9 +100,9 @@ class Board:
         return health
 
     def _poll_and_log(self) -> None:
-        before = {problem.code for problem in self.health.problems}
+        before = {problem.code for problem in self._health.problems}
         self.poll_health()
-        for problem in self.health.problems:
+        for problem in self._health.problems:
             if problem.code not in before and problem.severity == "critical":
                 _log.warning(problem.message, extra={"fields": {"problem": problem.code}})
 

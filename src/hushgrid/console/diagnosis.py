@@ -98,8 +98,7 @@ def diagnose(
     head = recent.head
     clearing_s = report.health.clearing_s.get(head.interval) if report and head else None
     live = report if report and abs(now - report.at) <= SILENT_AFTER_S else None
-    finished = timetable.intervals is not None and recent.end >= timetable.intervals
-    late_s = 0.0 if finished else now - _due_at(recent, timetable, watching_since)
+    late_s = _late_s(recent, timetable, now, watching_since)
     problems = [*_damage_problems(damage), *_ledger_problems(recent, late_s)]
     problems += [_staleness(head, live)] if head and head.status == "stale" else []
     problems += grid_problems(head, live.meter_problem if live else None) if head else []
@@ -118,7 +117,7 @@ def diagnose(
         coordinator=_state(live) if live else None,
         period_s=timetable.period_s,
         deadline_s=timetable.deadline_s,
-        finished=finished,
+        finished=_is_finished(recent, timetable),
     )
 
 
@@ -138,6 +137,19 @@ def _damage_problems(damage: Damage) -> Iterator[Problem]:
     if damage.reports:
         message = f"A copy of the ledger needs attention: {'; '.join(damage.reports)}"
         yield Problem(code="ledger_replica", severity="warning", message=message)
+
+
+def _is_finished(recent: Recent, timetable: Timetable) -> bool:
+    return timetable.intervals is not None and recent.end >= timetable.intervals
+
+
+def _late_s(recent: Recent, timetable: Timetable, now: float, watching_since: float) -> float:
+    return 0.0 if _is_finished(recent, timetable) else now - _due_at(recent, timetable, watching_since)
+
+
+def overdue(recent: Recent, timetable: Timetable, now: float, watching_since: float) -> list[Problem]:
+    problems = _ledger_problems(recent, _late_s(recent, timetable, now, watching_since))
+    return [problem for problem in problems if problem.code == "overdue"]
 
 
 def _ledger_problems(recent: Recent, late_s: float) -> Iterator[Problem]:

@@ -380,9 +380,9 @@ class Store:
 
     def _not_read(self, agents: Index, frozen: Frozen) -> Index:
         """Those that the directory lacked at the gate: they are newer, or this host had seen them retired."""
-        active = self._membership.fleet.active
+        fleet = self._membership.fleet
         is_new = agents >= frozen.enrolled_below
-        retired = agents[~is_new & ~active.take(agents, mode="clip")]
+        retired = agents[~is_new & ~among(agents, fleet.agent_numbers[fleet.active])]
         return np.concatenate([retired[~among(retired, frozen.whole.agent)], agents[is_new]])
 
     def note(self, announce: Announce, agents: Index, fleet: Fleet) -> bool:
@@ -774,6 +774,8 @@ class Store:
         bids = joined.without_outsiders(frozen.sound) if joined else frozen.sound
         generators = self._membership.fleet.generator_numbers
         own = generators[among(generators, bids.agent) & ~among(generators, record.left_out)]
+        if not joined:  # the pass's directory may have lacked one, or retired it
+            own = own[np.isin(own, list(record.generators))]
         if not len(own):
             return True
         if record.bracket is None:
