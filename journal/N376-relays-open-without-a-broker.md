@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** After such an outage the pump misses its setpoint for up to `least_run_min`, and follows its own thermostat.
 
-An independent attack ran the first case again, and the pump stayed off. By reading, a machine that sleeps for over 30 s is not covered, since that time is on the monotonic clock. Nobody has run that. Its tests fail without the fix.
+An independent attack ran the first case again, and the pump stayed off. A machine that sleeps for over 30 s was not covered: [N504](N504-a-pump-whose-agent-slept.md). Its tests fail without the fix.

@@ -20,4 +20,4 @@ On real processes with 4,800 homes, the leader's clock jumped once and twice a s
 
 **Cost.** Each further jump holds the node up for a round trip and a tick or two. A concentrator may now send `AskTime`.
 So a clock that jumps at nearly every tick, 20 times a second, still stops the node's work. Nor does the fix help while the node that is asked has a wrong clock itself.
-The failed attempt's fault remains for ten minutes after a jump: [N445](N445-a-hidden-suspension.md).
+The failed attempt's fault remained for ten minutes after a jump: [N445](N445-a-hidden-suspension.md), since fixed. In a pass, a concentrator now asks after the first jump too: [N500](N500-a-concentrators-clock-jumps.md).

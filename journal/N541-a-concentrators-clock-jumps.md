@@ -1,6 +1,6 @@
-# N541: one jump of a concentrator's clock can leave its cells out of an interval
+# N541: one jump of a concentrator's clock could leave its cells out of an interval
 
-Status: open
+Status: fixed
 
 **How it showed.** A developer found it in the simulator, with `hushgrid simulate --seed 9420041 --cells --grid --ratings`. The auditor was down for 14 s of a deadline of 25, and then a concentrator's clock jumped in the pass.
 The record was fresh and right, but lacked 38 healthy homes of 56. It needs no ratings, and no short deadline if under 40% of the agents are lost.
@@ -12,4 +12,6 @@ The campaign excuses those homes when a concentrator dies, but not when its cloc
 It did not mend the seed, whose second pass failed too. And every death of a concentrator then costs all cells a second pass. With the cell's hosts down as well, a record took 15 s in place of 0.1, and gained nobody.
 N340's fix stays, since a suspended machine could otherwise pass off an old record as fresh.
 
-**Test.** `tests/findings/test_n541_a_concentrators_clock_jumps.py` is expected to fail.
+**Fix.** It is the same bug as [N500](N500-a-concentrators-clock-jumps.md), which has the fix: in a pass, the concentrator asks for the time, and goes on if it did not sleep.
+
+**Test.** `tests/findings/test_n541_a_concentrators_clock_jumps.py`, which failed before.

@@ -110,6 +110,25 @@ The privacy attacks were played on rated fleets too, by hand, since `hushgrid at
 At a `min_share` of a half the random operator read a home in a few games, as it [does without ratings](seals-under-attack.md).
 The attacks see the masked inputs that an inspection decrypts, but not its trials. Only `tests/consensus/test_proof.py` checks that those show nothing.
 
+## New seeds at 9e7f43c
+
+Of 2,000 new seeds, none of 1,400 plain ones from 8500000 failed. Three of 600 with `--cells`, from 8510000, did. None was a wrong price, or a lost or forked record.
+All three were the product's fault. They are mended, and are now tests. The judge has not changed.
+
+| seed | cause |
+|---|---|
+| 8510274 | Two rules for dropping hosts cancelled each other, so a cell's last two homes got no backup neighbours in time: [N502](N502-forgiven-too-soon.md) |
+| 8510433 | Late orders of an earlier leader ended three passes: [N501](N501-late-orders.md) |
+| 8510550 | A concentrator whose clock jumped dropped its part of the pass, since the fix of N340: [N500](N500-a-concentrators-clock-jumps.md) |
+
+With those fixes and [N503](N503-a-server-that-slept-too.md)'s, 900 more were played.
+
+| seeds | failed |
+|---|---|
+| 300 with `--cells`, from 8520000 | none |
+| 300 plain, from 8530000 | 8530047, as it does at 9e7f43c. A liar's false receipt raised the alarm, and its host was named: [N72](N72-a-false-receipt.md), known |
+| 300 from 8540000, two in three with cells, and with two strikes in three a jump of a clock | 8540156: [N505](N505-a-moment-of-wrong-time.md), since fixed |
+
 ## Planted bugs
 
 `hushgrid simulate --seeds 200 --plant NAME`:

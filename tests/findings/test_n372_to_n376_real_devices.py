@@ -173,6 +173,7 @@ def test_also_if_the_hold_and_the_record_go_by_clocks_that_differ():
 def test_a_pump_whose_relays_opened_for_want_of_a_broker_has_its_rest(monkeypatch, outage_s, stays_on):
     clock = mock.Mock()
     monkeypatch.setattr(mqtt, "time", clock)
+    monkeypatch.setattr(mqtt, "uptime", clock.monotonic)
     device, client = pump(), mock.AsyncMock()
     bridge = mqtt.Bridge(MqttConfig(), [device], bytes)
 

@@ -58,10 +58,7 @@ def test_a_clock_that_has_jumped_as_far_before_hides_no_suspension(monkeypatch, 
     play_a_suspension(machines, who, moment, 35.0)
 
 
-STILL_OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="N445: it confirms the old time")
-
-
-@pytest.mark.parametrize("earlier_jump_s", [0.0, pytest.param(30.0, marks=STILL_OPEN)])
+@pytest.mark.parametrize("earlier_jump_s", [0.0, 30.0])
 def test_the_word_of_an_auditor_that_slept_too_is_not_taken(monkeypatch, earlier_jump_s):
     machines = Machines(monkeypatch, 4)
     for at, ahead_s in (0.2, earlier_jump_s), (0.4, 0.0):

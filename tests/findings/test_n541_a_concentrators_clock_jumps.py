@@ -1,7 +1,6 @@
-"""A concentrator whose clock jumps begins a new life, and the pass went on without its cells (N541)."""
+"""A concentrator whose clock jumped began a new life, and the pass went on without its cells (N541)."""
 
 import numpy as np
-import pytest
 
 from hushgrid.market.timetable import Timetable
 from hushgrid_testbed.simulator.cluster import Cluster, Setup, make_fleet
@@ -9,7 +8,6 @@ from tests.findings.simulated import outcomes
 from tests.findings.test_l1_false_power import AGENTS, BIDS, GENERATORS, LIMITS
 
 
-@pytest.mark.xfail(strict=True, reason="N541: a pass is not run again for cells that were lost in it")
 def test_its_homes_are_in_the_record():
     """Each of three concentrators runs a cell."""
     cell = np.where(AGENTS < GENERATORS, 0, 1 + AGENTS % 3).astype(np.int32)

@@ -44,42 +44,52 @@ class SleepCheck:
 
     After one jump of the wall clock it does, since that rests on nobody's word. But if the clock keeps
     jumping, it would never finish a pass. So after a further jump it stops work and asks another node for the
-    time. If that is the time that it has carried forward, it did not sleep, and goes on where it was.
+    time. If that is the time that it has carried forward, it goes on where it was.
     """
 
     def __init__(self, context: Context, slack_s: float) -> None:
         self._context = context
         self._slack_s = slack_s
-        self._jumped_at = -np.inf
+        self._jumped_at = self._asked_at = -np.inf
         self.begin()
 
     def begin(self) -> None:
         """For a node that carries no time forward from before now."""
         self._wall = WallClock(self._context)
         self.is_waiting = False
+        self.relies_on_another = False
+        """It has not started over after a jump. If the other node slept too, its own wall clock is right."""
         self._offsets_s: list[float] = []
         """Of the answers, from the monotonic clock. A slow link can only make them seem later."""
 
     def hear(self, time: m.Time) -> None:
-        if self.is_waiting and time.asked_at == self._jumped_at:
+        if self.is_waiting and self._jumped_at <= time.asked_at <= self._asked_at:
             self._offsets_s.append(time.clock - time.asked_at)
 
-    def may_have_slept(self, ask: list[Peer], offset_s: float) -> bool:
-        """`offset_s` is the market's time less the monotonic clock. It must stay put while `is_waiting`."""
+    def may_have_slept(self, ask: list[Peer], offset_s: float, would_lose_a_cell: bool = False) -> bool:
+        """`offset_s` is the market's time less the monotonic clock. It must stay put while `is_waiting`.
+
+        A leader that starts over runs its pass again, but one that loses a cell goes on without it. So a node
+        that `would_lose_a_cell` asks after the first jump too.
+        """
         if self._wall.has_jumped(self._slack_s):
             now = self._context.now()
-            self.is_waiting = bool(ask) and now < self._jumped_at + timeouts.JUMPS_REPEAT_S
-            self._jumped_at, self._offsets_s = now, []
+            keeps_jumping = now < self._jumped_at + timeouts.JUMPS_REPEAT_S
+            self.is_waiting = self.relies_on_another = bool(ask) and (keeps_jumping or would_lose_a_cell)
+            self._jumped_at, self._asked_at, self._offsets_s = now, -np.inf, []
             if not self.is_waiting:
                 return True
-            self._context.send(ask, m.AskTime(now))
         if not self.is_waiting:
             return False
-        if not self._offsets_s:
-            self.is_waiting = self._context.now() < self._jumped_at + timeouts.TIME_AFTER_A_JUMP_S
-            return not self.is_waiting
-        self.is_waiting = False
-        return any(abs(each_s - offset_s) > self._slack_s / 2 for each_s in self._offsets_s)
+        if self._offsets_s:
+            self.is_waiting = False
+            return any(abs(each_s - offset_s) > self._slack_s / 2 for each_s in self._offsets_s)
+        now = self._context.now()
+        self.is_waiting = now < self._jumped_at + timeouts.TIME_AFTER_A_JUMP_S
+        if self.is_waiting and now >= self._asked_at + timeouts.ASK_AGAIN_AFTER_A_JUMP_S:
+            self._asked_at = now
+            self._context.send(ask, m.AskTime(now))
+        return not self.is_waiting
 
 
 class Deadline(NamedTuple):

@@ -927,7 +927,7 @@ class CellStates(_Message, frozen=True):
 
 
 class AskTime(_Message, frozen=True):
-    """Also from a concentrator whose clock keeps jumping, to its leader."""
+    """Also from a concentrator after a jump of its clock or a host's. Its leader asks the auditor in turn."""
 
     asked_at: Seconds
     """On the sender's monotonic clock. The reply quotes it."""

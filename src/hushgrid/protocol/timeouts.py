@@ -123,6 +123,7 @@ READING_LAG_S = 0.25  # a leader this near the middle clock goes by its own, whi
 ASK_THE_TIME_EVERY_S = 1.0  # of the auditor
 JUMPS_REPEAT_S = 600.0  # a clock that jumps again within this keeps jumping, so its node asks for the time
 TIME_AFTER_A_JUMP_S = 1.0  # it waits so long for the answer, and then starts over
+ASK_AGAIN_AFTER_A_JUMP_S = 0.2  # of its own clock, or of a host's that is now ahead
 TIME_STANDS_S = 5.0  # the auditor's answer, from when it was asked
 READING_STANDS_S = 60.0  # of a host's clocks, or two periods if that is longer; then it is asked again
 CHECK_READINGS_EVERY_S = 5.0

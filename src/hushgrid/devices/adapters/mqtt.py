@@ -215,7 +215,7 @@ class Bridge:
 
     async def _switch(self, client: aiomqtt.Client, switched: dict[str, str]) -> None:
         for relays in self._relays:
-            for topic, payload in relays.messages(now_s := time.monotonic(), time.time()).items():
+            for topic, payload in relays.messages(now_s := uptime(), time.time()).items():
                 if switched.get(topic) != payload:
                     await client.publish(topic, payload, qos=1)
                     switched[topic], relays.told_at[topic] = payload, now_s

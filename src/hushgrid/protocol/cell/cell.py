@@ -114,6 +114,10 @@ class Cell:
             self._health_at = self._context.now()
         return True
 
+    @property
+    def is_clearing(self) -> bool:
+        return isinstance(self._request, m.AwaitHosts | m.Muster | m.Sum)
+
     def state(self, with_health: bool) -> m.CellState:
         """`with_health` asks for that too, if it is due."""
         orders, now = self.delivery.orders, self._context.now()

@@ -36,7 +36,7 @@ class Concentrator:
         """By cell."""
         self._strays: set[int] = set()
         """Connected, but of a cell that is not served here. They may not know it."""
-        self._strays_told_at = -math.inf
+        self._strays_told_at = self._time_asked_at = -math.inf
         self.served: list[int] = []
         """The cells whose hosts link up with this node."""
         self._graphs: defaultdict[int, Graphs] = defaultdict(lambda: lru_cache(maxsize=3)(_graph))
@@ -72,6 +72,23 @@ class Concentrator:
         self.cells = {cell: self.cells.get(cell) or self._new_cell(cell, orders) for cell in ordered}
         for cell in self.cells.values():
             cell.obey(orders)
+
+    def has_outlived(self, orders: m.Orders) -> bool:
+        """They are another leader's, and were long on their way. To obey them would end a pass."""
+        is_late = orders.uptime_s < self._context.now() - timeouts.ORDERS_STAND_S
+        return is_late and self._orders is not None and orders.spell != self._orders.spell
+
+    def ask_the_time(self, peers: list[Peer]) -> None:
+        """If a cell needs it, to answer a host whose clock has jumped."""
+        now = self._context.now()
+        is_wanted = any(cell.delivery.wants_the_time for cell in self.cells.values())
+        if is_wanted and now >= self._time_asked_at + timeouts.ASK_AGAIN_AFTER_A_JUMP_S:
+            self._time_asked_at = now
+            self._context.send(peers, m.AskTime(now))
+
+    def hear_time(self, time: m.Time) -> None:
+        for cell in self.cells.values():
+            cell.delivery.hear_time(time)
 
     def stand_down(self) -> None:
         self.cells, self._orders = {}, None
@@ -187,7 +204,7 @@ class Concentrator:
 
 
 class ConcentratorMachine:
-    """As a process of its own. It obeys whichever coordinator has last given orders."""
+    """As a process of its own. It obeys whichever coordinator has last given orders, if they are recent."""
 
     def __init__(self, senses: Senses, membership: Membership) -> None:
         self._context = Context(senses)
@@ -202,7 +219,8 @@ class ConcentratorMachine:
         self._ordered_at = self._reported_at = self._directory_at = -math.inf
 
     def step(self, event: Event) -> Step:
-        if self._sleep.may_have_slept([self._leader] if self._leader else [], self._offset_s):
+        is_clearing = any(cell.is_clearing for cell in self.concentrator.cells.values())
+        if self._sleep.may_have_slept([self._leader] if self._leader else [], self._offset_s, is_clearing):
             # It may have been suspended, and then the time in its orders is behind. So it is as if restarted.
             self.concentrator.life = self._context.nonce()
             self.concentrator.stand_down()
@@ -210,6 +228,7 @@ class ConcentratorMachine:
             match event:
                 case Received(Peer("coordinator"), m.Time() as time):
                     self._sleep.hear(time)
+                    self.concentrator.hear_time(time)
                 case Tick() | Received(Peer("coordinator"), m.Orders()) if self._sleep.is_waiting:
                     pass  # orders are sent again
                 case Received(Peer("coordinator") as peer, m.Orders() as orders):
@@ -232,6 +251,9 @@ class ConcentratorMachine:
         return self._context.end_step()
 
     def _obey(self, leader: Peer, orders: m.Orders) -> None:
+        if orders.life is not None and self.concentrator.has_outlived(orders):
+            # If their sender still leads, it has misread this node's clock, and this puts that right.
+            return self._context.send([leader], self.concentrator.states(with_health=False))
         now = self._context.now()
         self._leader, self._ordered_at = leader, now
         if orders.life != self.concentrator.life:
@@ -254,6 +276,8 @@ class ConcentratorMachine:
             self._leader = None
             self.concentrator.stand_down()
         has_replied = self.concentrator.tick()
+        if self._leader:
+            self.concentrator.ask_the_time([self._leader])
         if self._leader and (has_replied or now - self._reported_at >= timeouts.ORDERS_EVERY_S):
             self._reported_at = now
             self._context.send([self._leader], self.concentrator.states(with_health=True))

@@ -155,9 +155,8 @@ class CoordinatorMachine:
                 if self.leader and self.leader.cells:
                     self.leader.cells.hear_votes(peer.number, message)
             case "concentrator", m.AskTime():
-                if self.leader:  # it may have slept too, and then only its wall clock is right
-                    clock = max(self._context.wall(), self.leader.time.read())
-                    self._context.send([peer], m.Time(asked_at=message.asked_at, clock=clock))
+                if self.leader:
+                    self.leader.ask_the_auditor_for(peer, message)
             case "auditor", m.Time():
                 if self.leader:
                     self.leader.hear_auditor(peer.number, message)

@@ -103,7 +103,7 @@ class Summing:
                 while why := self._why_repeat():
                     result = yield from self._repeat(standing, result, why, spare_s=self._took_s)
                 return result
-            retry_in_s = self._retry_in_s(ready)
+            retry_in_s, lost_most = self._retry_in_s(ready), self._a_cell_lost_most(ready)
             self.end_pass(result)
             thin_passes = self._ended["too_little_cover"]
             forgive = result == "too_few_answered"
@@ -117,7 +117,7 @@ class Summing:
             if result == "too_little_cover":
                 self.reason = result
                 # The dropped may be the missing cover, but backups step only over hosts off the roster.
-                forgive = thin_passes % 2 == 0
+                forgive = thin_passes % 2 == 0 and not lost_most
                 pauses = min(thin_passes - 1, timeouts.LONGEST_MUSTER_PAUSE)  # neighbours may be restarting
                 yield from sleep(self._context, pauses * timeouts.MUSTER_EVERY_S)
         self.reason = "no_certificate" if self.reason == "deadline" else self.reason
@@ -350,6 +350,10 @@ class Summing:
             return pauses_s[tries]
         # It waits for absent hosts until the deadline anyway, so then the pause goes on doubling.
         return pauses_s[-1] * 2.0 ** (tries + 1 - len(pauses_s)) if self._any_are_absent(ready) else math.inf
+
+    def _a_cell_lost_most(self, ready: Ready) -> bool:
+        """It drops such hosts only the second time, so the rest have yet to have a pass with backups."""
+        return any(cell and 0 < 2 * each.staying < ready[cell].agents for cell, each in self._summed.items())
 
     def _hold_if_thin(self) -> Work[bool]:
         """If a pass lacks much of the fleet, another coordinator gets a moment to take over and do better.
