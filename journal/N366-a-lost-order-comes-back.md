@@ -23,3 +23,6 @@ So it is the later of two: the interval after the ledger's next, and the first w
 
 It costs an order that is made while the ledger lacks records, if the console's clock is slow too. Consoles then raise `control_failed`.
 A lost order can still come back within that bound: one interval late, at a period of five minutes. Nothing is noted for an order that an earlier release took, or in a test run whose gates have no period.
+
+Another independent attack reran the snapshot on real processes. The generator stayed in, and `status` reported the order as lost. A pending order still took effect across an outage of four intervals.
+By reading, a leader reads the orders anew for every record, also a stale one, so none expires unseen. `put_back_whole` was seen to fail without the fix. Nothing was found.

@@ -7,7 +7,7 @@ With the authority's clock a day slow, `revoke coordinator-0` was refused. At 40
 
 **Cause.** A certificate starts 30 days before it is signed. By a slower clock the auditor's is not yet valid, so the call failed, and the auditor counted as silent.
 
-**Fix.** That failure now counts as an answer: the auditor is at least 30 days ahead. Since N392's second round a silent auditor stops the command too, so that rule has gone.
+**Fix.** That failure now counts as an answer: the auditor is at least 30 days ahead.
 
 **Test.** `n440` in `tests/findings/test_n392_a_slow_clock_ends_a_key_too_soon.py`, which failed before. The tester's command is now refused.
 

@@ -12,3 +12,5 @@ The node got a new key and a renewal. The backup was then restored and recovered
 **Test.** `n521` in `tests/findings/test_n390_n391_a_wrong_clock_and_repeated_options.py`, which failed before, for each of three roles.
 
 **Cost.** None.
+
+An independent tester read the change, and saw its three tests fail without it. Nothing was found. It was not attacked on real processes.

@@ -229,7 +229,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N384](N384-recover-drops-a-repeated-option.md) | `recover` used only the last `--certificate` or `--directory` | fixed |
 | [N390](N390-a-revocation-dated-ahead.md) | after a revocation by a fast clock, the node could not come back | fixed |
 | [N391](N391-recover-reads-one-option.md) | `recover` read only the last of several `--certificate` options | fixed |
-| [N392](N392-a-slow-clock-ends-a-key-too-soon.md) | an authority whose clock was behind withdrew true records | fixed |
+| [N392](N392-a-slow-clock-ends-a-key-too-soon.md) | an authority whose clock was behind withdrew true records | partly fixed |
 | [N400](N400-slow-disk-after-an-outage.md) | after a long outage, a host with a slow disk stayed out for up to an hour | fixed |
 | [N401](N401-large-packets-to-the-ledger.md) | a leader that could not get large packets to etcd kept the lead | partly fixed |
 | [N402](N402-slewed-clocks.md) | after NTP slewed a clock, right clocks were called wrong for hours | fixed |
@@ -257,6 +257,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N514](N514-a-concentrators-total.md) | an altered concentrator can change its cells' totals | open |
 | [N515](N515-no-device-and-a-restart.md) | after a restart, `not_acted` named an agent that has no device | fixed |
 | [N520](N520-recover-and-a-move-by-a-slow-clock.md) | by a slow clock, `recover` ended keys too soon, and a move the ledger's old place | fixed |
+| [N520](N520-recover-and-a-move-by-a-slow-clock.md) | by a slow clock, `recover` ended keys too soon, and a move the ledger's old place | partly fixed |
 | [N521](N521-a-second-revocation-dated-too-early.md) | after a revocation by a fast clock, a restored authority's next one missed a certificate | fixed |
 | [N522](N522-a-false-override-withdraws-true-ones.md) | a thief's false override withdraws the true ones | open |
 | [N560](N560-a-spike-makes-duties.md) | after a price spike, homes passed their envelope and main fuse | fixed |
@@ -280,6 +281,9 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N503](N503-a-server-that-slept-too.md) | a server that resumed with its clock behind told a host that the old time was right | fixed |
 | [N504](N504-a-pump-whose-agent-slept.md) | a sleep of the agent's machine short-cycled an SG-Ready pump | partly fixed |
 | [N505](N505-a-moment-of-wrong-time.md) | a host whose clock seemed wrong for a moment got no records for half a period | fixed |
+| [N570](N570-a-silent-auditor-stopped-a-revocation.md) | a silent auditor stopped a revocation | fixed |
+| [N571](N571-terms-by-a-wrong-clock.md) | by a wrong clock, a new fee took the homes' envelopes away | partly fixed |
+| [N572](N572-members-that-knew-the-revocations-waited.md) | members that had lost only `data_dir` waited for a new `coordinators.crt` | fixed |
 | [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
 | [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |
 | [T3](T3-fragile-tests.md) | other tests that failed now and then | fixed |

@@ -270,17 +270,22 @@ Commits d3a1bdc, 3c55eea and 4f7b28d, read by an independent tester. No seed cha
 ## `never_rises`, as strict as it first was
 
 It now also has an inverter that does not say that it sleeps, which is the case that it had before N422's fix.
-## Changes for N366, N392 and N522
 
-By their developer, and not yet reviewed. No limit, timing or seed changed.
+## Changes for N360, N366, N392 and N522
 
-| test | change |
-|---|---|
-| N366's `put_back_whole`, which was expected to fail | It made its order while the ledger lacked three closed intervals. Such an order must wait for them, so the test was wrong. The ledger now first catches up. It also tries two records in place of three, and asks for the alarm |
-| N392's `names_the_interval` and `n440` | They look for the refusal's new words. The exit codes and the keys' ends are the same |
-| N392's `no_auditor_answers`, which was expected to fail | Stricter: four commands, each must be refused and change nothing, and its advice must then work |
-| `Enrolled.enroll`, the outside check's `authority`, and three tests in `cli/test_enroll.py` | They give `--trust-clock`, as no auditor may answer. The first two do so only after a refusal that asks for it. Tests of that refusal call the command directly |
-| N22's `a_true_override_outlasts` | Its case is unchanged, and it has two more, for N522 |
+Reviewed by an independent tester. No limit, timing or seed changed.
+
+| test | change | verdict |
+|---|---|---|
+| N360's `older_file` | Only the reason for its expected failure | As strict |
+| N366's `put_back_whole`, which was expected to fail | It made its order while the ledger lacked three closed intervals. Such an order must wait for them, so the test was wrong. The ledger now first catches up. It also tries two records as well as three, and asks for the alarm | Stricter, and it fails without the fix. Another test has the old start, and asks that the order waits |
+| N392's `names_the_interval` and `n440` | They look for the refusal's new words | As strict: the exit codes and the keys' ends are the same |
+| N392's `no_auditor_answers`, which was expected to fail | It asked for a refusal | Put back as it was, with N570 |
+| `Enrolled.enroll`, the outside check's `authority`, and three tests in `cli/test_enroll.py` | They gave `--trust-clock` | Eased, and that hid N570. Put back as they were |
+| N22's `a_true_override_outlasts` | It has two more cases, for N522 | As strict: its own case is unchanged |
+
+N570 then changed tests that this round had added. Those of a refusal by a silent auditor now have one that disagrees, with the same commands and checks. So does `not_asked_about`, or it could not fail.
+N520's `keys_end_back` asked for a refusal, and now asks that the end stays although the slow `recover` goes through. Nobody else has reviewed these.
 
 ## A change for N565
 

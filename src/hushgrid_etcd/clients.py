@@ -29,7 +29,7 @@ from hushgrid.fleet.identity import public_key, read_certificate
 from hushgrid.fleet.ledger_access import COORDINATORS_FILE, DIRECTORIES, revoked_in, serials_for, written_at
 from hushgrid.ledger.gateway import Gateway, encoded
 from hushgrid.protocol.ledger import Unavailable
-from hushgrid.protocol.timeouts import COORDINATORS_FILE_STANDS_S
+from hushgrid.protocol.timeouts import COORDINATORS_FILE_STANDS_S, OWN_LIST_DATED_EVERY_S
 from hushgrid.system.files import replace_file
 from hushgrid_etcd.config import MemberConfig
 
@@ -58,6 +58,8 @@ class Clients:
         self.shut_out: frozenset[str] = frozenset()
         """Those that were revoked when etcd was started last."""
         self._listed: frozenset[str] = frozenset()
+        self._kept_at = 0.0
+        """The date of its own list. That is as good as the authority's of that date."""
         if self._ca_file and (path := self._ca_file.with_name(COORDINATORS_FILE)).exists():
             self._coordinators = read_certificate(path)
             self.learn(revoked_in(path.read_bytes()))
@@ -65,6 +67,7 @@ class Clients:
                 with suppress(OSError, ValueError):  # then the other members say
                     kept = x509.load_pem_x509_crl(copy.read_bytes())
                     self.learn(f"{each.serial_number:x}" for each in kept)
+                    self._kept_at = kept.last_update_utc.timestamp()
 
     @property
     def has_news(self) -> bool:
@@ -82,7 +85,8 @@ class Clients:
         path = self._ca_file.with_name(COORDINATORS_FILE)
         listed = path.read_bytes()
         self.learn(revoked_in(listed))
-        if abs(time.time() - written_at(listed)) > COORDINATORS_FILE_STANDS_S:
+        age_s = min(abs(time.time() - at) for at in (written_at(listed), self._kept_at))
+        if age_s > COORDINATORS_FILE_STANDS_S:
             raise Unavailable(
                 f"every member's disk is empty, and {path} may lack a revocation, since by this machine's "
                 "clock it was not written within a day. Run `hushgrid enroll DIR list` at the authority, "
@@ -102,16 +106,27 @@ class Clients:
         if self.revoked != self._listed:
             self._write_list()
 
+    def keep_list_recent(self) -> None:
+        """While it serves, it hears of every revocation. So the loss of `data_dir` needs no new file."""
+        if self._coordinators is not None and abs(time.time() - self._kept_at) > OWN_LIST_DATED_EVERY_S:
+            self._keep_list()
+
     def _write_list(self) -> None:
-        assert self._coordinators is not None and self._ca_file is not None
+        assert self._coordinators is not None
         revoked = self.revoked
-        listed = _revocation_list(self._coordinators, revoked)
-        replace_file(self._files.revoked, listed)
+        replace_file(self._files.revoked, _revocation_list(self._coordinators, revoked))
         self._listed = revoked
         if revoked:
-            try:
-                replace_file(self._ca_file.with_name(_REVOKED_FILE), listed)
-            except OSError as error:  # the folder may be read-only
+            self._keep_list()
+
+    def _keep_list(self) -> None:
+        assert self._coordinators is not None and self._ca_file is not None
+        self._kept_at = time.time()
+        listed = _revocation_list(self._coordinators, self.revoked)
+        try:
+            replace_file(self._ca_file.with_name(_REVOKED_FILE), listed)
+        except OSError as error:  # the folder may be read-only
+            if self.revoked:
                 log.warning(
                     "only `data_dir` holds the revocations: keep %s up to date (%s)", COORDINATORS_FILE, error
                 )

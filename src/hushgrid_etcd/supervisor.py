@@ -242,6 +242,7 @@ class Supervisor:
         return is_overdue or rules.has_its_turn(self._told_status(), others)
 
     def _serve(self, folder: Path, scrub: Scrub) -> None:
+        self._clients.keep_list_recent()
         if self._status.state == "serving":
             scrub.step()
             return

@@ -192,8 +192,7 @@ def test_a_replaced_auditors_key_countersigns_only_the_intervals_that_had_closed
     hushgrid("enroll grid replace-auditor-key")
     assert node("coordinator-0").verify_auditor(10, b"record", old)
     for flags, first_refused in (("", 10), ("--compromised-since 4", 4), ("", 4)):
-        printed = hushgrid(f"enroll grid revoke-auditor-keys --trust-clock {flags}")
-        assert f"from interval {first_refused} on" in printed
+        assert f"from interval {first_refused} on" in hushgrid(f"enroll grid revoke-auditor-keys {flags}")
         verify = node("coordinator-0").verify_auditor
         assert verify(first_refused - 1, b"record", old) and not verify(first_refused, b"record", old)
     assert verify(10, b"record", auditor().countersign(b"record"))
@@ -231,7 +230,7 @@ def test_renewal_keeps_the_key_and_revocation_takes_every_certificate(grid, hush
     assert node("coordinator-0").fleet.version == second.fleet.version
     hushgrid("enroll grid revoke coordinator-0 --superseded")
     assert node("coordinator-0").directory.revoked == {first.identity.credential.serial}
-    hushgrid("enroll grid revoke coordinator-0 --trust-clock")
+    hushgrid("enroll grid revoke coordinator-0")
     assert "revoked" in hushgrid("enroll grid list")
     assert "--new-key" in hushgrid("enroll grid renew coordinator-0", code=2)
     hushgrid("enroll grid renew coordinator-0 --new-key")
@@ -254,7 +253,7 @@ def test_a_revoked_key_signs_only_the_intervals_that_had_closed(hushgrid, node):
     assert all(by_key_in_use(each, old) and not by_key_in_use(each, node("coordinator-0")) for each in signed)
     for flags, first_refused in (("", 10), ("--compromised-since 4", 4), ("--compromised-since 11", 4)):
         assert f"from interval {first_refused} on" in hushgrid(
-            f"enroll grid revoke coordinator-0 --superseded --trust-clock {flags}"
+            f"enroll grid revoke coordinator-0 --superseded {flags}"
         )
         new = node("coordinator-0")
         assert [open_record(each, new) for each in signed[:first_refused]] == records[:first_refused]

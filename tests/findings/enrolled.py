@@ -79,10 +79,7 @@ class Enrolled(contextlib.AbstractContextManager):
             self.stop(name)
 
     def enroll(self, line: str) -> str:
-        """The clock is vouched for if the command asks for that, as when no auditor runs."""
         code, printed = hushgrid("enroll", self.grid, *line.split())
-        if code and "add --trust-clock" in printed:
-            code, printed = hushgrid("enroll", self.grid, *line.split(), "--trust-clock")
         assert code == 0, printed
         return printed
 

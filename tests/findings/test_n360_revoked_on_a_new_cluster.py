@@ -1,4 +1,7 @@
-"""N360: members with empty disks let a revoked coordinator in, until an honest one had started."""
+"""N360: members with empty disks let a revoked coordinator in, until an honest one had started.
+
+N572: they then refused to start without a new file, also if they had lost only `data_dir`.
+"""
 
 import re
 import shutil
@@ -108,6 +111,31 @@ def test_the_command_that_the_refusal_names_gives_a_file_that_will_do(tmp_path, 
         member.require_a_recent_file()
     hand_out_a_file(cluster, enrolled, 0)
     member.require_a_recent_file()
+
+
+def test_n572_members_that_have_just_served_need_no_new_file_if_they_lose_data_dir(cluster, enrolled):
+    cluster.heal()
+    eventually(lambda: let_in_by(cluster, enrolled.config(HONEST).ledger) == [*ALL], 120)
+    own_lists = [file.with_name("revoked-clients.crl") for file in cluster.etcd.member_files]
+    eventually(lambda: all(path.exists() for path in own_lists), 120)
+    cluster.kill(*ALL)
+    hand_out_a_file(cluster, enrolled, 2 * DAY_S)
+    for number in ALL:
+        cluster.swap_disk(number, None)
+    cluster.heal()
+    eventually(lambda: let_in_by(cluster, enrolled.config(HONEST).ledger) == [*ALL], 120)
+
+
+def test_n572_their_own_list_stands_for_a_day_after_they_last_served(tmp_path, cluster, enrolled):
+    config = replace(load_table(cluster.etcd.member_files[0], MemberConfig), data_dir=tmp_path)
+    serving, now = Clients(config), time.time()
+    for day in range(3):
+        with mock.patch.object(time, "time", return_value=now + day * DAY_S):
+            serving.keep_list_recent()
+    with mock.patch.object(time, "time", return_value=now + 2.9 * DAY_S):
+        Clients(config).require_a_recent_file()
+    with mock.patch.object(time, "time", return_value=now + 3.1 * DAY_S), pytest.raises(Unavailable):
+        Clients(config).require_a_recent_file()
 
 
 @pytest.mark.xfail(

@@ -470,14 +470,8 @@ class Rig:
         return sh(self.bin, *args, check=check, timeout=120)
 
     def authority(self, *args):
-        """A fault may keep the auditor from confirming the authority's clock, which is always right."""
         with self.authority_lock:
-            done = self.hushgrid("enroll", self.grid, *args, check=False)
-            if "add --trust-clock" in done.stderr:
-                return self.hushgrid("enroll", self.grid, *args, "--trust-clock").stdout
-            if done.returncode:
-                raise RuntimeError(f"{args}: {done.stdout}{done.stderr}")
-            return done.stdout
+            return self.hushgrid("enroll", self.grid, *args).stdout
 
     def token(self, node, *args):
         return self.hushgrid("token", node.config, *args).stdout.split()[0]

@@ -75,7 +75,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     retire = action("retire", _retire, "take agents out of the market, or a concentrator out of service")
     rate = action("rate", _rate, "change the most that agents may bid, either way")
     rules = action("rules", _change_rules, "change the least share of homes that a fresh interval needs")
-    terms.add_arguments(action("terms", terms.change, "change the fee or the envelopes, from midnight"))
+    change_terms = action("terms", terms.change, "change the fee or the envelopes, from midnight")
+    terms.add_arguments(change_terms)
     change_chain = action("chain", chain.change, "change the deadline, or move the ledger or the log")
     chain.add_arguments(change_chain)
     chain.add_arguments(action("new-chain", chain.begin, "give up the chain of records, and begin another"))
@@ -134,11 +135,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
             metavar="INTERVAL",
             help="the first whose record the key may not sign; default: the next to close",
         )
-    # Gains: a key ends, or the ledger moves, while the auditor is away or lies (nothing to measure). Off
-    # because a slow clock withdraws true records for good. Turn it on once you have checked the clock. See
+    # Gains: the change is signed although the auditor's clock is wrong, or it lies (nothing to measure). Off
+    # because a slow clock ends a key too soon, for good. Turn it on once you have checked the clock. See
     # journal/N392-a-slow-clock-ends-a-key-too-soon.md.
-    for command in (revoke, revoke_keys, recover, change_chain):
-        command.add_argument("--trust-clock", action="store_true", help="even if no auditor confirms it")
+    for command in (revoke, revoke_keys, recover, change_chain, change_terms):
+        command.add_argument("--trust-clock", action="store_true", help="even if the auditor's differs")
     AUDITOR_ETCD.add_to(auditor)
     files: dict[str, Any] = {"type": Path, "nargs": "+", "action": "extend", "default": [], "metavar": "FILE"}
     recover.add_argument(
@@ -238,7 +239,7 @@ def _recover(deployment: Deployment, arguments: argparse.Namespace) -> str:
         )
     register.drop_unknown_keys(last_interval)
     if _ended_keys(register.directory) - ended:
-        deployment.confirm_clock(arguments.trust_clock)
+        deployment.check_clock(arguments.trust_clock)
     lines = [
         f"Recovered from version {max(directory.fleet.version for directory in held)}. Every revocation "
         "stands. Any other change that the nodes never took is dropped: make it again."
@@ -430,7 +431,7 @@ def _end_keys(deployment: Deployment, arguments: argparse.Namespace, revoke: Cal
     ended = _ended_keys(deployment.register.directory)
     revoke(last_closed)
     if _ended_keys(deployment.register.directory) - ended:
-        deployment.confirm_clock(arguments.trust_clock)
+        deployment.check_clock(arguments.trust_clock)
 
 
 def _ended_keys(*directories: Directory) -> set[RecordKey]:

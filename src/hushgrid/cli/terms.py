@@ -11,7 +11,7 @@ import numpy as np
 
 from hushgrid.cli.deployment import Deployment
 from hushgrid.fleet.fleet import Fleet
-from hushgrid.market.terms import LEAST_ENVELOPE_KW
+from hushgrid.market.terms import LEAST_ENVELOPE_KW, NO_TERMS
 from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import Floats
 from hushgrid.system.errors import BadInput
@@ -31,12 +31,16 @@ def change(deployment: Deployment, arguments: argparse.Namespace) -> str:
         raise BadInput("give --fee, --envelopes or both")
     fleet, now = deployment.register.directory.fleet, deployment.last_closed_interval()
     first = 0 if now < 0 else _first_after_midnight(deployment.settings.timetable, now)
-    terms = replace(fleet.terms_at(first), version=fleet.version + 1, first_interval=first)
+    # Whatever the clock says, it can only shift the date, and must take no envelope away.
+    in_force = replace(fleet.terms_at(now), first_interval=0)
+    newest = fleet.terms[-1] if fleet.terms else NO_TERMS
+    terms = replace(newest, version=fleet.version + 1, first_interval=first)
     if arguments.fee is not None:
         terms = replace(terms, fee=arguments.fee)
     if arguments.envelopes is not None:
         terms = terms.with_envelopes(*_read_envelopes(arguments.envelopes, fleet))
-    deployment.register.change_fleet(terms=(fleet.terms_at(now), terms))
+    deployment.register.change_fleet(terms=(in_force, terms))
+    deployment.check_clock(arguments.trust_clock)
     when = f"midnight on this machine's clock, which is interval {first}" if first else "the first interval"
     report = f"From {when}, the fee is {terms.fee:g} and {len(terms.agent):,} homes have an envelope."
     for way, limit_kw in ("import", terms.import_kw), ("export", terms.export_kw):

@@ -185,9 +185,12 @@ class Register:
         before = self.directory.revoked_before
         revoked |= {one.serial for one in self.issued if 0 < one.signed_at < before.get(one.node, 0)}
         self.directory = dataclasses.replace(self.directory, revoked=frozenset(revoked))
-        self._end_revoked_keys(self.issued, last_interval)
         for directory in every:
             self.directory = self.directory.with_key_ends_of(directory)
+        in_use = {
+            key.public for own in self.directory.record_keys for key in own if key.last_interval is None
+        }
+        self._end_revoked_keys([one for one in self.issued if one.key in in_use], last_interval)
         if any(key.last_interval is not None for key in self.directory.auditor.record_keys[-1:]):
             self._add_auditor_key()
         return sorted({parse_peer(one.node) for one in unlisted})

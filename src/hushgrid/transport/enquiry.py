@@ -13,6 +13,7 @@ import time
 from collections.abc import AsyncIterator, Iterable
 from pathlib import Path
 
+from hushgrid.fleet.authority import BACKDATED
 from hushgrid.fleet.directory import BadDirectory, Directory, open_directory
 from hushgrid.fleet.identity import AUTHORITY_FILE, read_credential, tls_context
 from hushgrid.fleet.names import Peer
@@ -21,6 +22,7 @@ from hushgrid.system.addresses import parse_address
 from hushgrid.transport.framing import HEADER_BYTES, pieces
 from hushgrid.transport.link import MOST_DIRECTORY_BYTES
 
+_NOT_YET_VALID = 9  # OpenSSL's code for such a certificate
 _ANSWER_WITHIN_S = 5.0
 
 
@@ -54,6 +56,8 @@ def ask_for_clocks(folder: Path, register: Register, peers: Iterable[Peer]) -> l
                 await _read_frame(reader)
                 told = int.from_bytes(await _read_frame(reader))
                 return max(told - time.time(), float(asked_at - told), 0.0)
+        except ssl.SSLCertVerificationError as error:  # a clock that is far behind gets no further
+            return BACKDATED.total_seconds() if error.verify_code == _NOT_YET_VALID else None
         except (OSError, EOFError, ValueError, OverflowError):
             return None
 
