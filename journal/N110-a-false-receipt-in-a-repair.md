@@ -1,20 +1,36 @@
 # N110: a false receipt in a repair now raises the alarm too
 
-Status: open
+Status: fixed
 
 **How it showed.** An older test, `lies_in_any_field`, found it after the second fix for [B15](B15-forged-totals.md). One home forced a repair, and gave a false receipt in it. Every device disputed a true price.
 Before that fix they said that they could not tell. The market went on, and the host was named.
 
 **Cause.** In a fleet of one cell, a record that came from a repair has no terms, and nobody checked it. Now the auditor does, and the rest is [N72](N72-a-false-receipt.md).
 
-**Why the fix is kept.** An operator that forges totals can say that there was a repair (`as_after_a_repair`). The auditor then gets receipts that don't add up, just as here. Without an alarm for both, B15 stays open to any operator.
-And the member gains nothing: it could already raise the same alarm by not forcing the repair. After its second false receipt it is left out.
+The auditor could not tell a member's false receipt from an operator's forgery. It learnt of either only at the record, when the pass's set could no longer change.
 
-**Test.** `tests/findings/test_s16_one_home_costs_one_patience.py`: `lies_in_any_field[RepairReply-tree]` has its old assertion, and is expected to fail. The test after it holds the harm to that alarm.
+**Fix.** Receipts are checked before the pass is opened, and the auditor keeps both its key and its ignorance of the rows.
+- Receipts are now exact, modulo a prime of 61 bits, so they can be multiplied as well as added. The leader *folds* all the columns into one, with weights that no host knows, and sends that with its first request for an opening.
+- Each row comes with random *blinds*, which have receipts too. They go into the fold, so the auditor sees only random numbers. Others hide the probe that shares a receipt with each of the record's two prices.
+- If the fold fails, nothing is opened or logged. The cells fold each host's rows apart, and the auditor names those that fail.
+- Their cells repair the same pass. Such a host counts as silent, and what it has handed in is asked of others. Its own homes stay in, by their neighbours' copies.
 
-An independent review weighed undoing the fix, and kept it: an unseen false price is worse than a false alarm that names its host. By reading, it found no small cure.
+A member can then no longer make the auditor's last check fail, so the auditor refuses a record that does: see [B15](B15-forged-totals.md).
+The auditor keeps nothing between these requests, so a restart or another replica changes nothing, and its log is as before. Its yes or no lets an operator test one guess in 2⁵² at the key.
+A successor sends the folds again from the saved totals. Those of version 8 have none, so it does not open them.
 
-**An attempt.** The key that shows a false receipt also lets the operator forge one. But it can be given out before the record, once the leader has bound itself to the pass's totals: see [B15](B15-forged-totals.md).
-With that, none of the test's five false receipts raised the alarm, and each record was fresh. Each cost a second pass, which the test also forbids, so it would still fail.
+**Test.** `tests/findings/test_n110_false_receipts.py`: by tree, by gossip, in cells and in an inspection; liars that take turns; a dead neighbour's input; restarts of the auditor, the leader and a concentrator; lost messages; damage on the way.
+`lies_in_any_field[RepairReply-tree]` passes with its first assertion. `tests/consensus/test_receipts.py` has the arithmetic and the blinds.
+In the simulator, 160 more markets had up to three homes that flipped random bits of their receipts, with churn and loss. All 480 intervals were fresh and right, in one pass, and no honest host was named.
+In 600 seeds of `hushgrid simulate`, half of them with cells, the auditor never refused a fold or a total. On real processes a home gave false receipts in every interval. It was named, and each record was fresh in one pass.
+Nobody but its author has attacked this fix, and its arithmetic has had no review.
 
-**Is a fix left to try? Yes:** finish that attempt. To spare the second pass, the repair would have to evict the host and go on under a new key.
+**Cost.** An honest pass has no more messages and no more writes. The protocol's version is 9.
+- A receipt has 8 bytes and covers two probes, where it had 4 and covered one. With the blinds, a row has about 160 bytes more.
+- The auditor works out the pads on every column before a pass's first opening, a piece at a time. For 80 columns that took 0.2 s for 90,000 rows from 30 hosts, and 1.2 s for 100,000 rows from as many. A tree with no faults has one row for each cell.
+- A host took 0.09 s for the receipts of 13,000 rows, against 0.08 s, and 0.16 ms for one row, against 0.03 ms.
+- A host that gives false receipts is no longer left out after its second. Each costs a repair, two more requests to the auditor, and saving the totals again. In a fleet of one cell, devices then can't check the price. If the leader changes just then, it costs a pass.
+- A repair may evict a home that has crashed, which [costs its privacy](../docs/threat-model.md) against operator and auditor together. So may the loss of a copy that the liar held. A member could already bring about both, by spoiling a total.
+
+**Failed attempts.** With a receipt of 8 bytes for each probe, replies were a third larger, and a home on a line of 285 kbit/s was left out in [N172](N172-thin-line-in-the-recovery.md)'s test.
+Giving the leader the key, once it had bound itself to its totals, cost a pass for each liar. B15 has that.

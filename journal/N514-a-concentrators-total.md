@@ -1,12 +1,14 @@
 # N514: an altered concentrator can change its cells' totals
 
-Status: open
+Status: fixed
 
 **How it showed.** Found by reading, while [N451](N451-a-concentrators-votes.md) was being fixed, and run in the simulator. It added 2 kW at every price, and made the checksum match. The record was fresh. The auditor marked it as unconfirmed, and devices raised the alarm.
 
 **Cause.** The totals are sealed, and only the auditor can check them, by the hosts' receipts. This is [B15](B15-forged-totals.md), by another of the operator's machines.
 
-**Why it is not fixed.** The leader could refuse a record that the auditor does not confirm. But a host's false receipt ([N72](N72-a-false-receipt.md)) looks the same to both, and it is the concentrator that would have to name that host.
-So any one member could make an interval stale, and an altered concentrator every interval. Nor would it protect the price, since a concentrator that works with any host of several agents can have that [claim any power](L1-one-member-sets-the-price.md), with no alarm.
+**Fix.** That of [N110](N110-a-false-receipt-in-a-repair.md). The receipts don't bear out the false total, so the auditor opens nothing. No host is at fault, so the pass is run again.
 
-**Test.** `test_n514_*` in `tests/findings/test_n451_n510_a_concentrators_word.py`. One holds the alarm, and one is expected to fail.
+**Cost.** While the concentrator goes on lying, intervals are stale (`no_certificate`), and nothing names it. Stop the concentrators one at a time to find it. By reading, it could always do as much, by saying that its cell's pass had failed.
+What is left of B15 is open to a concentrator too: with a host's key it can forge receipts.
+
+**Test.** `test_n514_*` in `tests/findings/test_n451_n510_a_concentrators_word.py`.

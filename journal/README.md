@@ -128,6 +128,8 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N94](N94-ended-call-keeps-a-lock.md) | ending a call of `act` could leave the equipment's lock taken for ever | fixed |
 | [N107](N107-a-late-report-brings-a-key.md) | an inspection can show operator and auditor the total of a few more homes | fixed |
 | [N110](N110-a-false-receipt-in-a-repair.md) | a false receipt in a repair now raises the alarm too | open |
+| [N107](N107-a-late-report-brings-a-key.md) | an inspection can show operator and auditor the total of a few more homes | open |
+| [N110](N110-a-false-receipt-in-a-repair.md) | a false receipt in a repair now raises the alarm too | fixed |
 | [N115](N115-no-cover-again-and-again.md) | a home whose neighbours stayed down was left out of every interval | fixed |
 | [N120](N120-other-types-of-number.md) | bids in other types of number came back from the journal as other bids | fixed |
 | [N121](N121-take-outlook-hangs.md) | a `take_outlook` that hung stopped its host for good | fixed |
@@ -254,7 +256,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N511](N511-a-made-up-lost-record.md) | an altered concentrator put an unsigned record into the ledger | fixed |
 | [N512](N512-a-false-trace.md) | an altered concentrator had a record restored that was given up | fixed |
 | [N513](N513-a-concentrator-says-who-acted.md) | an altered concentrator said that other cells' agents had acted | partly fixed |
-| [N514](N514-a-concentrators-total.md) | an altered concentrator can change its cells' totals | open |
+| [N514](N514-a-concentrators-total.md) | an altered concentrator can change its cells' totals | fixed |
 | [N515](N515-no-device-and-a-restart.md) | after a restart, `not_acted` named an agent that has no device | fixed |
 | [N520](N520-recover-and-a-move-by-a-slow-clock.md) | by a slow clock, `recover` ended keys too soon, and a move the ledger's old place | fixed |
 | [N520](N520-recover-and-a-move-by-a-slow-clock.md) | by a slow clock, `recover` ended keys too soon, and a move the ledger's old place | partly fixed |

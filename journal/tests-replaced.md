@@ -312,3 +312,22 @@ Listed by their author. No limit, timing or seed changed.
 |---|---|
 | `Story`, in `test_lost_records.py` | A hello that a test alters is signed again with that host's key, as an altered host would do. Otherwise it would count as silence, and three tests of fleets with concentrators would no longer reach their case |
 | N451's `false_grants`, W22's `lose their disks`, N200's case with the log | Only the mark of expected failure has gone. N200 has a new case for what is left |
+## Changes for B15, N72 and N110
+
+By their author, and not yet checked by anybody else. The auditor now refuses forged totals, where devices used to raise the alarm and act. No seed, limit or workload changed.
+
+| test | change |
+|---|---|
+| B15's and N71's forgeries | The same forgeries. Each asked for a fresh record at the false price, and an alarm on every device. Each now asks that the leader put that price to the auditor, that the record is stale, and that every host holds. `do_not_act_on_forged_totals`, which was expected to fail, is one of them. The guesses at a top bit are for the wider receipts |
+| N72's `raises_the_alarm_with_false_receipts_only_twice` | It asked for two alarms, and then for the host to be left out. It now asks for no alarm, nobody left out, and one pass an interval |
+| N72's `the_auditor_lists_the_hosts` | It allowed three suspects. The log must now name that host alone, and have no other error |
+| `only_a_host_that_spoils_its_receipts_is_named` | The receipts are off by 1, where they were off by 1,000 |
+| `a_hosts_bad_receipts_do_not_stop_the_market` | It asked for an alarm at a false one, and now for none |
+| S16's `lies_in_any_field[RepairReply-tree]` | The mark of expected failure has gone. The test beside it excused the alarm, and now only asks that the host is named |
+| the auditor's rules, and the game of `hushgrid attack` | Their records have no receipts. So their auditor takes any totals (`take_any_totals`), as it would from an operator with a member's key. They ask the same, but that a record's terms come back unchanged |
+| `test_own_price.py`'s `contradicts_itself` and `act_on_forged_totals` | They test the devices' own checks, so the auditor lets their records through. They ask the same |
+| N514's two | One asked for the alarm, and one, expected to fail, for no unconfirmed record. The same lie must now give a stale record on which all hold, and blame no host |
+| `without_recovery_churn_makes_a_phantom_imbalance` | Its control takes every check away, to show that the total is then wrong. The receipts now catch that too, so `without_certificate` takes them away as well |
+| `a_lost_message_to_or_from_the_auditor` | It takes its cases from the list of messages. The two new ones come only after a lie, so N110's tests lose those |
+| `test_receipts.py` | The same, modulo the prime, with one more guess at the halves |
+| the outside check's lane `forged` | Stricter. The interval must be stale, where an alarm used to do, and `price_disputed` is no longer excused. The leader is made honest again before the market must recover |

@@ -1,5 +1,6 @@
 """B15: devices checked the record with terms that the operator supplies, so forging both went unseen."""
 
+from contextlib import contextmanager
 from unittest import mock
 
 import numpy as np
@@ -8,9 +9,12 @@ from msgspec.structs import replace
 
 from hushgrid.consensus import receipts
 from hushgrid.consensus.certificate import signed
+from hushgrid.consensus.field import PRIME
+from hushgrid.consensus.recovery import Recovery
 from hushgrid.fleet.names import Peer
 from hushgrid.market.units import UNITS_PER_KW
 from hushgrid.protocol import messages as m
+from hushgrid.protocol.coordinator.auditor_link import AuditorLink
 from hushgrid.protocol.coordinator.sealed_totals import SealedTotals
 from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid.protocol.coordinator.unsealing import Unsealing
@@ -65,10 +69,34 @@ def forged(consensus="tree", also=lambda sealed: sealed, **setup):
     with (
         mock.patch.object(SealedTotals, "of", of),
         mock.patch.object(SealedTotals, "is_damaged", lambda _: False, create=True),
+        watching_the_records() as asked_for,
     ):
         cluster = played(consensus, **setup)
-    assert cluster.ledger.records[0].price == pytest.approx(FORGED_PRICE, rel=0.01)
+    assert asked_for[0].price == pytest.approx(FORGED_PRICE, rel=0.01)
     return cluster
+
+
+@contextmanager
+def watching_the_records():
+    """That the leader asks to have countersigned."""
+    records, ask = [], Unsealing.ask_to_countersign
+
+    def watched(unsealing, nonce, record, seals):
+        records.append(record)
+        return ask(unsealing, nonce, record, seals)
+
+    with mock.patch.object(Unsealing, "ask_to_countersign", watched):
+        yield records
+
+
+def is_stopped(cluster):
+    """The auditor has refused the record, and every device holds."""
+    (record,) = cluster.ledger.records
+    return (record.reason, record.countersignature) == ("auditor_refused", None) and all_hold(cluster)
+
+
+def all_hold(cluster):
+    return [each.stale_for.all() for each in cluster.setpoints(0)] == [True] * HOSTS
 
 
 def shares(cluster):
@@ -80,21 +108,54 @@ def shares(cluster):
 
 
 @in_both_modes
-def test_devices_notice_totals_and_terms_that_are_forged_alike(consensus):
-    assert shares(forged(consensus)) == (0, 1)
+def test_devices_do_not_act_on_totals_and_terms_that_are_forged_alike(consensus):
+    assert is_stopped(forged(consensus))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="B15: one host could then make all hold")
-def test_devices_do_not_act_on_forged_totals():
-    assert all(each.stale_for.all() for each in forged().setpoints(0))
+def test_nor_if_the_leader_writes_the_record_with_no_countersignature(monkeypatch):
+    answer = AuditorLink.answer
+
+    def own_word(link, request, kind):
+        if kind is m.Countersignature:
+            return m.Countersignature(request.nonce, request.record)
+        return (yield from answer(link, request, kind))
+
+    monkeypatch.setattr(AuditorLink, "answer", own_word)
+    cluster = forged()
+    assert cluster.ledger.records[0].status == "fresh" and all_hold(cluster)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="B15: every host learns the key for receipts")
+def test_nor_if_a_member_gives_it_the_key(monkeypatch):
+    keys, draw = [], receipts.draw_key
+    monkeypatch.setattr(receipts, "draw_key", lambda *given: keys.append(draw(*given)) or keys[-1])
+
+    def with_receipts(sealed):
+        """A repair's total is all correction. Its receipts move with it, and need no pad for that."""
+        true = np.array(kept[-1].at_probes)
+        moves = np.array(sealed.at_probes) - true
+        sums, tops = (m.view(each, np.int64).copy() for each in (sealed.receipts.sums, sealed.receipts.tops))
+        low = true - (tops[: len(true)] << 32)
+        low_moves = (low + moves) % 2**32 - low
+        top_moves = moves - low_moves >> 32
+        tops[: len(true)] += top_moves
+        pairs = np.arange(0, len(true), 2)
+        more = np.add.reduceat(receipts._bare(keys[-1], np.arange(len(true)), low_moves, top_moves), pairs)
+        sums[: len(pairs)] = (sums[: len(pairs)] + more) % PRIME
+        moved = replace(sealed.receipts, sums=sums.tobytes(), tops=tops.tobytes())
+        return replace(sealed, receipts=moved)
+
+    kept, honest = [], SealedTotals.of
+    monkeypatch.setattr(SealedTotals, "of", lambda *given: kept.append(honest(*given)) or kept[-1])
+    monkeypatch.setattr(Recovery, "ratio", lambda *_: None)
+    assert is_stopped(forged(also=with_receipts))
 
 
 @in_both_modes
 def test_nor_can_a_forgery_hide_in_a_true_correction(consensus, caplog):
     honest = played(consensus, wrap=cut_off)
     assert audit(honest) == [] and shares(honest)[0] > 0.9 and "may be forged" not in caplog.text
-    agreeing, alarmed = shares(forged(consensus, wrap=cut_off))
-    assert agreeing == 0 and (alarmed == 1 or consensus == "gossip") and "may be forged" in caplog.text
+    assert is_stopped(forged(consensus, wrap=cut_off)) and "may be forged" in caplog.text
 
 
 @pytest.mark.parametrize("repair", [False, True])
@@ -109,7 +170,7 @@ def test_nor_in_the_correction_of_one_of_several_cells(repair, caplog):
     honest = played(**setup)
     assert honest.ledger.records[0].consensus == ("sum" if repair else "tree")
     assert shares(honest) == (1, 0) and "may be forged" not in caplog.text
-    assert shares(forged(**setup)) == (0, 1)
+    assert is_stopped(forged(**setup))
 
 
 @pytest.mark.parametrize("names", [None, b"", b"not compressed"])
@@ -117,12 +178,12 @@ def test_nor_does_it_help_to_spoil_the_receipts(names):
     def spoiled(sealed):
         return replace(sealed, receipts=None if names is None else replace(sealed.receipts, names=names))
 
-    assert shares(forged(also=spoiled, wrap=cut_off)) == (0, 1)
+    assert is_stopped(forged(also=spoiled, wrap=cut_off))
 
 
 @pytest.mark.parametrize("false", [True, False], ids=["false", "none"])
 def test_a_hosts_bad_receipts_do_not_stop_the_market(false):
-    """A host that gives none has not answered, so all the others still confirm the price."""
+    """Its host counts as silent. A false one is found late, so there is a repair, which leaves no ratio."""
 
     def send(world, peer, said):
         if isinstance(said, m.Shares) and said.phase == "open":
@@ -133,13 +194,12 @@ def test_a_hosts_bad_receipts_do_not_stop_the_market(false):
 
     cluster = played(wrap=sending_through(A_HOME, send))
     (record,), (honest,) = cluster.ledger.records, played().ledger.records
-    assert (record.status, record.price, shares(cluster)) == ("fresh", honest.price, (not false, false))
+    assert (record.status, record.price, shares(cluster)) == ("fresh", honest.price, (not false, 0))
     assert not any(each.stale_for.any() for each in cluster.setpoints(0))
 
 
-def test_devices_raise_the_alarm_at_forged_totals_that_have_no_terms():
-    agreeing, alarmed = shares(forged(also=lambda sealed: replace(sealed, ratio_terms=[], receipts=None)))
-    assert (agreeing, alarmed) == (0, 1)
+def test_devices_do_not_act_on_forged_totals_that_have_no_terms():
+    assert is_stopped(forged(also=lambda sealed: replace(sealed, ratio_terms=[], receipts=None)))
 
 
 def withholding_ratios(_, world, build):
@@ -176,7 +236,7 @@ def test_or_whose_ratios_are_kept_from_them(monkeypatch, mode, cover):
     consensus = "gossip" if mode == "gossip" else "tree"
     play_until(true := played(consensus, **setup), true.network.now + 60)  # until devices give up waiting
     assert alarmed(true) == 0
-    assert alarmed(forged(consensus, lambda sealed: cover(sealed, kept[-1]), **setup)) == HOSTS
+    assert is_stopped(forged(consensus, lambda sealed: cover(sealed, kept[-1]), **setup))
 
 
 def test_nor_does_it_help_to_show_the_auditor_other_totals_than_the_records(monkeypatch):
@@ -188,7 +248,7 @@ def test_nor_does_it_help_to_show_the_auditor_other_totals_than_the_records(monk
         return replace(request, totals=tuple(kept[-1].at_probes[at] for at in request.made_from.columns))
 
     monkeypatch.setattr(Unsealing, "ask_to_countersign", with_true_totals)
-    assert alarmed(forged(also=lambda sealed: true_terms(sealed, kept[-1]), wrap=withholding_ratios)) == HOSTS
+    assert is_stopped(forged(also=lambda sealed: true_terms(sealed, kept[-1]), wrap=withholding_ratios))
 
 
 @in_both_modes

@@ -12,7 +12,6 @@ from hushgrid.consensus.checksum import checksums
 from hushgrid.fleet import fleet as fleets
 from hushgrid.market.units import UNITS_PER_KW
 from hushgrid.protocol import messages as m
-from hushgrid.protocol.record import UNCONFIRMED
 from hushgrid.protocol.signing import sign_claim, sign_record, sign_request
 from hushgrid_testbed.simulator.stores import FixedMembership
 from tests.findings.simulated import LEADER, health, once_at
@@ -264,15 +263,14 @@ def after_a_false_total():
     return story
 
 
-def test_n514_a_false_total_raises_the_alarm(after_a_false_total):
-    assert after_a_false_total.ledger.records[0].ratio_terms == UNCONFIRMED
-    assert health(after_a_false_total.cluster).price_checks.differing
+def test_n514_a_false_total_is_not_committed(after_a_false_total):
+    (record,) = after_a_false_total.ledger.records
+    assert (record.status, record.reason, record.price) == ("stale", "no_certificate", None)
+    assert all(each.stale_for.all() for each in after_a_false_total.cluster.setpoints(0))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N514: it looks like a host's false receipt")
-def test_n514_and_is_not_committed(after_a_false_total):
-    record = after_a_false_total.ledger.records[0]
-    assert record.status == "stale" or record.ratio_terms != UNCONFIRMED
+def test_n514_and_no_host_is_blamed_for_it(after_a_false_total):
+    assert "false_receipt" not in {each.complaint for each in health(after_a_false_total.cluster).hosts}
 
 
 def test_the_sample_is_small_is_spread_over_the_hosts_and_hardly_changes_with_an_enrolment():

@@ -13,6 +13,7 @@ from hushgrid.market.bracket import bracket_between
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.coordinator.sealed_totals import SealedTotals
 from hushgrid.protocol.coordinator.unsealing import Unsealing
+from hushgrid.protocol.device.own_ratio import OwnRatio
 from tests.findings.simulated import outcomes, play_until, sending_through, steady
 from tests.findings.test_b15_forged_totals import (
     A_HOME,
@@ -22,15 +23,17 @@ from tests.findings.test_b15_forged_totals import (
     cut_off,
     forged,
     in_both_modes,
+    is_stopped,
     played,
     shares,
+    watching_the_records,
 )
 from tests.findings.test_h7_h8_one_member import named
 from tests.protocol.simulated.support import cluster_for
 
 
 @pytest.mark.parametrize("setup", [{}, {"wrap": cut_off}], ids=["no correction", "a true correction"])
-@pytest.mark.parametrize(("added", "in_the_tops"), [(1 << 31, 0), (1 << 31, 1 << 31), (0, -(1 << 31))])
+@pytest.mark.parametrize(("added", "in_the_tops"), [(1 << 60, 0), (1 << 60, 1 << 31), (0, -(1 << 31))])
 def test_the_top_bit_of_a_total_cannot_be_forged_without_the_key(setup, added, in_the_tops):
     """Any odd key times 2**63 is 2**63. That makes a surplus a huge shortfall, so the price lies above it."""
     honest = SealedTotals.of
@@ -42,8 +45,8 @@ def test_the_top_bit_of_a_total_cannot_be_forged_without_the_key(setup, added, i
         at_probes, terms = list(sealed.at_probes), list(sealed.ratio_terms)
         for column in raised:
             at_probes[column], terms[column] = (signed(each[column] + 2**63) for each in (at_probes, terms))
-        sums = m.view(sealed.receipts.sums, np.uint32).copy()
-        sums[raised] += np.uint32(added)
+        sums = m.view(sealed.receipts.sums, np.int64).copy()
+        sums[raised // 2] += added
         tops = m.view(sealed.receipts.tops, np.int64).copy()
         tops[raised] += in_the_tops
         forged = replace(sealed.receipts, sums=sums.tobytes(), tops=tops.tobytes())
@@ -54,11 +57,10 @@ def test_the_top_bit_of_a_total_cannot_be_forged_without_the_key(setup, added, i
         mock.patch.object(SealedTotals, "of", of),
         mock.patch.object(SealedTotals, "is_damaged", lambda _: False),
         mock.patch.object(Unsealing, "is_damaged", lambda _: False),
+        watching_the_records() as asked_for,
     ):
         cluster = played(**setup)
-    (record,) = cluster.ledger.records
-    assert record.status == "fresh" and record.price > 2 * true_price
-    assert shares(cluster) == (0, 1)
+    assert asked_for[0].price > 2 * true_price and is_stopped(cluster)
 
 
 def test_a_host_has_one_row_in_a_repair_however_many_steps_it_is_asked_at():
@@ -79,11 +81,10 @@ def test_a_wide_bound_in_a_gossiped_record_does_not_excuse_false_totals():
         false = bracket_between(was.price_lo, was.price_hi, large_kw, -large_kw, self._fleet.limits)
         return true._replace(bracket=false, bound_kw=large_kw - 1e-9 * large_kw)
 
-    with mock.patch.object(Unsealing, "verdict", verdict):
+    with mock.patch.object(Unsealing, "verdict", verdict), watching_the_records() as asked_for:
         cluster = played("gossip")
-    (record,), (true,) = cluster.ledger.records, played("gossip").ledger.records
-    assert record.status == "fresh" and record.price != pytest.approx(true.price, abs=1e-3)
-    assert shares(cluster) == (0, 1)
+    (true,) = played("gossip").ledger.records
+    assert asked_for[0].price != pytest.approx(true.price, abs=1e-3) and is_stopped(cluster)
 
 
 def giving_false_receipts(world, peer, said):
@@ -98,13 +99,13 @@ def with_false_receipts():
 
 
 @pytest.mark.parametrize("setup", [{}, IN_CELLS], ids=["one cell", "cells"])
-def test_a_host_raises_the_alarm_with_false_receipts_only_twice(setup):
+def test_a_host_that_gives_false_receipts_in_every_interval_raises_no_alarm_and_costs_no_pass(setup):
     cluster = cluster_for(steady(40, 5), HOSTS, wrap=sending_through(A_HOME, giving_false_receipts), **setup)
     cluster.run()
     play_until(cluster, cluster.network.now + 5)
     alarms = [any(each.differs.any() for each in cluster.own_prices(at)) for at in range(5)]
-    assert alarms == [True] * 2 + [False] * 3
-    assert outcomes(cluster) == [("fresh", set())] * 2 + [("fresh", {A_HOME.number})] * 3
+    assert alarms == [False] * 5 and outcomes(cluster) == [("fresh", set())] * 5
+    assert [record.passes for record in cluster.ledger.records] == [1] * 5
     assert named(cluster) == {A_HOME.number: "false_receipt"}
 
 
@@ -123,14 +124,14 @@ def test_a_false_receipt_for_the_mass_that_is_read_is_named_too(consensus):
     assert {MARKET.roles[host] for host in named(cluster)} == {"generator"}
 
 
-def test_the_auditor_lists_the_hosts_whose_receipts_may_be_false(caplog):
+def test_the_log_names_that_host_alone_and_speaks_of_no_forgery(caplog):
     cluster = with_false_receipts()
     assert not any(each.stale_for.any() for each in cluster.setpoints(0))
-    (error,) = (each for each in caplog.records if "may be forged" in each.message)
-    assert A_HOME.number in error.fields["hosts"] and len(error.fields["hosts"]) <= 3
+    errors = [each.message for each in caplog.records if each.levelname == "ERROR"]
+    assert errors == [f"host {A_HOME.number} gave a false receipt"]
 
 
-def test_a_host_whose_false_receipt_alarms_the_fleet_is_named():
+def test_a_host_that_gives_a_false_receipt_is_named():
     assert named(with_false_receipts()) == {A_HOME.number: "false_receipt"}
 
 
@@ -140,7 +141,7 @@ def test_only_a_host_that_spoils_its_receipts_is_named(mode, given):
     """Others hand in rows too. For a repair, it spoils the open rounds."""
 
     def spoiled(receipts):
-        return m.pack(m.view(receipts, np.uint32) + np.uint32(1000)) if given == "false" else None
+        return m.pack(m.view(receipts, np.int64) + 1) if given == "false" else None
 
     def send(world, peer, said):
         if isinstance(said, m.RecoveryReply) and given != "true":
@@ -165,9 +166,17 @@ def test_no_host_is_named_for_the_operators_forgery():
     assert named(forged(wrap=cut_off)) == {}
 
 
-@pytest.mark.xfail(strict=True, reason="N72: to the auditor, a false receipt looks like a forged correction")
 def test_one_hosts_false_receipt_raises_no_alarm():
     assert shares(with_false_receipts())[1] == 0
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="N72: a device can't tell whose totals are false"
+)
+def test_a_reader_that_signs_a_false_ratio_raises_no_alarm(monkeypatch):
+    sign = OwnRatio._sign
+    monkeypatch.setattr(OwnRatio, "_sign", lambda own, columns: sign(own, [columns[0] + 2**40, *columns[1:]]))
+    assert shares(played())[1] == 0
 
 
 @pytest.mark.xfail(strict=True, reason="N72: nobody can check one host's part in the hidden canary")

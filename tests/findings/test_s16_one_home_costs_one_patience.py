@@ -243,9 +243,6 @@ def samples():
     return sent
 
 
-N110 = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="N110: it looks like a forger's false repair"
-)
 FALSE_RECEIPTS = [f"receipt {how}" for how in ("zeros", "ones", "large", "negative", "one left")]
 
 
@@ -265,10 +262,7 @@ def test_no_kind_of_message_is_forgotten():
 @pytest.mark.parametrize(
     ("kind", "consensus"),
     [
-        *(
-            pytest.param(kind, "tree", marks=N110 if kind == "RepairReply" else ())
-            for kind in [*KINDS, "Hello"]
-        ),
+        *itertools.product([*KINDS, "Hello"], ["tree"]),
         *itertools.product(["open", "Report", "RecoveryReply"], ["gossip"]),
     ],
 )
@@ -280,17 +274,9 @@ def test_a_home_that_lies_in_any_field(kind, consensus, steps):
     assert {name: found for name, found in harms.items() if found} == {}
 
 
-def test_a_lie_in_a_repair_does_no_harm_but_the_alarm_at_a_false_receipt_whose_host_is_named(steps):
-    """So that the case which is expected to fail for N110 hides nothing else."""
-    harms, lies = {}, lies_for(samples()["RepairReply"])
-    steps()
-    for name, lie in lies.items():
-        cluster = lying("RepairReply", lie, "tree")
-        harms[name] = harm(cluster, steps())
-        if name in FALSE_RECEIPTS:
-            assert BAD.number in named(cluster)
-            harms[name] = [found for found in harms[name] if not found.endswith("devices raised the alarm")]
-    assert {name: found for name, found in harms.items() if found} == {}
+@pytest.mark.parametrize("name", FALSE_RECEIPTS)
+def test_a_home_that_gives_a_false_receipt_in_a_repair_is_named(name):
+    assert BAD.number in named(lying("RepairReply", lies_for(samples()["RepairReply"])[name], "tree"))
 
 
 @pytest.mark.parametrize("instead_of", ["Present", "Report", "RecoveryReply", "RepairReply"])

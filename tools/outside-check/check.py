@@ -274,7 +274,6 @@ class Judge:
     def health(self, t, node, health):
         codes, newest = {p["code"] for p in health["problems"]}, health["newest"]
         allowed = {"ledger_diverged"} if self.ledger_lost(t) else set()
-        allowed |= {"price_disputed"} if t > self.h.get("forged_from", t) else set()
         self.hold(
             "D20",
             not codes & FALSE_ALARMS - allowed,

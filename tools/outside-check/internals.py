@@ -31,7 +31,6 @@ LEADER_SAYS = {
     "append": b'"outcome": "decided"',  # a few milliseconds before the record is in the ledger
     "sent": b'"event": "committed"',
 }
-FORGERY_ALARMS = ("are not those that", "have not been confirmed by the auditor")  # in a host's log
 JOINED_BROKER = re.compile(rb"connected to a broker.*?(\d+\.\d+\.\d+\.\d+)")
 
 

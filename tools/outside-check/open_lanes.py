@@ -10,7 +10,7 @@ from equipment import FullHouse, Plant
 from faults import case, kill, start, strike
 from lanes import DEFAULTS, SMALL, lane, newcomer, newest_record, still_in_the_ledger
 from market import bids, power
-from misuse_lanes import alter_the_leader, export
+from misuse_lanes import export
 from rig import now, sh
 
 NO_HOME = SMALL | {"real": 0}
@@ -32,14 +32,22 @@ def forged(rig):
     checks = health(rig)["coordinator"]["device_checks"]
     is_agreed = checks["agreeing"] == 165 and not checks["differing"] + checks["unknown"]
     rig.expect("B15", is_agreed, f"each device works out a true price: {checks}")
-    rig.history["forged_from"] = now()
+    honest = rig.C[0].cmd
     for what, more in (("with terms", ""), ("without terms", internals.WITHHOLDS_THE_TERMS)):
-        alter_the_leader(rig, internals.FORGES_THE_TOTALS + more)
-        record, began = newest_record(rig), now() - rig.period
-        alarmed = [h.name for h in rig.H if any(h.said(words, began) for words in internals.FORGERY_ALARMS)]
-        is_noticed = record["status"] != "fresh" or len(alarmed) == len(rig.H)
-        rig.expect("B15", is_noticed, f"devices notice totals that are forged {what}: {alarmed}")
-        rig.note(what, record["status"], alarmed, rig.clients.problems())
+        with case(rig, f"the leader forges totals {what}", rig.C, when="sent"):
+            kill(rig.C)
+            rig.C[0].cmd = internals.altered(
+                rig.repo / ".venv/bin/python", internals.FORGES_THE_TOTALS + more
+            )
+            start(rig.C)
+            time.sleep(4 * rig.period)
+            record = newest_record(rig)
+            is_refused = (record["status"], record["reason"]) == ("stale", "auditor_refused")
+            rig.expect("B15", is_refused, f"the auditor refuses totals that are forged {what}")
+            rig.note(what, record["status"], rig.clients.problems())
+            kill(rig.C)
+            rig.C[0].cmd = honest
+            start(rig.C)
 
 
 @lane(**NO_HOME)

@@ -15,6 +15,7 @@ neighbour can make it fail.
 
 import numpy as np
 
+from hushgrid.consensus import receipts
 from hushgrid.consensus.certificate import Columns
 from hushgrid.consensus.proof import (
     TRIALS,
@@ -30,7 +31,6 @@ from hushgrid.consensus.proof import (
     provers,
     rating_of,
 )
-from hushgrid.consensus.receipts import Halves
 from hushgrid.consensus.recovery import Fact, Recovery
 from hushgrid.consensus.rows import EdgeRows
 from hushgrid.fleet.wiring import Graph
@@ -40,19 +40,17 @@ _End = tuple[bool, int]
 """Whether it is the sender's, and the edge."""
 
 
-def encrypted_input(key: bytes, row: Ints, receipt: Halves) -> bytes:
+def encrypted_input(key: bytes, row: Ints, receipt: Ints) -> bytes:
     return crypted(b"input" + key, row.tobytes() + receipt.tobytes())
 
 
 def encrypted_bytes(columns: Columns) -> int:
-    return 8 * columns.secret + 4 * columns.checksum
+    return 8 * (columns.secret + receipts.width(columns))
 
 
-def decrypted_input(key: bytes, data: bytes, columns: Columns) -> tuple[Ints, Halves]:
-    plain = crypted(b"input" + key, data)
-    return np.frombuffer(plain, np.int64, columns.secret), np.frombuffer(
-        plain, np.uint32, -1, 8 * columns.secret
-    )
+def decrypted_input(key: bytes, data: bytes, columns: Columns) -> tuple[Ints, Ints]:
+    plain = np.frombuffer(crypted(b"input" + key, data), np.int64)
+    return plain[: columns.secret], plain[columns.secret :]
 
 
 class Inspection:
@@ -62,7 +60,7 @@ class Inspection:
         """`counted` is the roll call's. `seal_digests` are the auditor's, by agent."""
         self.challenge = challenge
         self.proves = provers(graph.fleet)
-        self.decrypted: dict[int, tuple[Ints, Halves]] = {}
+        self.decrypted: dict[int, tuple[Ints, Ints]] = {}
         """By agent: its masked input, as if the recovery had asked for it, and the receipt."""
         self._graph = graph
         self._columns = columns

@@ -157,6 +157,16 @@ class Recovery:
     def unanswered(self, fact: Fact, about: Index) -> None:
         self.live[self.holders(fact, about[~self._known[fact][about]])] = False
 
+    def take_back(self, agents: Flags) -> None:
+        """They are silent from now on, and the masked inputs that they have handed in count as unknown."""
+        self.live &= ~agents
+        for fact in (Fact.MASKED_INPUT, Fact.OWN_INPUT):
+            handed_in, self._handed_in[fact] = self._handed_in[fact], []
+            self._known[fact][:] = False
+            for about, rows in handed_in:
+                stands = ~agents[self.holders(fact, about)]
+                self.hand_in(fact, about[stands], rows[stands])
+
     def total(self) -> Ints:
         """Of the participants: all the mass that live devices hold, and the correction. It is exact."""
         total: Ints = np.sum([self._sum(fact) for fact in Fact], axis=0)

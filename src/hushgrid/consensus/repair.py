@@ -1,4 +1,4 @@
-"""The repair: a total from the bare masked inputs, when someone has spoiled the open rounds' own.
+"""The repair: a total from the bare masked inputs, when the open rounds' own or its receipts are spoiled.
 
 Each host hands in the sum of its agents' masked inputs, and the canaries' columns of their secret messages.
 Canaries start from public numbers, and each column has masks of its own, so those reveal nothing. A row's
@@ -83,6 +83,10 @@ class Repair:
             self._shown.add(host)
             self._sent[self._graph.out_of_host.of(host)] = sent
             self._heard[self._graph.into_host.of(host)] = heard
+
+    def take_back(self, host: int) -> None:
+        """As if it had not answered the last step."""
+        self._rows.pop(host, None)
 
     def copies_to_ask(self) -> Index:
         """After each step: the edges that hold the masked inputs of the agents that have not answered it."""

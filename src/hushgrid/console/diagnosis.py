@@ -52,7 +52,7 @@ _COMPLAINTS = {
     "nonsense": "sent a reply that makes no sense",
     "spoiled_the_total": "spoiled a total",
     "false_power": "could not prove that it bid within its rating; its software may have been altered",
-    "false_receipt": "gave no receipt, or a false one, which makes devices dispute the price",
+    "false_receipt": "gave no receipt, or a false one",
     "disputed_a_sum": "disagrees with a neighbour about what passed between them",
     "no_generator_row": "lost a generator in the middle of a pass, which had to be run again",
     "keeps_restarting": "says again and again that it has restarted",
@@ -342,7 +342,7 @@ def _device_objections(checks: PriceChecks) -> Iterator[Problem]:
         message = (
             f"In interval {checks.interval}, {checks.differing:,} participants found other totals than "
             f"the record's, and {checks.agreeing:,} the same. They have acted on it. Many point to a "
-            "faulty leader, a false receipt, or the host that read the tree; a few to a neighbour that lies."
+            "faulty leader, or the host that read the tree; a few to a neighbour that lies."
         )
         yield Problem(code="price_disputed", severity="critical", message=message)
     if checks.unknown > checks.agreeing + checks.differing:

@@ -460,7 +460,7 @@ class RecoveryReply(_InSteps, frozen=True):
     ratio: SignedRatio | None = None
     """From a cell's reader, with its mass."""
     receipts: Arrays = []
-    """uint32, one for each of those rows."""
+    """int64, likewise."""
     keys: Arrays = []
     """In an inspection, likewise: the key of its commitment, if the fact has one."""
 
@@ -485,7 +485,7 @@ class RepairReply(_InSteps, frozen=True):
     heard: memoryview
     """int64, a row for each edge: the canaries of its secret message, and its mismatch with its checksum."""
     receipt: memoryview | None = None
-    """uint32, for `masked_inputs`."""
+    """int64, for `masked_inputs`."""
     given_up: ByAgent = b""
     """From a prover. int64: the secret messages of the edges that it has lost, in and then out."""
     keys: ByAgent = b""
@@ -623,23 +623,19 @@ class SummedReceipts(msgspec.Struct, frozen=True, array_like=True):
 
     names: ByAgent
     sums: ByAgent
-    """uint32 by column."""
+    """int64: of what went with those rows. For the auditor, only as it is `shown`."""
     tops: ByAgent
     """int64 by column: the sums of the rows' top halves."""
     readers: ByAgent = b""
     """If there are several cells: the names of their readers' rows, whose pads are in the fleet's ratio."""
 
 
-class ReceiptKey(msgspec.Struct, frozen=True, array_like=True):
-    """With which a cell can find who gave a false receipt, in a pass that has its record."""
+class Folds(msgspec.Struct, frozen=True, array_like=True):
+    """Of the rows that a `SummedReceipts` is for. The auditor can check them, and learns nothing."""
 
-    pass_id: int
-    key: Int64
-    columns: Annotated[list[Count], msgspec.Meta(max_length=_OTHER_COLUMNS)]
-    pads: ByNumber[Annotated[bytes, msgspec.Meta(max_length=8 * _OTHER_COLUMNS)]]
-    """By host: int64 for each of those columns, summed over its rows in the sum that failed."""
-    of_the_mass: bool = False
-    """That sum is the readers' mass, and not the correction."""
+    names: ByAgent
+    numbers: ByAgent
+    """int64: one fold for all the rows, or one for each host's, in ascending order."""
 
 
 class CellTotal(msgspec.Struct, frozen=True, array_like=True):
@@ -661,7 +657,7 @@ class CellTotal(msgspec.Struct, frozen=True, array_like=True):
     """Of the sum of those rows."""
     receipts: SummedReceipts | None = None
     mass_receipts: SummedReceipts | None = None
-    """For the correction, and for the rest of the total. Without them, devices raise the alarm."""
+    """For the correction, and for the rest of the total. Without them, no record is countersigned."""
 
 
 CellFailure = Literal[
@@ -687,6 +683,26 @@ class Summed(_Message, frozen=True):
     waits_s: list[tuple[str, float, float]] = []
 
 
+class FoldByHost(_Message, frozen=True):
+    """The receipts for the cells' totals have failed, so the auditor is to check each host's."""
+
+    pass_id: int
+    weights: Short
+
+
+class Folded(_Message, frozen=True):
+    folds: Annotated[list[Folds], msgspec.Meta(max_length=2)]
+    """For the correction, and for the rest of the total. None if the cell no longer has that pass."""
+
+
+class SumWithout(_Message, frozen=True):
+    """Sum the same pass again, without the rows of these hosts. Their receipts are false."""
+
+    pass_id: int
+    hosts: Hosts
+    """By their numbers in the whole fleet."""
+
+
 class Deliver(_Message, frozen=True):
     """Committed records, in order."""
 
@@ -699,7 +715,6 @@ class Deliver(_Message, frozen=True):
     """With a new record, to the cell that has the fleet's reader."""
     damaged_from: Count | None = None
     """From this interval up to these records, the ledger's can't be read."""
-    receipt_key: ReceiptKey | None = None
 
 
 class Delivered(_Message, frozen=True):
@@ -742,8 +757,8 @@ class Traced(_Message, frozen=True):
     """Of that record and of those before it, as far as hosts have shown them."""
 
 
-CellRequest = AwaitHosts | Muster | Sum | TraceChain | Deliver
-CellReply = Begun | Mustered | Summed | Traced | Delivered
+CellRequest = AwaitHosts | Muster | Sum | FoldByHost | SumWithout | TraceChain | Deliver
+CellReply = Begun | Mustered | Summed | Folded | Traced | Delivered
 
 
 class CellSettings(msgspec.Struct, frozen=True, array_like=True):
@@ -1011,6 +1026,8 @@ class CanarySeals(_Message, frozen=True):
     """Of the challenge, if there is an inspection. No host may see it before all have committed."""
     digests: ByAgent = b""
     """Then also int64 by agent: of each prover's answer for its seal."""
+    weights: Short = b""
+    """The seed of those with which receipts are folded. No host may see it."""
 
 
 class AskOpening(_AuditRequest, frozen=True):
@@ -1019,6 +1036,8 @@ class AskOpening(_AuditRequest, frozen=True):
     column: Count
     exact: bool
     """Or else blurred."""
+    folds: Annotated[list[Folds], msgspec.Meta(max_length=2)] = []
+    """The pass is not opened for the first time if these fail, since its set could then never change."""
 
 
 class Opening(_Message, frozen=True):
@@ -1027,6 +1046,17 @@ class Opening(_Message, frozen=True):
     """Of the participants' seals on that column, with any blur."""
     canary_total: Int64
     """Of their seals on the sealed canary. It shows that the same keys were used."""
+
+
+class AskFalseReceipts(_AuditRequest, frozen=True):
+    announce: Announce
+    folds: Annotated[list[Folds], msgspec.Meta(max_length=1 << 20)]
+    """By host, from each cell."""
+
+
+class FalseReceipts(_Message, frozen=True):
+    nonce: int
+    hosts: Hosts
 
 
 class AskGeneratorSeals(_AuditRequest, frozen=True):
@@ -1044,7 +1074,7 @@ class GeneratorSeals(_Message, frozen=True):
 class AskCountersignature(_AuditRequest, frozen=True):
     record: RecordBody
     made_from: AskGeneratorSeals | None = None
-    """It names the pass, the set and the two columns. Without it, the totals are not confirmed."""
+    """It names the pass, the set and the two columns. Without it, the totals can't be confirmed."""
     seals: ByAgent = b""
     """int64, as the leader used them: the set's sums on those columns, and then two for each generator."""
     receipts: SummedReceipts | None = None
@@ -1058,15 +1088,13 @@ class Countersignature(_Message, frozen=True):
     nonce: int
     record: RecordBody
     """The body of the interval's one countersigned record. It may be an earlier leader's."""
-    receipt_key: ReceiptKey | None = None
-    """If the receipts did not bear it out."""
 
 
 AuditRefusalReason = Literal[
     "interval_is_over", "outside_its_time", "log_lost", "log_unavailable", "other_directory", "malformed",
     "second_ladder", "second_set", "not_enrolled", "too_few_homes", "too_many_openings", "off_the_grid",
     "second_exact_pass", "countersigned", "not_the_exact_pass", "not_the_exact_set", "prices_not_opened",
-    "old_outlook", "miscounted", "other_seals", "log_in_doubt", "set_grew",
+    "old_outlook", "miscounted", "other_seals", "log_in_doubt", "set_grew", "false_receipt", "unconfirmed",
 ]  # fmt: skip
 
 
@@ -1075,17 +1103,18 @@ class AuditRefusal(_Message, frozen=True):
     reason: AuditRefusalReason
 
 
-AskAboutSeals = AskCanarySeals | AskOpening | AskGeneratorSeals
+AskAboutSeals = AskCanarySeals | AskOpening | AskFalseReceipts | AskGeneratorSeals
 AuditRequest = AskLogEnd | AskStanding | AskAboutSeals | AskCountersignature | AskToWrite
 AuditReply = (
-    LogEnd | AuditStanding | CanarySeals | Opening | GeneratorSeals | Countersignature | MayWrite
-    | AuditRefusal
+    LogEnd | AuditStanding | CanarySeals | Opening | FalseReceipts | GeneratorSeals | Countersignature
+    | MayWrite | AuditRefusal
 )  # fmt: skip
 AUDIT_REPLIES: dict[type[AuditRequest], type[AuditReply]] = {
     AskLogEnd: LogEnd,
     AskStanding: AuditStanding,
     AskCanarySeals: CanarySeals,
     AskOpening: Opening,
+    AskFalseReceipts: FalseReceipts,
     AskGeneratorSeals: GeneratorSeals,
     AskCountersignature: Countersignature,
     AskToWrite: MayWrite,

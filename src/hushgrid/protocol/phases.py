@@ -15,6 +15,7 @@ its requests:
                                                          RECOVERING    -- RecoveryRequest, and its reply
     the canary's seals --------------------------------> CERTIFYING
                                       <- Summed -------- REPAIRING     -- RepairRequest, if that failed
+    false receipts ------> SUMMING    -- SumWithout ---> REPAIRING     only if it has refused to open for that
     one column's seals --> OPENING           blurred, then exactly; or another pass, if the window has missed
     generators' seals ---> COUNTERSIGNING
     its signature ------->
@@ -89,7 +90,7 @@ CELL_MOVES: Mapping[CellPhase, set[CellPhase]] = {
     CellPhase.RECOVERING: {CellPhase.CERTIFYING, CellPhase.SUMMED},
     CellPhase.CERTIFYING: {CellPhase.REPAIRING, CellPhase.SUMMED},
     CellPhase.REPAIRING: {CellPhase.CERTIFYING, CellPhase.SUMMED},
-    CellPhase.SUMMED: set(),
+    CellPhase.SUMMED: {CellPhase.REPAIRING},  # if the auditor finds a false receipt
 }
 
 
@@ -113,7 +114,7 @@ CLEARING_MOVES: Mapping[ClearingPhase, set[ClearingPhase]] = {
     ClearingPhase.RESUMING: {ClearingPhase.OPENING, ClearingPhase.SUMMING, *_PASS_IS_OVER},
     ClearingPhase.SUMMING: {ClearingPhase.SAVING, ClearingPhase.DECIDED},
     ClearingPhase.SAVING: {ClearingPhase.OPENING},
-    ClearingPhase.OPENING: {ClearingPhase.COUNTERSIGNING, *_PASS_IS_OVER},
+    ClearingPhase.OPENING: {ClearingPhase.COUNTERSIGNING, ClearingPhase.SUMMING, *_PASS_IS_OVER},
     ClearingPhase.COUNTERSIGNING: _PASS_IS_OVER,
     ClearingPhase.DECIDED: set(),
 }

@@ -29,8 +29,6 @@ from hushgrid.market.units import UNITS_PER_KW, Flags, Index, balance_tolerance_
 from hushgrid.protocol import merkle
 
 VERSION = 5
-UNCONFIRMED = [0]
-"""In the place of `ratio_terms`, if the auditor can't confirm them or the totals. Devices raise the alarm."""
 _FIRST_FIELDS = (
     "interval", "status", "reason", "price", "homes_kw", "generators", "packed_left_out", "imbalance_kw",
     "passes", "rounds", "gate_closed_at", "committed_at", "prev_hash", "price_lo", "price_hi", "fill",
@@ -145,10 +143,6 @@ class Record(msgspec.Struct, frozen=True, dict=True, kw_only=True):
     @cached_property
     def tree(self) -> merkle.Tree:
         return merkle.Tree(_inflate(self.packed_left_out), _inflate(self.packed_not_acted), self.excerpt)
-
-    @property
-    def takes_a_ratio(self) -> bool:
-        return self.ratio_terms not in ([], UNCONFIRMED)
 
     def with_lists_root(self) -> "Record":
         return msgspec.structs.replace(self, lists_root=self.tree.root.hex())

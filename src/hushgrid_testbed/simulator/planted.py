@@ -78,11 +78,13 @@ def without_facts(*dropped: Fact) -> AbstractContextManager[object]:
 
 @contextmanager
 def without_certificate() -> Iterator[None]:
-    """A cell checks it, and the leader checks the checksum again."""
+    """A cell checks it, the leader checks the checksum again, and the auditor checks the receipts."""
     with (
         patch("hushgrid.protocol.cell.cell_pass.is_exact", lambda *_: True),
         patch("hushgrid.protocol.coordinator.sealed_totals.SealedTotals.is_damaged", lambda _: False),
         patch("hushgrid.protocol.coordinator.unsealing.Unsealing.is_damaged", lambda _: False),
+        patch("hushgrid.consensus.receipts.FoldCheck.passes", True),
+        patch("hushgrid.consensus.receipts.bear_out", lambda *_: True),
     ):
         yield
 

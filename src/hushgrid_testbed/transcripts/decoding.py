@@ -90,7 +90,7 @@ def decode_pass(fleet: Fleet, entries: Sequence[Entry], seal_key: SealKey) -> Tr
     for place in np.flatnonzero(replies.fact == Fact.OWN_INPUT).tolist():
         agent = int(replies.about[place])
         host = int(fleet.host[agent])
-        own = Receipts(Seals(seal_key_in(fleet, host, seal_key(host)), announce.digest), agent, columns)
+        own = Receipts(Seals(seal_key_in(fleet, host, seal_key(host)), announce.digest), agent, columns, b"")
         nothing = np.zeros((1, columns.open), np.int64)
         unpadded.values[place] -= own.padded(Fact.OWN_INPUT, [graph.local_index[agent]], nothing)[0]
     return Transcript(

@@ -18,6 +18,7 @@ from hushgrid.protocol.auditor.log import Begun, Countersigned, IntervalLog, Ope
 from hushgrid.protocol.ledger import Conflict, Unavailable
 from hushgrid.protocol.record import Record, pack_flags
 from hushgrid.protocol.step import Done, Received
+from hushgrid_testbed.attack.active.game import take_any_totals
 from hushgrid_testbed.simulator.stores import FixedAuditorKeys, SharedAuditLog
 
 LIMITS = -500.0, 3000.0
@@ -71,6 +72,7 @@ class Replica:
         self.clock = twin.clock if twin else Clock()
         self.log = twin.log if twin else SharedAuditLog(self.clock.wall, created_at=0.0)
         self.machine = AuditorMachine(self.clock, self, FixedAuditorKeys(), timetable, recall=recall)
+        take_any_totals(self.machine)
         self.jobs = deque()
         self.sent = []
 

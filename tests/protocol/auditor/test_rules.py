@@ -9,7 +9,7 @@ from hushgrid.market.outlook import HOUR, outlook_from
 from hushgrid.market.units import UNITS_PER_KW
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.auditor import rules
-from hushgrid.protocol.record import UNCONFIRMED, pack_flags, parse_record
+from hushgrid.protocol.record import pack_flags, parse_record
 from hushgrid_testbed.simulator.stores import FixedAuditorKeys
 from tests.protocol.auditor.support import (
     GRID,
@@ -254,8 +254,7 @@ def test_one_record_is_countersigned_and_whoever_asks_later_gets_that_one():
     body = auditor.countersign(record).record
     sign, outlook = FixedAuditorKeys().countersign, outlook_from([], HOUR)
     record = replace(record, outlooks=[outlook._replace(signature=sign(outlook.signed_part).hex())])
-    marked = replace(record, ratio_terms=UNCONFIRMED)  # since it came with no receipts
-    assert parse_record(body) == replace(marked, countersignature=sign(marked.countersigned_part).hex())
+    assert parse_record(body) == replace(record, countersignature=sign(record.countersigned_part).hex())
     assert auditor.countersign(replace(record, homes_kw=5.0)).record == body
     assert Replica(FLEET, twin=auditor).standing().record == body
 

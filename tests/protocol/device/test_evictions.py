@@ -21,7 +21,7 @@ def without_pads(host: Stopped, fact: Fact) -> np.ndarray:
     announce = host.all(m.Announce)[-1]
     columns = Columns.of(len(announce.probes), announce.fanout, host.fleet.agents)
     rows = m.view(host.all(m.RecoveryReply)[-1].rows[fact], np.int64).reshape(-1, fact.width(columns))
-    receipts = Receipts(Seals(FixedAuditorKeys().seal_key(HOST.number), announce.digest), 0, columns)
+    receipts = Receipts(Seals(FixedAuditorKeys().seal_key(HOST.number), announce.digest), 0, columns, b"")
     return rows - receipts.padded(fact, range(len(rows)), np.zeros_like(rows))
 
 

@@ -112,7 +112,11 @@ def test_a_record_that_was_countersigned_long_ago_is_not_committed_by_a_leader_t
     assert reasons(cluster) == ["deadline"]
 
 
-@pytest.mark.parametrize("kind", [*get_args(m.AuditRequest), *m.AUDIT_REPLIES.values()])
+KINDS = [*get_args(m.AuditRequest), *m.AUDIT_REPLIES.values()]
+AFTER_A_LIE = m.AskFalseReceipts, m.FalseReceipts  # N110's tests lose those
+
+
+@pytest.mark.parametrize("kind", [kind for kind in KINDS if kind not in AFTER_A_LIE])
 def test_a_lost_message_to_or_from_the_auditor_is_made_good(kind):
     lost = []
 

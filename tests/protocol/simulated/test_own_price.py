@@ -11,6 +11,7 @@ from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import UNITS_PER_KW, price_tolerance
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.auditor import rules
+from hushgrid.protocol.auditor.auditor import AuditorMachine
 from hushgrid.protocol.cell.cell_pass import CellPass
 from hushgrid.protocol.coordinator import clearing, leader
 from hushgrid.protocol.coordinator.tuning import Tuning
@@ -27,6 +28,13 @@ PERIOD_S = 20.0
 OUTSIDER = Peer("host", 20)  # one home, in a fleet with a host for each agent
 
 in_both_modes = pytest.mark.parametrize("consensus", ["tree", "gossip"])
+
+
+@pytest.fixture
+def any_totals(monkeypatch):
+    """The auditor passes them, as it would for an operator that had a member's key for receipts."""
+    monkeypatch.setattr(AuditorMachine, "_check_folds", lambda *_: True)
+    monkeypatch.setattr(AuditorMachine, "_true_terms", lambda _, record, __: record.ratio_terms)
 
 
 def cluster_of(consensus: str, intervals: int = 1, hosts: int = 4, **setup) -> Cluster:
@@ -136,6 +144,7 @@ def totals_of_one_sign(record):
         (totals_of_one_sign, "no_bracket"),
     ],
 )
+@pytest.mark.usefixtures("any_totals")
 def test_devices_hold_on_a_record_that_contradicts_itself_and_follow_the_next(
     monkeypatch, tamper, why, consensus
 ):
@@ -171,6 +180,7 @@ def test_a_host_that_restarts_does_not_take_up_a_record_that_it_refused(monkeypa
 
 
 @in_both_modes
+@pytest.mark.usefixtures("any_totals")
 def test_devices_act_on_forged_totals_and_all_raise_the_alarm(monkeypatch, consensus):
     honest = CellPass.certify
 

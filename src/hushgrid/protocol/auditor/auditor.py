@@ -7,8 +7,8 @@ otherwise the request is taken again. A replica allows nothing new on a log that
 import logging
 import math
 from collections import deque
-from collections.abc import Callable, Iterator, Sequence
-from itertools import islice
+from collections.abc import Callable, Iterator
+from itertools import accumulate, chain, islice
 from typing import NamedTuple, Protocol
 
 import numpy as np
@@ -26,12 +26,11 @@ from hushgrid.market.units import UNITS_PER_KW, Flags, Ints
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.auditor import rules
 from hushgrid.protocol.auditor.jobs import AppendToLog, GrantClaim, ReadLog
-from hushgrid.protocol.auditor.log import Countersigned, Entry, IntervalLog, Newest, Restarted
+from hushgrid.protocol.auditor.log import Countersigned, Entry, IntervalLog, Newest, Restarted, SetFixed
 from hushgrid.protocol.auditor.recall import Recall
 from hushgrid.protocol.contradiction import excused_kw
 from hushgrid.protocol.ledger import Conflict
 from hushgrid.protocol.record import (
-    UNCONFIRMED,
     VERSION,
     BadRecord,
     Record,
@@ -49,7 +48,7 @@ log = logging.getLogger(__name__)
 _TOKEN_BYTES = 16
 OLDER_DIRECTORIES = 3
 _KEYS_AT_ONCE = 100
-_MOST_HOSTS_LISTED = 1000
+_ROWS_AT_ONCE = 500
 _MOST_WAITING = 64
 """From each coordinator, so that one can't shut out another."""
 
@@ -112,8 +111,10 @@ class AuditorMachine:
         self._digests: SealDigests | None = None
         self._set: _SealedSet | None = None
         """The last that were asked about."""
-        self._receipt_key: m.ReceiptKey | None = None
-        """For the first request, if its receipts have failed."""
+        self._checks: list[receipts.FoldCheck] | None = None
+        """Of the first request's folds."""
+        self._put_off: Newest | None = None
+        """The log as it was read for that request, while their pads are being added up."""
         self._keys_to_agree: Iterator[bytes] = iter(())
 
     def step(self, event: Event) -> Step:
@@ -153,7 +154,9 @@ class AuditorMachine:
                 self._note_directory()
                 if self._granted:
                     self._answer(self._granted)
-                is_busy = self._granted or list(islice(self._keys_to_agree, _KEYS_AT_ONCE))
+                elif self._put_off and self._has_checked():
+                    self._decide(self._put_off)
+                is_busy = self._granted or self._put_off or list(islice(self._keys_to_agree, _KEYS_AT_ONCE))
                 self._context.step.wake_in_s = 0.0 if is_busy else math.inf
 
     def _receive(self, request: _Request) -> None:
@@ -166,6 +169,7 @@ class AuditorMachine:
 
     def _decide(self, newest: Newest) -> None:
         peer, request = self._waiting[0]
+        self._put_off = None
         self._note_directory()
         if isinstance(request, m.AskLogEnd):
             return self._finish(_log_end(request.nonce, newest))
@@ -174,6 +178,9 @@ class AuditorMachine:
         is_whole = newest.log is None or self._recall.vouches_for(newest.log)
         try:
             entries = self._entries_for(request, newest)
+            if not self._check_folds(request, entries):
+                self._put_off = newest
+                return
         except rules.Refused as refusal:
             if refusal.reason == "other_directory":
                 self._context.send([peer], m.NewDirectory(self._membership.signed))
@@ -218,7 +225,7 @@ class AuditorMachine:
         match request:
             case m.AskStanding():
                 return rules.begin(request.interval, newest, now, self._context.entropy(_TOKEN_BYTES))
-            case m.AskCanarySeals():  # they hide nothing, so they are not counted
+            case m.AskCanarySeals() | m.AskFalseReceipts():  # they open nothing, so they are not counted
                 self._pass_of(request, newest.log)
                 return []
             case m.AskOpening():
@@ -233,6 +240,38 @@ class AuditorMachine:
                 return rules.open_generators(audit, request.announce, participants, request.columns)
             case m.AskCountersignature():
                 return self._countersign(newest.log, request)
+
+    def _check_folds(self, request: m.AuditRequest, entries: list[Entry]) -> bool:
+        """Returns whether that is done. It is for the leader's sake, and binds it to nothing."""
+        fixes_a_set = any(isinstance(entry, SetFixed) for entry in entries)
+        if isinstance(request, m.AskFalseReceipts) or (isinstance(request, m.AskOpening) and fixes_a_set):
+            if self._checks is None:
+                self._checks = [self._check_of(request.announce, each) for each in request.folds]
+            if not self._has_checked():
+                return False
+            if fixes_a_set and not all(each.passes for each in self._checks):
+                raise rules.Refused("false_receipt")
+        return True
+
+    def _check_of(self, announce: m.Announce, folds: m.Folds) -> receipts.FoldCheck:
+        fleet, secrets, seals = self._seals(announce)
+        named = _names(folds.names, fleet)
+        count = len(folds.numbers) / (8 * receipts.FOLD_NUMBERS)
+        if named is None or count not in (1, len(np.unique(receipts.hosts_of(named)))):
+            raise rules.Refused("false_receipt")
+        return receipts.FoldCheck(
+            named,
+            np.frombuffer(folds.numbers, np.int64).reshape(-1, receipts.FOLD_NUMBERS),
+            receipts.draw_key(secrets.blur_key, announce.digest),
+            receipts.draw_weights(secrets.blur_key, announce.digest),
+            Columns.of(len(announce.probes), announce.fanout, fleet.agents),
+            seals.of_host,
+        )
+
+    def _has_checked(self) -> bool:
+        """A few milliseconds' worth. Returns whether that is all."""
+        pieces = chain.from_iterable(each.to_add for each in self._checks or ())
+        return all(rows < _ROWS_AT_ONCE for rows in accumulate(pieces))
 
     def _countersign(self, audit: IntervalLog | None, request: m.AskCountersignature) -> list[Entry]:
         """Whoever asks once there is a countersigned record is given that one."""
@@ -264,14 +303,13 @@ class AuditorMachine:
             raise rules.Refused("other_seals")
 
     def _true_terms(self, record: Record, request: m.AskCountersignature) -> list[int]:
-        """The record's own if receipts bear out both them and its totals, and otherwise `UNCONFIRMED`.
+        """Raises `Refused` unless receipts bear out both the record's terms and its totals.
 
-        Devices then raise the alarm, though the operator keeps their ratios from them. To refuse would let a
-        host stop the market with a false receipt.
+        No host can bring that about, since the leader has had the folds of the same receipts checked.
         """
         asked, of_correction, of_mass = request.made_from, request.receipts, request.mass_receipts
         if not (asked and of_correction and of_mass):
-            return _unconfirmed(record)
+            raise _unconfirmed(record)
         announce, sealed, terms = asked.announce, self._sealed_set(asked), record.ratio_terms
         fleet, secrets, seals = self._seals(announce)
         columns = Columns.of(len(announce.probes), announce.fanout, fleet.agents)
@@ -283,6 +321,7 @@ class AuditorMachine:
         total = np.append(np.array(request.totals, np.int64), -bare[2:])
         named, readers = _names(of_correction.names, fleet), _names(of_correction.readers, fleet)
         holders = _names(of_mass.names, fleet)
+        true_kw = [units / UNITS_PER_KW for units in (total + bare)[:2].tolist()]  # rounded as the leader's
         claimed_kw = np.array([record.total_lo_kw, record.total_hi_kw], np.float64)
         if (
             named is None
@@ -290,9 +329,9 @@ class AuditorMachine:
             or holders is None
             or (record.price_lo, record.price_hi) != tuple(announce.probes[each] for each in asked.columns)
             or len(terms) not in (0, len(needed) + 1)
-            or not (abs((total + bare)[:2] / UNITS_PER_KW - claimed_kw) <= excused_kw(record)).all()
+            or not (abs(claimed_kw - true_kw) <= excused_kw(record)).all()
         ):
-            return _unconfirmed(record)
+            raise _unconfirmed(record)
         correction, checked = (
             total.copy(),
             np.arange(len(needed)) != 2,
@@ -301,14 +340,14 @@ class AuditorMachine:
             correction = np.array(terms[:-1], np.int64) - bare
             correction[2] = terms[2]  # the leader is never told the hidden canary's seals
         key = receipts.draw_key(secrets.blur_key, announce.digest)
-        for of_the_mass, given, rows, claimed, on in (
-            (False, of_correction, named, correction, checked | bool(terms)),
-            (True, of_mass, holders, total - correction, checked),
+        for given, rows, claimed, on in (
+            (of_correction, named, correction, checked | bool(terms)),
+            (of_mass, holders, total - correction, checked),
         ):
-            if not receipts.bear_out(given.sums, given.tops, claimed, needed, rows, key, seals.of_host, on):
-                pads = receipts.pads_by_host(rows, key, needed, seals.of_host)
-                self._receipt_key = m.ReceiptKey(announce.pass_id, key, needed, pads, of_the_mass)
-                return _unconfirmed(record, list(pads))
+            if not receipts.bear_out(
+                given.sums, given.tops, claimed, columns, needed, rows, key, seals.of_host, on
+            ):
+                raise _unconfirmed(record)
         if not terms:
             return terms
         hiding = sum(receipts.hiding(each, seals.of_host) for each in (named, readers))
@@ -329,10 +368,14 @@ class AuditorMachine:
                 key = receipts.draw_key(secrets.blur_key, request.announce.digest)
                 keys = receipts.under_seals(key, seals.on_the_key) * fleet.active
                 digests = self._digests
-                inspection = (digests.seed, digests.each.tobytes()) if digests else ()
+                inspection = (digests.seed, digests.each.tobytes()) if digests else (b"", b"")
+                weights = receipts.draw_weights(secrets.blur_key, request.announce.digest)
                 self._finish(
-                    m.CanarySeals(request.nonce, seals.canary.tobytes(), keys.tobytes(), *inspection)
+                    m.CanarySeals(request.nonce, seals.canary.tobytes(), keys.tobytes(), *inspection, weights)
                 )
+            case m.AskFalseReceipts():
+                hosts = {host for each in self._checks or () for host in each.hosts_at_fault}
+                self._finish(m.FalseReceipts(request.nonce, sorted(hosts)))
             case m.AskOpening():
                 self._finish(
                     m.Opening(request.nonce, self._opening(request), self._sealed_set(request).canary_total)
@@ -341,7 +384,7 @@ class AuditorMachine:
                 self._finish(m.GeneratorSeals(request.nonce, self._generator_seals(request)))
             case m.AskCountersignature():
                 assert audit.record
-                self._finish(m.Countersignature(request.nonce, audit.record, self._receipt_key))
+                self._finish(m.Countersignature(request.nonce, audit.record))
 
     def _add_up(self, request: m.AskAboutSeals) -> bool:
         """A few milliseconds' worth. Returns whether that is all."""
@@ -352,7 +395,7 @@ class AuditorMachine:
 
     def _finish(self, reply: m.AuditReply) -> None:
         self._context.send([self._waiting.popleft().peer], reply)
-        self._receipt_key = None
+        self._checks = self._put_off = None
         if self._waiting:
             self._context.do(ReadLog())
 
@@ -425,17 +468,14 @@ def _participants(request: m.AskOpening | m.AskGeneratorSeals, fleet: Fleet) -> 
 
 def _names(packed: bytes, fleet: Fleet) -> Ints | None:
     named = receipts.unpack_names(packed)
-    is_sound = named is not None and np.isin(receipts.hosts_of(named), fleet.host[fleet.active]).all()
-    return named if is_sound else None
+    if named is None or (hosts := receipts.hosts_of(named)).max(initial=0) >= fleet.hosts:
+        return None
+    return named if fleet.host_sizes[hosts].all() else None
 
 
-def _unconfirmed(record: Record, hosts: Sequence[int] = ()) -> list[int]:
-    log.error(
-        "the totals of interval %d may be forged, unless one of these hosts gave a false receipt",
-        record.interval,
-        extra={"fields": {"hosts": list(hosts[:_MOST_HOSTS_LISTED])}},
-    )
-    return UNCONFIRMED
+def _unconfirmed(record: Record) -> rules.Refused:
+    log.error("the totals of interval %d may be forged, so its record is not countersigned", record.interval)
+    return rules.Refused("unconfirmed")
 
 
 def _parsed(request: m.AskCountersignature) -> Record:

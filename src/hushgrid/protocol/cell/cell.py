@@ -5,7 +5,7 @@ Here hosts have their numbers in the whole fleet. The roster and the pass use th
 
 import logging
 import math
-from collections import Counter, defaultdict, deque
+from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 
@@ -37,7 +37,6 @@ _DIRECTORIES_KEPT = 4
 _ASKED_FOR_DIRECTORY = 8  # hosts at most, since each sends all of it
 _GIVEN_THE_RATIO = 8
 _TROUBLED_LISTED = 20
-_FALSE_RECEIPTS_FORGIVEN = 1  # it may be a flipped bit, and perhaps one of ours
 
 
 class Cell:
@@ -81,10 +80,6 @@ class Cell:
         self._trace: Trace | None = None
         self._complaints: dict[int, m.Complaint] = {}
         """From the latest interval."""
-        self._false_receipts: defaultdict[int, set[int]] = defaultdict(set)
-        """By host: the intervals in which it gave one."""
-        self._barred: set[int] = set()
-        """For that, since each raises the alarm on every device."""
         self._readers_ratio: m.Ratio | None = None
         self._spread_ratio: m.Ratio | None = None
         attendance.begin(orders)
@@ -285,6 +280,11 @@ class Cell:
                 return partial(self._muster, request, is_first)
             case m.Sum():
                 return partial(self._sum, request, self._context.now() + request.begin_in_s)
+            case m.FoldByHost():
+                summing = self._with_a_total(request.pass_id)
+                return lambda: m.Folded(summing.current.folds_by_host(request.weights) if summing else [])
+            case m.SumWithout():
+                return self._sum_without(request)
             case m.TraceChain():
                 hosts = self._lost_records.hosts_ahead() & self._attendance.connected
                 first = self.delivery.orders.next_interval
@@ -373,7 +373,7 @@ class Cell:
 
     def _ready(self, gate: m.CellGate, cell: Fleet) -> set[int]:
         own, ready = cell.own_host, self.delivery.ready(gate.interval, gate.version)
-        return {own[host] for host in ready if host in own and host not in self._barred}
+        return {own[host] for host in ready if host in own}
 
     def _sum(self, request: m.Sum, begin_at: float) -> m.Summed | None:
         if self._context.now() < begin_at:
@@ -392,11 +392,26 @@ class Cell:
                 lambda host: self._attendance.may_be_dialling(numbers[host]),
             )
         self._summing.take_seals(request)
-        self._summing.advance()
-        return self._summing.summed
+        return _advanced(self._summing)
+
+    def _with_a_total(self, pass_id: int) -> CellSumming | None:
+        """None if another leader, or a restart, has come between."""
+        summing = self._summing
+        has_one = summing and summing.summed and isinstance(summing.summed.result, m.CellTotal)
+        return summing if summing and has_one and summing.current.announce.pass_id == pass_id else None
+
+    def _sum_without(self, request: m.SumWithout) -> Callable[[], m.Summed | None]:
+        if (summing := self._with_a_total(request.pass_id)) is None:
+            return lambda: m.Summed("overtaken")
+        own = summing.current.graph.fleet.own_host
+        if numbers := [number for number in request.hosts if number in own]:
+            for number in numbers:
+                log.error("host %d gave a false receipt", number)
+            summing.do_without([own[number] for number in numbers])
+        return partial(_advanced, summing)
 
     def _broadcast(self, request: m.Deliver) -> Waiting:
-        self._note_complaints(request.receipt_key)
+        self._note_complaints()
         self.delivery.spread_directory()  # it may name the key that has signed
         if request.ratios and self._summing and (reader := self._summing.current.announce.reader) is not None:
             self._context.send([Peer("host", reader)] * 2, request.ratios)
@@ -404,9 +419,9 @@ class Cell:
         give_up_at = self._context.now() + request.wait_s
         return Waiting(audience.keys, lambda host: self._owes_a_word(host, audience[host], give_up_at))
 
-    def _note_complaints(self, receipt_key: m.ReceiptKey | None) -> None:
+    def _note_complaints(self) -> None:
         """Against the hosts that lost their place, or whose agents did. A restart clears all but a lie."""
-        self._complaints = dict.fromkeys(self._barred, "false_receipt")
+        self._complaints = {}
         if (roster := self._roster) is None:
             return
         numbers, summing = roster.fleet.host_numbers, self._summing
@@ -417,12 +432,6 @@ class Cell:
             self._complaints[numbers[host]] = why
             if why == "false_power":
                 log.error("host %d could not prove that it bid within its rating", numbers[host])
-        for number in summing.current.false_receipts(receipt_key) if summing else ():
-            log.error("host %d gave a false receipt", number)
-            self._complaints.setdefault(number, "false_receipt")
-            self._false_receipts[number].add(roster.gate.interval)
-            if len(self._false_receipts[number]) > _FALSE_RECEIPTS_FORGIVEN:
-                self._barred.add(number)
 
     def _owes_a_word(self, host: int, standing: Standing, give_up_at: float) -> bool:
         return (
@@ -448,3 +457,8 @@ class Cell:
     @staticmethod
     def _numbers(cell: Fleet, hosts: Iterable[int]) -> frozenset[int]:
         return frozenset(cell.host_numbers[host] for host in hosts)
+
+
+def _advanced(summing: CellSumming) -> m.Summed | None:
+    summing.advance()
+    return summing.summed

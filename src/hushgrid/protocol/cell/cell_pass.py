@@ -15,7 +15,7 @@ from hushgrid.consensus.inspection import Inspection, encrypted_bytes
 from hushgrid.consensus.masks import SECRET_ROUNDS
 from hushgrid.consensus.open_rounds import gossip_rounds
 from hushgrid.consensus.proof import KEY_BYTES, OPENING_BYTES, TRIALS, Challenge
-from hushgrid.consensus.receipts import REPAIRED, Halves, names
+from hushgrid.consensus.receipts import REPAIRED, names, width
 from hushgrid.consensus.recovery import Fact, Recovery, Reports
 from hushgrid.consensus.repair import Repair
 from hushgrid.consensus.roll_call import Roll, call_roll
@@ -59,8 +59,8 @@ class CellPass:
         self._asked: dict[int, list[Index]] = {}
         self.keys: Ints | None = None
         """For receipts, by agent."""
-        self._receipts = ReceiptBook(self._columns.checksum)
-        self._gave_no_receipt: set[int] = set()
+        self._receipts = ReceiptBook(self._columns)
+        self._without_true_receipts: set[int] = set()
         self._steps = 0
         self._readers_word: m.SignedRatio | None = None
         self._withholding: set[int] = set()
@@ -86,17 +86,13 @@ class CellPass:
 
     @property
     def offenders(self) -> dict[int, Complaint]:
-        """The hosts that gave a row with no receipt, or that a repair has named."""
-        named: dict[int, Complaint] = dict.fromkeys(self._gave_no_receipt, "false_receipt")
+        """The hosts that gave a row with no receipt or a false one, or that a repair has named."""
+        named: dict[int, Complaint] = dict.fromkeys(self._without_true_receipts, "false_receipt")
         if self.repair is None:
             return named
         named |= dict.fromkeys(self.repair.disputants(), "disputed_a_sum")
         named |= dict.fromkeys(self.repair.guilty, "spoiled_the_total")
         return named | dict.fromkeys(self.repair.unproven, "false_power")
-
-    def false_receipts(self, key: m.ReceiptKey | None) -> list[int]:
-        """The hosts, by their numbers in the whole fleet, that spoiled the receipts."""
-        return self._receipts.at_fault(key) if key and key.pass_id == self.announce.pass_id else []
 
     # Announce, and Present.
 
@@ -232,13 +228,13 @@ class CellPass:
             self._hand_in_the_decrypted(self.inspection.decrypted)
         return self._roll.present & ~self._reports.alive
 
-    def _hand_in_the_decrypted(self, inputs: dict[int, tuple[Ints, Halves]]) -> None:
+    def _hand_in_the_decrypted(self, inputs: dict[int, tuple[Ints, Ints]]) -> None:
         for host in self._present_hosts():
             if own := [agent for agent in self._fleet.agents_of(host).tolist() if agent in inputs]:
                 rows, receipts = map(np.array, zip(*map(inputs.pop, own), strict=True))
                 self._hand_in(host, Fact.OWN_INPUT, np.array(own, np.int32), rows, receipts)
 
-    def _hand_in(self, host: int, fact: Fact, about: Index, rows: Ints, receipts: Halves) -> None:
+    def _hand_in(self, host: int, fact: Fact, about: Index, rows: Ints, receipts: Ints) -> None:
         self.recovery.hand_in(fact, about, rows)
         named = names(self._fleet.host_numbers[host], fact, self._positions(fact)[about])
         self._receipts.enter(fact, host, self._steps, about, named, rows, receipts)
@@ -366,13 +362,25 @@ class CellPass:
         about = np.array([host], np.int32)
         self._receipts.enter(REPAIRED, host, self._steps, about, named, row[None], receipt)
 
-    def _receipts_in(self, given: memoryview | None, host: int, rows: int) -> Halves:
+    def _receipts_in(self, given: memoryview | None, host: int, rows: int) -> Ints:
         """A reply without them does not count, or the operator could say that it had had none."""
         try:
-            return view(given or b"", np.uint32, rows, self._columns.checksum)
+            return view(given or b"", np.int64, rows, width(self._columns))
         except m.Malformed:
-            self._gave_no_receipt.add(host)
+            self._without_true_receipts.add(host)
             raise
+
+    def folds_by_host(self, weights: bytes) -> list[m.Folds]:
+        return self._receipts.folds_by_host(weights)
+
+    def take_back(self, hosts: list[int]) -> None:
+        """Their receipts are false, so they count as silent, just as if they had given none."""
+        self._without_true_receipts.update(hosts)
+        self.recovery.take_back(np.isin(self._fleet.host, hosts))
+        for host in hosts:
+            self.exchange.lose(host, "false_receipt")
+            if self.repair:
+                self.repair.take_back(host)
 
     def _key_for(self, host: int) -> int | None:
         return None if self.keys is None else int(self.keys[self._fleet.agents_of(host)[0]])

@@ -85,6 +85,15 @@ class CellSumming:
                 return
             self._WORK[self.phase.now](self)
 
+    def do_without(self, hosts: list[int]) -> None:
+        """Once it has a total. A repair finds another, which has no row of theirs."""
+        assert self.canary_seals is not None
+        self.summed = None
+        self.current.take_back(hosts)
+        if not self.current.repair:
+            self.current.begin_repair(self.canary_seals)
+        self.phase.enter(CellPhase.REPAIRING)
+
     def _call_the_roll(self) -> None:
         """Nothing has been revealed yet, so the pass may be dropped here."""
         roster, graph = self._roster, self.current.graph

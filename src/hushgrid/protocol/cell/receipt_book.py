@@ -5,7 +5,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hushgrid.consensus.receipts import REPAIRED, Halves, are_true, as_counted, hosts_of, pack_names
+from hushgrid.consensus import field
+from hushgrid.consensus.certificate import Columns
+from hushgrid.consensus.receipts import REPAIRED, as_counted, fold, hosts_of, pack_names, width
 from hushgrid.market.units import Index, Ints
 from hushgrid.protocol import messages as m
 
@@ -17,11 +19,11 @@ class _Given(NamedTuple):
     """Its agent or edge."""
     names: Ints
     rows: Ints
-    receipts: Halves
+    receipts: Ints
 
 
 class ReceiptBook:
-    def __init__(self, columns: int) -> None:
+    def __init__(self, columns: Columns) -> None:
         self._columns = columns
         self._given: dict[tuple[int, int, int], _Given] = {}
         """By kind, host and step."""
@@ -36,10 +38,10 @@ class ReceiptBook:
         about: Index,
         names: Ints,
         rows: Ints,
-        receipts: Halves,
+        receipts: Ints,
     ) -> None:
         """Only a host's newest row in a repair counts."""
-        entry = _Given(about, names, rows[:, : self._columns], receipts)
+        entry = _Given(about, names, rows[:, : self._columns.checksum], receipts)
         self._given[kind, host, 0 if kind == REPAIRED else step] = entry
 
     def summed(
@@ -50,30 +52,31 @@ class ReceiptBook:
         given = self._as_counted(counted)
         return m.SummedReceipts(
             names=pack_names(given.names),
-            sums=given.receipts.sum(axis=0, dtype=np.uint32).tobytes(),
+            sums=field.added(given.receipts).tobytes(),
             tops=(given.rows >> 32).sum(axis=0).tobytes(),
             readers=pack_names(np.array(readers, np.int64)),
         )
 
-    def at_fault(self, key: m.ReceiptKey) -> list[int]:
-        """The hosts whose receipts the `key` shows to be false."""
-        if any(column >= self._columns for column in key.columns):
-            return []
-        given = self._as_counted(self._counted.get(key.of_the_mass, {}))
-        order = hosts_of(given.names).argsort()
-        hosts = hosts_of(given.names)[order]
-        receipts, rows = given.receipts[:, key.columns][order], given.rows[:, key.columns][order]
-        found = []
-        for host, pads in sorted(key.pads.items()):
-            own = slice(*np.searchsorted(hosts, [host, host + 1]))
-            can_check = len(rows[own]) and len(pads) == rows[0].nbytes
-            if can_check and not are_true(receipts[own], rows[own], key.key, m.view(pads, np.int64)):
-                found.append(host)
-        return found
+    def folds_by_host(self, weights: bytes) -> list[m.Folds]:
+        """Of the rows that were last summed."""
+        folds = []
+        for given in map(self._as_counted, self._counted.values()):
+            if len(given.names):
+                order = given.names.argsort()
+                firsts = np.unique(hosts_of(given.names[order]), return_index=True)[1]
+                totals, tops = (
+                    np.add.reduceat(each[order], firsts) for each in (given.rows, given.rows >> 32)
+                )
+                sums = field.added_in_runs(given.receipts[order], firsts)
+                numbers = fold(self._columns, weights, totals, tops, sums)
+                folds.append(m.Folds(pack_names(given.names), numbers.tobytes()))
+        return folds
 
     def _as_counted(self, counted: Mapping[int, Index]) -> _Given:
-        none = np.empty((0, self._columns), np.int64)
-        parts = [_Given(np.empty(0, np.int32), none[:, 0], none, none.astype(np.uint32))]
+        rows, receipts = (
+            np.empty((0, each), np.int64) for each in (self._columns.checksum, width(self._columns))
+        )
+        parts = [_Given(np.empty(0, np.int32), rows[:, 0], rows, receipts)]
         for kind, wanted in counted.items():
             if of_kind := [each for key, each in self._given.items() if key[0] == kind and len(wanted)]:
                 given = _joined(of_kind)

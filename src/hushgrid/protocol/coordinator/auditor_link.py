@@ -34,6 +34,8 @@ _ADVICE: dict[m.AuditRefusalReason, str] = {
     "old_outlook": "the ledger lacked its newest outlooks, and it will serve the next gate",
     "miscounted": "its sums of seals differ from one working to the next; have its memory tested",
     "other_seals": "its openings were damaged on their way, or here; test both machines' memory",
+    "false_receipt": "a host has given a false receipt, and the pass is being summed without it",
+    "unconfirmed": "receipts don't bear out this coordinator's totals; check its software and memory",
     "interval_is_over": "its log is at a later interval than the ledger",
 }
 

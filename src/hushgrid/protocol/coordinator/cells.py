@@ -174,18 +174,12 @@ class Cells:
         newest: bool,
         wait_s: float,
         ratios: dict[int, m.CellRatios],
-        receipt_key: m.ReceiptKey | None,
     ) -> None:
         signed = [sign_record(record, self._resources.number, self._membership)]
         greeted = {cell: audience.get(self._links[runner], 0) for cell, runner in self.runners.items()}
         requests = {
             cell: m.Deliver(signed, newest, greeted[cell], wait_s, ratios.get(cell)) for cell in greeted
         }
-        if receipt_key:
-            for cell, request in requests.items():
-                hosts = receipt_key.pads.keys() & self._membership.fleet.cell(cell).host_numbers
-                own = replace(receipt_key, pads={host: receipt_key.pads[host] for host in hosts})
-                requests[cell] = replace(request, receipt_key=own)
         self.ask(requests)
 
     # What they have said.

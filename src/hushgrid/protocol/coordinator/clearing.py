@@ -60,7 +60,8 @@ class Clearing:
         resources.searches.clear()
         resources.searches[gate.interval] = self._search
         self.summing = Summing(resources, cells, gate, self._search)
-        self.receipt_key: m.ReceiptKey | None = None
+        self._refused_totals: SealedTotals | None = None
+        """For a false receipt, until they are summed again."""
         self._token: bytes | None = None
         self._resumed: set[int] = set()
         """The passes that it has read back. Each gets one try."""
@@ -114,7 +115,7 @@ class Clearing:
         if reading.error and self._exact_pass:
             return ClearingPhase.CONSULTING  # nothing else can serve, so try until the deadline
         sealed = None if reading.error else SealedTotals.from_bytes(reading.result())
-        if sealed and self._can_resume(sealed.announce):
+        if sealed and sealed.folds and self._can_resume(sealed.announce):
             self._sealed = sealed
             self._resumed.add(sealed.announce.pass_id)
             self.summing.passes = max(self.summing.passes, sealed.announce.number)
@@ -126,7 +127,8 @@ class Clearing:
         return ClearingPhase.SUMMING
 
     def _sum(self) -> Work[ClearingPhase]:
-        if (sealed := (yield from self.summing.run(self._standing))) is None:
+        refused, self._refused_totals = self._refused_totals, None
+        if (sealed := (yield from self.summing.run(self._standing, refused))) is None:
             return self._decide(Verdict(self.summing.reason))
         took_part, previous = self._resources.took_part, self.gate.previous
         for pass_id in [each for each in took_part if not previous or each != previous.pass_id]:
@@ -187,7 +189,6 @@ class Clearing:
             return self._decide(Verdict("no_certificate"))
         request = unsealing.ask_to_countersign(self._context.nonce(), record, seals.each)
         countersigned = yield from self._auditor.answer(request, m.Countersignature)
-        self.receipt_key = countersigned.receipt_key
         return self._conclude(countersigned.record)
 
     _WORK: ClassVar[dict[ClearingPhase, Callable[["Clearing"], Work[ClearingPhase]]]] = {
@@ -227,7 +228,10 @@ class Clearing:
         log.warning("the auditor refused a request in interval %d: %s", self.gate.interval, reason)
         if reason in _ANOTHER_LEADERS_DOING and self.phase.after(ClearingPhase.SUMMING):
             return self._end_pass("overtaken")
-        if reason == "other_seals":
+        if reason == "false_receipt" and self.phase.now is ClearingPhase.OPENING:
+            self._refused_totals = self._sealed
+            return ClearingPhase.SUMMING
+        if reason in ("other_seals", "unconfirmed"):  # the saved totals may be undamaged
             return self._end_pass("failed_certificate")
         if reason == "old_outlook":  # the ledger never got the newer ones, so this record brings them
             return self._decide(Verdict("auditor_refused", outlooks=self._standing.outlooks))

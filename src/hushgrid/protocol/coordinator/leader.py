@@ -243,7 +243,6 @@ class Leader:
             newest=until_gate_s >= -self._timetable.deadline_s,
             wait_s=min(self._resources.tuning.delivery_s, until_gate_s),
             ratios=ratios if record.status == "fresh" else {},
-            receipt_key=self._clearing.receipt_key,
         )
         fields = {name: getattr(record, name) for name in ("interval", "status", "reason", "price", "passes")}
         log.info("committed", extra={"fields": fields})

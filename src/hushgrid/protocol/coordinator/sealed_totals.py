@@ -10,16 +10,17 @@ from typing import Self
 import msgspec
 import numpy as np
 
+from hushgrid.consensus import field
 from hushgrid.consensus.certificate import Columns, Totals, public_terms, signed
 from hushgrid.consensus.checksum import checksum_of_first, checksums
 from hushgrid.consensus.ratio import bracketing
-from hushgrid.consensus.receipts import pack_names, unpack_names
+from hushgrid.consensus.receipts import fold, pack_names, shown, unpack_names
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.bracket import Bracket
 from hushgrid.market.controls import AtGate
 from hushgrid.market.search import Window
 from hushgrid.market.units import MAX_AGENT_KW, UNITS_PER_KW, Ints
-from hushgrid.protocol.messages import Announce, CellTotal, Source, SummedReceipts, view
+from hushgrid.protocol.messages import Announce, CellTotal, Folds, Source, SummedReceipts, view
 from hushgrid.protocol.record import pack_flags
 
 _DIGEST_BYTES = 32
@@ -54,10 +55,18 @@ class SealedTotals(msgspec.Struct, frozen=True):
     """The window has the price only with this grid connection's bid."""
     took_part_before: dict[int, bytes] = {}
     """By its pass id, the participants of the previous record, if the leader knew them."""
+    folds: list[Folds] = []
+    """Of both sums of receipts. An earlier release left none."""
 
     @classmethod
     def of(
-        cls, fleet: Fleet, announce: Announce, window: Window, cells: dict[int, CellTotal], canary_seals: Ints
+        cls,
+        fleet: Fleet,
+        announce: Announce,
+        window: Window,
+        cells: dict[int, CellTotal],
+        canary_seals: Ints,
+        weights: bytes,
     ) -> Self | None:
         """The sum of the cells' totals. None if it has too few homes to be opened."""
         participants = np.zeros(fleet.agents, np.bool_)
@@ -76,6 +85,13 @@ class SealedTotals(msgspec.Struct, frozen=True):
             in_cell = np.isin(generators, fleet.cell(cell).generator_numbers)
             rows[in_cell] = view(each.generators, np.int64, int(in_cell.sum()), columns.probes)
         has_ratio = any(each.has_ratio for each in totals)
+        of_correction, of_mass = (
+            _together([each.receipts for each in totals]),
+            _together([each.mass_receipts for each in totals]),
+        )
+        as_handed_in = correction.copy()
+        as_handed_in[columns.first_canary : columns.sealed] += canary_seals[participants].sum()
+        both = (of_correction, as_handed_in), (of_mass, total - correction)
         return cls(
             announce=announce,
             window=window,
@@ -88,8 +104,9 @@ class SealedTotals(msgspec.Struct, frozen=True):
             ratio_terms=public_terms(columns, announce.pass_id, agents, correction) if has_ratio else [],
             generators=rows.tobytes(),
             generator_ratings_kw=np.minimum(fleet.rating_of(generators), MAX_AGENT_KW).tolist(),
-            receipts=_together([each.receipts for each in totals]),
-            mass_receipts=_together([each.mass_receipts for each in totals]),
+            receipts=of_correction,
+            mass_receipts=of_mass,
+            folds=[_fold(columns, weights, summed, rows) for summed, rows in both if summed],
             checksum=signed(
                 int(checksum_of_first(columns.probes, total[:-1]))
                 + sum(each.generators_checksum for each in totals)
@@ -132,7 +149,13 @@ class SealedTotals(msgspec.Struct, frozen=True):
     def receipts_for(self, bracket: Bracket, agents: int) -> list[SummedReceipts | None]:
         """For the correction, and for the readers' mass."""
         needed = self._needed(bracket, agents)[:-1]
-        return [each and _on_columns(each, needed) for each in (self.receipts, self.mass_receipts)]
+        columns, total = (
+            Columns.of(len(self.at_probes), self.announce.fanout, agents),
+            np.array(self.at_probes),
+        )
+        correction = np.array(self.ratio_terms[: columns.probes] or total)
+        both = (self.receipts, correction), (self.mass_receipts, total - correction)
+        return [each and _as_shown(columns, needed, each, at_probes) for each, at_probes in both]
 
     def _needed(self, bracket: Bracket, agents: int) -> list[int]:
         columns = Columns.of(len(self.at_probes), self.announce.fanout, agents)
@@ -140,9 +163,18 @@ class SealedTotals(msgspec.Struct, frozen=True):
         return needed or []
 
 
-def _on_columns(receipts: SummedReceipts, columns: list[int]) -> SummedReceipts:
-    sums, tops = view(receipts.sums, np.uint32), view(receipts.tops, np.int64)
-    return msgspec.structs.replace(receipts, sums=sums[columns].tobytes(), tops=tops[columns].tobytes())
+def _fold(columns: Columns, weights: bytes, receipts: SummedReceipts, total: Ints) -> Folds:
+    """From the very numbers that the auditor will be shown, so that those pass if this does."""
+    sums, tops = view(receipts.sums, np.int64), view(receipts.tops, np.int64)
+    return Folds(receipts.names, fold(columns, weights, total[: columns.checksum], tops, sums).tobytes())
+
+
+def _as_shown(
+    columns: Columns, needed: list[int], receipts: SummedReceipts, at_probes: Ints
+) -> SummedReceipts:
+    sums, tops = view(receipts.sums, np.int64), view(receipts.tops, np.int64)
+    sums = shown(columns, needed, at_probes, tops, sums)
+    return msgspec.structs.replace(receipts, sums=sums.tobytes(), tops=tops[needed].tobytes())
 
 
 def _together(cells: list[SummedReceipts | None]) -> SummedReceipts | None:
@@ -154,7 +186,7 @@ def _together(cells: list[SummedReceipts | None]) -> SummedReceipts | None:
             return None
         names.append(named)
         readers.append(reader)
-        sums.append(view(each.sums, np.uint32))
+        sums.append(view(each.sums, np.int64))
         tops.append(view(each.tops, np.int64))
-    together = np.sum(sums, axis=0, dtype=np.uint32).tobytes(), np.sum(tops, axis=0).tobytes()
+    together = field.added(np.array(sums)).tobytes(), np.sum(tops, axis=0).tobytes()
     return SummedReceipts(pack_names(np.concatenate(names)), *together, pack_names(np.concatenate(readers)))

@@ -13,7 +13,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from hushgrid.consensus.open_rounds import USUAL_FANOUT
-from hushgrid.consensus.proof import seed_for
+from hushgrid.consensus.proof import is_inspected, seed_for
 from hushgrid.consensus.roll_call import MAY_SIT_OUT, MAY_SIT_OUT_AT_LAST
 from hushgrid.fleet.graph import to_bitmap
 from hushgrid.market.search import Search
@@ -53,6 +53,9 @@ class Summing:
         """Of the pass that is running, or has yet to be ended."""
         self._summed: dict[int, m.Summed] = {}
         """By cell, of that pass."""
+        self._canary_seals: Ints = np.empty(0, np.int64)
+        self._weights = b""
+        """Both are the auditor's, for that pass."""
         self._ended: Counter[Outcome] = Counter()
         """This leader's earlier passes. They decide how the next is run."""
         self._earlier_rounds = 0
@@ -86,7 +89,12 @@ class Summing:
         ratios = dict(total.ratio for total in self._totals().values() if total.ratio)
         return {self._fleet.cell_of(announce.reader): m.CellRatios(announce.pass_id, ratios)}
 
-    def run(self, standing: m.AuditStanding) -> Work[SealedTotals | None]:
+    def run(self, standing: m.AuditStanding, refused: SealedTotals | None) -> Work[SealedTotals | None]:
+        """`refused` are totals that the auditor would not open, for a false receipt."""
+        if refused:
+            if isinstance(result := (yield from self._do_without_false_receipts(refused)), SealedTotals):
+                return result
+            self.end_pass(result)
         self.passes = max([self.passes, *(each.pass_number for each in standing.openings)])
         if standing.left_out:
             late = self._fleet.homes & among(self._fleet.agent_numbers, unpack_agents(standing.left_out))
@@ -226,12 +234,33 @@ class Summing:
         self._cells.ask(
             {cell: self._sum_for(cell, announce, began_at, seals, given.seed) for cell in self._cells.asked}
         )
+        self._canary_seals, self._weights = seals[0], given.weights
         yield from self._await_totals(inspected=bool(given.seed))
         if failure := self._failure() or self._failure_of_the_sum():
             return failure
         self._invited, self._took_s = ready, self._context.now() - began_at
-        sealed = SealedTotals.of(self._fleet, announce, self._search.window, self._totals(), seals[0])
-        if sealed and sealed.is_damaged():
+        return self._sealed(announce)
+
+    def _do_without_false_receipts(self, refused: SealedTotals) -> Work[SealedTotals | Outcome]:
+        """The auditor names their hosts, whose cells repair the same pass. So one home can't cost another."""
+        announce, cells = refused.announce, self._cells
+        if self._announce != announce:
+            return "overtaken"  # the cells no longer have it
+        cells.ask(dict.fromkeys(self._totals(), m.FoldByHost(announce.pass_id, self._weights)))
+        yield from until(cells.have_replied)
+        folds = [each for reply in cells.replies(m.Folded).values() for each in reply.folds]
+        request = m.AskFalseReceipts(self._context.nonce(), announce.interval, announce, folds)
+        named = yield from self._resources.auditor.answer(request, m.FalseReceipts)
+        cells.ask(dict.fromkeys(cells.asked, m.SumWithout(announce.pass_id, named.hosts)))
+        yield from self._await_totals(inspected=is_inspected(self._fleet))
+        result = self._failure() or self._failure_of_the_sum() or self._sealed(announce)
+        is_as_before = isinstance(result, SealedTotals) and result.folds == refused.folds
+        return "failed_certificate" if is_as_before else result
+
+    def _sealed(self, announce: m.Announce) -> SealedTotals | Outcome:
+        window, totals = self._search.window, self._totals()
+        sealed = SealedTotals.of(self._fleet, announce, window, totals, self._canary_seals, self._weights)
+        if sealed and (sealed.is_damaged() or len(sealed.folds) < 2):
             return "failed_certificate"
         return sealed or "too_few_homes"
 

@@ -45,6 +45,8 @@ class Unsealing:
         """While the next pass `may_gossip`, a tree's pass is only opened blurred, to place its window."""
         self.sealed = sealed
         self._only_blurred = may_gossip and not sealed.announce.fanout
+        self._folds = sealed.folds
+        """They go with the first request."""
         self._fleet = fleet
         self._participants = unpack_flags(sealed.participants, fleet.agents)
         self._gossiped = sealed.gossiped
@@ -77,8 +79,9 @@ class Unsealing:
             return None
         announce = self.sealed.announce
         column = announce.probes.index(opening.price)
+        folds, self._folds = self._folds, []
         self._asked = m.AskOpening(
-            nonce, announce.interval, announce, self.sealed.participants, column, opening.exact
+            nonce, announce.interval, announce, self.sealed.participants, column, opening.exact, folds
         )
         return self._asked
 

@@ -76,7 +76,8 @@ class DevicePass:
         self._setting = Setting(context, membership, announce, fleet, wiring, columns, self.alive)
         self._frozen = context.save(FreezeBids(announce.interval, wiring.agent_numbers, read_by))
         self._noted = context.save(NotePass(announce, wiring.agent_numbers, fleet))
-        masks = Masks(context.entropy(KEY_BYTES), with_checksum=True)
+        self._own_key = context.entropy(KEY_BYTES)
+        masks = Masks(self._own_key, with_checksum=True)
         self._secret = SecretRounds(wiring, columns.secret, masks, columns.canaries + 1)
         self._proofs = proofs = Proofs(self._setting, self._secret) if is_inspected(fleet) else None
         keys_for = proofs.keys_for if proofs else None
@@ -139,7 +140,7 @@ class DevicePass:
         own = sealed[self.wiring.generator]
         own_checksums = checksum_of_first(len(probes), own)
         self._generator_rows = np.column_stack([own[:, : len(probes)], own_checksums])
-        self._receipts = Receipts(seals, agents[0], columns)
+        self._receipts = Receipts(seals, agents[0], columns, self._own_key)
         self._secret.start(sealed)
         return self._enter(DevicePhase.SENDING_SECRETS)
 

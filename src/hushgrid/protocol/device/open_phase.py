@@ -5,7 +5,7 @@ import numpy as np
 from hushgrid.consensus.certificate import Columns
 from hushgrid.consensus.cover import covered
 from hushgrid.consensus.open_rounds import Gossip, OpenRounds, Tree
-from hushgrid.consensus.receipts import REPAIRED, Halves, Receipts
+from hushgrid.consensus.receipts import REPAIRED, Receipts
 from hushgrid.consensus.recovery import Fact
 from hushgrid.consensus.recovery_reply import RecoveryReplies
 from hushgrid.consensus.rows import Rows
@@ -102,7 +102,7 @@ class OpenPhase:
         place = np.flatnonzero(self._wiring.agents == self.roll.reader).astype(np.int32)
         return self._receipts.padded(Fact.MASS, place, self.rounds.mass[place])
 
-    def own_inputs(self, key: int) -> tuple[Ints, Halves]:
+    def own_inputs(self, key: int) -> tuple[Ints, Ints]:
         """As a recovery would be handed them, with their receipts."""
         places = np.arange(len(self.masked_inputs), dtype=np.int32)
         rows = self._receipts.padded(Fact.OWN_INPUT, places, self.masked_inputs)

@@ -23,7 +23,7 @@ from hushgrid.market.units import Flags, among
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.device.open_phase import OpenPhase
 from hushgrid.protocol.device.record_check import own_prices
-from hushgrid.protocol.record import UNCONFIRMED, Record
+from hushgrid.protocol.record import Record
 from hushgrid.protocol.signing import is_ratio_of, sign_ratio
 from hushgrid.protocol.step import Context
 from hushgrid.protocol.world import Membership
@@ -83,7 +83,7 @@ class OwnRatio:
 
     def spread(self, record: Record) -> None:
         """The reader's host begins, once the record has named the two prices."""
-        needed = self._needed(record) if record.takes_a_ratio else None
+        needed = self._needed(record) if record.ratio_terms else None
         if needed and len(self._to_spread) and self._setting.alive.any() and not self.has_come:
             self._pass_on(self._sign(self._to_spread[0, needed].tolist()))
 
@@ -97,7 +97,7 @@ class OwnRatio:
         agents = self._setting.wiring.agent_numbers
         rows = np.flatnonzero(self._setting.alive & ~among(agents, record.left_out))
         price = np.full(len(agents), np.nan)
-        differs = np.full(len(agents), record.ratio_terms == UNCONFIRMED)
+        differs = np.zeros(len(agents), np.bool_)
         needed = self._needed(record)
         if self.has_come and needed and record.bracket and len(record.ratio_terms) == len(needed):
             ratios = np.array([self._signed.columns], np.int64) if self._signed else self._mass[:, needed]

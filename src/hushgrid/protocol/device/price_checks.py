@@ -12,7 +12,7 @@ import numpy as np
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.device.jobs import SaveOwnPrices
 from hushgrid.protocol.device.own_ratio import OwnRatio
-from hushgrid.protocol.record import UNCONFIRMED, Record
+from hushgrid.protocol.record import Record
 from hushgrid.protocol.step import Context
 
 log = logging.getLogger(__name__)
@@ -45,7 +45,7 @@ class PriceChecks:
         if self.ratio and self.ratio.pass_id == record.pass_id:
             self.ratio.spread(record)
             self._pending = record, self.ratio
-            self._give_up_at = self._context.now() + self._wait_s * record.takes_a_ratio
+            self._give_up_at = self._context.now() + self._wait_s * bool(record.ratio_terms)
         self.ratio = None
 
     def tick(self) -> None:
@@ -61,10 +61,11 @@ class PriceChecks:
             prices.interval, len(prices.agent) - differing - unknown, differing, unknown
         )
         if differing:
-            what = f"are not those that {differing} agents worked out"
-            if record.ratio_terms == UNCONFIRMED:
-                what = "have not been confirmed by the auditor"
-            log.error("the totals of interval %d %s", prices.interval, what)
+            log.error(
+                "the totals of interval %d are not those that %d agents worked out",
+                prices.interval,
+                differing,
+            )
             self.to_tell = self._newest
             self._raise_alarm()
         elif unknown:

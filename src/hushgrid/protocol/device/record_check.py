@@ -2,11 +2,10 @@
 
 1. Has the auditor countersigned it, and does it agree with itself and with the ladder that the device bid on?
    If not, the device *holds*. See `protocol.contradiction`.
-2. Has the auditor confirmed its totals, and do they agree with the device's own ratio? If not, the device
-   *acts, and raises an alarm*. It can't tell a false record from a lying neighbour, and one lying home must
-   not be able to halt the fleet.
+2. Do its totals agree with the device's own ratio? If not, the device *acts, and raises an alarm*. It can't
+   tell a false record from a lying neighbour, and one lying home must not be able to halt the fleet.
 
-These catch bugs, and show forged totals. They don't stop an operator from moving the price.
+The auditor countersigns only totals that `consensus.receipts` bear out. The second check catches bugs.
 """
 
 import numpy as np

@@ -49,6 +49,11 @@ AUDITORS = [Peer("auditor", 0), Peer("auditor", 1)]
 GATE_AT = EPOCH + 1.0
 
 
+def take_any_totals(auditor: object) -> None:
+    """As if the operator had a member's key, and so could make receipts. The rules must hold anyway."""
+    vars(auditor)["_true_terms"] = lambda record, _: record.ratio_terms
+
+
 class Game:
     def __init__(self, fleet: Fleet, bids: Bids, colluding: Flags, seed: int, period_s: float | None) -> None:
         self.fleet = fleet
@@ -85,7 +90,10 @@ class Game:
         membership = self._memberships[peer]
         if peer.role == "auditor":
             keys, log, recall = FixedAuditorKeys(), self.audit_log, Recall(world, kept_for_s=running_for_s)
-            self._nodes[peer] = Auditor(world, membership, keys, self._timetable, log, recall=recall)
+            self._nodes[peer] = auditor = Auditor(
+                world, membership, keys, self._timetable, log, recall=recall
+            )
+            take_any_totals(auditor._machine)
             return
         journal = VirtualJournal(self._disks[peer], world.now, _no_crash)
         equipment = VirtualEquipment(peer.number, lambda _: self.truth.bids, SharedLedger(), [], _no_crash)
