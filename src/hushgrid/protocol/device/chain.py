@@ -58,10 +58,11 @@ class Chain:
     def next_interval(self) -> int:
         return self.head.interval + 1 if self.head else 0
 
-    def start_from(self, signed: SignedRecord | None) -> None:
+    def start_from(self, signed: SignedRecord | None, acted_through: int = -1) -> None:
+        """The head may go back, but what the devices were given stays given."""
         self._signed_head, self.has_followed = signed, False
         self.head = parse_record(signed.body) if signed else None
-        self._told_through = self.next_interval - 1
+        self._told_through = max(self._told_through, self.next_interval - 1, acted_through)
 
     def head_is_genuine(self) -> bool:
         """A new directory may have revoked the key that signed it."""
@@ -160,7 +161,8 @@ class Chain:
         allowed_s = self._timetable.deadline_s + timeouts.RECORD_SLACK_S
         overdue = self._timetable.interval_at(at - allowed_s)
         if overdue is None:
-            overdue = self.next_interval - 1 + int((self._context.now() - self._waiting_since) // allowed_s)
+            waits = int((self._context.now() - self._waiting_since) // allowed_s)
+            overdue = max(self.next_interval - 1, self._told_through) + waits
         if self._timetable.intervals is not None:
             overdue = min(overdue, self._timetable.intervals - 1)
         return overdue

@@ -51,7 +51,7 @@ class Device:
         self._chain = Chain(
             self._context, membership, timetable, self.clock, recovered.granted, recovered.holds_an_old_chains
         )
-        self._chain.start_from(recovered.head)
+        self._chain.start_from(recovered.head, recovered.acted_through)
         self._last_commit: tuple[Peer, int, int, bool, list[m.SignedRecord]] | None = None
         self._commit_at = -math.inf
         self._is_behind = False

@@ -23,6 +23,8 @@ class Recovered(NamedTuple):
     granted: Claim | None = None
     holds_an_old_chains: bool = False
     """Its devices have setpoints that must be held even before the first gate."""
+    acted_through: int = -1
+    """The newest interval whose record its devices acted on. That record may have been set aside since."""
 
 
 class FrozenBids(NamedTuple):

@@ -22,6 +22,7 @@ After construction every method runs on the worker thread, in the order submitte
   `last_told`. If that is not known for certain, and the journal lacks a gate before that start, devices have
   nothing to hold until the leader has brought the host up to date.
 - A full disk keeps a host out of new passes, but not from acting on one it was part of.
+- A record that a directory withdraws is set aside. Its devices hold what they have, and never go back.
 - An entry that is damaged is set aside, and the host carries on as if it had never been saved.
 """
 
@@ -212,6 +213,7 @@ class Store:
         self._journal.prepare()
         self._stop_delivering()
         self._last = self._unfinished = self._held = None
+        acted_through = -1
         self._lines.clear()
         head = self._newest_record()
         self._head = head[0] if head else None
@@ -224,7 +226,10 @@ class Store:
                 if data is None:
                     self._note_lines(self._judge(record))
             if data is not None:
-                self._last = Setpoints.from_bytes(data).remembering(self._last)
+                setpoints = Setpoints.from_bytes(data)
+                self._last = setpoints.remembering(self._last)
+                if not len(setpoints.agent) or not np.isnan(setpoints.acted_at).all():
+                    acted_through = interval
         self._held = self._saved_hold()
         self._read_on_from(max(head[0].interval if head else -1, self._last.interval if self._last else -1))
         if head and (self._last is None or self._last.interval < head[0].interval):
@@ -244,7 +249,7 @@ class Store:
         passes = [noted.announce for noted in next(filter(None, reversed(recent)), list[NotedPass]())]
         granted = self._newest_grant()
         self._journal.prepare()  # again, since setting an entry aside uses up its drafts
-        return Recovered(head[1] if head else None, passes, granted)
+        return Recovered(head[1] if head else None, passes, granted, acted_through=acted_through)
 
     def _with_no_device(self, judged: Judged) -> Index:
         """They have no setpoint to show that they acted. Other hosts' agents are among them."""
@@ -433,6 +438,7 @@ class Store:
             )
         if self._dealt_with(record):
             self._save("record", record.interval, entry)
+            self._deliver_again(job, judged)
         elif self._is_in_time(job.fresh_until):
             self._save("record", record.interval, entry)
             self._apply(job, judged)
@@ -583,6 +589,15 @@ class Store:
         if last is None or (self._unfinished and self._unfinished.hash == record.hash):
             return False
         return record.interval < last.interval or record.hash == last.hash
+
+    def _deliver_again(self, job: FollowRecord, judged: Judged) -> None:
+        """If it still stands. While the record was missing, its setpoints may have been marked stale."""
+        stands = job.newest and not job.superseded and self._is_in_time(job.fresh_until)
+        if not stands or judged.fault or self._told or self._held:
+            return
+        data = self._load("setpoints", job.record.interval)
+        if data and (setpoints := Setpoints.from_bytes(data)).hash == job.record.hash:
+            self._deliver(Undelivered(setpoints, (job, judged), job.fresh_until))
 
     def _apply(self, job: FollowRecord, judged: Judged) -> None:
         record = job.record
@@ -739,11 +754,14 @@ class Store:
         told, head = self._told if self._complete_through < math.inf else None, self._head
         if told and self._told_is_noted:
             return told.switched_off
+        out = self._switched_off(head)
+        if self._last and self._last.interval > (head.interval if head else -1):  # its record was set aside
+            out = self._last.switched_off
         if told is None or (head and head.interval > told.interval):
-            return self._switched_off(head)
+            return out
         # Equipment may leave that list empty, but a generator that has been told to run is not out.
         running = told.agent[told.setpoint_kw != 0].tolist()
-        return tuple(sorted({*told.switched_off, *self._switched_off(head)}.difference(running)))
+        return tuple(sorted({*told.switched_off, *out}.difference(running)))
 
     def _switched_off(self, record: Record | None) -> tuple[int, ...]:
         """The generators that are out, once a schedule lacks them. No record can do that to a home."""
