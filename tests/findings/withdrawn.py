@@ -24,8 +24,7 @@ class Keys:
             return is_theirs and self._covers("auditor", signature[-1], interval)
 
         def remembered(fleet, *arguments, **named):
-            fleet = dataclasses.replace(fleet, version=self._version)
-            self._memberships.append(FixedMembership(fleet, *arguments, **named))
+            self._memberships.append(FixedMembership(self._newest(fleet), *arguments, **named))
             return self._memberships[-1]
 
         def signing(role, stamp):
@@ -48,9 +47,11 @@ class Keys:
         self.last_intervals[role][key] = since - 1
         self._version += 1
         for membership in self._memberships:
-            fleet = membership.fleet
-            cells = {"cell_versions": (self._version,) * len(fleet.cells)} if len(fleet.cells) > 1 else {}
-            membership.fleet = dataclasses.replace(fleet, version=self._version, **cells)
+            membership.fleet = self._newest(membership.fleet)
+
+    def _newest(self, fleet):
+        cell_versions = tuple(self._version for _ in fleet.cell_versions)
+        return dataclasses.replace(fleet, version=self._version, cell_versions=cell_versions)
 
     def _covers(self, role: str, key: int, interval: int) -> bool:
         keys = self.last_intervals[role]

@@ -183,7 +183,7 @@ class Hello(_Message, frozen=True):
     standing: Acted
     head_hash: Annotated[str, msgspec.Meta(max_length=64)] | None
     records: Records
-    """Records that the ledger should have had."""
+    """Records that the ledger should have had. For a leader that is taking over, the last is its newest."""
     pass_interval: Count
     pass_number: Annotated[int, msgspec.Meta(ge=0, le=MAX_PASSES)]
     """The newest pass that the host has seen, or zero."""

@@ -4,7 +4,7 @@ import hashlib
 
 import msgspec
 
-from hushgrid.fleet.directory import END_OF_TIME, MAX_AGENTS
+from hushgrid.fleet.directory import END_OF_TIME, MAX_AGENTS, NO_INTERVAL
 from hushgrid.market.outlook import FIRST_OUTLOOK, HOUR, SignedOutlook
 from hushgrid.protocol.messages import (
     AskGrant,
@@ -15,7 +15,7 @@ from hushgrid.protocol.messages import (
     SignedRatio,
     SignedRecord,
 )
-from hushgrid.protocol.record import BadRecord, Record, header_of, parse_record
+from hushgrid.protocol.record import BadRecord, Record, hash_of, header_of, parse_record
 from hushgrid.protocol.world import Membership
 from hushgrid.system.errors import Rejected
 
@@ -37,6 +37,16 @@ def open_record(signed: SignedRecord, membership: Membership) -> Record:
 def open_held_record(signed: SignedRecord, membership: Membership) -> Record:
     """One that a host has followed. Devices have acted on it, so no move of the ledger can take it back."""
     return _opened(signed, membership, any_place=True)
+
+
+def open_withdrawn_record(signed: SignedRecord, membership: Membership) -> Record:
+    """Its key may have ended, so it may be a thief's. Only a genuine later record can vouch for it."""
+    return _parsed(signed, membership, NO_INTERVAL)
+
+
+def was_countersigned(record: Record, membership: Membership) -> bool:
+    """Likewise, by any key that the auditor has had."""
+    return _is_auditors(record.countersignature or "", NO_INTERVAL, record.countersigned_part, membership)
 
 
 def is_countersigned(record: Record, membership: Membership) -> bool:
@@ -194,9 +204,9 @@ def _opened(signed: SignedRecord, membership: Membership, any_place: bool) -> Re
     return record
 
 
-def _parsed(signed: SignedRecord, membership: Membership) -> Record:
+def _parsed(signed: SignedRecord, membership: Membership, interval: int = 0) -> Record:
     """The signature is checked before anything is unpacked. A key that may sign any interval may sign 0."""
-    if not _is_signed(signed, 0, membership):
+    if not _is_signed(signed, interval, membership):
         raise Rejected("unsigned_record")
     fleet = membership.fleet
     try:
@@ -210,4 +220,4 @@ def _is_signed(signed: SignedRecord, interval: int, membership: Membership, any_
 
 
 def _statement(body: bytes) -> bytes:
-    return b"hushgrid committed " + hashlib.sha256(header_of(body)).hexdigest().encode()
+    return b"hushgrid committed " + hash_of(body).encode()

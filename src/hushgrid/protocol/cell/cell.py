@@ -286,12 +286,17 @@ class Cell:
             case m.SumWithout():
                 return self._sum_without(request)
             case m.TraceChain():
-                hosts = self._lost_records.hosts_ahead() & self._attendance.connected
+                hosts = self._lost_records.hosts_with_records() & self._attendance.connected
                 first = self.delivery.orders.next_interval
                 self._trace = Trace(self._context, self._membership, hosts, request, first)
-                return self._trace.reply
+                return partial(self._traced, self._trace)
             case m.Deliver():
                 return partial(self._deliver, self._broadcast(request))
+
+    def _traced(self, trace: Trace) -> m.Traced | None:
+        if reply := trace.reply():
+            self._lost_records.note_traced(reply.headers)
+        return reply
 
     def _await_hosts(self, waiting: Waiting, inherited: bool) -> m.Begun | None:
         if self._is_settling() or not waiting.is_over():

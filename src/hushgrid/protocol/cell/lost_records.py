@@ -18,7 +18,7 @@ from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.delivery import BATCH
-from hushgrid.protocol.record import Record
+from hushgrid.protocol.record import Record, hash_of
 from hushgrid.protocol.signing import (
     by_key_in_use,
     by_key_that_had_ended,
@@ -26,6 +26,7 @@ from hushgrid.protocol.signing import (
     claimed_record,
     is_countersigned,
     open_held_record,
+    open_withdrawn_record,
     summary_of,
 )
 from hushgrid.protocol.step import Context
@@ -67,6 +68,8 @@ class LostRecords:
         """Only each host's latest, so that none can fill the memory."""
         self._shown: dict[str, _Shown] = {}
         """By hash."""
+        self._traced: dict[str, _Shown | None] = {}
+        """By hash, those that lead to a record which the leader has named. Their keys may have ended."""
         self._version = membership.fleet.version
         self._witnesses: tuple[tuple[Fleet, Fleet], m.Witnesses] | None = None
         self._listed: tuple[int, list[m.ShownRecord]] | None = None
@@ -88,12 +91,19 @@ class LostRecords:
         if granted and claimed_record(granted, self._membership):
             self._granted[host] = granted
         if hello.records and answer != "forked":
-            self._offers[host] = hello.records[:BATCH]
+            self._offers[host] = hello.records[: BATCH + 1]  # and its newest
             self._open(host)
+            self._find_traced(host)
         return answer
 
-    def hosts_ahead(self) -> set[int]:
-        return {host for host, answer in self._answers.items() if answer == "ahead"}
+    def hosts_with_records(self) -> set[int]:
+        return {host for host, answer in self._answers.items() if answer == "ahead"} | self._offers.keys()
+
+    def note_traced(self, headers: list[bytes]) -> None:
+        if new := set(map(hash_of, headers)) - self._traced.keys():
+            self._traced, self._listed = self._traced | dict.fromkeys(new), None
+            for host in self._offers:
+                self._find_traced(host)
 
     def witnesses(self, cell: Fleet) -> m.Witnesses:
         fleets = cell, self._membership.fleet
@@ -127,6 +137,7 @@ class LostRecords:
         """For each interval, the one that most agents' hosts show: of keys in use, and of other keys.
 
         Also the last to be written under a key in use, since the operator may have given up the others.
+        And any that has been traced, but with no hosts: their number must not make up for an ended key.
         """
         if self._version != self._membership.fleet.version:
             self._version, self._shown, self._listed = self._membership.fleet.version, {}, None
@@ -141,7 +152,9 @@ class LostRecords:
             counted.sort(key=lambda pair: pair[1].record.committed_at)
             last = {each.record.interval: (agents, each) for agents, each in counted if each.by_key_in_use}
             listed = sorted({*best.values(), *last.values()}, key=lambda pair: pair[1].place)
-            self._listed = first, [each.shown_by(agents) for agents, each in listed[:BATCH]]
+            traced = [(0, each) for each in self._traced.values() if each and each.record.interval >= first]
+            traced.sort(key=lambda pair: pair[1].place)
+            self._listed = first, [each.shown_by(agents) for agents, each in listed[:BATCH] + traced[:BATCH]]
         return self._listed[1]
 
     def _answer(self, hello: m.Hello, orders: m.Orders) -> Answer:
@@ -152,7 +165,7 @@ class LostRecords:
         with suppress(Rejected):
             for signed in hello.records[:1]:
                 if by_key_that_had_ended(signed, self._membership):
-                    return "empty"  # as it will be, once it has this directory
+                    return "empty"  # as it will be once it has this directory, unless it shows a later one
                 first = open_held_record(signed, self._membership)
                 if first.interval == orders.next_interval and first.prev_hash != orders.head_hash:
                     return "forked"
@@ -173,6 +186,13 @@ class LostRecords:
             if not shown.by_key_in_use:
                 shown.signed, shown.by_key_in_use = signed, by_key_in_use(signed, self._membership)
             shown.signed = replace(shown.signed, body=shown.record.body)  # only the header is signed
+
+    def _find_traced(self, host: int) -> None:
+        for signed in self._offers[host] if self._traced else ():
+            with suppress(Rejected):
+                name = hash_of(signed.body)
+                if name in self._traced and (not (found := self._traced[name]) or found.record.excerpt):
+                    self._traced[name] = _Shown(open_withdrawn_record(signed, self._membership), signed)
 
 
 class Trace:
@@ -198,7 +218,7 @@ class Trace:
         first = reached = self._asked.pop(host).records_from
         with suppress(Rejected):
             for signed in hello.records[:BATCH]:
-                record = open_held_record(signed, self._membership)
+                record = open_withdrawn_record(signed, self._membership)
                 self._shown[record.hash], reached = record, record.interval + 1
         if first < reached <= self._request.interval:
             self._ask(host, reached)

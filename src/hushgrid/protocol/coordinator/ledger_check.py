@@ -17,6 +17,7 @@ A key that has been replaced or has expired may have been stolen, and its thief 
 So one host's word for a record is enough only under a key that is in use. Under any other it takes several
 hosts, with half of the agents, that hold it or granted its claim. A fresh one must also be countersigned, and
 a stale one must repeat the schedule before it.
+A record is also genuine if the hashes lead back to it from a genuine later one, even if its keys have ended.
 None is restored until most hosts have answered, since it may be one that was given up.
 The auditor knows which record took the place of such a one, so it is waited for too, unless all hosts agree.
 
@@ -50,6 +51,7 @@ from hushgrid.protocol.signing import (
     may_have_overridden,
     open_held_record,
     record_digest,
+    was_countersigned,
 )
 from hushgrid.protocol.world import sample_of
 from hushgrid.system.errors import Rejected
@@ -83,6 +85,8 @@ class LedgerCheck:
         self.is_overridden = False
         self._traced: dict[str, str | None] = {}
         """By hash, the `prev_hash` of lost records that are too far on to be shown."""
+        self._vouched: tuple[int, set[str]] = -1, set()
+        """The hashes that genuine later records lead back to, under that version of the directory."""
 
     def run(self) -> Work[None]:
         """Until the ledger is known to be whole, or there is a `next_lost` record. Raises `StartOver`."""
@@ -227,18 +231,41 @@ class LedgerCheck:
         """Follow the chain back from the claim, if it must decide about a record and is out of sight."""
         while True:
             known = len(self._traced)
+            yield from self._vouch_for_earlier_records()
             if self.claimed and not self.next_lost() and any(map(self._was_given_up, self._successors())):
                 chain = self._before_the_claim()
                 interval = self.claimed.interval - len(chain)
                 if chain[-1] and interval > self._cells.next_interval:
-                    self._cells.ask(dict.fromkeys(self._cells.numbers, m.TraceChain(interval, chain[-1])))
-                    yield from until(self._cells.have_replied)
-                    for reply in self._cells.replies(m.Traced).values():
-                        with suppress(BadRecord):
-                            self._traced |= {it.hash: it.prev_hash for it in map(parse_header, reply.headers)}
+                    self._traced |= yield from self._ask_for_chain(interval, chain[-1])
             if len(self._traced) == known:
                 yield from sleep(self._context, timeouts.SUMMON_EVERY_S)
             yield
+
+    def _vouch_for_earlier_records(self) -> Work[None]:
+        """If the next record is missing, follow the chain back to it from the genuine ones beyond."""
+        first, version = self._cells.next_interval, self._membership.fleet.version
+        shown = [] if self.next_lost() else sorted(self._shown().items())
+        later = [record for interval, copies in shown if interval > first for record in self._genuine(copies)]
+        seen = {record.hash for record in later}
+        for record in later:
+            interval, name = record.interval - 1, record.prev_hash
+            while name and name not in seen and interval >= first and not self.next_lost():
+                *found, name = leading_to(name, (yield from self._ask_for_chain(interval, name)))
+                if not found:
+                    break
+                interval -= len(found)
+                seen |= set(filter(None, found))
+                kept = self._vouched[1] if self._vouched[0] == version else set()
+                self._vouched = version, kept | set(filter(None, found))
+
+    def _ask_for_chain(self, interval: int, name: str) -> Work[dict[str, str | None]]:
+        self._cells.ask(dict.fromkeys(self._cells.numbers, m.TraceChain(interval, name)))
+        yield from until(self._cells.have_replied)
+        earlier: dict[str, str | None] = {}
+        for reply in self._cells.replies(m.Traced).values():
+            with suppress(BadRecord):
+                earlier |= {it.hash: it.prev_hash for it in map(parse_header, reply.headers)}
+        return earlier
 
     def _shown(self) -> dict[int, list[m.ShownRecord]]:
         by_interval = defaultdict(list)
@@ -263,12 +290,16 @@ class LedgerCheck:
                 gate_at != record.gate_closed_at or gate_at > self._time.read() + timeouts.CLOCK_SLACK_S
             ):
                 continue
-            if record.status == "fresh" and not is_countersigned(record, self._membership):
+            is_vouched_for = self._vouched[0] == fleet.version and record.hash in self._vouched[1]
+            has_countersignature = was_countersigned if is_vouched_for else is_countersigned
+            if record.status == "fresh" and not has_countersignature(record, self._membership):
                 continue
             granting = self._agents_granting(record)
             several = hosts + (granting > 0) >= min(2, len(fleet.carrying))
             half = 2 * (agents + granting) >= fleet.agent_count
-            if any(self._is_signed(each.signed, by_any_key=several and half) for each in copies):
+            if is_vouched_for or any(
+                self._is_signed(each.signed, by_any_key=several and half) for each in copies
+            ):
                 yield record
 
     def _showing(self, record: Record, copies: list[m.ShownRecord]) -> tuple[int, int]:

@@ -126,8 +126,10 @@ class Host(Driver):
                 return self._store.save_grant(claim)
             case jobs.Recover():
                 return self._store.recover()
-            case jobs.GiveAccount(summons=summons):
-                return self._store.account(summons.records_from if summons else None)
+            case jobs.GiveAccount(summons=summons) if summons:
+                return self._store.account(summons.records_from, and_newest=summons.spell is not None)
+            case jobs.GiveAccount():
+                return self._store.account(None)
             case jobs.MarkStale():
                 return self._store.mark_stale()
             case jobs.Retry():

@@ -52,7 +52,7 @@ from hushgrid.protocol.contradiction import contradiction
 from hushgrid.protocol.device.jobs import Account, FollowRecord, FrozenBids, Hold, Recovered
 from hushgrid.protocol.messages import HELLO_RECORDS_BYTES, Announce, Claim, Contradiction, SignedRecord
 from hushgrid.protocol.record import Record
-from hushgrid.protocol.signing import is_countersigned, open_held_record, outlook_for
+from hushgrid.protocol.signing import is_countersigned, open_held_record, open_withdrawn_record, outlook_for
 from hushgrid.protocol.step import Senses
 from hushgrid.protocol.timeouts import CLOCK_SLACK_S
 from hushgrid.protocol.world import Membership
@@ -202,8 +202,8 @@ class Store:
     def newest(self) -> tuple[Record | None, Contradiction | None]:
         return self._head, self._contradiction
 
-    def account(self, records_from: int | None) -> Account:
-        records = [] if records_from is None else self._records_from(records_from)
+    def account(self, records_from: int | None, and_newest: bool = False) -> Account:
+        records = [] if records_from is None else self._records_from(records_from, and_newest)
         damaged = sum(at > self._senses.now() - _REPORT_DAMAGE_FOR_S for at in self._set_aside_at)
         return Account(self._followed, self._contradiction, damaged, records)
 
@@ -539,18 +539,23 @@ class Store:
         data = self._load("grants", newest[0]) if newest else None
         return msgspec.msgpack.decode(data, type=Claim) if data else None
 
-    def _records_from(self, first: int) -> list[SignedRecord]:
+    def _records_from(self, first: int, and_newest: bool) -> list[SignedRecord]:
+        """The newest vouches for those before it, whose keys may have ended."""
         unsaved = {interval: data for kind, interval, data in self._unsaved if kind == "record"}
         held = sorted(i for i in {*self._journal.intervals("record"), *unsaved} if i >= first)
         entries = (unsaved.get(i) or self._load("record", i) for i in held[:_RECORDS_AT_ONCE])
-        records = []
-        room_bytes = HELLO_RECORDS_BYTES
+        newest = (unsaved.get(held[-1]) or self._load("record", held[-1])) if held and and_newest else None
+        newest = newest if newest and len(newest) < HELLO_RECORDS_BYTES else None
+        shown = []
+        room_bytes = HELLO_RECORDS_BYTES - len(newest or b"")
         for entry in filter(None, entries):
-            records.append(msgspec.msgpack.decode(entry, type=SignedRecord))
+            shown.append(entry)
             room_bytes -= len(entry)
             if room_bytes <= 0:
                 break
-        return records
+        if newest and newest not in shown:
+            shown.append(newest)
+        return [msgspec.msgpack.decode(entry, type=SignedRecord) for entry in shown]
 
     def retry(self) -> bool:
         """Offer again what the disk or the equipment refused. Returns whether a record has been acted on."""
@@ -880,17 +885,23 @@ class Store:
         return next(filter(None, map(self._genuine_record, older)), None)
 
     def _saved_record(self, interval: int) -> Record | None:
-        genuine = self._genuine_record(interval)
+        """The head vouches for those before it, so they stay even if their keys have ended."""
+        is_vouched_for = self._head is not None and interval < self._head.interval
+        genuine = self._genuine_record(
+            interval, open_withdrawn_record if is_vouched_for else open_held_record
+        )
         return genuine[0] if genuine else None
 
-    def _genuine_record(self, interval: int) -> tuple[Record, SignedRecord] | None:
+    def _genuine_record(
+        self, interval: int, opened: Callable[[SignedRecord, Membership], Record] = open_held_record
+    ) -> tuple[Record, SignedRecord] | None:
         """If it is signed by a key which the directory vouches for."""
         entry = self._load("record", interval)
         if entry is None:
             return None
         try:
             signed = msgspec.msgpack.decode(entry, type=SignedRecord)
-            return open_held_record(signed, self._membership), signed
+            return opened(signed, self._membership), signed
         except (Rejected, msgspec.DecodeError) as error:
             self._set_aside("record", interval, f"record/{interval} is not genuine ({error})")
             return None

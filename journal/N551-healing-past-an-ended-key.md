@@ -1,0 +1,22 @@
+# N551: after `--compromised-since`, hosts could no longer heal the ledger
+
+Status: fixed
+
+**How it showed.** An independent tester, on real processes. A coordinator's key was changed, and later ended from interval 3 on. The ledger's disk was then lost, and an older backup restored.
+Every host held all 11 records, but only 3 came back, and the market stopped for good. `revoke-auditor-keys --compromised-since` did the same.
+
+**Cause.** Each record had to stand by its own signature and countersignature. A leader signs records again only for a host whose newest is withdrawn, and nothing is ever countersigned again.
+A host that restarted also set such records aside.
+
+**Fix.** A record is also genuine if the hashes lead back to it from a genuine later one. If the next record is missing, the leader follows the chain back from the later ones that hosts show, 64 at a time.
+A host adds its newest record to its answer to a new leader, so the gap may be of any length. It keeps withdrawn records that lie before its newest.
+
+A thief gains nothing. However many hosts show a record under an ended key, their number does not count. A fresh one still needs a countersignature by a key that the auditor has had.
+What has been traced is forgotten with each new directory, since that may end the later record's key too.
+
+**Set aside, by reading.** To sign every host's journal again would not mend a countersignature, or reach a host that is away.
+
+**Test.** `tests/findings/test_n551_healing_past_an_ended_key.py`. All but the last failed before, and the last two fail if their check is taken out. The tester's two cases now get all 11 records back.
+
+**Cost.** One more record in the answer of a host that is far ahead of the ledger. Healing can take 3 s more for each 64 such records.
+Until one record has been written under the new keys, nothing tells the withdrawn records from a thief's. That is what the option asks for, so the documents say to take a backup first.
