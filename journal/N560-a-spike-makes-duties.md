@@ -12,3 +12,5 @@ A low price cap with a fee did the same, and so did `curtail_below_price` at the
 **Test.** `test_n560_*` in `tests/findings/test_n560_to_n567_limits_of_a_home.py`, which failed before.
 
 **Cost.** A custom model can no longer make a duty by bidding beyond the cap: it must use `p_min_kw`. After a spike, several devices may share a step at the floor, and panels still turn down only slowly between their price and the floor.
+
+**Attacked** by an independent tester, who saw its test fail without the fix. In 2,348 random homes without a duty, with spikes, fees, low caps and a floor of zero, no bid passed a fuse or an envelope at any price.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `test_n562_*` in `tests/findings/test_n560_to_n567_limits_of_a_home.py`, which failed before.
 
 **Cost.** The next car draws its least current until the agent has heard of it. If the agent is cut off just then, that lasts until the profile ends.
+
+**Attacked** by an independent tester, who saw its test fail without the fix. A link that was down as the car came broke it: [N601](N601-a-car-that-came-unheard.md).

@@ -15,3 +15,5 @@ Status: partly fixed
 **Failed attempt.** At first it also bid nothing where the fuse took the whole step. That took away a held setpoint for which there was room.
 
 **What is left.** An envelope, "Charge now" and a hold that is cut still keep their limits only on average. A test that is expected to fail shows the first two. The rule was not tried on those: under an envelope below its least current, a car would never charge before it had to, and would then pass it by more.
+
+**Attacked** by an independent tester, who saw its test fail without the fix. A second car broke it: [N600](N600-a-car-behind-another.md).

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `test_n564_*` in `tests/findings/test_n560_to_n567_limits_of_a_home.py`, which failed before.
 
 **Cost.** A home whose meters all have other names sits out while any of them sleeps. Name the house's `base`.
+
+**Attacked** by an independent tester, who saw its test fail without the fix. Reading found no way past it.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `test_n565_*` in `tests/findings/test_n560_to_n567_limits_of_a_home.py`, which failed before.
 
 **Cost.** None.
+
+**Attacked** by an independent tester, who saw its test fail without the fix. Reading found no way past it.

@@ -10,4 +10,6 @@ Status: fixed
 
 **Test.** `test_n566_*` in `tests/findings/test_n560_to_n567_limits_of_a_home.py`, which failed before.
 
-**Cost.** It needs pyarrow 13 or later.
+**Cost.** It needs pyarrow 15 or later.
+
+**Attacked** by an independent tester, who saw its test fail without the fix. It asked for pyarrow 13, but 14 still lacks that setting, so it now asks for 15.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `test_n567_*` in `tests/findings/test_n560_to_n567_limits_of_a_home.py`, which failed before.
 
 **Cost.** A late price is refused even if a late leader could have used it. One that is part of a longer post is still kept, so the console may show it for the interval that is being cleared.
+
+**Attacked** by an independent tester, who saw its test fail without the fix. Reading found only that a gate may close while a post is being stored. The answer then names a first interval that is after its last.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `test_n568_*` in `tests/findings/test_n568_n569_false_and_missing_alarms.py`, which failed before.
 
 **Cost.** A host that has lost its note of the pass no longer objects to a record that drops its generator's line.
+
+**Attacked** by an independent tester, who saw its test fail without the fix. In 86 intervals of random enrolments, retirements and ratings on real processes, in cells, no record was refused.

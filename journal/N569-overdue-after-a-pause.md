@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `test_n569_*` in `tests/findings/test_n568_n569_false_and_missing_alarms.py`, which failed before.
 
 **Cost.** One more look at the clock for each request.
+
+**Attacked** by an independent tester, who saw its test fail without the fix. Reading found no way past it.

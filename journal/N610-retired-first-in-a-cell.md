@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `test_n610_*` in `tests/findings/test_n122_retired_at_the_host_first.py`, which failed before.
 
 **Cost.** None.
+
+**Attacked** by an independent tester, who saw its test fail without the fix. In 86 intervals of random enrolments, retirements and ratings on real processes, in cells, every record agreed with the setpoints. Reading found no other such look-up in the host.

@@ -278,6 +278,8 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N542](N542-a-jump-before-the-act.md) | a jump of a host's clock just as a record arrives costs it that setpoint | open |
 | [N568](N568-a-new-generator-raised-an-alarm.md) | enrolling or retiring a generator raised `record_refused` on an honest record | fixed |
 | [N569](N569-overdue-after-a-pause.md) | a console that woke from a pause served an overdue schedule with no warning | fixed |
+| [N600](N600-a-car-behind-another.md) | a car's least current still passed the main fuse, behind a second car | fixed |
+| [N601](N601-a-car-that-came-unheard.md) | a car that came while its charger's link was down was left at its least current | fixed |
 | [N610](N610-retired-first-in-a-cell.md) | in a fleet of cells, an agent that its host saw retired first still bid zero | fixed |
 | [N500](N500-a-concentrators-clock-jumps.md) | one jump of a concentrator's clock left its cells out of a fresh interval | fixed |
 | [N501](N501-late-orders.md) | late orders of an earlier leader ended a cell's pass | fixed |

@@ -291,6 +291,19 @@ N520's `keys_end_back` asked for a refusal, and now asks that the end stays alth
 
 `at_a_price_that_it_would_take` had a case with a price of -5 and a fee of 10, and asked that panels have no limit. That is the bug: they would export at a price below their `curtail_below_price`.
 Its successor, `only_the_fee_makes_up_for`, has the same price and fee, and asks for exactly the room that the house uses.
+
+## A review of the changes for N412, N423, N565 and `never_rises`
+
+Commits 75b215d, 9e7f43c, bd21f8c and 8f6254b, read by an independent tester. No limit, timing, workload or seed changed.
+
+| test | verdict |
+|---|---|
+| N412's `under_a_short_deadline` | Only added. It fails for the reason that it gives: the slow host is left out again |
+| N423's `a_tick_that_begins_during_the_hang` | It has the first test's body, line for line, and fails at its assertion. Its mark is not strict, as the first one's was, since the hang and the wait are as long. So nothing will announce a fix |
+| `never_rises` | As strict as it first was. With a limit that is always thought to bind, only the new case fails |
+| N565's `only_the_fee_makes_up_for` | Sound. The old case asked for the bug. The new one fails without the fix, and also if the panels get no room |
+| the outside check's B7 | Sound. It excuses only that phrase, in kW, and only a figure within its rounding of a committed one. The rest of the text is searched as before |
+
 ## Changed for N410 and N107
 
 The proof no longer withholds trials, so the tests that knew its inside had to change. No seed changed. Nobody else has checked these yet.

@@ -122,6 +122,30 @@ def test_n562_a_car_that_has_left_stays_away_until_it_shows_itself(monkeypatch, 
     assert (garage.needed_kwh, limit_amps(garage)) == (20, 0)
 
 
+@pytest.mark.parametrize(
+    ("info", "then"), [("", (20, 0)), (UNPLUGGED, (0, 6))], ids=["a car has come", "still away"]
+)
+def test_n601_a_charger_that_was_left_on_is_tried_at_zero_when_its_link_is_back(monkeypatch, info, then):
+    garage = Garage(monkeypatch)
+    garage.device.port.give(Command(0.0, False, garage.now_s + 300, garage.now_s + 320), 0)
+    for status in "SuspendedEV", "SuspendedEVSE", "SuspendedEV":
+        garage.say(status, info=UNPLUGGED)
+    assert limit_amps(garage) == 6
+    garage.connect()
+    assert limit_amps(garage) == 0
+    garage.say("SuspendedEVSE", info=info)
+    assert (garage.needed_kwh, limit_amps(garage)) == then
+
+
+def test_n601_one_that_is_still_at_zero_would_say_nothing_so_is_turned_on(monkeypatch):
+    garage = Garage(monkeypatch)
+    garage.device.port.give(Command(0.0, False, garage.now_s + 300, garage.now_s + 320), 0)
+    for status in "SuspendedEV", "SuspendedEVSE":
+        garage.say(status, info=UNPLUGGED)
+    garage.connect()
+    assert limit_amps(garage) == 6
+
+
 @pytest.mark.parametrize(("base_kw", "car_kw"), [(12, 5), (14.5, 0)])
 def test_n563_a_car_that_can_wait_does_if_its_least_current_would_pass_the_fuse(base_kw, car_kw):
     assert Home(17, base=base(base_kw), car=car()).power_kw(-500, "car") == pytest.approx(car_kw)
@@ -129,6 +153,28 @@ def test_n563_a_car_that_can_wait_does_if_its_least_current_would_pass_the_fuse(
 
 def test_n563_also_beside_a_battery_that_would_pay_more():
     assert Home(17, base=base(10), battery=battery(10), car=car()).power_kw(-500, "car") == 0
+
+
+@pytest.mark.parametrize("vans_kwh", [10, 20, 40], ids=["less urgent", "as urgent", "more urgent"])
+def test_n600_also_beside_a_second_car(vans_kwh):
+    assert Home(17, base=base(14.5), car=car(), van=car(vans_kwh)).power_kw(-500) == 14.5
+
+
+def test_n600_but_one_of_two_charges_if_there_is_room_for_one():
+    home = Home(17, base=base(11), car=car(), van=car())
+    assert sorted(home.power_kw(-500, name) for name in ("car", "van")) == pytest.approx([0, 6])
+
+
+def test_n600_also_behind_a_pump_that_does_not_fit():
+    table = {"kind": "heat_pump", "max_kw": 3, "sg_ready": {"relays": ["a", "b"]}}
+    pump = table, {"power_kw": 0, "indoor_c": 19.5, "outdoor_c": 5, "held": 0}
+    assert Home(17, base=base(14.5), pump=pump, car=car()).power_kw(-500) == 14.5
+
+
+@pytest.mark.parametrize(("base_kw", "car_kw"), [(5, 1.2), (12, 0)])
+def test_n600_also_for_the_last_of_its_charge_if_a_battery_may_fill_the_fuse(base_kw, car_kw):
+    home = Home(17, base=base(base_kw), battery=battery(95), car=car(0.1))
+    assert home.power_kw(-500, "car") == pytest.approx(car_kw)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="N563: these are kept only on average")

@@ -439,16 +439,18 @@ class Household:
                     device.bid = self._bid_of(device, outlook._replace(room_kw=room_kw))
 
     def _keep_cars_within_the_fuse(self) -> None:
-        """Any power at all means a car's least current for a while, and a fuse goes by no average."""
-        for device in self._devices.values():
-            if not isinstance(car := device.port.model, Car) or device.is_unsteered:
-                continue
-            others = to_bids(
-                (name, self._agent, each.bid) for name, each in self._devices.items() if each is not device
-            )
-            others_kw = others.power_kw(float(max(segment.price_hi for segment in device.bid))).sum()
-            would_get_a_share = 0 < self._main_fuse_kw - others_kw < car.min_amps * car.kw_per_amp - _SAME_KW
-            if would_get_a_share and limits_kw(device.bid)[0] == 0:
+        """Any power at all means a car's least current for a while, and a fuse goes by no average.
+
+        One car waits at a time, since its room then goes to the next.
+        """
+        devices = list(self._devices.values())
+        least_kw = np.array([_least_kw_if_it_can_wait(device) for device in devices])
+        for _ in range(np.count_nonzero(least_kw)):
+            rows = self._rows()
+            most_kw = np.bincount(rows.device, rows.p_max_kw, len(devices))
+            beyond_kw = np.where((least_kw > 0) & (most_kw > _SAME_KW), np.maximum(least_kw - most_kw, 0), 0)
+            if beyond_kw.sum() > max(0.0, self._main_fuse_kw - most_kw.sum()) + _SAME_KW:
+                device = devices[beyond_kw.argmax()]
                 device.bid = [segment._replace(p_max_kw=segment.p_min_kw) for segment in device.bid]
 
     def _outlook_over(self, seconds: float) -> Outlook:
@@ -542,6 +544,13 @@ def _label(name: str, device: _Device) -> str:
     if isinstance(device.port.model, SwitchedHeatPump):
         return name + ON_OR_OFF
     return f"base ({name})" if isinstance(device.port.model, BaseLoad) and name != "base" else name
+
+
+def _least_kw_if_it_can_wait(device: _Device) -> float:
+    """Of a car that has no duty. Zero for any other device."""
+    if not isinstance(car := device.port.model, Car) or device.is_unsteered or limits_kw(device.bid)[0]:
+        return 0.0
+    return float(car.min_amps * car.kw_per_amp)
 
 
 def _is_a_meter(device: _Device) -> bool:

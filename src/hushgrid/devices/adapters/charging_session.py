@@ -73,7 +73,7 @@ class ChargingSession:
         self._status_since = math.inf
         self.time_share = TimeShare()
         self._config, self._port = config, port
-        self._has_car = self._is_unplugged = False
+        self._has_car = self._is_unplugged = self._is_at_zero = False
         self.must_be_left_on = False
         """Its car is away, and at a limit of zero the next would bring no new status."""
         self.knows_clock = False
@@ -131,6 +131,7 @@ class ChargingSession:
     def connect(self, wall_s: float) -> None:
         """A charger does not repeat the statuses that we missed, and may have lost its other messages."""
         self._less_fast_since = math.inf  # its queue is still to come
+        self.must_be_left_on &= self._is_at_zero  # a car may have come, and a limit of zero brings a status
         if 0 < self._leaves_at <= wall_s:
             self._count_afresh()
 
@@ -148,7 +149,7 @@ class ChargingSession:
 
     def hear_status(self, status: str, says_unplugged: bool, wall_s: float) -> None:
         """Some keep their transaction while the car is away, and only add a note to their status."""
-        is_at_zero = says_unplugged and status == "SuspendedEVSE"
+        self._is_at_zero = is_at_zero = says_unplugged and status == "SuspendedEVSE"
         self._is_unplugged = (says_unplugged and status == "SuspendedEV") or (
             is_at_zero and self._is_unplugged
         )
