@@ -287,6 +287,10 @@ Reviewed by an independent tester. No limit, timing or seed changed.
 N570 then changed tests that this round had added. Those of a refusal by a silent auditor now have one that disagrees, with the same commands and checks. So does `not_asked_about`, or it could not fail.
 N520's `keys_end_back` asked for a refusal, and now asks that the end stays although the slow `recover` goes through. Nobody else has reviewed these.
 
+## A change for N581
+
+L1's `on_a_slow_line_is_left_out_no_more_often` asked that a home which lags by 1.4 or 1.8 s be left out exactly once. It now asks that it never is. The lags are the same.
+
 ## A change for N565
 
 `at_a_price_that_it_would_take` had a case with a price of -5 and a fee of 10, and asked that panels have no limit. That is the bug: they would export at a price below their `curtail_below_price`.

@@ -23,7 +23,7 @@ from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.cluster import Cluster, Setup, make_fleet
 from tests.findings.simulated import health, outcomes, sending_through, steady
 from tests.protocol.simulated.support import STANDARD
-from tests.protocol.simulated.test_slow_hosts import ALL_IN, INTERVALS, ODD, ODD_OUT, fleet_with, some_homes
+from tests.protocol.simulated.test_slow_hosts import ALL_IN, INTERVALS, ODD, fleet_with, some_homes
 
 GENERATORS, HOMES, LIMITS = 2, 40, (50.0, 80.0)
 AGENTS = np.arange(GENERATORS + HOMES)
@@ -375,15 +375,15 @@ def test_no_older_misdeed_costs_another_home_its_place(misdeed):
 # Homes that are only slow, or crash.
 
 
-@pytest.mark.parametrize(("delay_s", "times_left_out"), [(1.0, 0), (1.4, 1), (1.8, 1)])
-def test_a_home_on_a_slow_line_is_left_out_no_more_often_than_without_ratings(delay_s, times_left_out):
+@pytest.mark.parametrize("delay_s", [1.0, 1.4, 1.8])
+def test_a_home_on_a_slow_line_is_left_out_no_more_often_than_without_ratings(delay_s):
     def send(world, peer, said):
         cluster.network.after(delay_s, lambda: world.send([peer], said))
 
     rated = {"rating_kw": np.full(len(steady(40, INTERVALS).roles), 1e6)}
     cluster = fleet_with(some_homes(1), wrap=sending_through(ODD, send), fleet=rated)
     cluster.run()
-    assert outcomes(cluster) == [ODD_OUT] * times_left_out + [ALL_IN] * (INTERVALS - times_left_out)
+    assert outcomes(cluster) == [ALL_IN] * INTERVALS
 
 
 @in_every_form

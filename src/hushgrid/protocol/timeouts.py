@@ -14,6 +14,7 @@ DELIVERY_S = 10.0
 
 ROUNDS_IN_A_PATIENCE = 10
 ONE_HOME_EXTRA_S = 2.0  # beyond the least patience, in a whole pass; and as much again in its inspection
+INSPECTED_EXTRA_S = ONE_HOME_EXTRA_S / 2  # for each of its two long replies: three round trips of 600 ms
 THIN_LINE_S_A_PROBE = 2e-3  # six messages at 0.2 Mbit/s, or TCP's slow start with 600 ms round trips
 THIN_ROW_S_A_PROBE = 3.2e-4  # a row of the recovery and its receipt at 0.3 Mbit/s, from when it was asked
 SLOWEST_REPLY_S = 7.5  # of any other host that is worth more time, from when it was asked ...
@@ -65,6 +66,7 @@ MUSTER_EVERY_S = 0.25
 LONGEST_MUSTER_PAUSE = 4  # times that, after passes that were too thin
 RETRY_STALLED_AFTER_S = (0.0, 0.0, 4.0, 8.0, 16.0)  # before each new pass, while too few answer
 GOSSIP_SHARE = 0.25  # of the deadline; then gossip is hurried to its end, and later passes use the tree
+TREE_AFTER_GOSSIP_FOR = 288  # intervals, if it did not converge. One far home can cause that every time
 REDIAL_S = 10.0  # after a power loss, hosts take up to this long to notice that their link is dead
 PAUSE_S = 3.0  # away for longer than this, it may have missed hosts that dialled
 SUMMON_EVERY_S = 3.0

@@ -105,7 +105,7 @@ class Cell:
         if self._work is None or (reply := self._work()) is None:
             return False
         self._reply, self._work = reply, None
-        if isinstance(reply, m.Delivered):
+        if isinstance(reply, m.Begun | m.Summed | m.Delivered):  # the next record says who has not acted
             self._health_at = self._context.now()
         return True
 

@@ -169,6 +169,8 @@ class Exchange:
             stall_s = max(timeouts.STALL_SHARE * self._least_s, step.wait.third_s or 0.0)
             if now - step.late_since > stall_s and not had_refused:
                 self._known.stalled_in[number] = self.announce.interval
+                if step.inspects and self._fleet.host_sizes[host] == self._fleet.host_homes[host] == 1:
+                    self._worth_more_time.add(number)  # its next reply may be behind copies of this one
             self._overdue_s[host, step.inspects] += max(0.0, self._extra_s(step, now))
             is_one_home = self._fleet.host_sizes[host] == self._fleet.host_homes[host] == 1
             if self._overdue_s[host, step.inspects] and is_one_home:
@@ -216,6 +218,8 @@ class Exchange:
         if isinstance(request, m.RecoveryRequest):
             rows = sum(len(m.view(positions, np.int32)) for positions in request.wanted)
             return now - step.wait.began_at < timeouts.THIN_ROW_S_A_PROBE * probes * rows
+        if step.inspects:
+            return self._extra_s(step, now) < timeouts.INSPECTED_EXTRA_S
         is_first = step.reply is m.Present
         return is_first and (is_crowd or self._extra_s(step, now) < timeouts.THIN_LINE_S_A_PROBE * probes)
 

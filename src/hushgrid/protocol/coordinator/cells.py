@@ -79,6 +79,8 @@ class Cells:
         """By cell: its concentrator."""
         self.states: dict[int, m.CellState] = {}
         self._healths: dict[int, m.HostsHealth] = {}
+        self._before_moving: dict[int, m.HostsHealth] = {}
+        """By cell. Its new concentrator has yet to hear which hosts have acted."""
         self._moves: Counter[int] = Counter()
         """By cell: how many places along the list of concentrators it has been passed. They only rise."""
         self._passed: set[int] = set()
@@ -255,7 +257,7 @@ class Cells:
             return np.zeros(fleet.agents, np.bool_)
         acted = [
             self._agents_in(cell, each.acted)
-            for cell, each in healths.items()
+            for cell, each in (*healths.items(), *self._before_moving.items())
             if each.next_interval == self.next_interval
         ]
         excused = np.concatenate([self.head.left_out, *acted])
@@ -381,6 +383,11 @@ class Cells:
 
     def _forget(self, cells: list[int]) -> None:
         for cell in cells:
+            last = self._own.cells[cell].health() if cell in self._own.cells else self._healths.get(cell)
+            if said := [each for each in (last, self._before_moving.get(cell)) if each]:
+                self._before_moving[cell] = max(
+                    said, key=lambda each: len(each.acted) * (each.next_interval == self.next_interval)
+                )
             self.asked.pop(cell, None)
             self.states.pop(cell, None)
 

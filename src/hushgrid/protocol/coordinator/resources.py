@@ -43,3 +43,5 @@ class Resources:
     """By pass id, of the newest passes: their participants, packed. A record names only the absent."""
     saved_passes: set[int] = field(default_factory=set)
     """The id of the one whose sealed totals the store is known to hold, if any."""
+    gossip_failed_in: set[int] = field(default_factory=set)
+    """The last interval, if any, in which the ratio was too coarse for devices to work out the price."""

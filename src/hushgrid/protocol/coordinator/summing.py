@@ -79,7 +79,13 @@ class Summing:
     @property
     def may_gossip(self) -> bool:
         is_whole = len(self._fleet.cells) == 1
-        return self._tuning.consensus == "gossip" and is_whole and self._gossip_left_s() > 0
+        has_failed = any(
+            self._gate.interval <= interval + timeouts.TREE_AFTER_GOSSIP_FOR
+            for interval in self._resources.gossip_failed_in
+        )
+        return (
+            self._tuning.consensus == "gossip" and is_whole and not has_failed and self._gossip_left_s() > 0
+        )
 
     def cell_ratios(self, pass_id: int | None) -> dict[int, m.CellRatios]:
         """By the cell that has the fleet's reader."""
@@ -238,6 +244,10 @@ class Summing:
         yield from self._await_totals(inspected=bool(given.seed))
         if failure := self._failure() or self._failure_of_the_sum():
             return failure
+        if announce.fanout and any(each.has_ratio and not each.gossiped for each in self._totals().values()):
+            log.warning("gossip did not converge, so the tree is used for now. A host may be far or slow")
+            self._resources.gossip_failed_in.clear()
+            self._resources.gossip_failed_in.add(announce.interval)
         self._invited, self._took_s = ready, self._context.now() - began_at
         return self._sealed(announce)
 
