@@ -21,7 +21,7 @@ def test_equipment_that_has_bid_for_a_gate_is_not_asked_to_bid_for_the_one_befor
     fleet = mock.Mock(
         limits=(-10, 100), rating_kw=None, generator_numbers=AGENTS[:0], active=np.ones(2, bool)
     )
-    fleet.terms_at.return_value = NO_TERMS
+    fleet.agent_numbers, fleet.terms_at.return_value = np.arange(2), NO_TERMS
     senses, membership = mock.Mock(now=float, wall=float), mock.Mock(fleet=fleet)
     store = Store(FileJournal(tmp_path, None), equipment, senses, membership, 12, equipment.take_outlook)
     store.close_gate(frozen[0], AGENTS, NO_DEADLINE, confirmed=True)
