@@ -35,3 +35,5 @@ With crashes and late reports among 150 one-home hosts, the operator's count of 
 **Cost.** The reader and its nearest homes hand in about a dozen more rows in a pass. In gossip every home hands in one more, which is under 1% of what it sends. The steps are the same, unless such a home has crashed since its report: that adds one.
 
 **Test.** The two `test_no_report_brings_the_key` tests, in `tests/findings/test_l1_false_power.py`, failed before.
+
+**An independent attack** read the change, and saw its tests fail with either half of it undone. In twelve double crashes on real processes, no home that stayed up was left out. It did not measure the exposures again.

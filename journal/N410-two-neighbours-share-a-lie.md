@@ -28,7 +28,11 @@ The noise is smaller too, so one home can claim three to five times its rating, 
 **Cost.** The protocol's version is now 9. A proof's reply is 17 kB, where it was 20. It takes twice the hashes: about 1 ms to make and 0.6 ms to check, against 0.3 and 0.2, in one run on a busy machine. The auditor has half as many trials to add up.
 
 **What is left,** by reasoning. Each member of a group can risk one false pair, and fall silent if that is opened. A group of 256 then has one for every trial, and can carry any lie. One of 180 succeeds about 3 times in 1e10.
-A group can also choose which of its own edges to dispute, once it has seen the trials. Each such edge at most doubles its chance, from 2^-128, so that takes about a hundred.
+A group can also choose which of its members fall silent, once it has seen the trials. Each member at most doubles its chance, from 2^-128, so that takes about a hundred.
 Either group must be joined by edges in one cell, and nobody picks a neighbour. A hundred homes can claim 50 MW without that. More draws would raise the number, at a cost in proportion. Only a proof of each pair would close it, which needs a curve for each trial. That was not tried.
+
+**An independent attack** found that a group could also choose among its edges, so that sixteen homes were enough: see [N590](N590-a-group-picks-its-lie.md), which is fixed.
+It found no way to fail a true proof. 3,000 of them held, at the very edge of ratings from one unit to the largest, with 1 to 1,926 probes. By reading, a trial shows nothing new, and a host answers only one challenge.
+On real processes with etcd, twelve homes that bid exactly their ratings were upgraded from version 8, one of them late. Then two were killed at each of 12 gates. All 35 records were fresh, and no other home was left out.
 
 **Test.** `test_nor_is_that_of_a_home_whose_neighbours_help`, in `tests/findings/test_l1_false_power.py`, failed before. In `tests/consensus/test_proof.py`, `a_member_for_each_draw` is expected to fail.

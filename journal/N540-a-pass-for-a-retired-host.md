@@ -12,3 +12,5 @@ An honest leader does not ask such a host, and no answer was wrong.
 **Test.** `tests/findings/test_n540_a_pass_for_a_retired_host.py`, which failed before.
 
 **Cost.** None.
+
+**An independent check** saw the test fail without the fix, and found nothing more by reading.

@@ -310,7 +310,7 @@ Commits 75b215d, 9e7f43c, bd21f8c and 8f6254b, read by an independent tester. No
 
 ## Changed for N410 and N107
 
-The proof no longer withholds trials, so the tests that knew its inside had to change. No seed changed. Nobody else has checked these yet.
+The proof no longer withholds trials, so the tests that knew its inside had to change. No seed changed.
 
 | test | change |
 |---|---|
@@ -348,3 +348,8 @@ By their author, and not yet checked by anybody else. The auditor now refuses fo
 | `a_lost_message_to_or_from_the_auditor` | It takes its cases from the list of messages. The two new ones come only after a lie, so N110's tests lose those |
 | `test_receipts.py` | The same, modulo the prime, with one more guess at the halves |
 | the outside check's lane `forged` | Stricter. The interval must be stale, where an alarm used to do, and `price_disputed` is no longer excused. The leader is made honest again before the market must recover |
+
+An independent tester checked these. `shows_the_same` fails if a pair is not sorted, or if the noise is a tenth too narrow. Two had become weaker, and are mended. The rest are as strict.
+
+- Nothing held a liar's chance to 1e-11 any more. `chance_does_not_pass_a_large_lie` does, also with false pairs.
+- The liar in `whose_neighbours_help` opened the wrong one of some pairs. With the old share of trials allowed to fail, five of its nine cases still passed. It now proves a true bid, and all nine then fail.

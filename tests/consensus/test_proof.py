@@ -1,5 +1,7 @@
 """The proof that an input is within its rating: whom it passes, and that it shows nothing."""
 
+import math
+
 import numpy as np
 import pytest
 
@@ -70,6 +72,12 @@ def test_no_noise_that_a_liar_may_choose_passes_much_over_half_of_the_trials(whe
     sums = np.concatenate([Challenge(b"%d" % number, PROBES).centred(lie, RATING) for number in range(40)])
     reach = 2 * (2 * RATING + 1)
     assert max(((sums - each).view(np.uint64) < reach).mean() for each in np.unique(sums)) < 0.53
+
+
+def test_chance_does_not_pass_a_large_lie_however_many_of_its_pairs_are_false():
+    """Each false pair must fall to a trial. The lie passes any other as often as the test above allows."""
+    for false in range(TRIALS + 1):
+        assert math.comb(TRIALS, false) / math.comb(DRAWS, false) * 0.53 ** (TRIALS - false) < 1e-11
 
 
 def test_an_edges_answer_does_not_confirm_a_guess_at_its_row():

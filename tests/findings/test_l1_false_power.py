@@ -285,7 +285,8 @@ def test_nor_is_that_of_a_home_whose_neighbours_help(monkeypatch, passes, form, 
 
     monkeypatch.setattr(inputs, "responses", lying)
     monkeypatch.setattr(proofs.Proofs, "_shared", bending)
-    monkeypatch.setattr(proofs, "Prover", Daring)
+    monkeypatch.setattr(Cheat, "way", "proves a true bid")
+    monkeypatch.setattr(proofs, "Prover", Cheat)
     cluster = played(form)
     assert cluster.ledger.records[0].price < 70
     count, left_out, named = outcome(cluster, {LIAR.number, *group})

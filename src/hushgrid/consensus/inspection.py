@@ -10,7 +10,8 @@ proof holds. Otherwise a repair follows, which evicts those that fail.
 
 An edge of a prover's either counts at both ends, which must agree about it, or is given up. Then the prover
 shows the message and the pad that it had committed to. So its proof never waits for a dead neighbour, and no
-neighbour can make it fail.
+neighbour can make it fail. Both ends commit, and an edge whose commitments differ is always given up. So
+nobody can choose between two messages once the trials are known.
 """
 
 import numpy as np
@@ -18,6 +19,7 @@ import numpy as np
 from hushgrid.consensus import receipts
 from hushgrid.consensus.certificate import Columns
 from hushgrid.consensus.proof import (
+    KEY_BYTES,
     TRIALS,
     Challenge,
     Opening,
@@ -70,11 +72,10 @@ class Inspection:
         self._committed: dict[int, bytes] = {}
         """By agent: to its masked input."""
         self._to_noise: dict[int, bytes] = {}
-        self._to_ends: dict[_End, bytes] = {}
         self._answers = EdgeRows(len(graph), TRIALS)
         self._answers.expect(int(self._edges.sum()))
-        self._sent, self._heard = np.zeros((2, len(graph)), np.int64)
-        """The digests of each edge's answer, by its two ends."""
+        self._sent, self._heard = np.zeros((2, len(graph), 1 + KEY_BYTES // 8), np.int64)
+        """By edge, from its two ends: the digest of its answer, and then the commitment to it."""
         self._answered = np.zeros(graph.fleet.hosts, np.bool_)
         self._proofs: dict[int, tuple[Ints, bytes]] = {}
         """By prover: its answer for its seal, and its encrypted opening."""
@@ -108,13 +109,16 @@ class Inspection:
         agents = self._graph.fleet.agents_of(host).tolist()
         self._encrypted.update(zip(agents, inputs, strict=True))
         self._committed.update(zip(agents, pieces(to_rows), strict=True))
-        self._to_ends.update(zip(self.ends_of(host), pieces(to_edges), strict=True))
+        into, out = self.edges_of(host)
+        to_ends = np.frombuffer(to_edges, np.int64).reshape(-1, KEY_BYTES // 8)
+        self._heard[into, 1:], self._sent[out, 1:] = np.split(to_ends, [len(into)])
         if (agent := self.prover_on(host)) is not None:
             self._to_noise[agent] = to_noise
 
     def answer(self, host: int, heard: Ints, sent: Ints, seal: Ints, opening: bytes) -> None:
         into, out = self.edges_of(host)
-        self._heard[into], self._sent[out], self._answers[out] = heard, [*map(digest_of, sent)], sent
+        self._heard[into, 0], self._sent[out, 0] = heard, [*map(digest_of, sent)]
+        self._answers[out] = sent
         self._answered[host] = True
         if (agent := self.prover_on(host)) is not None and digest_of(seal) == self._seal_digests[agent]:
             self._proofs[agent] = seal.copy(), opening
@@ -139,7 +143,10 @@ class Inspection:
 
     def give_up(self, ends: list[_End], rows: Ints, keys: bytes) -> None:
         for end, row, key in zip(ends, rows, pieces(keys), strict=True):
-            is_true = commitment_to(row, key) == self._to_ends.get(end)
+            at_sender, edge = end
+            is_true = (
+                commitment_to(row, key) == (self._sent if at_sender else self._heard)[edge, 1:].tobytes()
+            )
             self._given_up[end] = Shared(row, key) if is_true else None
 
     # The findings.
@@ -149,7 +156,7 @@ class Inspection:
         """By edge: both of its ends have answered, and they differ."""
         graph, answered = self._graph, self._answered[self._graph.fleet.host]
         disputed: Flags = (
-            self._edges & answered[graph.src] & answered[graph.dst] & (self._sent != self._heard)
+            self._edges & answered[graph.src] & answered[graph.dst] & (self._sent != self._heard).any(axis=1)
         )
         return disputed
 

@@ -385,10 +385,11 @@ class CommitmentReply(InPass, frozen=True):
     inputs: memoryview
     """Each agent's masked input and its receipt, encrypted."""
     to_rows: ByAgent
-    """The commitments to those. Only a prover gives the rest."""
-    to_edges: ByAgent = b""
-    """To its counted edges' secret messages: in, and then out."""
+    """The commitments to those."""
+    to_edges: ByAgent
+    """To the secret messages of its counted edges that have a prover at either end: in, and then out."""
     to_noise: Short = b""
+    """Only a prover gives it."""
 
     turn = 1
 

@@ -140,7 +140,7 @@ class CellPass:
             row.tobytes() for row in view(reply.inputs, np.uint8, agents, encrypted_bytes(self._columns))
         ]
         to_rows = _keys_in(reply.to_rows, agents)
-        to_edges = _keys_in(reply.to_edges, len(self.inspection.ends_of(host)))
+        to_edges = _keys_in(reply.to_edges, sum(map(len, self.inspection.edges_of(host))))
         self.inspection.commit(host, inputs, to_rows, to_edges, reply.to_noise)
 
     def ask_for_proofs(self) -> None:

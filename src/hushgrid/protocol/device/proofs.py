@@ -70,14 +70,14 @@ class Proofs:
         keys = [*map(bytes, self._own_keys)]
         inputs = memoryview(b"".join(map(encrypted_input, keys, *phase.own_inputs(request.key))))
         to_rows = b"".join(map(commitment_to, rows, keys))
-        if not self.is_prover:
-            return m.CommitmentReply(request.pass_id, inputs, to_rows)
         into, out = self._shared(False, self._into), self._shared(True, self._out)
+        to_edges = b"".join(commitment_to(*each) for each in into + out)
+        if not self.is_prover:
+            return m.CommitmentReply(request.pass_id, inputs, to_rows, to_edges)
         seal = Shared.of_seal(seals, wiring.agent_numbers, probes, request.challenge_hash)
         self._prover = Prover(
             self._secret, rows[0], rating_of(setting.fleet, wiring.agents[0]), seal, into, out
         )
-        to_edges = b"".join(commitment_to(*each) for each in into + out)
         return m.CommitmentReply(request.pass_id, inputs, to_rows, to_edges, self._prover.commitment)
 
     def prove(self, request: m.ProofRequest) -> m.ProofReply:
