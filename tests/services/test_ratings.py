@@ -33,7 +33,7 @@ def test_a_rating_limits_net_power_either_way(rows_kw, unsound):
 def test_the_verdict_is_fixed_when_the_bid_is_frozen(tmp_path, first_kw, later_kw, unsound):
     equipment = mock.Mock(**{"bids.return_value": bids_of((5, 0))})
     membership = mock.Mock(**{"fleet.limits": (-10, 100), "fleet.terms_at.return_value": NO_TERMS})
-    membership.fleet.active = np.ones(2, bool)
+    membership.fleet.active, membership.fleet.agent_numbers = np.ones(2, bool), np.arange(2)
     store = Store(FileJournal(tmp_path, None), equipment, mock.Mock(now=float, wall=float), membership, 12)
     for rating_kw in (first_kw, later_kw):
         membership.fleet.rating_of = np.full(2, rating_kw).take
