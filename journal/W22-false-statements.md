@@ -27,3 +27,5 @@ Now the low 25 bits of a pass's id are the last agent that is enrolled, and numb
 The case `lose their disks` failed before. An id has 38 random bits left, and the last record of an earlier release is read as it was.
 
 The exception for agents that had been retired since was a bug of its own: [N200](N200-retired-and-idle.md). An independent tester saw the tests of the hosts' claims fail without that fix, and did not attack it on real processes.
+
+Later, `test_never_stale`'s case `directory-14` failed: `not_acted` named a home that had been retired and enrolled again under its old number, which only that test does. The leader knew the participants, but added everyone enrolled below the last of them. It now names only those that it knows took part.

@@ -285,7 +285,7 @@ class Cells:
         fleet, took_part = self._membership.fleet, self._resources.took_part
         known = np.array([*record.generators], np.int32)
         if record.pass_id in took_part:
-            named = known = np.concatenate([known, unpack_agents(took_part[record.pass_id])])
+            named, known = known[:0], np.concatenate([known, unpack_agents(took_part[record.pass_id])])
         elif (last := last_agent_in(record.pass_id or 0)) < fleet.agents:
             named = np.array([last])
         else:
