@@ -22,3 +22,5 @@ It would take a new format of both. A case that is expected to fail shows it.
 A new leader names the last participants of a host that was revoked in that interval, since it can't confirm to that leader. The same holds for any host that is down.
 
 An independent attack on real processes retired eight homes that had acted, four of them alone on their hosts, and restarted the coordinator, their hosts or both before the next record. None was named. Four cases of the test fail without the fix.
+
+An independent tester saw the newest tests fail with the last fix taken out, and did not attack it on real processes.

@@ -35,3 +35,6 @@ A concentrator also reports its hosts' clocks, but they are only one of the mark
 - Over 256 hosts, the sample's share differs from the fleet's by about 3 points. With 55% of the agents in reach, about one fleet in twenty then has too few to write without the auditor, or to take over. With 60% it is one in a thousand.
 - The sample is no secret, so whoever can cut off half of its hosts has the same effect. `hushgrid ledger override` ends the wait of a new leader.
 - Protocol: version 9. All nodes upgrade together.
+
+**Afterwards.** An independent attack upgraded a real fleet in cells from version 8, and killed the auditor. Stale records and takeovers went on, also while the hosts and the leader changed keys before the directory listed them.
+In the simulator they went on with 331 hosts, of which 40% were down. It found [N621](N621-a-later-grant-lapsed.md) and [N622](N622-a-claim-in-the-leaders-term.md), and added the test of a claim that is played again. It did not try wrong clocks.

@@ -16,3 +16,5 @@ A hello counts only together with the claim that it names. A host that signs bad
 Only every host's signature could show that, which takes two minutes at 400,000 hosts. Or the leader could always wait for the auditor, which could then stop stale records alone.
 
 **Cost.** As for N451. A host signs once more for each new leader.
+
+**Afterwards.** An independent attack played the stories of lost records and claims again with concentrators, before and after this fix. None got worse. On real processes it found [N620](N620-a-large-claim-in-a-hello.md).

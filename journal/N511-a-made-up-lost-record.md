@@ -12,3 +12,5 @@ A host's signed hello names the records that it shows. So a concentrator with a 
 **Test.** `test_n511_*` in `tests/findings/test_n451_n510_a_concentrators_word.py`. All three cases failed before.
 
 **Cost.** With over 256 hosts, a record under a replaced key needs half of the sample too.
+
+An independent tester read the fix, and found no way round it. It was not attacked on real processes.

@@ -12,3 +12,5 @@ The concentrator said that the auditor's newest claim descended from them. The l
 **Test.** `test_n512_*` in `tests/findings/test_n451_n510_a_concentrators_word.py`. With the same lie in the old message, it failed before.
 
 **Cost.** A larger reply, only after an override.
+
+An independent tester read the fix, and found no way round it. It was not attacked on real processes.

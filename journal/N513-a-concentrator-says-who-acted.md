@@ -14,3 +14,5 @@ Status: partly fixed
 Even those would not stop it from dropping a true answer, so that a home which has acted is named.
 
 **Cost.** None seen.
+
+An independent tester saw the newest tests fail with the last fix taken out, and did not attack it on real processes.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `test_n515_*` in `tests/findings/test_n200_retired_and_idle.py`, which failed before.
 
 **Cost.** None seen.
+
+An independent tester saw the newest tests fail with the last fix taken out, and did not attack it on real processes.

@@ -281,6 +281,9 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N600](N600-a-car-behind-another.md) | a car's least current still passed the main fuse, behind a second car | fixed |
 | [N601](N601-a-car-that-came-unheard.md) | a car that came while its charger's link was down was left at its least current | fixed |
 | [N610](N610-retired-first-in-a-cell.md) | in a fleet of cells, an agent that its host saw retired first still bid zero | fixed |
+| [N620](N620-a-large-claim-in-a-hello.md) | one host could silence its concentrator during a takeover | fixed |
+| [N621](N621-a-later-grant-lapsed.md) | an altered concentrator could still make hosts grant an interval twice | fixed |
+| [N622](N622-a-claim-in-the-leaders-term.md) | a thief's claim kept hosts from granting, even once its key was revoked | fixed |
 | [N500](N500-a-concentrators-clock-jumps.md) | one jump of a concentrator's clock left its cells out of a fresh interval | fixed |
 | [N501](N501-late-orders.md) | late orders of an earlier leader ended a cell's pass | fixed |
 | [N502](N502-forgiven-too-soon.md) | a cell that had lost most of its hosts got backup neighbours only in the fourth pass | fixed |

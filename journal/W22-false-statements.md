@@ -29,3 +29,6 @@ The case `lose their disks` failed before. An id has 38 random bits left, and th
 The exception for agents that had been retired since was a bug of its own: [N200](N200-retired-and-idle.md). An independent tester saw the tests of the hosts' claims fail without that fix, and did not attack it on real processes.
 
 Later, `test_never_stale`'s case `directory-14` failed: `not_acted` named a home that had been retired and enrolled again under its old number, which only that test does. The leader knew the participants, but added everyone enrolled below the last of them. It now names only those that it knows took part.
+
+An independent tester saw `lose their disks` fail without the id. Seals hang on the whole announcement, so fewer random bits do not repeat them.
+At 400,000 agents about one random id in 80 looks like a new one. If it is the last of an earlier release, and every list is lost too, that one `not_acted` omits homes.

@@ -353,3 +353,5 @@ An independent tester checked these. `shows_the_same` fails if a pair is not sor
 
 - Nothing held a liar's chance to 1e-11 any more. `chance_does_not_pass_a_large_lie` does, also with false pairs.
 - The liar in `whose_neighbours_help` opened the wrong one of some pairs. With the old share of trials allowed to fail, five of its nine cases still passed. It now proves a true bid, and all nine then fail.
+Checked by an independent tester: as strict as before. `Story` signs again only a hello that a test has changed and whose signature it has left alone, with that host's own key.
+So it gives a lying host nothing that a real one lacks, and a concentrator nothing. The three cases that lost their mark fail with their fixes taken out.

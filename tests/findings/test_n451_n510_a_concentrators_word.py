@@ -1,8 +1,10 @@
 """What an altered concentrator says of hosts, or to them, must not fork the ledger (N451, N510 to N514)."""
 
 import dataclasses
+import math
 from itertools import product
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -16,7 +18,8 @@ from hushgrid.protocol.signing import sign_claim, sign_record, sign_request
 from hushgrid_testbed.simulator.stores import FixedMembership
 from tests.findings.simulated import LEADER, health, once_at
 from tests.protocol.simulated import test_lost_records
-from tests.protocol.simulated.test_lost_records import INTERVALS, OLD_KEY, PERIOD_S, Story
+from tests.protocol.simulated.test_lost_records import INTERVALS, OLD_KEY, PERIOD_S, Story, gate_s
+from tests.protocol.simulated.test_two_stores import TwoStores
 
 old_key = test_lost_records.old_key
 in_any_sample = pytest.mark.parametrize("sample_size", [256, 8], ids=["every host", "a few"], indirect=True)
@@ -123,6 +126,75 @@ def test_n451_nor_make_a_grant_lapse_for_a_leader_that_has_not_seen_it():
     assert answers and not any(answers)
 
 
+def test_n451_nor_play_an_earlier_claim_of_the_same_leader_again():
+    """Its commits are kept from the hosts, so they would still grant that interval."""
+    story, asked = Story("concentrators"), {}
+
+    def alter(peer, said):
+        if peer.role == "concentrator" and isinstance(said, m.AskGrant):
+            asked[said.claim.interval] = said
+        return without_commits(peer, said)
+
+    story.play_to(1.5)
+    story.alter = alter
+    story.play_to(3.9)
+    answers = []
+    story.alter = lambda _, said: (isinstance(said, m.Grant) and answers.append(said.is_given)) or said
+    story.cluster.network.processes[story.cluster.concentrators[0]].send(story.hosts[1:], asked[2])
+    story.play_to(3.91)
+    assert asked.keys() == {2, 3}
+    assert answers and not any(answers)
+
+
+def without_commits(peer, said):
+    return replace(said, records=[]) if peer.role == "concentrator" and isinstance(said, m.Commit) else said
+
+
+def test_n621_nor_make_a_later_grant_lapse_for_a_leader_that_has_not_seen_it():
+    """The second leader is kept waiting at record 2 until hosts have granted the first its record 3."""
+    story, summonses, held_back = TwoStores("concentrators"), {}, []
+
+    def alter(peer, said):
+        if isinstance(said, m.Summon) and said.spell is not None:
+            summonses[said.spell] = said
+        if peer == story.second and isinstance(said, m.PollHosts) and story.cluster.network.now < gate_s(4.5):
+            held_back.append(said)
+            return m.Ping()
+        return without_commits(peer, said) if story.cluster.network.now > gate_s(1.6) else said
+
+    story.alter = alter
+    story.play_to(1.2)
+    story.part(is_a_copy=True)
+    story.play_to(1.6)
+    story.stop(story.auditors)
+    story.cut(story.second, story.hosts[:1])
+    story.play_to(3.98)
+    assert (len(story.ledger.records), len(story.other.records)) == (4, 2)
+    story.stop([story.first])
+    story.play_to(4.45)
+    for concentrator in story.cluster.concentrators:
+        again = summonses[held_back[-1].request.spell]
+        story.cluster.network.processes[concentrator].send(story.hosts[1:], again)
+    story.play_to(5.5)
+    assert len(records_of(story, 2)) == 1
+
+
+def test_n622_a_thiefs_claim_in_the_leaders_own_term_ends_with_its_key(old_key):
+    story = Story()
+    old_key(math.inf)
+    story.play_to(1.5)
+    claim = replace(
+        story.cluster.audit_log.claims[-1], attempt=2**30, interval=2, record=story.forgery().body
+    )
+    request = m.AskGrant(sign_claim(claim, OLD_KEY, FixedMembership(None, OLD_KEY)), 1, None)
+    story.cluster.network.processes[LEADER].send(story.hosts, request)
+    story.play_to(1.6)
+    old_key(1)
+    story.stop(story.auditors)
+    story.play_to(3.95)
+    assert [record.reason for record in story.ledger.records[2:]] == ["no_auditor"] * 2
+
+
 # The ledger's end.
 
 
@@ -167,6 +239,25 @@ def test_n510_a_host_with_most_of_the_agents_that_signs_badly_holds_up_nobody(si
     story.restart_the_leader()
     story.assert_one_chain_that_clears()
     assert [record.status for record in story.ledger.records] == ["fresh"] * INTERVALS
+
+
+def test_n620_no_host_can_make_its_concentrators_report_too_large_to_send():
+    """A host of 150 homes may send more in one frame than a concentrator may."""
+    story, sizes = Story("concentrators"), []
+    story.play_to(2.5)
+    rubbish = m.Claim(1, 1, 3, b"", bytes(2 * m.HELLO_RECORDS_BYTES))
+
+    def alter(peer, said):
+        if isinstance(said, m.CellStates):
+            sizes.append(len(msgspec.msgpack.encode(said)))
+        is_its_hello = peer == story.hosts[15] and isinstance(said, m.Hello)
+        return replace(said, granted=rubbish) if is_its_hello else said
+
+    story.alter = alter
+    story.restart_the_leader()
+    story.play_to(3.9)
+    assert [record.status for record in story.ledger.records] == ["fresh"] * 4
+    assert max(sizes) < len(rubbish.took_part)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="N510: the hosts that know are not sampled")

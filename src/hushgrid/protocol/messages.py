@@ -191,7 +191,7 @@ class Hello(_Message, frozen=True):
     has_run_since: bool = False
     """It followed its newest record in this life. Otherwise its journal may be an old copy."""
     granted: Claim | None = None
-    """The last that it granted, if that is for an interval asked about and it has no record to show."""
+    """The last that it granted, if that is for an interval asked about or later, and it shows no record."""
     signed: HostSignature | None = None
     """Of its `HelloSummary`, for a leader that is taking over."""
 

@@ -35,6 +35,9 @@ from hushgrid.system.errors import Rejected
 
 Answer = Literal["nothing_newer", "empty", "ahead", "forked"]
 
+_MOST_UNCHECKED_BYTES = 1 << 18
+"""Of a claim that is not genuine. Its key may have been revoked, so it is passed on and its host counts.
+A larger one could make the report too large to send."""
 _MISSING_NAMED = 5
 _ASKED_TO_TRACE = 8
 
@@ -61,7 +64,8 @@ class LostRecords:
         self._membership = membership
         self._answers: dict[int, Answer] = {}
         """By host, also of those that have gone since."""
-        self._hellos: dict[int, m.Hello] = {}
+        self._summaries: dict[int, tuple[m.HelloSummary, m.Claim | None]] = {}
+        """With the claim that each names, to be passed on."""
         self._have_run_since: set[int] = set()
         self._granted: dict[int, m.Claim] = {}
         self._offers: dict[int, list[m.SignedRecord]] = {}
@@ -82,7 +86,6 @@ class LostRecords:
                 shown.hosts.discard(host)
             self._shown = {name: shown for name, shown in self._shown.items() if shown.hosts}
         answer = self._answers[host] = self._answer(hello, orders)
-        self._hellos[host] = hello
         self._have_run_since.discard(host)
         if hello.has_run_since and answer == "nothing_newer":
             self._have_run_since.add(host)
@@ -90,6 +93,10 @@ class LostRecords:
         granted = None if hello.records or answer == "forked" else hello.granted  # or it would count twice
         if granted and claimed_record(granted, self._membership):
             self._granted[host] = granted
+        is_kept = host in self._granted or (
+            hello.granted and _bytes_in(hello.granted) <= _MOST_UNCHECKED_BYTES
+        )
+        self._summaries[host] = summary_of(hello), hello.granted if is_kept else None
         if hello.records and answer != "forked":
             self._offers[host] = hello.records[: BATCH + 1]  # and its newest
             self._open(host)
@@ -123,10 +130,10 @@ class LostRecords:
 
     def _sampled(self) -> tuple[dict[int, m.HelloSummary], dict[bytes, m.Claim]]:
         summaries, claims = {}, {}
-        for host in sorted(sample_of(self._membership).keys() & self._hellos.keys()):
-            summaries[host] = summary_of(hello := self._hellos[host])
-            if hello.granted and (digest := summaries[host].granted):
-                claims[digest] = hello.granted
+        for host in sorted(sample_of(self._membership).keys() & self._summaries.keys()):
+            summaries[host], claim = self._summaries[host]
+            if claim and (digest := summaries[host].granted):
+                claims[digest] = claim
         return summaries, claims
 
     def _most_granted(self) -> list[tuple[int, m.Claim]]:
@@ -193,6 +200,10 @@ class LostRecords:
                 name = hash_of(signed.body)
                 if name in self._traced and (not (found := self._traced[name]) or found.record.excerpt):
                     self._traced[name] = _Shown(open_withdrawn_record(signed, self._membership), signed)
+
+
+def _bytes_in(claim: m.Claim) -> int:
+    return len(claim.record) + len(claim.took_part)
 
 
 class Trace:

@@ -156,7 +156,7 @@ class LedgerCheck:
     def claims_seen(self) -> list[bytes]:
         """The digests of their records."""
         claims = (claim for _, claim in sorted(self._claims_shown(), key=lambda pair: -pair[0]))
-        seen = (record_digest(each.record) for each in claims if each.interval == self._cells.next_interval)
+        seen = (record_digest(each.record) for each in claims if each.interval >= self._cells.next_interval)
         return [*dict.fromkeys(seen)][: m.CLAIMS_SEEN_LISTED]
 
     def _granted_by_hosts(self) -> list[tuple[int, m.Claim]]:

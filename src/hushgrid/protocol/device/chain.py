@@ -15,7 +15,7 @@ from hushgrid.protocol.device.jobs import FollowRecord, Hold
 from hushgrid.protocol.device.market_clock import MarketClock
 from hushgrid.protocol.messages import AskGrant, Claim, Commit, Grant, SignedRecord, Summon
 from hushgrid.protocol.record import Record, parse_record
-from hushgrid.protocol.signing import is_rival, open_held_record, open_record, record_digest
+from hushgrid.protocol.signing import claimed_record, is_rival, open_held_record, open_record, record_digest
 from hushgrid.protocol.step import Context
 from hushgrid.protocol.world import Membership
 from hushgrid.system.errors import Rejected
@@ -111,9 +111,11 @@ class Chain:
         claim, held = request.claim, self._granted
         if claim.interval < self.next_interval:
             return Grant(claim.name, False, head=self._signed_head)
-        if held and held.term == claim.term and held.attempt > claim.attempt:
+        is_earlier = held and held.term == claim.term and held.attempt > claim.attempt
+        if held and is_earlier and claimed_record(held, self._membership):
             return Grant(claim.name, False)  # it is late, or has been played again
-        is_told = request.spell in self._told and held is not None and _may_have_seen(request, held)
+        # A concentrator can repeat a summons, and keep the answer from its leader.
+        is_told = held and request.spell in self._told and record_digest(held.record) in request.seen
         stands = self._context.now() < self._lapses_at or not is_told
         if held and stands and is_rival(held, claim, self._membership) and not _gives_way(held, request):
             return Grant(claim.name, False, rival=held)
@@ -125,8 +127,8 @@ class Chain:
     def tell_of_grant(self, summons: Summon) -> Claim | None:
         if summons.spell is not None and summons.spell not in self._told:
             self._told.append(summons.spell)
-        wanted = summons.records_from - summons.wants_last_claim, summons.records_from
-        return self._granted if self._granted and self._granted.interval in wanted else None
+        first = summons.records_from - summons.wants_last_claim
+        return self._granted if self._granted and self._granted.interval >= first else None
 
     def gate_closed(self) -> None:
         """With no period, that is when the wait for a record begins."""
@@ -166,11 +168,6 @@ class Chain:
         if self._timetable.intervals is not None:
             overdue = min(overdue, self._timetable.intervals - 1)
         return overdue
-
-
-def _may_have_seen(request: AskGrant, held: Claim) -> bool:
-    """A concentrator can keep a claim from its leader. One of another interval is never shown."""
-    return held.interval != request.claim.interval or record_digest(held.record) in request.seen
 
 
 def _gives_way(held: Claim, request: AskGrant) -> bool:
