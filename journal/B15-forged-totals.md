@@ -49,3 +49,5 @@ A key that is out can't serve again, so each liar cost a pass, where [one home m
 
 **Is a fix left to try?** Not for an operator that has a member's key, short of receipts that anyone can check, such as a commitment on an elliptic curve to every row. And while that is open, nothing else closes B15.
 For a false choice of rows, a repair would have to find who spoiled the hidden canary. The cell can't, since it must not read that column. The auditor would have to take part in each step of the repair, with every edge's value. That has not been built.
+
+**Attacked** by an independent tester, who saw the tests fail with the auditor's last check taken out. Reading found no forgery but the two that are left, and no way for one host to pass the fold and fail that check. [N110](N110-a-false-receipt-in-a-repair.md) has the runs.

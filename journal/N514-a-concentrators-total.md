@@ -12,3 +12,5 @@ Status: fixed
 What is left of B15 is open to a concentrator too: with a host's key it can forge receipts.
 
 **Test.** `test_n514_*` in `tests/findings/test_n451_n510_a_concentrators_word.py`.
+
+**Attacked** by an independent tester, who found that the new request let a concentrator blame other cells' hosts: [N630](N630-a-concentrators-folds.md).

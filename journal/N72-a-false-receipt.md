@@ -20,3 +20,5 @@ An earlier fix gave out the key with the record, and so named the host only afte
   To drop the alarm would drop the only check that does not rest on the auditor.
 
 **Test.** `tests/findings/test_n71_forged_receipts.py`: by tree and gossip, in cells and in a repair. Tests of the two things that are left are expected to fail.
+
+**Attacked** by an independent tester, with false receipts from homes, generators and large hosts. None raised `price_disputed`. [N110](N110-a-false-receipt-in-a-repair.md) has the runs.

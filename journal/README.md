@@ -127,8 +127,6 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N93](N93-setpoints-of-another-chain.md) | devices were told the setpoints of an old chain, or of a fork | fixed |
 | [N94](N94-ended-call-keeps-a-lock.md) | ending a call of `act` could leave the equipment's lock taken for ever | fixed |
 | [N107](N107-a-late-report-brings-a-key.md) | an inspection can show operator and auditor the total of a few more homes | fixed |
-| [N110](N110-a-false-receipt-in-a-repair.md) | a false receipt in a repair now raises the alarm too | open |
-| [N107](N107-a-late-report-brings-a-key.md) | an inspection can show operator and auditor the total of a few more homes | open |
 | [N110](N110-a-false-receipt-in-a-repair.md) | a false receipt in a repair now raises the alarm too | fixed |
 | [N115](N115-no-cover-again-and-again.md) | a home whose neighbours stayed down was left out of every interval | fixed |
 | [N120](N120-other-types-of-number.md) | bids in other types of number came back from the journal as other bids | fixed |
@@ -284,6 +282,8 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N620](N620-a-large-claim-in-a-hello.md) | one host could silence its concentrator during a takeover | fixed |
 | [N621](N621-a-later-grant-lapsed.md) | an altered concentrator could still make hosts grant an interval twice | fixed |
 | [N622](N622-a-claim-in-the-leaders-term.md) | a thief's claim kept hosts from granting, even once its key was revoked | fixed |
+| [N630](N630-a-concentrators-folds.md) | a concentrator could have another cell's hosts blamed and left out | fixed |
+| [N631](N631-a-false-receipt-blamed-the-auditor.md) | a false receipt made the console say that the auditor was blocked | fixed |
 | [N500](N500-a-concentrators-clock-jumps.md) | one jump of a concentrator's clock left its cells out of a fresh interval | fixed |
 | [N501](N501-late-orders.md) | late orders of an earlier leader ended a cell's pass | fixed |
 | [N502](N502-forgiven-too-soon.md) | a cell that had lost most of its hosts got backup neighbours only in the fourth pass | fixed |

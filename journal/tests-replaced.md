@@ -331,7 +331,7 @@ Listed by their author. No limit, timing or seed changed.
 | N451's `false_grants`, W22's `lose their disks`, N200's case with the log | Only the mark of expected failure has gone. N200 has a new case for what is left |
 ## Changes for B15, N72 and N110
 
-By their author, and not yet checked by anybody else. The auditor now refuses forged totals, where devices used to raise the alarm and act. No seed, limit or workload changed.
+Listed by their author. The auditor now refuses forged totals, where devices used to raise the alarm and act. No seed, limit or workload changed.
 
 | test | change |
 |---|---|
@@ -355,3 +355,8 @@ An independent tester checked these. `shows_the_same` fails if a pair is not sor
 - The liar in `whose_neighbours_help` opened the wrong one of some pairs. With the old share of trials allowed to fail, five of its nine cases still passed. It now proves a true bid, and all nine then fail.
 Checked by an independent tester: as strict as before. `Story` signs again only a hello that a test has changed and whose signature it has left alone, with that host's own key.
 So it gives a lying host nothing that a real one lacks, and a concentrator nothing. The three cases that lost their mark fail with their fixes taken out.
+An independent tester read each of those changes, and found none less strict.
+- `take_any_totals` and `any_totals` only make the auditor allow more, so the rules and the devices face a stronger forger than before. The real check is held by B15's tests, which fail without it.
+- `without_certificate` has one use, a control that must end with a wrong total.
+- S16's case for `RepairReply` now judges the lies that the test beside it used to, with no alarm excused.
+- One change had been missed. The altered leader of the outside check's lane `control` still passed `deliver` an argument that had gone. That is mended, and the lane's checker again saw a record acted on before it was committed. The run ended as `ERROR`, since other work filled the cores.

@@ -12,6 +12,7 @@ from hushgrid.consensus.recovery import Fact
 from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.coordinator.sealed_totals import SealedTotals
+from hushgrid.protocol.coordinator.summing import Summing
 from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid.protocol.coordinator.unsealing import Unsealing
 from hushgrid.protocol.device.open_phase import OpenPhase
@@ -197,6 +198,17 @@ def test_those_that_are_damaged_once_the_pass_is_open_are_read_back_from_the_sto
 
     monkeypatch.setattr(Unsealing, "ask_to_countersign", damaged_once)
     assert ended(played(), ()) == (1, set()) and len(asked) == 2
+
+
+def test_n631_the_console_does_not_blame_the_auditor_meanwhile(monkeypatch):
+    problems, do_without = [], Summing._do_without_false_receipts
+
+    def watched(summing, totals):
+        problems.append(summing._resources.auditor.health().problem)
+        return do_without(summing, totals)
+
+    monkeypatch.setattr(Summing, "_do_without_false_receipts", watched)
+    assert ended(cluster_with(by_one_home)) == (1, set()) and problems == [None]
 
 
 def test_a_refusal_opens_nothing():

@@ -75,7 +75,7 @@ store, append = EtcdLedger.append, Leader._append
 EtcdLedger.append = lambda *args: (time.sleep(.4), store(*args))[1]
 def early(s, record_now, **how):
     record = record_now()
-    s._cells.deliver(record, s._cells.audience(), True, 0.0, {}, None)
+    s._cells.deliver(record, s._cells.audience(), True, 0.0, {})
     return (yield from append(s, lambda: record, **how))
 Leader._append = early
 """

@@ -34,7 +34,6 @@ _ADVICE: dict[m.AuditRefusalReason, str] = {
     "old_outlook": "the ledger lacked its newest outlooks, and it will serve the next gate",
     "miscounted": "its sums of seals differ from one working to the next; have its memory tested",
     "other_seals": "its openings were damaged on their way, or here; test both machines' memory",
-    "false_receipt": "a host has given a false receipt, and the pass is being summed without it",
     "unconfirmed": "receipts don't bear out this coordinator's totals; check its software and memory",
     "interval_is_over": "its log is at a later interval than the ledger",
 }
@@ -89,6 +88,8 @@ class AuditorLink:
         problem = None
         if not self.replicas:
             problem = "no auditor is connected"
+        elif self._refusal == "false_receipt":
+            pass  # that is a host's doing, and its cell names it
         elif self._refusal and (self._unanswered or self._refusal not in _MAY_PASS):
             problem = f"the auditor refuses: {_ADVICE.get(self._refusal, self._refusal.replace('_', ' '))}"
         elif self._unanswered:

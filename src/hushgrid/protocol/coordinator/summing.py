@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from hushgrid.consensus.open_rounds import USUAL_FANOUT
 from hushgrid.consensus.proof import is_inspected, seed_for
+from hushgrid.consensus.receipts import hosts_of, unpack_names
 from hushgrid.consensus.roll_call import MAY_SIT_OUT, MAY_SIT_OUT_AT_LAST
 from hushgrid.fleet.graph import to_bitmap
 from hushgrid.market.search import Search
@@ -258,7 +259,8 @@ class Summing:
             return "overtaken"  # the cells no longer have it
         cells.ask(dict.fromkeys(self._totals(), m.FoldByHost(announce.pass_id, self._weights)))
         yield from until(cells.have_replied)
-        folds = [each for reply in cells.replies(m.Folded).values() for each in reply.folds]
+        replies = cells.replies(m.Folded).items()
+        folds = [each for cell, reply in replies for each in reply.folds if self._are_its_own(cell, each)]
         request = m.AskFalseReceipts(self._context.nonce(), announce.interval, announce, folds)
         named = yield from self._resources.auditor.answer(request, m.FalseReceipts)
         cells.ask(dict.fromkeys(cells.asked, m.SumWithout(announce.pass_id, named.hosts)))
@@ -266,6 +268,11 @@ class Summing:
         result = self._failure() or self._failure_of_the_sum() or self._sealed(announce)
         is_as_before = isinstance(result, SealedTotals) and result.folds == refused.folds
         return "failed_certificate" if is_as_before else result
+
+    def _are_its_own(self, cell: int, folds: m.Folds) -> bool:
+        """Or a concentrator could have the hosts of any other cell named, and left out."""
+        named = unpack_names(folds.names)
+        return named is not None and bool(np.isin(hosts_of(named), self._fleet.cell(cell).host_numbers).all())
 
     def _sealed(self, announce: m.Announce) -> SealedTotals | Outcome:
         window, totals = self._search.window, self._totals()
