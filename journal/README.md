@@ -270,6 +270,9 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N567](N567-a-price-after-its-gate.md) | a price that came after its gate was confirmed, and not used | fixed |
 | [N550](N550-a-withdrawn-record-sends-devices-back.md) | revoking a coordinator sent devices back an interval, and started a generator that was out | fixed |
 | [N551](N551-healing-past-an-ended-key.md) | after `--compromised-since`, hosts could no longer heal the ledger | fixed |
+| [N650](N650-an-older-certificate-counted-as-the-newest.md) | an older certificate that was given to a second `recover` counted as the newest | fixed |
+| [N651](N651-a-false-alarm-after-the-auditors-key-ends.md) | after the auditor's key had ended, hosts said that they refused a record which they had acted on | fixed |
+| [N652](N652-hosts-that-are-ahead-counted-as-empty.md) | with both keys ended, hosts that were ahead counted as empty, and confirmed records were written over | fixed |
 | [N470](N470-a-sync-for-each-entry-at-a-restart.md) | after a catch-up, a host with a slow disk took minutes to restart | fixed |
 | [N540](N540-a-pass-for-a-retired-host.md) | in a cell with ratings, a host with no agent left crashed on an announcement | fixed |
 | [N541](N541-a-concentrators-clock-jumps.md) | one jump of a concentrator's clock could leave its cells out of an interval | fixed |

@@ -20,6 +20,7 @@ import dataclasses
 import hashlib
 import secrets
 import time
+from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Self, get_args
@@ -271,7 +272,14 @@ class Register:
         return True
 
     def _learn(self, found: Iterable[x509.Certificate]) -> None:
-        """A certificate does not show its exchange key, so a host's is taken to be the listed one."""
+        """A certificate does not show its exchange key, so a host's is taken to be the listed one.
+
+        Each goes before any of its node's that was signed later. A date that has not come is a fast clock's.
+        """
+        dated: defaultdict[str, list[Issued]] = defaultdict(list)
+        for issued in self.issued:
+            if issued.signed_at <= time.time():
+                dated[issued.node].append(issued)
         serials = {issued.serial for issued in self.issued}
         exchange_keys = {issued.key: issued.exchange_key for issued in reversed(self.issued)}
         keyless = {peer for peer in self.without_certificate() if peer.role == "host"}
@@ -284,7 +292,9 @@ class Register:
                 exchange_keys[new.key] = self.directory.exchange_key(peer.number)
             serials.add(new.serial)
             exchange_key = exchange_keys.setdefault(new.key, b"")
-            self.issued.append(msgspec.structs.replace(new, exchange_key=exchange_key))
+            later = next((one for one in dated[new.node] if one.signed_at > new.signed_at), None)
+            place = self.issued.index(later) if later else len(self.issued)
+            self.issued.insert(place, msgspec.structs.replace(new, exchange_key=exchange_key))
 
     def save(self, folder: Path) -> bytes:
         """Returns the signed directory, which has a new version if it has changed."""

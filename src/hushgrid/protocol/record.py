@@ -307,12 +307,12 @@ def parse_header(header: bytes) -> Record:
         raise BadRecord(str(error)) from error
 
 
-@lru_cache(maxsize=128)  # hosts that share a process parse it once, for each leaf
 def hash_of(body: bytes) -> str:
     """A record's `hash`, with nothing unpacked."""
     return hashlib.sha256(header_of(body)).hexdigest()
 
 
+@lru_cache(maxsize=128)  # hosts that share a process parse it once, for each leaf
 def parse_record(body: bytes, most_agents: int = MAX_AGENTS) -> Record:
     try:
         record = parse_header(header_of(body))

@@ -172,7 +172,8 @@ class LostRecords:
         with suppress(Rejected):
             for signed in hello.records[:1]:
                 if by_key_that_had_ended(signed, self._membership):
-                    return "empty"  # as it will be once it has this directory, unless it shows a later one
+                    # Once it has this directory it drops them, unless its newest is under another key.
+                    return "empty" if by_key_that_had_ended(hello.records[-1], self._membership) else "ahead"
                 first = open_held_record(signed, self._membership)
                 if first.interval == orders.next_interval and first.prev_hash != orders.head_hash:
                     return "forked"

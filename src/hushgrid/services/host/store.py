@@ -52,7 +52,13 @@ from hushgrid.protocol.contradiction import contradiction
 from hushgrid.protocol.device.jobs import Account, FollowRecord, FrozenBids, Hold, Recovered
 from hushgrid.protocol.messages import HELLO_RECORDS_BYTES, Announce, Claim, Contradiction, SignedRecord
 from hushgrid.protocol.record import Record
-from hushgrid.protocol.signing import is_countersigned, open_held_record, open_withdrawn_record, outlook_for
+from hushgrid.protocol.signing import (
+    is_countersigned,
+    open_held_record,
+    open_withdrawn_record,
+    outlook_for,
+    was_countersigned,
+)
 from hushgrid.protocol.step import Senses
 from hushgrid.protocol.timeouts import CLOCK_SLACK_S
 from hushgrid.protocol.world import Membership
@@ -777,7 +783,11 @@ class Store:
         return tuple(self._membership.fleet.generator_numbers[is_out].tolist())
 
     def _is_fresh(self, record: Record) -> bool:
-        return record.status == "fresh" and is_countersigned(record, self._membership)
+        """One that the devices have acted on stays so, even if the auditor's key has ended since."""
+        last = self._last
+        was_acted_on = last and last.hash == record.hash and (0 in last.stale_for or not len(last.agent))
+        has_countersignature = was_countersigned if was_acted_on else is_countersigned
+        return record.status == "fresh" and has_countersignature(record, self._membership)
 
     def _judge(self, record: Record) -> Judged:
         """A record from before there was an auditor is at fault only if it claims a pass of this release."""

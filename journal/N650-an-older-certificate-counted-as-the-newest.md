@@ -1,0 +1,14 @@
+# N650: an older certificate that was given to a second `recover` counted as the newest
+
+Status: fixed
+
+**How it showed.** One independent tester suspected it, and another showed it on real processes. A host was renewed twice, and the authority was then restored. `recover` got the newer certificate, and a second `recover` the older.
+`revoke --superseded` spared the older, and revoked the one in use. The host was cut off, and every interval was stale.
+
+**Cause.** The register's order says which is the newest, and `recover` put what it learnt at the end.
+
+**Fix.** It goes before any certificate of that node which was signed later. A date that has not yet come is a fast clock's, and does not count. In the tester's case the market now goes on.
+
+**Test.** `tests/findings/test_n650_an_older_certificate_is_recovered_last.py`, which failed before for each of three roles.
+
+**Cost.** `recover` goes by the dates. So a certificate in the backup that a fast clock dated after a true renewal counts as the newer, once that date has passed. If you know of one, `renew` the node before `revoke --superseded`.
