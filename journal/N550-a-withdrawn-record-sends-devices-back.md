@@ -14,3 +14,5 @@ If the same record comes again under a good key, and is still the newest and in 
 **Test.** `tests/findings/test_n550_a_withdrawn_record.py`, which failed before: with and without a restart, and with the leader there or away. The tester's two cases now keep every row.
 
 **Cost.** Devices are told the same setpoints twice. Those of a withdrawn record are marked stale when the next record is overdue, like any others, and no longer at once. That changes no value, since a hold repeats them.
+
+**Attacked** by an independent tester, who saw its tests fail without the fix. On real processes, hosts that had followed a thief for three intervals went on with the true chain. With the auditor's key ended too, the record was still not counted as acted on: [N651](N651-a-false-alarm-after-the-auditors-key-ends.md).

@@ -20,3 +20,6 @@ What has been traced is forgotten with each new directory, since that may end th
 
 **Cost.** One more record in the answer of a host that is far ahead of the ledger. Healing can take 3 s more for each 64 such records.
 Until one record has been written under the new keys, nothing tells the withdrawn records from a thief's. That is what the option asks for, so the documents say to take a backup first.
+
+**Attacked** by an independent tester, who saw its tests fail without the fix. On real processes a thief wrote three records, and one host kept them through the revocation. The ledger and the auditor's log were then lost. All true records came back, and none of the thief's.
+With both keys ended, records were written over: [N652](N652-hosts-that-are-ahead-counted-as-empty.md). The change had also taken `parse_record`'s cache away by a slip, and that is put back.

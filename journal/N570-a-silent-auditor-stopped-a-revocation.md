@@ -13,3 +13,5 @@ A script that revokes a stolen key would have left it in use. The test rigs hid 
 **Test.** `n570` in `tests/findings/test_n392_a_slow_clock_ends_a_key_too_soon.py`. All three failed before.
 
 **Cost.** N392 and N520 are open again in part. That takes a slow clock, a silent auditor, an ignored warning, and the loss of the ledger before its next record. This bug took only the silent auditor.
+
+Another independent tester read the change, and saw its tests fail without it. Nothing was found. It was not attacked on real processes.

@@ -13,3 +13,5 @@ But each still held its own list, with the revoked key in it.
 **Test.** `n572` in `tests/findings/test_n360_revoked_on_a_new_cluster.py`. Both failed before. In the tester's cases the members now start by themselves, and refuse the revoked key.
 
 **Cost.** One small write an hour. Members that have been down for a day, or can't write to that folder, still need a new file.
+
+Another independent tester read the change, and saw `their_own_list_stands` fail without it. Nothing was found. It was not attacked on real processes.
