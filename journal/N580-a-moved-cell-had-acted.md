@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `tests/findings/test_n580_a_moved_cell_had_acted.py`. Each half of the fix has a case that fails without it.
 
 **Cost.** One more report of health for each cell at a gate, and one for each pass.
+
+An independent attack stopped a home before it acted, before and after its cell moved. It was listed each time, and the test has those cases. The tester's script was clean again in 9 restarts of a concentrator. An altered concentrator got past the fix: [N660](N660-a-concentrator-spoke-ahead.md).

@@ -12,3 +12,5 @@ In the tester's lane the home was then left out of none of 12, on full cores.
 **Test.** `tests/findings/test_n581_a_far_home_in_the_inspection.py`. Its four far homes were left out before.
 
 **Cost.** A home that falls silent in the inspection holds the pass up for 1 s more. One that dawdles there can use its 2 s for the other steps in a leader's first pass too.
+
+An independent tester read the fix for a way past a home's 2 s of extra time, and found none. The four cases failed without it. The far home's lane was not run again.

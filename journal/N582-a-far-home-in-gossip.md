@@ -16,3 +16,6 @@ In the tester's lane with the far home, one interval was answered by the sum, an
 **Cost.** Any one member can make a fleet use the tree in place of gossip. So can one pass that is hurried to its end, as happened three times in `storm_gossip` on full cores. The tree keeps the same promises.
 
 **What is left.** Devices can't tell the price in the interval in which gossip fails, and a thin home may miss the next. That comes again every 288 intervals, and under each coordinator that has just started or has not led before. `test_and_in_the_interval_in_which_it_fails` is expected to fail.
+
+An independent attack killed or paused a host of some twenty homes in mid-gossip, in the simulator. In none of 13 runs did that turn gossip off. Overload does. Two runs of `storm_gossip` on full cores broke no promise, but do not count as passes.
+Of their 40 fresh records, 11 came by gossip, 6 by the sum and 23 by the tree, so on full cores that lane tests gossip less than it did. The 288 intervals were left: in a fleet with a far home, each earlier try would cost another interval in which no device can tell the price.

@@ -300,6 +300,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N581](N581-a-far-home-in-the-inspection.md) | a home with a round trip of 600 ms was left out in the inspection | fixed |
 | [N582](N582-a-far-home-in-gossip.md) | with gossip, one far home kept every device from working out the price | partly fixed |
 | [N590](N590-a-group-picks-its-lie.md) | sixteen homes could pick their lie after they had seen the trials | fixed |
+| [N660](N660-a-concentrator-spoke-ahead.md) | a concentrator that had gone could excuse homes in a later interval | fixed |
 | [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
 | [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |
 | [T3](T3-fragile-tests.md) | other tests that failed now and then | fixed |

@@ -293,6 +293,8 @@ N550 and N551 changed no older test.
 
 L1's `on_a_slow_line_is_left_out_no_more_often` asked that a home which lags by 1.4 or 1.8 s be left out exactly once. It now asks that it never is. The lags are the same.
 
+An independent tester checked it. It is stricter, and both cases fail without the fix. The same tester checked the stand-in fleet of `test_n38_late_hold`, which has gained `agent_numbers`. It is as strict: both cases still fail without N38's fix.
+
 ## A change for N565
 
 `at_a_price_that_it_would_take` had a case with a price of -5 and a fee of 10, and asked that panels have no limit. That is the bug: they would export at a price below their `curtail_below_price`.

@@ -393,7 +393,7 @@ class Cells:
 
     def _note(self, cell: int, state: m.CellState) -> None:
         self.states[cell] = state
-        if state.health:
+        if state.health and state.health.next_interval <= self.next_interval:  # it may outlast its sender
             self._healths[cell] = state.health
         if state.ratio and state.ratio != self._ratio:
             self._ratio = state.ratio
