@@ -25,7 +25,7 @@ The forced case no longer breaks `never_late`. It still breaks `stale_on_time`, 
 **Not chosen.** To count every jump forward as time that has passed. A clock that is set wrong would then expire setpoints and read bids for gates to come, as in W9.
 
 **Cost.** `Acted` and `Commit` each have one more field. A jump of a leader's clock (over 10 s, or less with a short period) or a concentrator's (over 1 s) costs as much as its restart.
-A host whose clock jumps sits out while no two of the market's three clocks agree. If it jumps between a record's arrival and the act, that setpoint is stale.
+A host whose clock jumps sits out while no two of the market's three clocks agree. If it jumped between a record's arrival and the act, that setpoint was stale: [N542](N542-a-jump-before-the-act.md), since fixed.
 [N341](N341-a-suspended-home.md) to [N344](N344-resumed-with-the-old-time.md) have the rest.
 
 **An independent attack** set the clocks of each role to and fro in the simulator, and the leader's on real processes. It found no wrong answer and no early record, but one clock could stop the market: [N441](N441-a-clock-that-keeps-jumping.md), since fixed.

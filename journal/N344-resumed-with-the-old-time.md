@@ -12,8 +12,9 @@ A gateway or a device with a right clock of its own is safe, since `fresh_until`
 
 **If it is a server that resumes so,** a host that slept with it was told the old time. For one server that is mended: [N503](N503-a-server-that-slept-too.md).
 If the leader and the auditor both resume so, no fix is possible. Every node then sees what it sees when the hosts' clocks are wrongly set forward, and in that case the two must outvote them.
+One replica of the auditor is enough for that ([N643](N643-a-replica-that-is-behind.md)), and so is a host whose own clock is as far behind as the leader's ([N641](N641-a-slow-clock-hid-a-suspension.md)).
 
 **A leader that sleeps between the countersignature and the append** was tried in the simulator, just after the countersignature and as it asked for grants, for 7, 13 and 35 s. No device took an old record as fresh.
 With its wall clock set, it wrote a stale record once the deadline had passed. With that clock behind, it wrote the fresh one late, and devices held, as when an append is slow on its way.
 
-**Test.** `tests/findings/test_n340_to_n344_a_suspended_machine.py`: `if_the_wall_clock_stood_still_too`, which is expected to fail. So is `both_behind`, in `test_n503_a_server_that_slept_too.py`.
+**Test.** `tests/findings/test_n340_to_n344_a_suspended_machine.py`: `if_the_wall_clock_stood_still_too`, which is expected to fail. So is `both_behind`, in `test_n503_a_server_that_slept_too.py`, and one case of N643's test.

@@ -18,3 +18,5 @@ That needed a new term in every interval while a clock kept jumping. As first wr
 **Test.** `tests/findings/test_n441_a_clock_that_keeps_jumping.py`: `an_auditor_that_slept_too`, whose case with an earlier jump failed before. `test_n503_a_server_that_slept_too.py` has it with cells.
 
 **Cost.** If a leader's clock has jumped twice and is ahead, a host whose clock jumps ahead too sits out until one of the two is set, or the term ends.
+
+**An independent attack** saw its test fail without the fix. A leader's clock that had jumped twice also kept out a healthy host: [N640](N640-one-fast-clock-kept-a-host-out.md), since fixed.

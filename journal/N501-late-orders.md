@@ -14,3 +14,5 @@ It answers them with its states, so a live leader that has misread its clock is 
 **Test.** `tests/findings/test_n500_to_n502_three_seeds_in_cells.py`: the seed, and `late_orders`. Both failed before.
 
 **Cost.** None seen. Orders that come under 5 s late, just after a change of leader, can still cost a pass, as the old leader itself could.
+
+**An independent attack** read the fix, saw its tests fail without it, and played [new seeds](simulator.md#new-seeds-at-1ac335e). It found nothing.

@@ -13,3 +13,5 @@ And after every second pass that lacks cover, the leader forgives all that were 
 **Test.** `tests/findings/test_n500_to_n502_three_seeds_in_cells.py`: the seed, and `in_the_third_pass`, which took four passes and 14.3 s before, and now three and 9.4 s.
 
 **Cost.** In that case, other hosts that were dropped are forgiven two passes later.
+
+**An independent attack** read the fix, saw its tests fail without it, and played [new seeds](simulator.md#new-seeds-at-1ac335e). It found nothing.

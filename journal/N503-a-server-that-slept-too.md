@@ -13,4 +13,6 @@ A concentrator asks its leader, which asks the auditor in turn. No message has a
 **Test.** `tests/findings/test_n503_a_server_that_slept_too.py`. Twelve of the sixteen cases of its first test failed before.
 
 **Cost.** Such a host waits for one more round trip, or two with a concentrator. It sits out for as long as the auditor is away, when no interval is fresh anyway, or while the auditor's clock is ahead too.
-A concentrator's own question after a jump now needs the auditor as well. If the leader's clock and the auditor's are both behind, N344 remains.
+If the leader's clock and the auditor's are both behind, N344 remains.
+
+**An independent attack** tried wrong clocks, replicas and a slow auditor beside a suspension. This fix had caused [N640](N640-one-fast-clock-kept-a-host-out.md) and [N642](N642-a-slow-auditor-cost-a-cell.md), and had left [N641](N641-a-slow-clock-hid-a-suspension.md) and [N643](N643-a-replica-that-is-behind.md). All four are fixed.

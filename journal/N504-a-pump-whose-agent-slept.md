@@ -16,3 +16,5 @@ The relays report nothing, so no choice is right in both. Clocks are set far mor
 **Test.** `tests/findings/test_n504_a_pump_whose_agent_slept.py`. Its first case failed before, and the second is expected to fail. No real machine was put to sleep.
 
 **Cost.** None seen.
+
+**An independent attack** read the fix, and saw its test fail without it. It found nothing, and ran no real device.

@@ -13,3 +13,5 @@ A host with a wrong clock is sent its records only every half period. That wait 
 **Test.** `tests/findings/test_n505_a_moment_of_wrong_time.py`, which failed before. The seed passes too.
 
 **Cost.** None seen.
+
+**An independent attack** read the fix, saw its tests fail without it, and played [new seeds](simulator.md#new-seeds-at-1ac335e). It found nothing.

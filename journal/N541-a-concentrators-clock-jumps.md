@@ -15,3 +15,5 @@ N340's fix stays, since a suspended machine could otherwise pass off an old reco
 **Fix.** It is the same bug as [N500](N500-a-concentrators-clock-jumps.md), which has the fix: in a pass, the concentrator asks for the time, and goes on if it did not sleep.
 
 **Test.** `tests/findings/test_n541_a_concentrators_clock_jumps.py`, which failed before.
+
+**An independent attack** saw its test fail without the fix. With a slow auditor the cells were still lost: [N642](N642-a-slow-auditor-cost-a-cell.md), since fixed.

@@ -276,7 +276,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N470](N470-a-sync-for-each-entry-at-a-restart.md) | after a catch-up, a host with a slow disk took minutes to restart | fixed |
 | [N540](N540-a-pass-for-a-retired-host.md) | in a cell with ratings, a host with no agent left crashed on an announcement | fixed |
 | [N541](N541-a-concentrators-clock-jumps.md) | one jump of a concentrator's clock could leave its cells out of an interval | fixed |
-| [N542](N542-a-jump-before-the-act.md) | a jump of a host's clock just as a record arrives costs it that setpoint | open |
+| [N542](N542-a-jump-before-the-act.md) | a jump of a host's clock just as a record arrives costs it that setpoint | fixed |
 | [N568](N568-a-new-generator-raised-an-alarm.md) | enrolling or retiring a generator raised `record_refused` on an honest record | fixed |
 | [N569](N569-overdue-after-a-pause.md) | a console that woke from a pause served an overdue schedule with no warning | fixed |
 | [N600](N600-a-car-behind-another.md) | a car's least current still passed the main fuse, behind a second car | fixed |
@@ -301,6 +301,10 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N582](N582-a-far-home-in-gossip.md) | with gossip, one far home kept every device from working out the price | partly fixed |
 | [N590](N590-a-group-picks-its-lie.md) | sixteen homes could pick their lie after they had seen the trials | fixed |
 | [N660](N660-a-concentrator-spoke-ahead.md) | a concentrator that had gone could excuse homes in a later interval | fixed |
+| [N640](N640-one-fast-clock-kept-a-host-out.md) | one fast clock, the auditor's or the leader's, kept out a healthy host that had slept | fixed |
+| [N641](N641-a-slow-clock-hid-a-suspension.md) | a host whose clock was far behind took an old record as fresh, after it slept with its leader | fixed |
+| [N642](N642-a-slow-auditor-cost-a-cell.md) | with a slow auditor, a jump of a concentrator's clock cost its cells again | fixed |
+| [N643](N643-a-replica-that-is-behind.md) | one replica of the auditor whose clock was behind hid a leader's suspension | fixed |
 | [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
 | [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |
 | [T3](T3-fragile-tests.md) | other tests that failed now and then | fixed |

@@ -129,6 +129,20 @@ With those fixes and [N503](N503-a-server-that-slept-too.md)'s, 900 more were pl
 | 300 plain, from 8530000 | 8530047, as it does at 9e7f43c. A liar's false receipt raised the alarm, and its host was named: [N72](N72-a-false-receipt.md), known |
 | 300 from 8540000, two in three with cells, and with two strikes in three a jump of a clock | 8540156: [N505](N505-a-moment-of-wrong-time.md), since fixed |
 
+## New seeds at 1ac335e
+
+Of 2,000 new seeds, two failed, both by [N542](N542-a-jump-before-the-act.md): a host's clock jumped just after it saved a record, and its devices held. That is now fixed, and both pass.
+None was a wrong price, or a lost or forked record. The judge has not changed.
+
+| seeds | failed |
+|---|---|
+| 1,000 plain, from 9100000 | 9100048 |
+| 600 with `--cells`, from 9110000 | 9110102 |
+| 200 with `--ratings`, from 9120000 | none |
+| 200 with `--ratings --cells`, from 9120200 | none |
+
+With the fixes of N542 and of [N640](N640-one-fast-clock-kept-a-host-out.md) to N643, none failed of 300 plain ones from 9130000, or of 300 with `--cells` from 9140000.
+
 ## Planted bugs
 
 `hushgrid simulate --seeds 200 --plant NAME`:

@@ -364,3 +364,11 @@ An independent tester read each of those changes, and found none less strict.
 - `without_certificate` has one use, a control that must end with a wrong total.
 - S16's case for `RepairReply` now judges the lies that the test beside it used to, with no alarm excused.
 - One change had been missed. The altered leader of the outside check's lane `control` still passed `deliver` an argument that had gone. That is mended, and the lane's checker again saw a record acted on before it was committed. The run ended as `ERROR`, since other work filled the cores.
+## Changed for N445 and N542
+
+| test | change | verdict |
+|---|---|---|
+| N376's `opened_for_want_of_a_broker` | The fake clock also stands in for the boot clock | As strict, by an independent tester |
+| N441's `an_auditor_that_slept_too`, and N541's | Only the mark of expected failure has gone | Stricter, by the same tester. Both fail without the fix |
+| N542's first test | Only the mark of expected failure has gone | By its author |
+| N340's `slept_while_it_was_saved` | It moved the wall clock 35 s and let no time pass, which is N542's case with the opposite demand. Now the 35 s also pass. It asks that the record's setpoints are given, and that every one of them is stale | By its author, and not yet checked by anybody else. It fails if the store ignores the wall clock |

@@ -46,6 +46,11 @@ class Machines(Clocks):
         for peer in peers:
             self.network.processes[peer].suspend(seconds)
 
+    def suspend_in_a_job(self, peer, seconds):
+        """A job takes no time here. So its rest sees the wall clock's jump, and then the time passes."""
+        self.step([peer], seconds)
+        self.network.after(0, lambda: (self.step([peer], 0.0), self.suspend([peer], seconds)))
+
     def named(self, who):
         cluster = self.cluster
         servers = cluster.coordinators + cluster.auditors
@@ -112,16 +117,16 @@ def test_so_it_is_with_cells(monkeypatch, who, moment):
 
 def test_a_record_is_not_fresh_if_the_machine_slept_while_it_was_saved(monkeypatch):
     machines = Machines(monkeypatch, 3)
-    process = machines.network.processes[HOST]
 
     def sleep_in_the_save(peer, name):
         if peer == HOST and machines.cluster.interval == 2 and "record" in name:
             machines.cluster.on_moment = lambda *_: None
-            monkeypatch.setattr(process, "_clock_offset_s", lambda: 35.0)
+            machines.suspend_in_a_job(HOST, 35.0)
 
     machines.cluster.on_moment = sleep_in_the_save
-    machines.play_to(gate_s(1.5))
-    assert machines.last_told(HOST).interval == 1 and machines.last_told(HOST).stale_for.all()
+    machines.play_to(gate_s(1.5) + 35.0)
+    told = [act.setpoints for act in machines.cluster.acts if act.host == HOST.number]
+    assert {bool(each.stale_for.all()) for each in told if each.interval == 1} == {True}
 
 
 def test_bids_that_were_read_by_the_clock_that_stood_still_are_not_used(monkeypatch):

@@ -88,7 +88,7 @@ class SleepCheck:
         self.is_waiting = now < self._jumped_at + timeouts.TIME_AFTER_A_JUMP_S
         if self.is_waiting and now >= self._asked_at + timeouts.ASK_AGAIN_AFTER_A_JUMP_S:
             self._asked_at = now
-            self._context.send(ask, m.AskTime(now))
+            self._context.send(ask, m.AskTime(now, for_itself=True))
         return not self.is_waiting
 
 

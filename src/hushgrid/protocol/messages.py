@@ -943,15 +943,19 @@ class CellStates(_Message, frozen=True):
 
 
 class AskTime(_Message, frozen=True):
-    """Also from a concentrator after a jump of its clock or a host's. Its leader asks the auditor in turn."""
+    """Also from a concentrator after a jump of its clock or a host's."""
 
     asked_at: Seconds
     """On the sender's monotonic clock. The reply quotes it."""
+    for_itself: bool = False
+    """The sender's own clock has jumped. A leader answers that at once, and otherwise asks the auditor."""
 
 
 class Time(_Message, frozen=True):
     asked_at: Seconds
     clock: Seconds
+    for_itself: bool = False
+    """A leader quotes this from the question."""
 
 
 class _AuditRequest(_Message, frozen=True):

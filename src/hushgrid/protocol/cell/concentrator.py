@@ -226,8 +226,9 @@ class ConcentratorMachine:
             self.concentrator.stand_down()
         try:
             match event:
-                case Received(Peer("coordinator"), m.Time() as time):
+                case Received(Peer("coordinator"), m.Time(for_itself=True) as time):
                     self._sleep.hear(time)
+                case Received(Peer("coordinator"), m.Time() as time):
                     self.concentrator.hear_time(time)
                 case Tick() | Received(Peer("coordinator"), m.Orders()) if self._sleep.is_waiting:
                     pass  # orders are sent again

@@ -177,7 +177,10 @@ class Delivery:
         """It would read its bids at another time than the gate. A slow link only makes it seem behind."""
         if self._period_s is None or host not in self.hosts:
             return False
-        ahead_s = self.hosts[host].gate_offset_s - self.orders.offset_s
+        return self._disagrees(self.hosts[host].gate_offset_s)
+
+    def _disagrees(self, offset_s: float) -> bool:
+        ahead_s = offset_s - self.orders.offset_s
         return not -timeouts.CLOCK_SLACK_S <= ahead_s <= timeouts.clock_slack_s(self._period_s)
 
     def tell_the_time(self) -> None:
@@ -204,12 +207,12 @@ class Delivery:
             self._checked_at = max(self._checked_at, min(time.asked_at, self._context.now()))
 
     def _may_be_right(self, standing: Standing) -> bool:
-        """Its clock has jumped ahead of the market's time. This node may have slept too, and not know it.
+        """Its clock has jumped, and is not the market's. This node may have slept too, and not know it.
 
         All that it has read of other clocks is then behind too. So it needs a reading from after that jump.
         """
-        is_ahead = standing.offset_s > self.orders.offset_s + timeouts.LEAST_CLOCK_SLACK_S
-        return standing.said.jump > 0 and is_ahead and self._checked_at <= standing.jump_heard_at
+        is_unchecked = self._checked_at <= standing.jump_heard_at
+        return standing.said.jump > 0 and is_unchecked and self._disagrees(standing.offset_s)
 
     def _needs_a_new_reading(self, host: int) -> bool:
         """Of its clocks, which its answer gives. If the market's time has moved, ours may be slewing."""

@@ -156,7 +156,7 @@ class CoordinatorMachine:
                     self.leader.cells.hear_votes(peer.number, message)
             case "concentrator", m.AskTime():
                 if self.leader:
-                    self.leader.ask_the_auditor_for(peer, message)
+                    self.leader.tell_the_time(peer, message)
             case "auditor", m.Time():
                 if self.leader:
                     self.leader.hear_auditor(peer.number, message)

@@ -98,10 +98,15 @@ class Leader:
         idle = self._cells.not_acted(healths) & self._resources.membership.fleet.generator
         return [agent for agent in np.flatnonzero(idle).tolist() if agent in head.generators]
 
-    def ask_the_auditor_for(self, concentrator: Peer, question: m.AskTime) -> None:
-        """This node may have slept too, and not know it. It asks once a tick at most, against a flood."""
+    def tell_the_time(self, concentrator: Peer, question: m.AskTime) -> None:
+        """For a host it asks the auditor first, since this node may have slept too, and not know it.
+
+        It asks once a tick at most, against a flood.
+        """
         now, questions = self._context.now(), self._questions[concentrator]
-        if not questions or now >= questions[-1][0] + timeouts.LEADER_TICK_S:
+        if question.for_itself:
+            self._context.send([concentrator], m.Time(question.asked_at, self.time.read(), for_itself=True))
+        elif not questions or now >= questions[-1][0] + timeouts.LEADER_TICK_S:
             questions.append((now, question.asked_at))
             self._context.send(self.time.auditors, m.AskTime(now))
 
@@ -110,6 +115,8 @@ class Leader:
         self.time.hear_auditor(replica, time)
         self._sleep.hear(time)
         now, offset_s = self._context.now(), time.clock - time.asked_at
+        if len(self.time.auditors) > 1 and offset_s < self.time.offset_s - timeouts.CLOCK_SLACK_S:
+            return  # a replica that is behind bears nothing out, and another may say that it is later
         if self._sleep.relies_on_another:
             offset_s = max(offset_s, self._context.wall() - now)
         is_ahead = offset_s > self.time.offset_s + timeouts.clock_slack_s(self._timetable.period_s)

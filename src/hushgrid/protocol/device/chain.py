@@ -11,7 +11,7 @@ from collections import deque
 from hushgrid.market.timetable import NOMINAL_PERIOD_S, Timetable
 from hushgrid.market.units import Index
 from hushgrid.protocol import timeouts
-from hushgrid.protocol.device.jobs import FollowRecord, Hold
+from hushgrid.protocol.device.jobs import FollowRecord, Hold, JudgeAge
 from hushgrid.protocol.device.market_clock import MarketClock
 from hushgrid.protocol.messages import AskGrant, Claim, Commit, Grant, SignedRecord, Summon
 from hushgrid.protocol.record import Record, parse_record
@@ -52,6 +52,7 @@ class Chain:
         """And whether that was only by a wall clock that had jumped."""
         self._told_through = -1
         """The interval of the newest record that was given to the devices. One that is only saved is not."""
+        self._jumps_judged = 0
         self._started_at = self._waiting_since = context.now()
 
     @property
@@ -105,6 +106,12 @@ class Chain:
                 self._waiting_since = self._context.now()
             new.append(record)
         return new
+
+    def judge_age_after_a_jump(self) -> None:
+        """Once it has been explained."""
+        if self.head and not self._clock.jump and self._jumps_judged < self._clock.jumps:
+            self._jumps_judged = self._clock.jumps
+            self._context.do(JudgeAge(self._fresh_until(self.head), self._clock.wall_offset_s))
 
     def grant(self, request: AskGrant) -> Grant:
         """To one record at a time, so that two leaders on different stores can't both have most hosts."""

@@ -119,7 +119,9 @@ class Device:
         return wake_in_s
 
     def _mind_the_clocks(self) -> float:
-        if self.clock.tick() and self._last_commit:
+        has_jumped = self.clock.tick()
+        self._chain.judge_age_after_a_jump()
+        if has_jumped and self._last_commit:
             self._acknowledge()
         self._chain.hold_if_overdue(self.agents)
         joined = self._passes[-1].interval if self._passes else None

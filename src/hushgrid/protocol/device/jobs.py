@@ -140,6 +140,14 @@ class FollowRecord(Job[None]):
 
 
 @dataclass(eq=False)
+class JudgeAge(Job[None]):
+    """Of the newest record, again, since the host knows the time after a jump of its wall clock."""
+
+    fresh_until: float
+    wall_offset_s: float
+
+
+@dataclass(eq=False)
 class Hold(Job[None]):
     """No record came in time: the devices mark their last setpoint stale themselves."""
 

@@ -31,7 +31,7 @@ class MarketClock:
         self.own_offset_s = self.wall_offset_s
         """Both are from the monotonic clock, and move only in `tick`."""
         self._wall = WallClock(context)
-        self._jumps = 0
+        self.jumps = 0
         self._jumped_at = math.inf
         self.jump = 0
         """The number of a jump that nothing has explained yet, or zero."""
@@ -49,8 +49,8 @@ class MarketClock:
 
     def notice_a_jump(self) -> bool:
         if has_jumped := self._wall.has_jumped(self._slack_s):
-            self._jumps += 1
-            self.jump, self._jumped_at = self._jumps, self._context.now()
+            self.jumps += 1
+            self.jump, self._jumped_at = self.jumps, self._context.now()
         return has_jumped
 
     def hear(self, commit: Commit) -> None:

@@ -115,6 +115,8 @@ class Host(Driver):
                 return self._store.note(announce, agents, fleet)
             case jobs.FollowRecord():
                 return self._store.follow(job, is_last_queued=job is self._last_record)
+            case jobs.JudgeAge(fresh_until, wall_offset_s):
+                return self._store.judge_age(fresh_until, wall_offset_s)
             case jobs.Hold():
                 return self._store.hold(job)
             case jobs.SaveOwnPrices(prices):

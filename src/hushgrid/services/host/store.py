@@ -14,6 +14,7 @@ After construction every method runs on the worker thread, in the order submitte
 - A record or a hold is saved before the equipment moves, so a restart never falls back to an older setpoint.
 - One that moves nothing waits for the next that is queued, so that a run of them takes one sync.
 - A record's age is judged at the last moment. One that is too old is never fresh: its devices hold.
+- If only a wall clock that has jumped says so, the record waits a moment for a leader to tell the time.
 - Devices also hold if the record is not countersigned, or contradicts itself or what they bid.
 - Whatever is held is cut to the limits that the host knows, and stays cut: see `limits`.
 - Setpoints are offered to the equipment until it takes them or newer ones come, and saved only then. So after
@@ -60,7 +61,7 @@ from hushgrid.protocol.signing import (
     was_countersigned,
 )
 from hushgrid.protocol.step import Senses
-from hushgrid.protocol.timeouts import CLOCK_SLACK_S
+from hushgrid.protocol.timeouts import CLOCK_SLACK_S, RECORD_SLACK_S
 from hushgrid.protocol.world import Membership
 from hushgrid.services.host.equipment import Equipment, TakeOutlook
 from hushgrid.services.host.frozen import Frozen
@@ -121,6 +122,18 @@ class Undelivered(NamedTuple):
     source: tuple[FollowRecord, Judged] | None
     """None for a hold, and for those of an earlier start."""
     fresh_until: float = math.inf
+    waits_until: float = -math.inf
+    """For the time, after a jump of the wall clock."""
+
+
+class ToDispatch(NamedTuple):
+    """A record whose age has yet to be judged, so its devices have been told nothing."""
+
+    job: FollowRecord
+    judged: Judged
+    bids: Bids
+    told: Setpoints | None
+    waits_until: float
 
 
 def _past(agents: Index) -> int:
@@ -174,6 +187,8 @@ class Store:
         self._held: Setpoints | None = None
         """For want of records, until those catch up. They may be cut to limits that no gate's bids have."""
         self._undelivered: Undelivered | None = None
+        self._in_doubt: ToDispatch | None = None
+        """It is saved, and too old by the wall clock alone."""
         self._offered: Undelivered | None = None
         """The newest, taken or not."""
         self._told: Setpoints | None = None
@@ -200,7 +215,7 @@ class Store:
     @property
     def retry_in_s(self) -> float:
         awaiting = self._awaiting_pass  # the worker may clear it meanwhile
-        if self._unsaved or self._undelivered:
+        if self._unsaved or self._undelivered or self._in_doubt:
             return 0.0
         return awaiting[1] - self._senses.now() if awaiting else math.inf
 
@@ -445,7 +460,7 @@ class Store:
         if self._dealt_with(record):
             self._save("record", record.interval, entry)
             self._deliver_again(job, judged)
-        elif self._is_in_time(job.fresh_until):
+        elif self._is_in_time(job.fresh_until) or self._may_be_in_time(job, judged):
             self._save("record", record.interval, entry)
             self._apply(job, judged)
         else:  # a record saved without its setpoints would be taken for one that may have been acted on
@@ -454,6 +469,19 @@ class Store:
             finally:
                 self._save("record", record.interval, entry)
         self._journal.prepare()
+
+    def judge_age(self, fresh_until: float, wall_offset_s: float) -> None:
+        if doubt := self._in_doubt:
+            self._wall_offset_s = wall_offset_s
+            job = replace(doubt.job, fresh_until=min(doubt.job.fresh_until, fresh_until))
+            self._conclude(doubt._replace(job=job))
+        elif (undelivered := self._undelivered) and undelivered.source:
+            self._wall_offset_s = wall_offset_s
+            self._deliver(undelivered._replace(fresh_until=min(undelivered.fresh_until, fresh_until)))
+
+    def _may_be_in_time(self, job: FollowRecord, judged: Judged) -> bool:
+        """If the wall clock has only been set, and the machine was not suspended."""
+        return job.newest and not job.superseded and judged.fresh and self._senses.now() <= job.fresh_until
 
     def hold(self, job: Hold) -> None:
         taken_up_in, self._taken_up_in = self._taken_up_in, None
@@ -566,10 +594,13 @@ class Store:
     def retry(self) -> bool:
         """Offer again what the disk or the equipment refused. Returns whether a record has been acted on."""
         self._save_what_is_due()
+        if self._in_doubt:
+            self._conclude(self._in_doubt)
+            return self._in_doubt is None
         undelivered = self._undelivered
         if undelivered:
             self._deliver(undelivered)
-        return bool(undelivered and undelivered.source)
+        return bool(undelivered and undelivered.source and not self._undelivered)
 
     def _save_what_is_due(self) -> None:
         """What a full disk refused, and bids that no pass has come for."""
@@ -636,26 +667,40 @@ class Store:
         bids = (
             self._limits_of(judged.frozen) if judged.frozen else self._bids_now(record.interval, job.agents)
         )
+        waits_until = min(self._senses.now() + RECORD_SLACK_S, job.fresh_until)
+        self._conclude(ToDispatch(job, judged, bids, told, waits_until))
+
+    def _conclude(self, pending: ToDispatch) -> None:
+        job, judged, bids, told, waits_until = pending
+        record, self._in_doubt = job.record, None
+        if not self._may_be_in_time(job, judged):
+            waits_until = -math.inf
         unfinished = self._unfinished is not None and self._unfinished.hash == record.hash
         setpoints = self._dispatch(bids, judged, in_time=True, told=told)
-        if record.status == "fresh" and not self._is_in_time(job.fresh_until) and not unfinished:
+        in_time = self._is_in_time(job.fresh_until)
+        if not in_time and self._senses.now() < waits_until:
+            self._in_doubt = pending
+            return
+        if record.status == "fresh" and not in_time and not unfinished:
             log.warning("the record of interval %d came too late: holding, marked stale", record.interval)
             setpoints = self._dispatch(bids, judged, in_time=False, told=told)
         self._remember(judged, setpoints)
         if record.imbalance_kw and not among(job.agents, record.left_out).all():
             setpoints = replace(setpoints, imbalance_kw=record.imbalance_kw)
         self._unfinished = None
-        if is_for_devices:
+        if job.newest and not job.superseded:
             self._told = None
-            self._deliver(Undelivered(setpoints, (job, judged), job.fresh_until))
+            self._deliver(Undelivered(setpoints, (job, judged), job.fresh_until, waits_until))
         else:
             self._finish(judged, setpoints)
 
     def _deliver(self, undelivered: Undelivered) -> None:
         """Whatever the equipment raises, they stay undelivered."""
         self._undelivered = self._offered = undelivered
-        setpoints, source, fresh_until = undelivered
+        setpoints, source, fresh_until, waits_until = undelivered
         in_time = self._is_in_time(fresh_until)
+        if not in_time and self._senses.now() < min(waits_until, fresh_until):
+            return
         acting = ~among(setpoints.agent, source[0].down if source else _NOBODY)
         present = self._as_of_now(setpoints, in_time)
         told = present if acting.all() else present.select(acting)
@@ -689,6 +734,8 @@ class Store:
         return self._told.remembering(self._last) if self._told else self._last
 
     def _stop_delivering(self) -> None:
+        if doubt := self._in_doubt:
+            self._conclude(doubt._replace(job=replace(doubt.job, fresh_until=-math.inf, superseded=True)))
         undelivered, self._undelivered = self._undelivered, None
         if undelivered and undelivered.source:
             self._finish(undelivered.source[1], undelivered.setpoints)
