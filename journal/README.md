@@ -281,6 +281,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N569](N569-overdue-after-a-pause.md) | a console that woke from a pause served an overdue schedule with no warning | fixed |
 | [N600](N600-a-car-behind-another.md) | a car's least current still passed the main fuse, behind a second car | fixed |
 | [N601](N601-a-car-that-came-unheard.md) | a car that came while its charger's link was down was left at its least current | fixed |
+| [N602](N602-two-directories-in-a-row.md) | a concentrator waited up to 5 s for a directory that closely followed another | fixed |
 | [N610](N610-retired-first-in-a-cell.md) | in a fleet of cells, an agent that its host saw retired first still bid zero | fixed |
 | [N620](N620-a-large-claim-in-a-hello.md) | one host could silence its concentrator during a takeover | fixed |
 | [N621](N621-a-later-grant-lapsed.md) | an altered concentrator could still make hosts grant an interval twice | fixed |

@@ -51,6 +51,7 @@ class _Link:
     greeted: int = 0
     orders_at: float = -math.inf
     directory_at: float = -math.inf
+    version_sent: int | None = None
 
 
 Audience = dict[_Link, int]
@@ -481,7 +482,8 @@ class Cells:
             return self._own.obey(orders)
         peers = [Peer("concentrator", number)]
         lacks_directory = link.version is not None and link.version < version
-        if lacks_directory and now >= link.directory_at + timeouts.LONGEST_RESEND_S:
-            link.directory_at = now
+        is_due = version != link.version_sent or now >= link.directory_at + timeouts.LONGEST_RESEND_S
+        if lacks_directory and is_due:
+            link.directory_at, link.version_sent = now, version
             self._context.send(peers, m.NewDirectory(self._membership.signed))
         self._context.send(peers, orders)
