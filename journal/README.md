@@ -250,16 +250,26 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N452](N452-a-column-twice.md) | a bid file with a column twice was misread, or failed with no `problems.txt` | fixed |
 | [N453](N453-told-names-a-device-twice.md) | a `told` that named a device twice was believed | fixed |
 | [N470](N470-a-sync-for-each-entry-at-a-restart.md) | after a catch-up, a host with a slow disk took minutes to restart | fixed |
+| [N500](N500-a-concentrators-clock-jumps.md) | one jump of a concentrator's clock left its cells out of a fresh interval | fixed |
+| [N501](N501-late-orders.md) | late orders of an earlier leader ended a cell's pass | fixed |
+| [N502](N502-forgiven-too-soon.md) | a cell that had lost most of its hosts got backup neighbours only in the fourth pass | fixed |
+| [N503](N503-a-server-that-slept-too.md) | a server that resumed with its clock behind told a host that the old time was right | fixed |
+| [N504](N504-a-pump-whose-agent-slept.md) | a sleep of the agent's machine short-cycled an SG-Ready pump | partly fixed |
+| [N505](N505-a-moment-of-wrong-time.md) | a host whose clock seemed wrong for a moment got no records for half a period | fixed |
 | [N510](N510-a-concentrator-vouches.md) | an altered concentrator vouched for a ledger that had lost records | partly fixed |
 | [N511](N511-a-made-up-lost-record.md) | an altered concentrator put an unsigned record into the ledger | fixed |
 | [N512](N512-a-false-trace.md) | an altered concentrator had a record restored that was given up | fixed |
 | [N513](N513-a-concentrator-says-who-acted.md) | an altered concentrator said that other cells' agents had acted | partly fixed |
 | [N514](N514-a-concentrators-total.md) | an altered concentrator can change its cells' totals | fixed |
 | [N515](N515-no-device-and-a-restart.md) | after a restart, `not_acted` named an agent that has no device | fixed |
-| [N520](N520-recover-and-a-move-by-a-slow-clock.md) | by a slow clock, `recover` ended keys too soon, and a move the ledger's old place | fixed |
 | [N520](N520-recover-and-a-move-by-a-slow-clock.md) | by a slow clock, `recover` ended keys too soon, and a move the ledger's old place | partly fixed |
 | [N521](N521-a-second-revocation-dated-too-early.md) | after a revocation by a fast clock, a restored authority's next one missed a certificate | fixed |
 | [N522](N522-a-false-override-withdraws-true-ones.md) | a thief's false override withdraws the true ones | open |
+| [N540](N540-a-pass-for-a-retired-host.md) | in a cell with ratings, a host with no agent left crashed on an announcement | fixed |
+| [N541](N541-a-concentrators-clock-jumps.md) | one jump of a concentrator's clock could leave its cells out of an interval | fixed |
+| [N542](N542-a-jump-before-the-act.md) | a jump of a host's clock just as a record arrives costs it that setpoint | fixed |
+| [N550](N550-a-withdrawn-record-sends-devices-back.md) | revoking a coordinator sent devices back an interval, and started a generator that was out | fixed |
+| [N551](N551-healing-past-an-ended-key.md) | after `--compromised-since`, hosts could no longer heal the ledger | fixed |
 | [N560](N560-a-spike-makes-duties.md) | after a price spike, homes passed their envelope and main fuse | fixed |
 | [N561](N561-a-solar-plant-that-is-out.md) | a solar plant that was out gave power when the sun came back | fixed |
 | [N562](N562-an-absent-car-was-scheduled.md) | a car that had left was scheduled in every other interval | fixed |
@@ -268,17 +278,15 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N565](N565-two-slips-with-the-fee.md) | with a fee, panels exported below their price, and a generator's battery bid too high | fixed |
 | [N566](N566-parquet-checksums.md) | a damaged page of bids.parquet cleared, though it had a checksum | fixed |
 | [N567](N567-a-price-after-its-gate.md) | a price that came after its gate was confirmed, and not used | fixed |
-| [N550](N550-a-withdrawn-record-sends-devices-back.md) | revoking a coordinator sent devices back an interval, and started a generator that was out | fixed |
-| [N551](N551-healing-past-an-ended-key.md) | after `--compromised-since`, hosts could no longer heal the ledger | fixed |
-| [N650](N650-an-older-certificate-counted-as-the-newest.md) | an older certificate that was given to a second `recover` counted as the newest | fixed |
-| [N651](N651-a-false-alarm-after-the-auditors-key-ends.md) | after the auditor's key had ended, hosts said that they refused a record which they had acted on | fixed |
-| [N652](N652-hosts-that-are-ahead-counted-as-empty.md) | with both keys ended, hosts that were ahead counted as empty, and confirmed records were written over | fixed |
-| [N470](N470-a-sync-for-each-entry-at-a-restart.md) | after a catch-up, a host with a slow disk took minutes to restart | fixed |
-| [N540](N540-a-pass-for-a-retired-host.md) | in a cell with ratings, a host with no agent left crashed on an announcement | fixed |
-| [N541](N541-a-concentrators-clock-jumps.md) | one jump of a concentrator's clock could leave its cells out of an interval | fixed |
-| [N542](N542-a-jump-before-the-act.md) | a jump of a host's clock just as a record arrives costs it that setpoint | fixed |
 | [N568](N568-a-new-generator-raised-an-alarm.md) | enrolling or retiring a generator raised `record_refused` on an honest record | fixed |
 | [N569](N569-overdue-after-a-pause.md) | a console that woke from a pause served an overdue schedule with no warning | fixed |
+| [N570](N570-a-silent-auditor-stopped-a-revocation.md) | a silent auditor stopped a revocation | fixed |
+| [N571](N571-terms-by-a-wrong-clock.md) | by a wrong clock, a new fee took the homes' envelopes away | partly fixed |
+| [N572](N572-members-that-knew-the-revocations-waited.md) | members that had lost only `data_dir` waited for a new `coordinators.crt` | fixed |
+| [N580](N580-a-moved-cell-had-acted.md) | when a cell moved at a gate, the record said that its homes had not acted | fixed |
+| [N581](N581-a-far-home-in-the-inspection.md) | a home with a round trip of 600 ms was left out in the inspection | fixed |
+| [N582](N582-a-far-home-in-gossip.md) | with gossip, one far home kept every device from working out the price | partly fixed |
+| [N590](N590-a-group-picks-its-lie.md) | sixteen homes could pick their lie after they had seen the trials | fixed |
 | [N600](N600-a-car-behind-another.md) | a car's least current still passed the main fuse, behind a second car | fixed |
 | [N601](N601-a-car-that-came-unheard.md) | a car that came while its charger's link was down was left at its least current | fixed |
 | [N602](N602-two-directories-in-a-row.md) | a concentrator waited up to 5 s for a directory that closely followed another | fixed |
@@ -288,24 +296,14 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N622](N622-a-claim-in-the-leaders-term.md) | a thief's claim kept hosts from granting, even once its key was revoked | fixed |
 | [N630](N630-a-concentrators-folds.md) | a concentrator could have another cell's hosts blamed and left out | fixed |
 | [N631](N631-a-false-receipt-blamed-the-auditor.md) | a false receipt made the console say that the auditor was blocked | fixed |
-| [N500](N500-a-concentrators-clock-jumps.md) | one jump of a concentrator's clock left its cells out of a fresh interval | fixed |
-| [N501](N501-late-orders.md) | late orders of an earlier leader ended a cell's pass | fixed |
-| [N502](N502-forgiven-too-soon.md) | a cell that had lost most of its hosts got backup neighbours only in the fourth pass | fixed |
-| [N503](N503-a-server-that-slept-too.md) | a server that resumed with its clock behind told a host that the old time was right | fixed |
-| [N504](N504-a-pump-whose-agent-slept.md) | a sleep of the agent's machine short-cycled an SG-Ready pump | partly fixed |
-| [N505](N505-a-moment-of-wrong-time.md) | a host whose clock seemed wrong for a moment got no records for half a period | fixed |
-| [N570](N570-a-silent-auditor-stopped-a-revocation.md) | a silent auditor stopped a revocation | fixed |
-| [N571](N571-terms-by-a-wrong-clock.md) | by a wrong clock, a new fee took the homes' envelopes away | partly fixed |
-| [N572](N572-members-that-knew-the-revocations-waited.md) | members that had lost only `data_dir` waited for a new `coordinators.crt` | fixed |
-| [N580](N580-a-moved-cell-had-acted.md) | when a cell moved at a gate, the record said that its homes had not acted | fixed |
-| [N581](N581-a-far-home-in-the-inspection.md) | a home with a round trip of 600 ms was left out in the inspection | fixed |
-| [N582](N582-a-far-home-in-gossip.md) | with gossip, one far home kept every device from working out the price | partly fixed |
-| [N590](N590-a-group-picks-its-lie.md) | sixteen homes could pick their lie after they had seen the trials | fixed |
-| [N660](N660-a-concentrator-spoke-ahead.md) | a concentrator that had gone could excuse homes in a later interval | fixed |
 | [N640](N640-one-fast-clock-kept-a-host-out.md) | one fast clock, the auditor's or the leader's, kept out a healthy host that had slept | fixed |
 | [N641](N641-a-slow-clock-hid-a-suspension.md) | a host whose clock was far behind took an old record as fresh, after it slept with its leader | fixed |
 | [N642](N642-a-slow-auditor-cost-a-cell.md) | with a slow auditor, a jump of a concentrator's clock cost its cells again | fixed |
 | [N643](N643-a-replica-that-is-behind.md) | one replica of the auditor whose clock was behind hid a leader's suspension | fixed |
+| [N650](N650-an-older-certificate-counted-as-the-newest.md) | an older certificate that was given to a second `recover` counted as the newest | fixed |
+| [N651](N651-a-false-alarm-after-the-auditors-key-ends.md) | after the auditor's key had ended, hosts said that they refused a record which they had acted on | fixed |
+| [N652](N652-hosts-that-are-ahead-counted-as-empty.md) | with both keys ended, hosts that were ahead counted as empty, and confirmed records were written over | fixed |
+| [N660](N660-a-concentrator-spoke-ahead.md) | a concentrator that had gone could excuse homes in a later interval | fixed |
 | [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
 | [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |
 | [T3](T3-fragile-tests.md) | other tests that failed now and then | fixed |

@@ -38,3 +38,12 @@ At 400,000 homes, with 12,500 to a host and so without that proof, likewise:
 | 9e7f43c | 4.38 to 4.90 s | 5.62 s | about 3% more, which is within the runs' spread | 8.5 kB |
 
 The hypervisor held back the cores in the slowest run. No interval was stale, and `hushgrid check` passed all six runs.
+
+And with the protocol's version 9, in which grants are signed and receipts are checked before a pass is opened, likewise:
+
+| commit | median clearing | worst interval | CPU | bytes for a home |
+|---|---|---|---|---|
+| 9e7f43c | 4.30 to 4.67 s | 5.23 s | | 8.5 kB |
+| 936620e | 4.62 to 4.76 s | 5.20 s | the same, within the runs' spread | 8.5 kB |
+
+Again none was stale, and `check` passed all six. Version 9 has not been timed where each of many homes is a host, and its costs grow with the number of hosts.
