@@ -278,6 +278,17 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N565](N565-two-slips-with-the-fee.md) | with a fee, panels exported below their price, and a generator's battery bid too high | fixed |
 | [N566](N566-parquet-checksums.md) | a damaged page of bids.parquet cleared, though it had a checksum | fixed |
 | [N567](N567-a-price-after-its-gate.md) | a price that came after its gate was confirmed, and not used | fixed |
+| [N550](N550-a-withdrawn-record-sends-devices-back.md) | revoking a coordinator sent devices back an interval, and started a generator that was out | fixed |
+| [N551](N551-healing-past-an-ended-key.md) | after `--compromised-since`, hosts could no longer heal the ledger | fixed |
+| [N650](N650-an-older-certificate-counted-as-the-newest.md) | an older certificate that was given to a second `recover` counted as the newest | fixed |
+| [N651](N651-a-false-alarm-after-the-auditors-key-ends.md) | after the auditor's key had ended, hosts said that they refused a record which they had acted on | fixed |
+| [N652](N652-hosts-that-are-ahead-counted-as-empty.md) | with both keys ended, hosts that were ahead counted as empty, and confirmed records were written over | fixed |
+| [N551](N551-healing-past-an-ended-key.md) | after `--compromised-since`, hosts could no longer heal the ledger | partly fixed |
+| [N552](N552-withdrawn-is-not-empty.md) | after `--compromised-since`, a restored ledger wrote over records that hosts held | partly fixed |
+| [N470](N470-a-sync-for-each-entry-at-a-restart.md) | after a catch-up, a host with a slow disk took minutes to restart | fixed |
+| [N540](N540-a-pass-for-a-retired-host.md) | in a cell with ratings, a host with no agent left crashed on an announcement | fixed |
+| [N541](N541-a-concentrators-clock-jumps.md) | one jump of a concentrator's clock could leave its cells out of an interval | fixed |
+| [N542](N542-a-jump-before-the-act.md) | a jump of a host's clock just as a record arrives costs it that setpoint | open |
 | [N568](N568-a-new-generator-raised-an-alarm.md) | enrolling or retiring a generator raised `record_refused` on an honest record | fixed |
 | [N569](N569-overdue-after-a-pause.md) | a console that woke from a pause served an overdue schedule with no warning | fixed |
 | [N570](N570-a-silent-auditor-stopped-a-revocation.md) | a silent auditor stopped a revocation | fixed |

@@ -76,3 +76,13 @@ def test_a_later_record_is_no_substitute_for_a_countersignature(monkeypatch):
     story.put_back(1)
     story.play_to(5.9)
     assert "forged" not in [record.reason for record in story.ledger.records]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N551: no later record vouches for them")
+def test_they_come_back_before_any_record_is_under_the_new_key(monkeypatch):
+    keys, story = Keys(monkeypatch), Story()
+    story.play_to(3.5)
+    keys.change("coordinator")
+    keys.end("coordinator", since=1)
+    story.put_back(1)
+    story.assert_one_chain_that_clears()

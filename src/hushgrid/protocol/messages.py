@@ -194,6 +194,8 @@ class Hello(_Message, frozen=True):
     """The last that it granted, if that is for an interval asked about or later, and it shows no record."""
     signed: HostSignature | None = None
     """Of its `HelloSummary`, for a leader that is taking over."""
+    reached: Count = 0
+    """The next interval that it once had. That is later than now if it has set its newest records aside."""
 
 
 class HelloSummary(msgspec.Struct, frozen=True, array_like=True):
@@ -887,6 +889,9 @@ class Witnesses(msgspec.Struct, frozen=True, array_like=True):
     """By host: the answers of those in the fleet's sample."""
     sampled_claims: Annotated[dict[Short, Claim], msgspec.Meta(max_length=1 << 10)] = {}
     """By digest: those that they have granted."""
+    withdrawn: Count = 0
+    """Of the agents in the first two, those whose hosts have had newer records, which no longer count."""
+    withdrawn_hosts: Count = 0
 
 
 class ShownRecord(msgspec.Struct, frozen=True, array_like=True):

@@ -67,6 +67,8 @@ class LostRecords:
         self._summaries: dict[int, tuple[m.HelloSummary, m.Claim | None]] = {}
         """With the claim that each names, to be passed on."""
         self._have_run_since: set[int] = set()
+        self._withdrawn: set[int] = set()
+        """Those that hold nothing newer only because their newer records no longer count."""
         self._granted: dict[int, m.Claim] = {}
         self._offers: dict[int, list[m.SignedRecord]] = {}
         """Only each host's latest, so that none can fill the memory."""
@@ -89,6 +91,9 @@ class LostRecords:
         self._have_run_since.discard(host)
         if hello.has_run_since and answer == "nothing_newer":
             self._have_run_since.add(host)
+        self._withdrawn.discard(host)
+        if hello.reached > orders.next_interval and answer in ("nothing_newer", "empty"):
+            self._withdrawn.add(host)
         self._granted.pop(host, None)
         granted = None if hello.records or answer == "forked" else hello.granted  # or it would count twice
         if granted and claimed_record(granted, self._membership):
@@ -125,7 +130,10 @@ class LostRecords:
             counts = agents["nothing_newer"], agents["empty"], agents["ahead"], agents["forked"]
             have_run = int(self._membership.fleet.host_sizes[list(self._have_run_since)].sum())
             granted, sampled = self._most_granted(), self._sampled()
-            self._witnesses = fleets, m.Witnesses(*counts, len(missing), named, have_run, granted, *sampled)
+            sizes = self._membership.fleet.host_sizes[list(self._withdrawn)]
+            withdrawn = int(sizes.sum()), int((sizes > 0).sum())
+            said = m.Witnesses(*counts, len(missing), named, have_run, granted, *sampled, *withdrawn)
+            self._witnesses = fleets, said
         return self._witnesses[1]
 
     def _sampled(self) -> tuple[dict[int, m.HelloSummary], dict[bytes, m.Claim]]:

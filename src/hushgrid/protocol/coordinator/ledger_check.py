@@ -12,6 +12,8 @@ undone. So silence proves nothing: a new leader writes no record until witnesses
    nor does one that lacks a host which has called.
 4. If the auditor has countersigned the next record, some of its participants are among those hosts.
 5. Hosts with most of the agents can't have granted a claim that too few show for it to be believed.
+6. If most of those hosts have had newer records, under a key that has ended, the auditor's claims reach the
+   ledger's end. Otherwise nothing says that those records were a thief's, and not the ledger's own.
 
 A key that has been replaced or has expired may have been stolen, and its thief may date a record as it likes.
 So one host's word for a record is enough only under a key that is in use. Under any other it takes several
@@ -345,6 +347,11 @@ class LedgerCheck:
             return f"the auditor's record {first} is on another chain: is this the right ledger?"
         if self._may_have_granted_a_doubtful_claim(self._agents() - answered):
             return f"hosts may have granted a record {first} under a replaced key; {self._awaited(cells)}"
+        if self._may_have_lost_withdrawn_records(cells):
+            return (
+                f"hosts have acted on a record {first} that was withdrawn, and the auditor does not vouch "
+                "for the ledger's end; start the auditor if it is away, or restore a newer backup"
+            )
         has_had_a_moment = self._context.now() > self._began_at + timeouts.AUDITOR_ANSWERS_WITHIN_S
         if self.claim is None and (host := self._membership.unlisted_caller) is not None:
             return f"its directory lacks host {host}, which may hold records, so it waits for the newest"
@@ -364,6 +371,14 @@ class LedgerCheck:
             hosts = "" if have_all_answered else f", and {self._awaited(cells)}"
             return f"{unknown}; it waits for the auditor{hosts}"
         return None if self._are_enough(cells, log_end) else f"{unknown}; {self._awaited(cells)}"
+
+    def _may_have_lost_withdrawn_records(self, cells: list[m.Witnesses]) -> bool:
+        """It takes several hosts, so that no one can stop the market."""
+        if self.claim and self.claim.interval + 1 >= self._cells.next_interval:
+            return False
+        several = max(1, min(2, len(self._membership.fleet.carrying)))
+        are_several = sum(cell.withdrawn_hosts for cell in cells) >= several
+        return are_several and 2 * sum(cell.withdrawn for cell in cells) >= self._vouching(cells)
 
     def _vouching(self, cells: list[m.Witnesses]) -> int:
         """The agents whose hosts hold nothing newer, or nothing at all."""

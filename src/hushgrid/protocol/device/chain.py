@@ -59,6 +59,11 @@ class Chain:
     def next_interval(self) -> int:
         return self.head.interval + 1 if self.head else 0
 
+    @property
+    def reached(self) -> int:
+        """`next_interval`, as it was before any record was set aside."""
+        return max(self.next_interval, self._told_through + 1)
+
     def start_from(self, signed: SignedRecord | None, acted_through: int = -1) -> None:
         """The head may go back, but what the devices were given stays given."""
         self._signed_head, self.has_followed = signed, False

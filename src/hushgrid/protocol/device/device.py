@@ -292,6 +292,7 @@ class Device:
             gate_closed_at=last.gate_closed_at if last else 0.0,
             has_run_since=self._chain.has_followed,
             granted=None if account.records else granted,
+            reached=self._chain.reached,
         )
         if job.leader.role == "concentrator" and job.summons.spell is not None:
             statement = hello_statement(job.summons.spell, job.summons.records_from, summary_of(hello))
