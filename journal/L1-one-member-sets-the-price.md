@@ -34,7 +34,7 @@ Nobody proves twice: a home that loses an edge shows what it had committed to fo
 | the auditor's work for each one-home host, at 100 and at 880 probes | 17 and 130 µs | 74 and 380 µs. **For 400,000 that would be 30 and 150 s a pass,** of a deadline of 240. No such fleet was run |
 | a pass with one home that lags by 1.8 s | 5.5 s | 9.1 s. It has 2 s more in the inspection, or it would never get in |
 
-A home that dies in the two new steps is evicted, where it might have left its copy by then. And [N107](N107-a-late-report-brings-a-key.md) was new.
+A home that dies in the two new steps is evicted, where it might have left its copy by then. And [N107](N107-a-late-report-brings-a-key.md) was new, but has since been fixed.
 
 **What is left.** A proof passes a lie of three to five times the rating, and up to 26 times if it rises and falls across the whole grid. That still sets a small fleet's price.
 It was 7 to 14 times, and 290, until the fix for [N410](N410-two-neighbours-share-a-lie.md) changed the proof's noise. The tables here are from before that.

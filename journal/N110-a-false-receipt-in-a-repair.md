@@ -1,6 +1,6 @@
 # N110: a false receipt in a repair now raises the alarm too
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** An older test, `lies_in_any_field`, found it after the second fix for [B15](B15-forged-totals.md). One home forced a repair, and gave a false receipt in it. Every device disputed a true price.
 Before that fix they said that they could not tell. The market went on, and the host was named.
@@ -29,8 +29,10 @@ In 600 seeds of `hushgrid simulate`, half of them with cells, the auditor never 
 - The auditor works out the pads on every column before a pass's first opening, a piece at a time. For 80 columns that took 0.2 s for 90,000 rows from 30 hosts, and 1.2 s for 100,000 rows from as many. A tree with no faults has one row for each cell.
 - A host took 0.09 s for the receipts of 13,000 rows, against 0.08 s, and 0.16 ms for one row, against 0.03 ms.
 - A host that gives false receipts is no longer left out after its second. Each costs a repair, two more requests to the auditor, and saving the totals again. In a fleet of one cell, devices then can't check the price. If the leader changes just then, it costs a pass.
-- A tree's reader leaves no copy, and it is usually a generator. So one false receipt from its host, even by a flipped bit, now leaves it out of that interval, which may then be a shortage. It used to be fresh, with an alarm. The same happens if that host falls silent.
 - A repair may evict a home that has crashed, which [costs its privacy](../docs/threat-model.md) against operator and auditor together. So may the loss of a copy that the liar held. A member could already bring about both, by spoiling a total.
+
+**What is left.** A tree's reader leaves no copy, and it is usually a generator. So one false receipt from its host, even by a flipped bit, now leaves it out of that interval, which may then be a shortage. It used to be fresh, with an alarm. The same happens if that host falls silent.
+`one_from_the_trees_reader` is expected to fail. No fix was tried, such as asking that host once more.
 
 **Failed attempts.** With a receipt of 8 bytes for each probe, replies were a third larger, and a home on a line of 285 kbit/s was left out in [N172](N172-thin-line-in-the-recovery.md)'s test.
 Giving the leader the key, once it had bound itself to its totals, cost a pass for each liar. B15 has that.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**How it showed.** The simulator's seed 8510550, with cells, in [a run of 2,000 new seeds](simulator.md#new-seeds-at-9e7f43c). Five of the seven healthy homes were left out.
+**How it showed.** The simulator found it, with seed 8510550, with cells, in [a run of 2,000 new seeds](simulator.md#new-seeds-at-9e7f43c). Five of the seven healthy homes were left out.
 
 **Cause.** The fix of [N340](N340-a-suspended-machine.md). A concentrator whose clock jumped began a new life, and so dropped its part of the pass.
 A leader that starts over runs its pass again, but one that loses a cell goes on without it.

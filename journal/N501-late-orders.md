@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**How it showed.** The simulator's seed 8510433, with cells, in [a run of 2,000 new seeds](simulator.md#new-seeds-at-9e7f43c). One message in fifty was 30 s late.
+**How it showed.** The simulator found it, with seed 8510433, with cells, in [a run of 2,000 new seeds](simulator.md#new-seeds-at-9e7f43c). One message in fifty was 30 s late.
 Long after a change of leader, three passes in a row ended as `overtaken`. The fourth lacked cover, and the fifth met the deadline.
 
 **Cause.** A concentrator obeyed whichever coordinator had last given orders, however old they were. Each late copy made it drop its cells, and begin them again for a leader that had gone.

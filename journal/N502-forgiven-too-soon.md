@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**How it showed.** The simulator's seed 8510274, with cells, in [a run of 2,000 new seeds](simulator.md#new-seeds-at-9e7f43c). Three of a cell's five homes had crashed.
+**How it showed.** The simulator found it, with seed 8510274, with cells, in [a run of 2,000 new seeds](simulator.md#new-seeds-at-9e7f43c). Three of a cell's five homes had crashed.
 Three passes lacked cover, and the interval was stale. It looked like [N20](N20-small-cells-run-out-of-passes.md), but has a cause of its own.
 
 **Cause.** Two rules cancelled each other. A cell that loses most of its hosts drops them only the second time ([N84](N84-most-of-a-cell-lost.md)).

@@ -2,7 +2,7 @@
 
 Status: partly fixed
 
-**How it showed.** Found by reading, while [N451](N451-a-concentrators-votes.md) was being fixed, and run in the simulator. The ledger and the auditor's log were put back, and most hosts held the lost records.
+**How it showed.** A developer found it by reading, while [N451](N451-a-concentrators-votes.md) was being fixed, and run in the simulator. The ledger and the auditor's log were put back, and most hosts held the lost records.
 The concentrators said that they held nothing newer, and the leader wrote those intervals again. It did the same when they kept back the claim that their hosts had granted.
 
 **Cause.** A new leader took a concentrator's counts of witnesses on its word.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**How it showed.** Found by reading, while [N451](N451-a-concentrators-votes.md) was being fixed, and run in the simulator. It showed a new leader a stale record with no signature, and said that most hosts held it. The leader appended that. Bytes that were no record crashed the leader.
+**How it showed.** A developer found it by reading, while [N451](N451-a-concentrators-votes.md) was being fixed, and run in the simulator. It showed a new leader a stale record with no signature, and said that most hosts held it. The leader appended that. Bytes that were no record crashed the leader.
 
 **Cause.** If several hosts with half of the agents showed a record, the leader left the check of its signature to the cell.
 

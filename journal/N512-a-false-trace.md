@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**How it showed.** Found by reading, while [N451](N451-a-concentrators-votes.md) was being fixed, and run in the simulator. After an override and a second restore, one host still held the records that were given up.
+**How it showed.** A developer found it by reading, while [N451](N451-a-concentrators-votes.md) was being fixed, and run in the simulator. After an override and a second restore, one host still held the records that were given up.
 The concentrator said that the auditor's newest claim descended from them. The leader restored them, over those that the fleet had acted on.
 
 **Cause.** A cell answered `TraceChain` with bare pairs of hashes.

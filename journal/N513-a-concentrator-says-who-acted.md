@@ -2,7 +2,7 @@
 
 Status: partly fixed
 
-**How it showed.** Found by reading, while [N451](N451-a-concentrators-votes.md) was being fixed, and run in the simulator. The generators' host died before a record. A concentrator listed them as having acted, so the next `not_acted` omitted them. A list of the wrong length crashed the leader.
+**How it showed.** A developer found it by reading, while [N451](N451-a-concentrators-votes.md) was being fixed, and run in the simulator. The generators' host died before a record. A concentrator listed them as having acted, so the next `not_acted` omitted them. A list of the wrong length crashed the leader.
 
 **Cause.** The leader joined the cells' lists without looking at them.
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**How it showed.** Found in the simulator, while [N200](N200-retired-and-idle.md) was being fixed. A generator took part with no bid, and its host restarted after the record. The next record named it.
+**How it showed.** A developer found it in the simulator, while [N200](N200-retired-and-idle.md) was being fixed. A generator took part with no bid, and its host restarted after the record. The next record named it.
 
 **Cause.** A host that starts reads from its saved setpoints who has acted. An agent with no device has none.
 

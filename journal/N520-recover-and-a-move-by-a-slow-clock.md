@@ -14,6 +14,6 @@ An independent tester found the first on real processes, at the same time. A pla
 
 **Cost.** If the auditor's clock is wrong, these commands need `--trust-clock`.
 
-**What is left.** As for N392, whose test shows it: with no auditor in reach they only warn. To refuse then was tried, and undone ([N570](N570-a-silent-auditor-stopped-a-revocation.md)).
+**What is left.** As for N392: with no auditor in reach they only warn. `too_soon_while_no_auditor_answers` is expected to fail. To refuse then was tried, and undone ([N570](N570-a-silent-auditor-stopped-a-revocation.md)).
 
 An independent attack reran the tester's case. The first fix only refused it, and only because of the check, so the cause was mended too. A move by a slow clock was not run on real processes.

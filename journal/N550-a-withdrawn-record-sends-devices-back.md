@@ -1,6 +1,6 @@
 # N550: revoking a coordinator sent devices back an interval, and started a generator that was out
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** An independent tester, on real processes, with documented commands only. A directory ended the key of a host's newest records: by `--compromised-since`, or because it was copied two gates late.
 Every device's row went back an interval, and was marked stale until the next record. A generator that was out was told its least output, 10 kW. The next record said that nobody had acted.
@@ -14,5 +14,8 @@ If the same record comes again under a good key, and is still the newest and in 
 **Test.** `tests/findings/test_n550_a_withdrawn_record.py`, which failed before: with and without a restart, and with the leader there or away. The tester's two cases now keep every row.
 
 **Cost.** Devices are told the same setpoints twice. Those of a withdrawn record are marked stale when the next record is overdue, like any others, and no longer at once. That changes no value, since a hold repeats them.
+
+**What is left.** A host sets withdrawn records aside as it does damaged ones. So it logs that its disk may need replacing, and the console shows `host_disks_damaged` for a day. No setpoint is wrong.
+`as_damaged_files` is expected to fail. No fix was tried. The host would have to tell an ended key from a bad signature.
 
 **Attacked** by an independent tester, who saw its tests fail without the fix. On real processes, hosts that had followed a thief for three intervals went on with the true chain. With the auditor's key ended too, the record was still not counted as acted on: [N651](N651-a-false-alarm-after-the-auditors-key-ends.md).

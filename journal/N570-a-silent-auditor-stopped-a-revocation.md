@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**How it showed.** A review of [N392](N392-a-slow-clock-ends-a-key-too-soon.md)'s second round, and an independent tester confirmed it with the commands. No release had it.
+**How it showed.** A review of [N392](N392-a-slow-clock-ends-a-key-too-soon.md)'s second round found it, and an independent tester confirmed it with the commands. No release had it.
 With the auditor down, or the authority offline, `revoke` of a coordinator exited 2 and signed nothing, although every clock was right. So did `revoke-auditor-keys`, a move of the ledger, and a `recover` that ends a key.
 A script that revokes a stolen key would have left it in use. The test rigs hid that, since they had been changed to try again with `--trust-clock`.
 

@@ -14,6 +14,6 @@ A fast one dropped the terms in force, and kept two that had yet to start.
 
 **Cost.** One more call to the auditor. If its clock is wrong, the command needs `--trust-clock`.
 
-**What is left.** As for N392, whose test shows it: if no auditor answers, the command only warns, and the terms start on the wrong date. It prints that interval.
+**What is left.** As for N392: if no auditor answers, the command only warns, and the terms start on the wrong date. It prints that interval. `before_midnight_while_no_auditor_answers` is expected to fail.
 
 Another independent tester read the change, and saw its tests fail without it. Nothing was found. It was not attacked on real processes.

@@ -1,6 +1,6 @@
 # N650: an older certificate that was given to a second `recover` counted as the newest
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** One independent tester suspected it, and another showed it on real processes. A host was renewed twice, and the authority was then restored. `recover` got the newer certificate, and a second `recover` the older.
 `revoke --superseded` spared the older, and revoked the one in use. The host was cut off, and every interval was stale.
@@ -11,4 +11,7 @@ Status: fixed
 
 **Test.** `tests/findings/test_n650_an_older_certificate_is_recovered_last.py`, which failed before for each of three roles.
 
-**Cost.** `recover` goes by the dates. So a certificate in the backup that a fast clock dated after a true renewal counts as the newer, once that date has passed. If you know of one, `renew` the node before `revoke --superseded`.
+**Cost.** None seen.
+
+**What is left.** `recover` goes by the dates. So a certificate in the backup that a fast clock dated after a true renewal counts as the newer, once that date has passed. If you know of one, `renew` the node before `revoke --superseded`.
+`a_fast_clocks_date_that_has_since_come` is expected to fail. No fix was tried. A certificate does not show which came before it, so a fix must add that, or refuse to choose.

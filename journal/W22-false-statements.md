@@ -1,6 +1,6 @@
 # W22: a change of directory put false statements in the ledger
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** Homes that had just been enrolled stood in `not_acted`, for an interval in which they did not exist. A successor that finished a pass under an older directory wrote a `homes_enrolled` that
 was not `homes` plus those left out. The members' log showed "countersigned at" a price for an interval whose record came too late, and ended stale. `hushgrid check` read neither count, nor `not_acted`.
@@ -31,4 +31,6 @@ The exception for agents that had been retired since was a bug of its own: [N200
 Later, `test_never_stale`'s case `directory-14` failed: `not_acted` named a home that had been retired and enrolled again under its old number, which only that test does. The leader knew the participants, but added everyone enrolled below the last of them. It now names only those that it knows took part.
 
 An independent tester saw `lose their disks` fail without the id. Seals hang on the whole announcement, so fewer random bits do not repeat them.
-At 400,000 agents about one random id in 80 looks like a new one. If it is the last of an earlier release, and every list is lost too, that one `not_acted` omits homes.
+
+**What is left.** At 400,000 agents about one random id in 80 looks like a new one. If it is the last of an earlier release, and every list is lost too, that one `not_acted` omits homes.
+One case of `the_random_id_of_an_earlier_release` is expected to fail. No fix was tried. Such a record is already written, and does not say which release drew its id. A mark in new ids would make a misreading rarer.

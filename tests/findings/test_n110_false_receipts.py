@@ -110,6 +110,22 @@ def test_a_false_receipt_for_a_dead_neighbours_input_does_not_stop_the_market():
     )
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N110: a tree's reader leaves no copy")
+def test_one_from_the_trees_reader_does_not_cost_its_place():
+    """With no other fault, only the reader hands in a row. Its receipts are false just once."""
+    false = []
+
+    def alter(_, said):
+        if isinstance(said, m.RecoveryReply) and not false:
+            false.append(lying(said))
+            return false[0]
+        return said
+
+    cluster = cluster_with(alter)
+    cluster.run()
+    assert outcomes(cluster) == [("fresh", set())]
+
+
 def test_nor_does_one_from_a_host_of_many_homes():
     cluster = cluster_with(lambda host, said: lying(said) if host == 3 else said, hosts=4)
     passes, left_out = ended(cluster, [3])

@@ -149,6 +149,21 @@ def test_nor_while_no_auditor_answers(tmp_path):
     assert _ends(enrolled) in ([], [3])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N520: it has no other clock to go by")
+def test_n520_nor_does_a_move_end_the_old_place_too_soon_while_no_auditor_answers(tmp_path):
+    enrolled = _in_interval_3(tmp_path)
+    _by_a_slow_clock(enrolled, "chain --etcd http://new.example:2379")
+    assert Register.load(enrolled.grid / "authority").directory.chain.moved_after in ((), (3,))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N571: it has no other clock to go by")
+def test_n571_nor_do_new_terms_start_before_midnight_while_no_auditor_answers(tmp_path):
+    enrolled = _in_interval_3(tmp_path)
+    (tmp_path / "e.csv").write_text("agent,import_kw,export_kw\n0,2,2\n")
+    _by_a_slow_clock(enrolled, f"terms --envelopes {tmp_path / 'e.csv'}")
+    assert Register.load(enrolled.grid / "authority").directory.fleet.terms_at(3).import_kw.tolist() != [2]
+
+
 def test_the_clock_is_not_asked_about_if_no_key_ends_by_it(tmp_path):
     enrolled = _in_interval_3(tmp_path)
     enrolled.enroll(f"renew {COORDINATOR}")

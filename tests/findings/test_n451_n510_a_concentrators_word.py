@@ -364,6 +364,12 @@ def test_n514_and_no_host_is_blamed_for_it(after_a_false_total):
     assert "false_receipt" not in {each.complaint for each in health(after_a_false_total.cluster).hosts}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N514: nothing says whose total was false")
+def test_n514_the_leader_names_a_concentrator_or_gives_one_up(after_a_false_total):
+    seen = health(after_a_false_total.cluster)
+    assert "concentrator" in str(seen.problem) or not all(seen.concentrators.values())
+
+
 def test_the_sample_is_small_is_spread_over_the_hosts_and_hardly_changes_with_an_enrolment():
     fleet = Story().cluster.setup.fleet
 

@@ -3,7 +3,7 @@
 import pytest
 
 from hushgrid_testbed.scenario.markets import HARD_MARKETS
-from tests.findings.simulated import LEADER
+from tests.findings.simulated import LEADER, health
 from tests.findings.withdrawn import Keys
 from tests.protocol.simulated.test_grid import order, town
 from tests.protocol.simulated.test_lost_records import Story
@@ -56,3 +56,10 @@ def test_a_record_that_is_signed_again_is_fresh_and_counts_as_acted_on(monkeypat
     assert set(newest.stale_for.tolist()) == {0}
     story.assert_one_chain_that_clears()
     assert story.ledger.records[4].not_acted.tolist() == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N550: it counts all that it sets aside")
+def test_no_host_reports_its_withdrawn_records_as_damaged_files(monkeypatch):
+    story = withdrawn(monkeypatch, restarts=False)
+    story.play_to(4.9)
+    assert [each.host for each in health(story.cluster).hosts if each.damaged] == []

@@ -235,6 +235,32 @@ def test_n567_no_price_is_confirmed_for_an_interval_that_is_being_cleared(tmp_pa
     assert filed.json() == {"first_interval": 3, "last_interval": 3}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N567: the gate is judged before the write")
+def test_n567_nor_for_one_whose_gate_closes_while_the_post_is_stored(tmp_path):
+    site = Site(tmp_path, Timetable(first_gate_at=int(time.time()) - 601))
+    site.commit(3)
+    board = site.board()
+    change, late_s = board.notices.change, []
+
+    def slowly(name, edit):
+        def then_the_gate_closes(data):
+            edited = edit(data)
+            late_s.append(300)
+            return edited
+
+        return change(name, then_the_gate_closes)
+
+    with (
+        mock.patch.object(board.notices, "change", slowly),
+        mock.patch.object(
+            board.records.clock, "now", lambda: site.timetable.first_gate_at + 601 + sum(late_s)
+        ),
+    ):
+        post = {"first_interval": 3, "step_s": 300, "prices": [900]}
+        filed = site.client(board, "meter").post("/api/prices", json=post)
+    assert filed.status_code == 400
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="N422: with no room, it never sees its sun")
 def test_n422_an_inverter_sees_the_sun_rise_though_a_battery_fills_the_envelope():
     home = Home(terms=envelope(5.0), solar=solar(0), battery=battery(90))

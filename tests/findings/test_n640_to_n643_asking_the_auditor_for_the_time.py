@@ -11,6 +11,10 @@ from tests.findings.test_n340_to_n344_a_suspended_machine import EVERYONE, HOST,
 from tests.findings.test_n503_a_server_that_slept_too import SETUPS
 from tests.findings.wrong_clocks import gate_s
 
+AS_FAR = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="N344: its clock bears the old time out"
+)
+
 
 @pytest.mark.parametrize("setup", SETUPS)
 @pytest.mark.parametrize("wrong", ["auditor", "leader"])
@@ -28,7 +32,7 @@ def test_one_fast_clock_keeps_out_no_host_that_slept(monkeypatch, setup, wrong):
 
 
 @pytest.mark.parametrize("setup", SETUPS)
-@pytest.mark.parametrize("behind_s", [0.0, 3600.0])
+@pytest.mark.parametrize("behind_s", [0.0, 3600.0, pytest.param(35.0, marks=AS_FAR)])
 def test_a_host_whose_clock_is_far_behind_takes_no_old_record(monkeypatch, setup, behind_s):
     """It sleeps with its leader, which resumes with its wall clock where it stopped."""
     machines = Machines(monkeypatch, 6, **SETUPS[setup]())
@@ -69,11 +73,6 @@ def test_a_slow_auditor_costs_a_concentrator_whose_clock_jumps_no_pass(monkeypat
     machines.cluster.on_moment = in_each_pass
     assert machines.finish() == []
     assert outcomes(machines.cluster) == [EVERYONE] * 3
-
-
-AS_FAR = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="N344: its clock bears the old time out"
-)
 
 
 @pytest.mark.parametrize("behind_s", [0.0, 3600.0, pytest.param(35.0, marks=AS_FAR)])

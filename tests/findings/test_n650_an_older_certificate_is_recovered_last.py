@@ -44,3 +44,14 @@ def test_a_date_that_has_not_come_does_not_make_one_the_newest(tmp_path):
     shutil.copytree(enrolled.grid, tmp_path / "backup")
     newer = _renew(enrolled, "host-0", 0, tmp_path / "newer.crt")
     assert _spared_after_recovering(enrolled, "host-0", [newer]) == {read_certificate(newer).serial_number}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N650: `recover` has only the dates to go by")
+def test_nor_does_a_fast_clocks_date_that_has_since_come(tmp_path):
+    """It was two hours fast, and the true renewal came an hour later."""
+    with mock.patch.object(time, "time", lambda real=time.time: real() - 4 * HOUR_S):
+        enrolled = Enrolled(tmp_path, 1)
+    _renew(enrolled, "host-0", -1, tmp_path / "by a fast clock.crt")
+    shutil.copytree(enrolled.grid, tmp_path / "backup")
+    newer = _renew(enrolled, "host-0", -2, tmp_path / "newer.crt")
+    assert _spared_after_recovering(enrolled, "host-0", [newer]) == {read_certificate(newer).serial_number}

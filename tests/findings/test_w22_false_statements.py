@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from hushgrid.console.members.lines import Selection, as_json, selected, text_of
+from hushgrid.fleet.directory import MAX_AGENTS
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.auditor.log import IntervalLog
 from hushgrid.protocol.record import parse_record
@@ -100,6 +101,31 @@ def test_so_does_one_that_has_only_the_hosts_to_ask(hosts):
     for host in cluster.hosts[:3]:
         cluster.kill(host, down_s=1)
     for host in cluster.hosts * (hosts == "lose their disks"):
+        cluster.disks[host].become({})
+    play_until(cluster, 58)
+    assert {*cluster.ledger.records[1].not_acted} >= {*cluster.setup.fleet.agents_of(3)}
+
+
+MISREAD = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="W22: a record does not say which release drew its id"
+)
+
+
+@pytest.mark.parametrize("low_bits", [5000, pytest.param(50, marks=MISREAD)])
+def test_and_one_whose_last_record_has_the_random_id_of_an_earlier_release(monkeypatch, low_bits):
+    monkeypatch.setattr(
+        "hushgrid.protocol.coordinator.summing.pass_id_for",
+        lambda _, nonce: nonce - nonce % MAX_AGENTS + low_bits,
+    )
+    cluster = cluster_for(steady(HOMES, 2), timetable=TIMETABLE, coordinators=2)
+    once_at(cluster, "before appending", 0, lambda: cluster.kill(cluster.hosts[3], down_s=33))
+    play_until(cluster, 20)
+    cluster.kill(leader_of(cluster), down_s=100)
+    del cluster.ledger.notices["sealed_totals"]
+    cluster.audit_log.put_back(0)
+    for host in cluster.hosts[:3]:
+        cluster.kill(host, down_s=1)
+    for host in cluster.hosts:
         cluster.disks[host].become({})
     play_until(cluster, 58)
     assert {*cluster.ledger.records[1].not_acted} >= {*cluster.setup.fleet.agents_of(3)}
