@@ -1,6 +1,6 @@
 # N567: a price that came after its gate was confirmed, and not used
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** An independent tester found it on real processes. A price of 900 was posted while interval 2 was being cleared. The answer named that interval, and its record had 100.
 
@@ -14,5 +14,4 @@ Status: partly fixed
 
 **Attacked** by an independent tester, who saw its test fail without the fix.
 
-**What is left.** That tester saw by reading that a gate may close while a post is being stored. The post is then accepted, and that interval's price may go unused. The answer does not name that interval as its first, so for a single price its first is after its last.
-`while_the_post_is_stored` shows it, and is expected to fail. No fix was tried. The console could refuse in that case too, though the price is already stored.
+That tester saw by reading that a gate may also close while a post is being stored. The gate is now judged again after the write, and a post with no gate left gets an error that says to check the record, since it may have been used. `while_the_post_is_stored` failed before.

@@ -278,7 +278,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N564](N564-a-second-meter-stood-in.md) | a home took part with a dead meter, if it had a second one | fixed |
 | [N565](N565-two-slips-with-the-fee.md) | with a fee, panels exported below their price, and a generator's battery bid too high | fixed |
 | [N566](N566-parquet-checksums.md) | a damaged page of bids.parquet cleared, though it had a checksum | fixed |
-| [N567](N567-a-price-after-its-gate.md) | a price that came after its gate was confirmed, and not used | partly fixed |
+| [N567](N567-a-price-after-its-gate.md) | a price that came after its gate was confirmed, and not used | fixed |
 | [N568](N568-a-new-generator-raised-an-alarm.md) | enrolling or retiring a generator raised `record_refused` on an honest record | fixed |
 | [N569](N569-overdue-after-a-pause.md) | a console that woke from a pause served an overdue schedule with no warning | fixed |
 | [N570](N570-a-silent-auditor-stopped-a-revocation.md) | a silent auditor stopped a revocation | fixed |

@@ -235,7 +235,6 @@ def test_n567_no_price_is_confirmed_for_an_interval_that_is_being_cleared(tmp_pa
     assert filed.json() == {"first_interval": 3, "last_interval": 3}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N567: the gate is judged before the write")
 def test_n567_nor_for_one_whose_gate_closes_while_the_post_is_stored(tmp_path):
     site = Site(tmp_path, Timetable(first_gate_at=int(time.time()) - 601))
     site.commit(3)

@@ -223,7 +223,9 @@ def _add_inputs(router: APIRouter, board: Board, writer: _Writer) -> None:
             return posted.with_prices(spans, next_interval, board.records.clock.now())
 
         await writer.post(request, edit)
-        return FiledPrices(first_interval=max(spans[0].first, next_gate()), last_interval=spans[-1].end - 1)
+        if (first := max(spans[0].first, next_gate())) >= spans[-1].end:
+            raise HTTPException(400, "Their last gate closed as these prices were stored. Check its record.")
+        return FiledPrices(first_interval=first, last_interval=spans[-1].end - 1)
 
 
 def _add_controls(router: APIRouter, board: Board, writer: _Writer) -> None:
