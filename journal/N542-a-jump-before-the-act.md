@@ -19,3 +19,5 @@ So both later checks of the age can wait.
 
 **Cost.** After a real suspension in the save, the devices are marked stale up to 2.5 s later, much as after any other suspension.
 If the equipment has refused the setpoints for over 2 s, a jump just before it takes them still marks them stale.
+
+**Read** by an independent tester, who saw its tests fail without the fix, and found no way to break it. No new attack was run.

@@ -22,3 +22,6 @@ Hosts don't sign the new number. So while the auditor's log is empty, an altered
 **What is left.** No record is yet under the new key, and the auditor's log was put back with the ledger: the withdrawn intervals are written again. `put_back_with_the_ledger` is marked as expected to fail.
 By reading, the same holds if the log is kept and only stale records, or one fresh one, were lost. The witnesses then say just what they say after a thief has given hosts records that the ledger never had.
 No rule can tell the two apart, and to refuse in both would let a thief keep the market stopped after its key is revoked.
+
+**Attacked** by an independent tester, who saw its tests fail without the fix. In the simulator, a whole ledger went on after a revocation with the auditor's log empty or behind.
+But one concentrator could stop the market by the new rule ([N670](N670-a-concentrator-says-withdrawn.md)), and so could a thief whose key had ended ([N672](N672-a-thief-sets-the-claim-back.md)).

@@ -17,3 +17,5 @@ So a false message always counts, and that is settled before the trials are show
 With the fix, 300 new stories with ratings, and 60 with cells too, kept every promise.
 
 **Cost.** A host that proves nothing sends 16 bytes more for each edge to a prover. It takes 6 µs more for each at 100 probes, and 24 µs at 1,926. The message changes within version 9, which was not yet released.
+
+**Read** by an independent tester, who saw its tests fail without the fix, and found no way to break it. No new attack was run.

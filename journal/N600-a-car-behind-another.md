@@ -12,3 +12,5 @@ Random homes then showed the same for a car behind a pump that does not fit, for
 **Test.** `test_n600_*` in `tests/findings/test_n560_to_n567_limits_of_a_home.py`, which failed before.
 
 **Cost.** One more clip for each car at a gate. The last of a charge waits if other devices could fill the fuse at any price. Nobody else has attacked this fix.
+
+**Attacked** by an independent tester, who saw its tests fail without the fix. Of 885 random homes with no duty, none passed its fuse or its envelope.

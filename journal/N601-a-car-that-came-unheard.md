@@ -12,3 +12,5 @@ The fix of [N562](N562-an-absent-car-was-scheduled.md) caused it.
 **Test.** `test_n601_*` in `tests/findings/test_n560_to_n567_limits_of_a_home.py`. The first failed before.
 
 **Cost.** Two more profiles for each new link. If that answer is lost too, such a charger stays at zero until its profile lapses or the agent restarts. Nobody else has attacked this fix.
+
+**Read** by an independent tester, who saw its tests fail without the fix, and found no way to break it. No new attack was run.

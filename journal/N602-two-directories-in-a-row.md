@@ -12,3 +12,5 @@ That was seen once. The delay repeated in every try: such a clearing took 3.7 to
 **Test.** `tests/findings/test_n602_two_directories_in_a_row.py`, which failed before.
 
 **Cost.** A concentrator may be sent each of a quick run of directories. Nobody else has attacked this fix.
+
+**Read** by an independent tester, who saw its tests fail without the fix, and found no way to break it. No new attack was run.

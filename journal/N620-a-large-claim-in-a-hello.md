@@ -14,3 +14,5 @@ Smaller ones must go on, since an honest host may hold a claim whose key has bee
 **Test.** `test_n620_*` in `tests/findings/test_n451_n510_a_concentrators_word.py`, which failed before. On real processes that interval is fresh again.
 
 **Cost.** None seen.
+
+**Read** by an independent tester, who saw its tests fail without the fix, and found no way to break it. No new attack was run.

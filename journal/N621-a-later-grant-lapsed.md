@@ -13,3 +13,5 @@ The hosts granted interval 2 again, and the stores forked. Without the repeated 
 **Test.** `test_n621_*` in `tests/findings/test_n451_n510_a_concentrators_word.py`, which failed before.
 
 **Cost.** A hello can carry a claim where it had none.
+
+**Read** by an independent tester, who saw its tests fail without the fix, and found no way to break it. No new attack was run.

@@ -12,3 +12,5 @@ The key was revoked. When the auditor then went down, no stale record was writte
 **Test.** `test_n622_*` in `tests/findings/test_n451_n510_a_concentrators_word.py`, which failed before.
 
 **Cost.** None seen.
+
+**Read** by an independent tester, who saw its tests fail without the fix, and found no way to break it. No new attack was run.

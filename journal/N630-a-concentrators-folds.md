@@ -12,3 +12,5 @@ Every interval was a shortage, and the console blamed that host, which was hones
 **Test.** `tests/findings/test_n630_a_concentrators_folds.py`, which failed before.
 
 **Cost.** None.
+
+**Read** by an independent tester, who saw its tests fail without the fix, and found no way to break it. No new attack was run.

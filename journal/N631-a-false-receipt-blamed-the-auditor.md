@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `test_n631_*` in `tests/findings/test_n110_false_receipts.py`, which failed before. The moment is too short to catch at will on real processes, so that run was not repeated.
 
 **Cost.** None.
+
+**Read** by an independent tester, who saw its tests fail without the fix, and found no way to break it. No new attack was run.

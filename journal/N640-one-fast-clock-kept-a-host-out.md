@@ -13,3 +13,5 @@ A leader whose clock had jumped twice and was ahead did the same, in the simulat
 **Test.** `tests/findings/test_n640_to_n643_asking_the_auditor_for_the_time.py`: `one_fast_clock`. All six cases failed before.
 
 **Cost.** A host whose clock is behind, but within the slack, is told the time at once after a sleep of up to twice the slack. The auditor's clock already had that tolerance.
+
+**Read** by an independent tester, who found no way to break it.

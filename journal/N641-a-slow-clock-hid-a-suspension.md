@@ -13,3 +13,5 @@ A host's wall clock is set back an hour, and it goes on by the time that it had.
 
 **Cost.** A host whose clock jumps back now also waits for the auditor, and sits out while the auditor's clock is ahead.
 If the host's clock is behind by as much as it slept, it agrees with the leader's. That is [N344](N344-resumed-with-the-old-time.md), and that case is expected to fail.
+
+**Read** by an independent tester, who found no way to break it.

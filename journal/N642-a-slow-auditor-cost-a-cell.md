@@ -12,3 +12,5 @@ The auditor's answers took 0.6 s, and a concentrator's clock jumped in each pass
 **Test.** `tests/findings/test_n640_to_n643_asking_the_auditor_for_the_time.py`: `a_slow_auditor`. Both cases with a delay failed before.
 
 **Cost.** `AskTime` and `Time` each have one more field.
+
+**Read** by an independent tester, who found no way to break it.

@@ -15,4 +15,4 @@ One of three replicas was an hour behind. The leader and a host were suspended, 
 
 **Not chosen.** To wait for most replicas. One replica is enough to clear, so hosts would sit out of fresh intervals while the others were down.
 
-**Cost.** None seen.
+**Cost.** An independent tester found that the fix had caused [N671](N671-every-replica-is-behind.md).

@@ -15,3 +15,5 @@ Status: partly fixed
 
 **What is left.** `recover` goes by the dates. So a certificate in the backup that a fast clock dated after a true renewal counts as the newer, once that date has passed. If you know of one, `renew` the node before `revoke --superseded`.
 `a_fast_clocks_date_that_has_since_come` is expected to fail. No fix was tried. A certificate does not show which came before it, so a fix must add that, or refuse to choose.
+
+**Read** by an independent tester, who saw its tests fail without the fix, and found no way to break it. No new attack was run.

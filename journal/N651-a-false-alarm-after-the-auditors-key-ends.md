@@ -12,3 +12,5 @@ If the coordinator's key was ended too, it took no restart, and the next record 
 **Test.** `tests/findings/test_n651_a_false_alarm_after_the_auditors_key_ends.py`. Three cases failed before.
 
 **Cost.** A host with no devices has no setpoints to show that it refused a record. After a restart it no longer reports one under an ended key of the auditor's.
+
+**Read** by an independent tester, who saw its tests fail without the fix, and found no way to break it. No new attack was run.

@@ -14,3 +14,5 @@ N551 hid that only while the leader could verify the newest.
 **Test.** `tests/findings/test_n652_hosts_that_are_ahead_counted_as_empty.py`. Without concentrators the records were written over before.
 
 **Cost.** The market waits for the operator in that case. The records can't come back from the hosts, since none has a countersignature that counts.
+
+**Read** by an independent tester, who saw its tests fail without the fix, and found no way to break it. No new attack was run.

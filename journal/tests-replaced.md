@@ -371,4 +371,14 @@ An independent tester read each of those changes, and found none less strict.
 | N376's `opened_for_want_of_a_broker` | The fake clock also stands in for the boot clock | As strict, by an independent tester |
 | N441's `an_auditor_that_slept_too`, and N541's | Only the mark of expected failure has gone | Stricter, by the same tester. Both fail without the fix |
 | N542's first test | Only the mark of expected failure has gone | By its author |
-| N340's `slept_while_it_was_saved` | It moved the wall clock 35 s and let no time pass, which is N542's case with the opposite demand. Now the 35 s also pass. It asks that the record's setpoints are given, and that every one of them is stale | By its author, and not yet checked by anybody else. It fails if the store ignores the wall clock |
+| N340's `slept_while_it_was_saved` | It moved the wall clock 35 s and let no time pass, which is N542's case with the opposite demand. Now the 35 s also pass. It asks that the record's setpoints are given, and that every one of them is stale | As strict, by an independent tester. It fails if the store ignores the wall clock, or keeps the old age once it has the time. It now judges every delivery of that interval, and not only the last |
+
+## Changed for N590 and N515
+
+An independent tester read these.
+
+| test | change | verdict |
+|---|---|---|
+| `chance_does_not_pass_a_large_lie` | It is new | It only adds a demand. It takes the 0.53 from the test above it |
+| `whose_neighbours_help` | The liar proves a true bid | As strict: the lie, the helpers and the demands are the same. `a_smaller_lie` still plays the earlier liar |
+| `the_verdict_is_fixed_when_the_bid_is_frozen` | Its stand-in fleet also has its agents' numbers | As strict: no case or demand has changed |
