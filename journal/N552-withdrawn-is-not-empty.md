@@ -12,12 +12,11 @@ With the auditor's log empty, no witness was left to object.
 
 - Its countersignature is withdrawn. A host now counts as empty only if its newest record is under an ended key too. Otherwise it is ahead, and the leader waits. That is [N652](N652-hosts-that-are-ahead-counted-as-empty.md).
 - It is under the ended key itself. A host now says how far its devices had come, also after a restart. If several hosts, with half of the agents that vouch, had come further than the ledger,
-  the leader goes on only if the auditor's newest claim reaches the ledger's end. Otherwise it waits for a newer backup or an override.
+  the leader goes on only if the auditor's log or its newest claim reaches the ledger's end. Otherwise it waits for a newer backup or an override.
 
 **Test.** `tests/findings/test_n552_withdrawn_is_not_empty.py`. The first failed before N551, and the second before N652, and the third before this fix.
 
 **Cost.** One number more in a hello, and two in a cell's state, in protocol 9. If hosts have followed a thief's records and the auditor's log is lost too, the leader now needs an override.
-Hosts don't sign the new number. So while the auditor's log is empty, an altered concentrator can hide it, or make the leader wait for an override.
 
 **What is left.** No record is yet under the new key, and the auditor's log was put back with the ledger: the withdrawn intervals are written again. `put_back_with_the_ledger` is marked as expected to fail.
 By reading, the same holds if the log is kept and only stale records, or one fresh one, were lost. The witnesses then say just what they say after a thief has given hosts records that the ledger never had.

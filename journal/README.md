@@ -305,9 +305,9 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N651](N651-a-false-alarm-after-the-auditors-key-ends.md) | after the auditor's key had ended, hosts said that they refused a record which they had acted on | fixed |
 | [N652](N652-hosts-that-are-ahead-counted-as-empty.md) | with both keys ended, hosts that were ahead counted as empty, and confirmed records were written over | fixed |
 | [N660](N660-a-concentrator-spoke-ahead.md) | a concentrator that had gone could excuse homes in a later interval | fixed |
-| [N670](N670-a-concentrator-says-withdrawn.md) | one concentrator could stop the market by saying that records were withdrawn | open |
-| [N671](N671-every-replica-is-behind.md) | with every replica's clock behind, a host whose clock had jumped was never told the time | open |
-| [N672](N672-a-thief-sets-the-claim-back.md) | a thief could keep the market stopped after its key had ended | open |
+| [N670](N670-a-concentrator-says-withdrawn.md) | one concentrator could stop the market by saying that records were withdrawn | fixed |
+| [N671](N671-every-replica-is-behind.md) | with every replica's clock behind, a host whose clock had jumped was never told the time | fixed |
+| [N672](N672-a-thief-sets-the-claim-back.md) | a thief could keep the market stopped after its key had ended | partly fixed |
 | [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
 | [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |
 | [T3](T3-fragile-tests.md) | other tests that failed now and then | fixed |

@@ -17,11 +17,9 @@ from tests.findings.withdrawn import Keys
 from tests.protocol.simulated.test_claims import ask_the_auditor
 from tests.protocol.simulated.test_lost_records import Story
 
-N670 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="N670: hosts do not sign it")
 N672 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="N672: the leader waits for an override")
 
 
-@N670
 @pytest.mark.parametrize("when", ["at the start", "after the auditor was away"])
 def test_n670_a_concentrator_cannot_say_that_records_were_withdrawn(when):
     story = Story("concentrators")
@@ -34,7 +32,6 @@ def test_n670_a_concentrator_cannot_say_that_records_were_withdrawn(when):
     story.assert_one_chain_that_clears()
 
 
-@N670
 def test_n670_nor_hide_that_they_were(monkeypatch):
     story = all_withdrawn(monkeypatch, "concentrators")
     lie_about_cells(story, lambda _, state: with_witnesses(state, withdrawn=0, withdrawn_hosts=0))
@@ -44,7 +41,7 @@ def test_n670_nor_hide_that_they_were(monkeypatch):
 
 @pytest.mark.parametrize(
     "auditor",
-    ["left alone", pytest.param("given an old claim", marks=N672), pytest.param("away", marks=N672)],
+    ["left alone", "given an old claim", pytest.param("away", marks=N672)],
 )
 def test_n672_a_thief_holds_nothing_up_once_its_key_has_ended(monkeypatch, auditor):
     """The leader is away, and the hosts take a stale record 3 from the thief."""

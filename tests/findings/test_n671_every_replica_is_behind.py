@@ -7,7 +7,6 @@ from tests.findings.test_n340_to_n344_a_suspended_machine import EVERYONE, HOST,
 from tests.findings.wrong_clocks import gate_s
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N671: no answer counts")
 @pytest.mark.parametrize("other", ["behind too", "down"])
 @pytest.mark.parametrize("jump_s", [60.0, -60.0])
 def test_the_host_takes_part_again(monkeypatch, other, jump_s):

@@ -208,6 +208,7 @@ class HelloSummary(msgspec.Struct, frozen=True, array_like=True):
     granted: Short | None
     """Both are digests."""
     signed: HostSignature | None = None
+    reached: Count = 0
 
 
 class NewDirectory(_Message, frozen=True):

@@ -154,6 +154,7 @@ def summary_of(hello: Hello) -> HelloSummary:
         [record_digest(each.body) for each in hello.records],
         claim_digest(hello.granted) if hello.granted else None,
         hello.signed,
+        hello.reached,
     )
 
 

@@ -115,8 +115,8 @@ class Leader:
         self.time.hear_auditor(replica, time)
         self._sleep.hear(time)
         now, offset_s = self._context.now(), time.clock - time.asked_at
-        if len(self.time.auditors) > 1 and offset_s < self.time.offset_s - timeouts.CLOCK_SLACK_S:
-            return  # a replica that is behind bears nothing out, and another may say that it is later
+        if self.time.awaits_another_replica(offset_s):
+            return
         if self._sleep.relies_on_another:
             offset_s = max(offset_s, self._context.wall() - now)
         is_ahead = offset_s > self.time.offset_s + timeouts.clock_slack_s(self._timetable.period_s)

@@ -12,8 +12,8 @@ undone. So silence proves nothing: a new leader writes no record until witnesses
    nor does one that lacks a host which has called.
 4. If the auditor has countersigned the next record, some of its participants are among those hosts.
 5. Hosts with most of the agents can't have granted a claim that too few show for it to be believed.
-6. If most of those hosts have had newer records, under a key that has ended, the auditor's claims reach the
-   ledger's end. Otherwise nothing says that those records were a thief's, and not the ledger's own.
+6. If most of those hosts have had newer records, under a key that has ended, the auditor's log or claim
+   reaches the ledger's end. Otherwise nothing says that those were a thief's, and not the ledger's own.
 
 A key that has been replaced or has expired may have been stolen, and its thief may date a record as it likes.
 So one host's word for a record is enough only under a key that is in use. Under any other it takes several
@@ -374,11 +374,16 @@ class LedgerCheck:
 
     def _may_have_lost_withdrawn_records(self, cells: list[m.Witnesses]) -> bool:
         """It takes several hosts, so that no one can stop the market."""
-        if self.claim and self.claim.interval + 1 >= self._cells.next_interval:
+        fleet, first, sampled = self._membership.fleet, self._cells.next_interval, self._sampled
+        if self.claim and self.claim.interval + 1 >= first:
             return False
-        several = max(1, min(2, len(self._membership.fleet.carrying)))
-        are_several = sum(cell.withdrawn_hosts for cell in cells) >= several
-        return are_several and 2 * sum(cell.withdrawn for cell in cells) >= self._vouching(cells)
+        if self._log_end and self._log_end.next_interval >= max(1, first):  # a thief can set the claim back
+            return False
+        agents, hosts = sum(cell.withdrawn for cell in cells), sum(cell.withdrawn_hosts for cell in cells)
+        if sample_of(self._membership):
+            signed = sampled.hosts(lambda said: sampled.vouches(said) and said.reached > first)
+            agents, hosts = sampled.at_most(fleet.agent_count, signed), len(signed)
+        return hosts >= max(1, min(2, len(fleet.carrying))) and 2 * agents >= self._vouching(cells)
 
     def _vouching(self, cells: list[m.Witnesses]) -> int:
         """The agents whose hosts hold nothing newer, or nothing at all."""
