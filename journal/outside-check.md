@@ -2,6 +2,18 @@
 
 [The outside check](../tools/outside-check/README.md) holds a real deployment against [the promises](../docs/promise-list.md).
 
+## 2027-01-06, seed 130363
+
+Commit 106c165, "Let no host vouch for a ledger that has lost its withdrawn records (N552)". All 49 default lanes and `forged`, 16 at once: 1,332 intervals and 890 faults in 18 minutes.
+Other work may have run in the first two minutes, and the hypervisor took up to 16% of the cores.
+**48 lanes were kept, and both controls were caught.** No breach was excused for load, and no lane was run twice. None of the 48 lost or forked a record, or was out of balance. The worst price was 0.41% from the central solver's.
+
+`forged`, which the last run broke, was kept. With or without the terms, each forged interval was stale with `auditor_refused`, and devices held. It does not try the two ways that are left of [B15](B15-forged-totals.md).
+In `storm_gossip`, gossip once did not converge, and four intervals were cleared by the tree, as [N582](N582-a-far-home-in-gossip.md) has it.
+
+In 10 intervals of `limits` and one of `storm_cells`, the check could not solve the market again, since it lacked a bid. The default lanes do not aim at the open bugs, so this run does not clear them.
+No other lane was run, nor were the scripts that found the last run's five faults. For those, [the promise list](../docs/promise-list.md) keeps the earlier verdict and its commit.
+
 ## 2027-01-06, seed 104729
 
 Commit 9e7f43c, "Put back N423's first test, as what is left of it". All 49 default lanes, 16 at once: 1,328 intervals and 840 faults in 17 minutes. After the first seconds, no other heavy work ran.
