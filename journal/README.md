@@ -308,6 +308,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N670](N670-a-concentrator-says-withdrawn.md) | one concentrator could stop the market by saying that records were withdrawn | fixed |
 | [N671](N671-every-replica-is-behind.md) | with every replica's clock behind, a host whose clock had jumped was never told the time | fixed |
 | [N672](N672-a-thief-sets-the-claim-back.md) | a thief could keep the market stopped after its key had ended | partly fixed |
+| [N680](N680-a-hold-that-the-journal-lacks.md) | the judge blamed a generator for a hold that the saved rows did not show | open |
 | [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
 | [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |
 | [T3](T3-fragile-tests.md) | other tests that failed now and then | fixed |

@@ -2,6 +2,11 @@
 
 [The outside check](../tools/outside-check/README.md) holds a real deployment against [the promises](../docs/promise-list.md).
 
+## 2027-01-06, seed 150001
+
+Commit 70d93a2, which adds the fixes of N670 to N672 and the last of N567 to the run below. Only eight lanes, run by a developer beside other load.
+`old_snapshot`, `late_holders`, `lost_ledger`, `stolen_keys`, `operations` and `boot_clock` were kept. `auditor` and `clocks` broke no promise, but ended as `ERROR` because the cores were full, so they have not passed.
+
 ## 2027-01-06, seed 130363
 
 Commit 106c165, "Let no host vouch for a ledger that has lost its withdrawn records (N552)". All 49 default lanes and `forged`, 16 at once: 1,332 intervals and 890 faults in 18 minutes.

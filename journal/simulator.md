@@ -143,6 +143,14 @@ None was a wrong price, or a lost or forked record. The judge has not changed.
 
 With the fixes of N542 and of [N640](N640-one-fast-clock-kept-a-host-out.md) to N643, none failed of 300 plain ones from 9130000, or of 300 with `--cells` from 9140000.
 
+At 70d93a2, two of another 2,000 failed. Neither gave a device a wrong setpoint, or lost a record.
+
+| seeds | failed |
+|---|---|
+| 1,200 plain, from 9300000 | 9300749, which is [N680](N680-a-hold-that-the-journal-lacks.md) |
+| 600 with `--cells`, from 9310000 | 9310510: `too_little_cover` at a deadline of 15 s, after four passes, with cells of about ten homes, 30% of them crashing and 20% loss. That is the pattern of N20, though its passes were not traced one by one. It passes at 9e7f43c, which draws other delays |
+| 200 with `--ratings`, from 9320000 | none |
+
 ## Planted bugs
 
 `hushgrid simulate --seeds 200 --plant NAME`:
