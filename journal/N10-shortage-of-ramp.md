@@ -11,7 +11,7 @@ A surplus has the same cause. With a grid connection there is neither.
 That is never more than the most that was too little last time, so it can't overshoot a steady demand. It stops once all that it offers up to the cap is within reach. A surplus is the same, downward.
 One interval of the other kind brings back its whole reach, so it can't swing. A generator with nothing to hold, as on a first day or after twelve stale intervals, is commanded to the near end of such limits.
 
-A gateway's bid is its own, and its host knows no ramp. It gets the imbalance in `setpoints.csv`, and [must do the same](../docs/deployment.md#the-file-gateway).
+A gateway's bid is its own, and its host knows no ramp. It gets the imbalance in `setpoints.csv`, and [must do the same](../docs/file-gateway.md).
 
 **Test.** `tests/findings/test_shortage_of_ramp.py` plays a real `Household` in the simulator.
 

@@ -8,7 +8,8 @@ from dataclasses import replace
 
 import pytest
 
-from hushgrid.services.host.file_gateway import SETPOINTS_FILE, FileGateway
+from hushgrid.services.host.file_gateway import FileGateway
+from hushgrid.services.host.setpoints_file import SETPOINTS_FILE
 from hushgrid_testbed.scenario.markets import Market
 from hushgrid_testbed.simulator.machines import EPOCH
 from tests.findings import one_street

@@ -10,7 +10,8 @@ import pytest
 
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.timetable import Timetable
-from hushgrid.services.host.file_gateway import SETPOINTS_FILE, FileGateway
+from hushgrid.services.host.file_gateway import FileGateway
+from hushgrid.services.host.setpoints_file import SETPOINTS_FILE
 
 TIMETABLE = Timetable(period_s=300.0, first_gate_at=1.8e9, deadline_s=240.0)
 

@@ -9,12 +9,8 @@ A refused row keeps its power wherever that can be read, since a held setpoint i
 """
 
 import contextlib
-import csv
-import io
 import logging
-import os
 import re
-import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -26,27 +22,14 @@ from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import MAX_AGENT_KW, Flags, Floats, Index, Ints, among
 from hushgrid.services.host.bid_table import END, NUMBERS, UNREADABLE, BidTable, read_table
 from hushgrid.services.host.last_rows import LastRows
+from hushgrid.services.host.setpoints_file import SetpointsFile
 from hushgrid.system.errors import BadInput
-from hushgrid.system.files import replace_file, sync
+from hushgrid.system.files import replace_file
 
 BID_FILES = ("bids.csv", "bids.parquet")
-SETPOINTS_FILE = "setpoints.csv"
 PROBLEMS_FILE = "problems.txt"
 LAST_ROWS_FILE = ".last-rows"
 
-_COLUMNS = (
-    "interval",
-    "agent",
-    "device",
-    "setpoint_kw",
-    "stale_for",
-    "expired",
-    "price",
-    "hash",
-    "fresh_until",
-    "imbalance_kw",
-    "switched_off",
-)
 _MAX_PROBLEMS = 100
 _NO_NUMBER = -1
 _NO_ROWS = "it has no rows; to bid nothing, give it one of 0 kW"
@@ -64,10 +47,6 @@ _CUT_OFF = (
 log = logging.getLogger(__name__)
 
 
-class _TooLate(TimeoutError):
-    """Rows that were fresh when their writing began are so no longer."""
-
-
 class FileGateway:
     def __init__(
         self,
@@ -83,7 +62,7 @@ class FileGateway:
         self._folder = folder
         self._rating_of = rating_of
         self._last_rows = LastRows(folder / LAST_ROWS_FILE)
-        self._timetable = timetable or Timetable()
+        self._setpoints = SetpointsFile(folder, timetable or Timetable())
 
     def bids(self, interval: int, agents: Index) -> Bids:
         try:
@@ -121,80 +100,10 @@ class FileGateway:
         return bids.select(ours).refusing(refused).joined(Bids.missing(missing))
 
     def act(self, setpoints: Setpoints) -> None:
-        text = io.StringIO()
-        writer = csv.writer(text, lineterminator="\n")
-        writer.writerow(_COLUMNS)
-        gate_at = self._timetable.gate_at(setpoints.interval)
-        fresh_until = round((time.time() if gate_at is None else gate_at) + self._timetable.fresh_for_s, 3)
-        columns = (
-            setpoints.agent,
-            setpoints.device,
-            setpoints.setpoint_kw,
-            setpoints.stale_for,
-            setpoints.expired,
-        )
-        writer.writerows(
-            (
-                setpoints.interval,
-                agent,
-                setpoints.names[device],
-                kw,
-                stale_for,
-                int(expired),
-                setpoints.price,
-                setpoints.hash,
-                None if stale_for else fresh_until,
-                setpoints.imbalance_kw,
-                int(agent in setpoints.switched_off),
-            )
-            for agent, device, kw, stale_for, expired in zip(
-                *(column.tolist() for column in columns), strict=True
-            )
-        )
-        path, data = self._folder / SETPOINTS_FILE, text.getvalue().encode()
-        offered_at = setpoints.acted_at.max(initial=0.0) or time.time()  # on a large host, well before now
-        began_fresh = not setpoints.stale_for.all() and offered_at <= fresh_until
-
-        def still_fresh() -> None:
-            if began_fresh and time.time() > fresh_until:
-                raise _TooLate(f"{path}: the disk is so slow that the setpoints' time ran out")
-
-        try:
-            replace_file(path, data, last_check=still_fresh)
-        except _TooLate:
-            raise  # and the host offers them again, marked stale
-        except OSError:  # no rows are better than old ones that say fresh, and this may free the space
-            _withdraw(path)
-            replace_file(path, data, last_check=still_fresh)
+        self._setpoints.write(setpoints)
 
     def told(self) -> Setpoints | None:
-        """Read back from the file. Raises `ValueError` if that is not as a host left it."""
-        path = self._folder / SETPOINTS_FILE
-        try:
-            text, written_at = path.read_text(), path.stat().st_mtime
-        except FileNotFoundError:
-            return None
-        if not (rows := list(csv.reader(io.StringIO(text)))[1:]):
-            return None
-        interval, agent, name, kw, stale_for, expired, price, record_hash, *rest = zip(*rows, strict=True)
-        flags = zip(agent, rest[2], strict=True) if len(rest) > 2 else ()  # earlier releases wrote none
-        setpoint_kw = np.array(kw, np.float64)
-        if not text.endswith("\n") or len({*interval}) > 1 or not np.isfinite(setpoint_kw).all():
-            raise ValueError(f"{SETPOINTS_FILE} has been altered")
-        names, device = np.unique(name, return_inverse=True)
-        return Setpoints(
-            int(interval[0]),
-            record_hash[0] or None,
-            float(price[0]) if price[0] else None,
-            tuple(names.tolist()),
-            np.array(agent, np.int32),
-            device.astype(np.int32),
-            setpoint_kw,
-            np.array(stale_for, np.int32),
-            np.array(expired, np.int32) > 0,
-            np.full(len(rows), written_at),
-            tuple(sorted({int(number) for number, is_out in flags if is_out == "1"})),
-        )
+        return self._setpoints.read()
 
     def _cut_off(self, table: BidTable, rows: Ints, bids: Bids, agents: Index) -> Index:
         """The agents that may have lost rows with the end of the file. If none has, its rows are kept."""
@@ -224,14 +133,6 @@ class FileGateway:
                 replace_file(path, "".join(f"{line}\n" for line in problems).encode(), durable=False)
             else:
                 path.unlink(missing_ok=True)
-
-
-def _withdraw(path: Path) -> None:
-    try:
-        path.unlink(missing_ok=True)
-    except PermissionError:  # of the folder
-        os.truncate(path, 0)
-    sync(path.parent)
 
 
 def _nearest_interval(table: BidTable, interval: int) -> int:
