@@ -9,7 +9,7 @@ That was seen once. The delay repeated in every try: such a clearing took 3.7 to
 
 **Fix.** That limit holds only for sending the same one again. Those clearings then took 0.4 s.
 
-**Test.** `tests/findings/test_n602_two_directories_in_a_row.py`, which failed before.
+**Test.** `tests/protocol/simulated/test_directories_to_concentrators.py`, which failed before.
 
 **Cost.** A concentrator may be sent each of a quick run of directories. Nobody else has attacked this fix.
 

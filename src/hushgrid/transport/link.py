@@ -220,7 +220,7 @@ class Link:
                 self._owner.link_frame(self, frame)
             elif self.credential is None and not len(frame):  # the authority
                 self.send(self._owner.waiting_offer(), 0)
-                self.send(int(time.time()).to_bytes(8), 0)
+                self.send(int(time.time()).to_bytes(8), MOST_DIRECTORY_BYTES)  # it waits behind the offer
             elif self.credential is None:
                 self._owner.take_offer(bytes(frame))
                 self.send(b"", 0)

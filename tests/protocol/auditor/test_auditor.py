@@ -1,11 +1,13 @@
 """The auditor's machine: its clock, its log, its replicas, and requests that make no sense."""
 
+import dataclasses
 import itertools
 import zlib
 from contextlib import suppress
 from random import Random
 
 import msgspec
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -15,7 +17,7 @@ from hushgrid.protocol import messages as m
 from hushgrid.protocol.auditor.jobs import AppendToLog
 from hushgrid.protocol.ledger import Unavailable
 from hushgrid.protocol.record import pack_flags
-from hushgrid.protocol.step import Done
+from hushgrid.protocol.step import Done, Tick
 from hushgrid_testbed.simulator.stores import FixedAuditorKeys
 from tests.protocol.auditor.support import (
     LADDER,
@@ -348,3 +350,18 @@ def test_a_flood_from_one_coordinator_is_bounded_and_does_not_shut_out_another()
     steps = [auditor.receive(m.AskStanding(nonce, 0), Peer("coordinator", 1)) for nonce in range(100, 300)]
     assert steps[-1].rejected
     assert auditor.standing().nonce == 1
+
+
+@pytest.mark.parametrize(("second_asker", "answered"), [(0, [2]), (1, [1, 2])])
+def test_it_does_not_finish_a_pass_that_its_leader_has_given_up(second_asker, answered):
+    fleet = fleet_of(3000)
+    auditor = Replica(dataclasses.replace(fleet, hosts=fleet.agents, host=np.arange(fleet.agents)))
+    first, second = auditor.announce(1), auditor.announce(2)
+    auditor.sent.clear()
+    auditor.receive(m.AskCanarySeals(1, 0, first))
+    auditor.do_a_job()
+    assert not auditor.sent  # it is still adding up
+    auditor.receive(m.AskCanarySeals(2, 0, second), Peer("coordinator", second_asker))
+    while not (auditor.sent and auditor.sent[-1].nonce == 2):
+        auditor.do_a_job() if auditor.jobs else auditor.step(Tick())
+    assert [(type(each), each.nonce) for each in auditor.sent] == [(m.CanarySeals, n) for n in answered]

@@ -136,6 +136,8 @@ class CoordinatorMachine:
             self._election.connected[role].discard(number)
         if role == "host":
             self.concentrator.step(event)
+        elif role == "concentrator" and self.leader and self.leader.cells:
+            self.leader.cells.note_new_connection(number)
         elif role == "auditor":
             for link in (self._auditor, self._auditor_for_claims):
                 link.note_link(number, is_up=isinstance(event, Connected))
