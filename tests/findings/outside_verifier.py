@@ -43,8 +43,9 @@ ROWS = [
     ["meter_stale"],
     ["grid_terms"],
     ["controls"],
+    ["coordinator", "signature"],
 ]
-_ROWS_OF_VERSION = {1: ROWS[1:13], 2: ROWS[:17], 3: ROWS[:18], 4: ROWS[:20], 5: ROWS}
+_ROWS_OF_VERSION = {1: ROWS[1:13], 2: ROWS[:17], 3: ROWS[:18], 5: ROWS[:24], 6: ROWS}
 _LISTS = ("left_out", "not_acted")
 _UNSIGNED = {0xCC: "B", 0xCD: "H", 0xCE: "I", 0xCF: "Q"}
 _SIGNED = {0xD0: "b", 0xD1: "h", 0xD2: "i", 0xD3: "q"}
@@ -118,7 +119,7 @@ def tree_root(record):
 
 
 def has_tree(record):
-    return record["version"] >= 4 and record["lists_root"] is not None
+    return record["version"] >= 5 and record["lists_root"] is not None
 
 
 def hashed_bytes(record):

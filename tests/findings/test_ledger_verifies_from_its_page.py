@@ -85,7 +85,7 @@ def test_the_page_lists_the_fields_that_the_verifier_hashes():
     section = page.split("## The hashed bytes")[1].split("\n#")[0]
     first_cells = re.findall(r"^\| (`[^|]+) \|", section, re.MULTILINE)
     assert [re.findall(r"\w+", cell) for cell in first_cells] == outside.ROWS
-    assert "| `version` | integer: 5 |" in section
+    assert "| `version` | integer: 6 |" in section
 
 
 def test_a_real_ledger_is_accepted_where_hushgrid_cant_be_imported(ledger):

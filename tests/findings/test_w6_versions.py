@@ -39,7 +39,7 @@ def test_a_ledger_of_the_first_version_verifies_and_is_continued(tmp_path):
             ledger.append(record)
 
     whole = list(records_at(path))
-    assert [(r.to_json().get("version"), r.status) for r in whole] == [(1, "fresh")] * 3 + [(5, "fresh")] * 2
+    assert [(r.to_json().get("version"), r.status) for r in whole] == [(1, "fresh")] * 3 + [(6, "fresh")] * 2
     assert list(linked(from_jsonl(jsonl_lines(whole)))) == whole
 
 

@@ -11,8 +11,8 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 FIELDS = """version interval status reason price homes_kw generators left_out imbalance_kw passes rounds
 gate_closed_at committed_at prev_hash price_lo price_hi fill pass_id homes homes_enrolled total_lo_kw
 total_hi_kw bound_kw not_acted consensus ratio_terms countersignature outlooks lists_root wholesale_price
-residual_kw import_kw over_limit_kw meter_stale grid_terms controls"""
-LAST_FIELD = {2: "ratio_terms", 3: "countersignature", 4: "lists_root", 5: "controls"}
+residual_kw import_kw over_limit_kw meter_stale grid_terms controls coordinator signature"""
+LAST_FIELD = {2: "ratio_terms", 3: "countersignature", 5: "controls", 6: "signature"}
 
 
 def head(size, *forms):
@@ -58,7 +58,7 @@ def hashed_bytes(record):
         agents = [] if record.get("lists_root") else record[name]
         fields[name] = zlib.compress(bitmap(agents, max(agents) // 8 + 1), 6) if agents else b""
     names = FIELDS.split()
-    return pack([fields[name] for name in names[: names.index(LAST_FIELD[min(record["version"], 5)]) + 1]])
+    return pack([fields[name] for name in names[: names.index(LAST_FIELD[min(record["version"], 6)]) + 1]])
 
 
 def record_hash(record):

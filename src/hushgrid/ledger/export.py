@@ -54,6 +54,8 @@ _COLUMNS = {
     "meter_stale": "bool",
     "grid_terms": "terms",
     "controls": "controls",
+    "coordinator": "int64",
+    "signature": "string",
     "version": "int64",
     "prev_hash": "string",
     "hash": "string",

@@ -57,6 +57,8 @@ class Entry(msgspec.Struct, frozen=True):
     meter_stale: bool | None
     grid_terms: GridTerms | None
     controls: Controls | None
+    coordinator: int | None
+    signature: str | None
     hash: str
 
 

@@ -92,7 +92,6 @@ def countersigned(record: Record) -> Record:
                 "of no pass": lambda r: replace(r, pass_id=1),
                 "another key": lambda r: replace(r, countersignature=bytes(32).hex()),
                 "of another record": lambda r: replace(r, packed_left_out=pack_agents(np.int32([1]))),
-                "older version": lambda r: countersigned(replace(r, version=2)),
             }.items()
         ),
     ],
@@ -148,3 +147,11 @@ def test_a_host_verifies_a_records_countersignature_once() -> None:
         host = Stopped(m.Commit)
         host.cluster.run()
     assert verified.call_count == len(host.cluster.hosts)
+
+
+def test_a_host_takes_no_record_of_an_older_version_than_its_head() -> None:
+    host, commit = awaiting_its_second_record()
+    record = countersigned(replace(parse_record(commit.records[-1].body), version=2))
+    signed = sign_record(record, LEADER.number, FixedMembership(host.fleet, LEADER.number))
+    host.answer_to(replace(commit, records=[signed]), m.Acted)
+    assert len([act for act in host.cluster.acts if act.host == HOST.number]) == 1

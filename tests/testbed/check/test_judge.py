@@ -161,6 +161,7 @@ def test_every_field_of_a_record_is_under_its_hash(run):
         "countersignature": "x",
         "outlooks": [[12, 100.0, 112.0, "x"]],
         "lists_root": "x",
+        "signature": "x",
         "meter_stale": True,
         "grid_terms": {},
         "controls": {"changes": [{"number": 1, "by": "x", "at": 0.0, "what": "x"}]},
