@@ -65,7 +65,7 @@ def auditor(tmp_path):
 
 @pytest.fixture
 def grid(hushgrid):
-    hushgrid("init grid")
+    hushgrid("init grid --limit-kw 500")
     hushgrid("enroll grid host --address a.example:7401 --homes 3 --generators 1")
     hushgrid("enroll grid host --address b.example:7401 --homes 2")
 
@@ -85,7 +85,7 @@ def test_each_enrolment_is_a_cohort_and_numbers_are_never_reused(grid, hushgrid,
 
 
 def test_a_deployment_with_direct_links_can_move_to_brokers(hushgrid, node, tmp_path):
-    hushgrid("init grid --direct")
+    hushgrid("init grid --limit-kw 500 --direct")
     assert "--address" in hushgrid("enroll grid host --homes 1", code=2)
     hushgrid("enroll grid host --address a:1 --homes 1")
     assert "broker.jwt" in hushgrid("enroll grid brokers b:1 c:1")
@@ -103,7 +103,7 @@ def test_a_deployment_with_direct_links_can_move_to_brokers(hushgrid, node, tmp_
 @pytest.fixture
 def cells(hushgrid):
     """Host 0 has the generator, and the others are in three cells."""
-    hushgrid("init grid --cell-hosts 40")
+    hushgrid("init grid --limit-kw 500 --cell-hosts 40")
     hushgrid("enroll grid host --generators 1")
     return hushgrid("enroll grid hosts --count 120")
 
@@ -174,7 +174,9 @@ def test_only_replicas_have_the_auditors_key_and_the_authority_can_restore_it(gr
 
 
 def test_replicas_share_a_key_and_a_log_of_their_own(hushgrid, node, auditor, tmp_path):
-    hushgrid("init grid --auditor 127.0.0.1:1 --auditor 127.0.0.1:2 --auditor-etcd http://board:1")
+    hushgrid(
+        "init grid --limit-kw 500 --auditor 127.0.0.1:1 --auditor 127.0.0.1:2 --auditor-etcd http://board:1"
+    )
     hushgrid("enroll grid auditor --address 127.0.0.1:3")
     hushgrid("enroll grid move auditor-1 --address 127.0.0.1:4")
     assert "replace-auditor-key" in hushgrid("enroll grid revoke auditor-0")
@@ -187,7 +189,7 @@ def test_replicas_share_a_key_and_a_log_of_their_own(hushgrid, node, auditor, tm
 
 
 def test_a_replaced_auditors_key_countersigns_only_the_intervals_that_had_closed(hushgrid, node, auditor):
-    hushgrid(f"init grid --period-s 86400 --first-gate-at {time.time() - 9.5 * 86_400}")
+    hushgrid(f"init grid --limit-kw 500 --period-s 86400 --first-gate-at {time.time() - 9.5 * 86_400}")
     old = auditor().countersign(b"record")
     hushgrid("enroll grid replace-auditor-key")
     assert node("coordinator-0").verify_auditor(10, b"record", old)
@@ -241,7 +243,7 @@ def test_renewal_keeps_the_key_and_revocation_takes_every_certificate(grid, hush
 
 
 def test_a_revoked_key_signs_only_the_intervals_that_had_closed(hushgrid, node):
-    hushgrid(f"init grid --period-s 86400 --first-gate-at {time.time() - 9.5 * 86_400}")
+    hushgrid(f"init grid --limit-kw 500 --period-s 86400 --first-gate-at {time.time() - 9.5 * 86_400}")
     old = node("coordinator-0")
     hushgrid("enroll grid renew coordinator-0 --new-key")
     records = [
@@ -268,7 +270,7 @@ def test_a_revoked_key_signs_only_the_intervals_that_had_closed(hushgrid, node):
 
 
 def test_with_no_period_a_revoked_key_signs_nothing(hushgrid, tmp_path):
-    hushgrid("init grid --first-gate-at 1000")
+    hushgrid("init grid --limit-kw 500 --first-gate-at 1000")
     with opened(tmp_path / "grid") as deployment:
         deployment.list_chain(ChainListing(Timetable(period_s=None), LedgerPlace()), None)
         deployment.save()
@@ -276,7 +278,7 @@ def test_with_no_period_a_revoked_key_signs_nothing(hushgrid, tmp_path):
 
 
 def test_ratings_and_the_least_share_reach_the_nodes(hushgrid, node):
-    hushgrid("init grid --rating-kw 40 --min-homes 1")
+    hushgrid("init grid --limit-kw 500 --rating-kw 40 --min-homes 1")
     hushgrid("enroll grid host --address a.example:7401 --homes 2 --generators 1")
     hushgrid("enroll grid agents host-0 --homes 2 --generators 1 --rating-kw 9 --generator-rating-kw 5000")
     assert node("coordinator-0").fleet.min_share == 0.75
@@ -350,6 +352,7 @@ def test_a_deployment_in_format_2_is_told_what_it_lacks(hushgrid, node, auditor,
     [
         ("init grid", "holds a deployment already"),
         ("init other --price-floor 5 --price-cap 5", "floor must be below the cap"),
+        ("init other", "give --island if it has no connection, or the connection's terms"),
         ("init other --ledger etcd", "--etcd"),
         ("init other --limit-kw 5 --target-kw 6", "can't be above `limit_kw`"),
         ("init other --island --limit-kw 5", "has no --limit-kw"),
@@ -455,7 +458,7 @@ def test_a_deployment_clears_takes_in_a_host_and_cuts_one_off(hushgrid, start, t
 
 def test_a_coordinator_keeps_its_console_running_and_takes_it_along(hushgrid, start, tmp_path):
     address, console = free_addresses(2)
-    hushgrid(f"init grid --coordinator {address}")
+    hushgrid(f"init grid --limit-kw 500 --coordinator {address}")
     config = tmp_path / "grid/nodes/coordinator-0/node.toml"
     plain = config.read_text()
     config.write_text(f"{plain}\n[http]\nlisen = '{console}'\n")
@@ -472,7 +475,7 @@ def test_a_coordinator_keeps_its_console_running_and_takes_it_along(hushgrid, st
 
 def test_a_host_builds_its_equipment_from_the_named_factory(hushgrid, start, tmp_path):
     coordinator, host = free_addresses(2)
-    hushgrid(f"init grid --coordinator {coordinator}")
+    hushgrid(f"init grid --limit-kw 500 --coordinator {coordinator}")
     hushgrid(f"enroll grid host --address {host} --homes 1")
     (tmp_path / "gateway.py").write_text(
         "def make(config):\n    raise SystemExit(40 + config.expire_after)\n"
@@ -489,7 +492,7 @@ def test_a_real_broker_refuses_the_token_of_a_revoked_certificate_and_takes_its_
     hushgrid, tmp_path
 ):
     port = free_port()
-    hushgrid(f"init grid --broker 127.0.0.1:{port}")
+    hushgrid(f"init grid --limit-kw 500 --broker 127.0.0.1:{port}")
     hushgrid("enroll grid host --homes 1")
     host, broker = tmp_path / "grid/nodes/host-0", tmp_path / "grid/nodes/broker-0"
     stolen = (host / "broker.jwt").read_text()

@@ -127,7 +127,7 @@ def test_the_same_is_served_to_whoever_has_a_token(auditor, shown, capsys):
 
 
 def test_a_running_auditor_logs_its_warnings_and_serves_its_log(tmp_path):
-    assert command("init", tmp_path / "grid", "--auditor", f"127.0.0.1:{free_port()}") == 0
+    assert command("init", tmp_path / "grid", "--island", "--auditor", f"127.0.0.1:{free_port()}") == 0
     path, listen = tmp_path / "grid/nodes/auditor-0/node.toml", f"127.0.0.1:{free_port()}"
     path.write_text(f'{path.read_text()}\n[http]\nlisten = "{listen}"\n')
     with closing(open_audit_log(load_config(path, AuditorConfig).log)) as log:

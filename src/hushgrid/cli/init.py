@@ -34,6 +34,10 @@ _GRID_FLAGS = {
     "export_spread": "export earns this much less than the wholesale price (default 5)",
     "wholesale_price": "per MWh, wherever none has been posted (default 100)",
 }
+_NO_CONNECTION = (
+    "say how the market meets the grid, since that sets its price: give --island if it has no connection, or "
+    "the connection's terms, such as --limit-kw 20000 --wholesale-price 100. See docs/grid.md"
+)
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -59,7 +63,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     # a home's router lets nothing in. Turn it on if all hosts can reach each other, as large ones in a data
     # centre can. See journal/broker.md.
     links("--direct", action="store_true", help="no broker: every host listens at an address of its own")
-    add = parser.add_argument_group("the grid connection").add_argument
+    add = parser.add_argument_group("the grid connection (give its terms, or --island)").add_argument
     for name, meaning in _GRID_FLAGS.items():
         add(f"--{name.replace('_', '-')}", type=float, metavar="N", help=meaning)
     # Gains: a market with no grid terms or meter to set up (nothing to measure). Off because a shortage then
@@ -88,14 +92,17 @@ def main(arguments: argparse.Namespace) -> int:
             deployment.place_auditor_log(etcd)
         nodes = [deployment.add_auditor(address) for address in arguments.auditor or [_AUDITOR]]
         nodes += [deployment.add_coordinator(address) for address in arguments.coordinator or [_COORDINATOR]]
+        if settings.grid is None and not arguments.island:
+            raise BadInput(_NO_CONNECTION)
         deployment.certify(dict.fromkeys(nodes), CERTIFICATE_DAYS)
     first_gate = datetime.fromtimestamp(settings.timetable.first_gate_at, UTC)
     print(f"Created {arguments.folder}. Its first gate closes at {first_gate:%Y-%m-%d %H:%M:%S} UTC.")
     print(f"Keep {arguments.folder / 'authority'} backed up, and away from the operator and from every node.")
     print("The auditor must not run on a machine of the operator's. It serves gates from its first start on.")
     if settings.grid and not settings.grid.island:
-        limit = f"It may import {settings.grid.limit_kw:,.0f} kW."
-        print(f"{limit} Give it the meter's readings and the wholesale prices: see docs/grid.md.")
+        limit_kw, price = settings.grid.limit_kw, settings.grid.wholesale_price
+        print(f"It may import {limit_kw:,.0f} kW, at {price:g} per MWh wherever no price has been posted.")
+        print("Give it the meter's readings and the wholesale prices: see docs/grid.md.")
     if deployment.issues_ledger_keys:
         print(
             f"Copy {arguments.folder / COORDINATORS_FILE} to each ledger member's folder, before it starts."
@@ -117,6 +124,8 @@ def _grid(arguments: argparse.Namespace) -> GridConfig | None:
         return GridConfig(island=True) if arguments.shed_load else None
     if arguments.shed_load:
         raise BadInput("--shed-load is for an --island. A grid connection states any excess over its limit")
+    if not given:
+        return None
     limit_kw = given.get("limit_kw", _NO_LIMIT_KW)
     usual = dict.fromkeys(("limit_kw", "target_kw", "export_limit_kw"), limit_kw)
     terms = usual | {"peak_price": 400.0, "export_spread": 5.0} | given
