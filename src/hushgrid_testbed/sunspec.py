@@ -1,4 +1,4 @@
-"""A simulated battery and solar inverter that speak SunSpec over Modbus TCP, to try a home without hardware.
+"""Simulated devices that speak SunSpec over Modbus TCP, to try a home without hardware.
 
     python -m hushgrid_testbed.sunspec --port 5020
 
@@ -16,10 +16,10 @@ import threading
 import time
 from typing import Self
 
-_BASE = 40000
 _LENGTHS = {1: 66, 103: 50, 120: 26, 121: 30, 123: 24, 124: 24, 701: 153, 702: 50, 704: 65, 713: 7}
+_LENGTHS |= {160: 68, 203: 105, 213: 124}
 _READ, _WRITE_ONE, _WRITE_MANY = 3, 6, 16
-_BAD_FUNCTION, _BAD_ADDRESS = 1, 2
+_BAD_FUNCTION, _BAD_ADDRESS, _BUSY = 1, 2, 6
 _NOT_IMPLEMENTED = 0xFFFF
 
 
@@ -36,6 +36,16 @@ class _Device:
         self.max_kw = max_kw
         self.has_timeout = True
         """Without one, the register reads as not implemented, whatever is written."""
+        self.base = 40000
+        self.ignored_functions: set[int] = set()
+        self.refused_functions: set[int] = set()
+        self.refused_models: set[int] = set()
+        """It gives only their headers."""
+        self.most_registers = 125
+        """In one request."""
+        self.busy_for = 0
+        """So many requests."""
+        self.writes = 0
         self.followed: list[tuple[float, float | None]] = []
         self._registers = bytearray(b"SunS")
         self._starts: dict[int, int] = {}
@@ -112,18 +122,30 @@ class _Device:
             while True:
                 transaction, _protocol, length, unit = struct.unpack(">HHHB", stream.read(7))
                 request = stream.read(length - 1)
+                if request[0] in self.ignored_functions:
+                    continue
                 with self._lock:
                     reply = self._answer(request)
                 connection.sendall(struct.pack(">HHHB", transaction, 0, len(reply) + 1, unit) + reply)
         self._connections.remove(connection)
 
+    def _serves(self, start: int, end: int) -> bool:
+        bodies = ((self._starts[model] + 4, 2 * _LENGTHS[model]) for model in self.refused_models)
+        is_refused = any(start < first + size and first < end for first, size in bodies)
+        return (
+            0 <= start < end <= min(len(self._registers), start + 2 * self.most_registers) and not is_refused
+        )
+
     def _answer(self, request: bytes) -> bytes:
         function, address, count = struct.unpack_from(">BHH", request)
-        if function not in (_READ, _WRITE_ONE, _WRITE_MANY):
+        if function not in (_READ, _WRITE_ONE, _WRITE_MANY) or function in self.refused_functions:
             return bytes([function | 0x80, _BAD_FUNCTION])
-        start = 2 * (address - _BASE)
+        if self.busy_for:
+            self.busy_for -= 1
+            return bytes([function | 0x80, _BUSY])
+        start = 2 * (address - self.base)
         end = start + (2 if function == _WRITE_ONE else 2 * count)
-        if start < 0 or end > len(self._registers):
+        if not self._serves(start, end):
             return bytes([function | 0x80, _BAD_ADDRESS])
         self._measure()
         model, offset, form = self._timeout_at()
@@ -131,6 +153,7 @@ class _Device:
             self._put(model, offset, form, _NOT_IMPLEMENTED if form == "H" else 0xFFFFFFFF)
         if function == _READ:
             return bytes([function, end - start]) + self._registers[start:end]
+        self.writes += 1
         self._registers[start:end] = request[3:] if function == _WRITE_ONE else request[6:]
         if start <= self._starts[model] + 2 * offset < end:
             self._reverts_at = time.monotonic() + (self.timeout_s or math.inf)
@@ -148,8 +171,10 @@ class SimulatedBattery(_Device):
         capacity_kwh: float = 13.5,
         max_kw: float = 5.0,
         series: int = 700,
+        more_models: tuple[int, ...] = (),
     ) -> None:
-        super().__init__(port, series, [701, 702, 704, 713] if series == 700 else [103, 120, 124], max_kw)
+        models = [701, 702, 704, 713] if series == 700 else [103, 120, 124]
+        super().__init__(port, series, [*more_models, *models], max_kw)
         self.soc_percent = soc_percent
         self.capacity_kwh = capacity_kwh
         self.charges_from_grid = True
@@ -193,6 +218,25 @@ class SimulatedBattery(_Device):
         self._put(model, offset, "H", max(0, round(self.soc_percent * 100)))
         if self.series != 700:
             self._put(124, 17, "H", self.charges_from_grid)  # ChaGriSet
+
+
+class SimulatedHybrid(SimulatedBattery):
+    """A battery and panels behind one inverter of the older series, with the house's meter in model 203."""
+
+    def __init__(self, sun_kw: float = 4.0, house_kw: float = 0.5, meters_battery: bool = True) -> None:
+        super().__init__(series=100, more_models=(160, 203))
+        self.sun_kw, self.house_kw = sun_kw, house_kw
+        self._put(120, 3, "H", 10_000)  # WRtg
+        for number, label in enumerate([b"MPPT 1", b"StCha 2", b"StDisCha 3"] if meters_battery else []):
+            self._put(160, 11 + 20 * number, "16s", label)  # IDStr
+        self._meters_battery = meters_battery
+
+    def _put_output(self, output_kw: float) -> None:
+        super()._put_output(output_kw + self.sun_kw)
+        self._put(203, 18, "h", round(1000 * (self.house_kw - output_kw - self.sun_kw)))  # W
+        inputs_kw = [self.sun_kw, -output_kw, output_kw] if self._meters_battery else [self.sun_kw]
+        for number, input_kw in enumerate(inputs_kw):
+            self._put(160, 21 + 20 * number, "H", max(0, round(1000 * input_kw)))  # DCW
 
 
 class SimulatedInverter(_Device):

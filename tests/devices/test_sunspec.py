@@ -5,16 +5,19 @@ import socket
 import subprocess
 import sys
 import time
+from unittest import mock
 
 import pytest
 
-from hushgrid.devices.adapters import sunspec
+from hushgrid.devices.adapters import sunspec, sunspec_models, sunspec_steering
 from hushgrid.devices.adapters.adapters import Adapters
 from hushgrid.devices.adapters.port import Command
 from hushgrid.devices.adapters.settings import OcppConfig, SunSpecConfig, parse_device
+from hushgrid.devices.adapters.sunspec_controls import Control
+from hushgrid.devices.adapters.sunspec_models import Modbus, Models
 from hushgrid.devices.adapters.sunspec_registers import Registers
 from hushgrid.system.errors import BadInput
-from hushgrid_testbed.sunspec import SimulatedBattery, SimulatedInverter
+from hushgrid_testbed.sunspec import SimulatedBattery, SimulatedHybrid, SimulatedInverter
 from tests.devices.test_adapters import command, problem, reading
 from tests.support import eventually, free_port
 
@@ -23,21 +26,44 @@ each_series = pytest.mark.parametrize("series", [700, 100])
 
 @pytest.fixture(autouse=True)
 def hurry(monkeypatch):
-    for name in ("_READ_EVERY_S", "_REDIAL_S", "_RETRY_S"):
+    for name in ("_READ_EVERY_S", "_SCAN_EVERY_S"):
         monkeypatch.setattr(sunspec, name, 0.1)
 
 
 @contextlib.contextmanager
-def connected(port, table=None):
-    device = parse_device("it", table or sunspec.describe(SunSpecConfig("127.0.0.1", port)), "test")
-    adapters = Adapters(None, OcppConfig(), [device], bytes)
+def all_connected(tables):
+    devices = [parse_device("it", table, "test") for table in tables]
+    adapters = Adapters(None, OcppConfig(), devices, bytes)
     adapters.start()
     try:
-        yield device
+        yield devices
     finally:
-        device.port.command = None
+        for device in devices:
+            device.port.command = None
         adapters.close()
     assert not adapters.failed
+
+
+def described(port):
+    return sunspec.describe(SunSpecConfig("127.0.0.1", port))
+
+
+@contextlib.contextmanager
+def connected(port, table=None):
+    with all_connected([table] if table else described(port)) as (device,):
+        yield device
+
+
+def draws(device, power_kw):
+    """As it would be bid if it could not be steered."""
+    eventually(lambda: device.port.latest("power_kw") == pytest.approx(power_kw, abs=0.02))
+    assert device.port.fixed_kw() == pytest.approx(power_kw, abs=0.02)
+
+
+def after_more_readings(device):
+    for _ in range(3):
+        read_at = device.port.read_at().get("power_kw")
+        eventually(lambda read_at=read_at: device.port.read_at().get("power_kw") != read_at)
 
 
 def reads(device, name, value):
@@ -65,11 +91,11 @@ def test_a_battery_follows_setpoints_and_is_handed_back(series):
 @pytest.mark.parametrize("simulated", [SimulatedBattery, SimulatedInverter])
 def test_a_setpoint_ends_without_us(simulated, series):
     with simulated(series=series) as device:
-        with contextlib.closing(Registers(SunSpecConfig("127.0.0.1", device.port))) as registers:
-            registers.open()
-            registers.steer(simulated is SimulatedBattery, -1.5, for_s=3)
+        with contextlib.closing(Modbus("127.0.0.1", device.port)) as modbus:
+            control = Control(Registers(Models(modbus, 1)), is_battery=simulated is SimulatedBattery)
+            control.steer(-1.5, for_s=3)
             assert device.timeout_s == 3
-            registers.steer(simulated is SimulatedBattery, -1.5, for_s=-0.1)
+            control.steer(-1.5, for_s=-0.1)
             assert device.timeout_s == 1
         assert -1.5 in [kw for _, kw in device.followed]
         eventually(lambda: device.setpoint_kw is None)
@@ -126,7 +152,7 @@ def test_trouble_is_reported_and_ends_by_itself():
     with connected(port, table) as device:
         eventually(lambda: "refused" in problem(device))
         with SimulatedInverter(port, series=100):
-            eventually(lambda: "neither model 704 nor 124" in problem(device))
+            eventually(lambda: "does not report SoC" in problem(device))
         with SimulatedBattery(port, series=100) as battery:
             battery.charges_from_grid = False
             eventually(lambda: "may not charge from the grid" in problem(device))
@@ -139,7 +165,8 @@ def test_trouble_is_reported_and_ends_by_itself():
             eventually(lambda: reading(device) and battery.setpoint_kw == 1)
 
 
-def test_what_is_not_a_sunspec_device_gets_a_clear_error():
+def test_what_is_not_a_sunspec_device_gets_a_clear_error(monkeypatch):
+    monkeypatch.setattr(sunspec_models, "_TIMEOUT_S", 1.0)
     with pytest.raises(BadInput, match=r"refused.*turn on Modbus TCP"):
         sunspec.describe(SunSpecConfig("127.0.0.1", free_port()))
     with socket.create_server(("127.0.0.1", 0)) as mute, pytest.raises(BadInput, match="no SunSpec device"):
@@ -158,3 +185,163 @@ def test_the_simulator_runs_on_the_standard_library_alone():
                 assert process.stdout.readline() == "follows +2.500 kW\n"
         finally:
             process.kill()
+
+
+def unsteerable(how):
+    device = SimulatedInverter(sun_kw=4, series=100)
+    if how == "no model 123":
+        device.refused_models = {123}
+    elif how == "no timeout":
+        device.has_timeout = False
+    else:
+        setattr(device, how, {6, 16})
+    return device
+
+
+@pytest.mark.parametrize("how", ["no model 123", "no timeout", "refused_functions", "ignored_functions"])
+def test_an_inverter_that_cannot_be_steered_is_still_read(how, monkeypatch):
+    monkeypatch.setattr(sunspec_models, "_TIMEOUT_S", 2.0 if how == "ignored_functions" else 60.0)
+    with unsteerable(how) as inverter, connected(inverter.port) as device:
+        device.port.command = command(-1.0)
+        eventually(lambda: not problem(device).startswith("silent"))
+        assert problem(device)
+        for inverter.sun_kw in (4, 2.5):
+            draws(device, -inverter.sun_kw)
+
+
+def test_so_is_a_battery_that_may_not_charge_from_the_grid_and_nothing_is_written_to_it():
+    with SimulatedHybrid(sun_kw=0) as battery:
+        battery.charges_from_grid = False
+        with connected(battery.port, described(battery.port)[0]) as device:
+            eventually(lambda: "may not charge from the grid" in problem(device))
+            device.port.command = command(1.0)
+            after_more_readings(device)
+            draws(device, 0)
+        assert battery.writes == 0
+
+
+ODDITIES = {
+    "ends in one zero": lambda device: device._registers.__setitem__(slice(-4, None), bytes(2)),
+    "has no end": lambda device: device._registers.__delitem__(slice(-4, None)),
+    "refuses its first models": lambda device: device.refused_models.update({1, 121}),
+    "has a model that nobody knows": lambda device: device._put(121, 0, "H", 64_999),
+    "starts at 0": lambda device: setattr(device, "base", 0),
+    "starts at 50000": lambda device: setattr(device, "base", 50_000),
+    "gives two registers at a time": lambda device: setattr(device, "most_registers", 2),
+    "ignores function 6": lambda device: device.ignored_functions.add(6),
+    "refuses function 16": lambda device: device.refused_functions.add(16),
+}
+
+
+@pytest.mark.parametrize("oddity", ODDITIES)
+def test_an_odd_inverter_is_read_and_steered(oddity):
+    with SimulatedInverter(sun_kw=4, series=100) as inverter:
+        ODDITIES[oddity](inverter)
+        with connected(inverter.port) as device:
+            reads(device, "power_kw", -4)
+            device.port.command = command(-1.5)
+            reads(device, "power_kw", -1.5)
+        assert inverter.setpoint_kw is None
+
+
+def test_a_device_that_is_busy_for_a_moment_keeps_its_setpoint_and_is_not_read_as_idle(caplog):
+    with SimulatedBattery() as battery, connected(battery.port) as device:
+        device.port.command = command(2.5)
+        reads(device, "power_kw", 2.5)
+        with mock.patch.object(device.port, "report", wraps=device.port.report) as report:
+            battery.busy_for = 1
+            after_more_readings(device)
+        assert {call.args[1] for call in report.call_args_list if call.args[0] == "power_kw"} == {2.5}
+        assert [kw for _, kw in battery.followed] == [2.5] and not caplog.records
+
+
+@pytest.mark.parametrize("offset", [14, 15], ids=["W", "W_SF"])
+def test_a_power_that_is_not_a_number_at_night_is_nothing(offset):
+    with SimulatedInverter(sun_kw=0.4, series=100) as inverter, connected(inverter.port) as device:
+        reads(device, "power_kw", -0.4)
+        inverter._put_output = lambda _: inverter._put(103, offset, "h", -32768)
+        eventually(lambda: reading(device) == {"power_kw": 0, "available_kw": 0})
+
+
+@pytest.mark.parametrize("meters_battery", [True, False])
+def test_a_hybrids_battery_panels_and_meter_are_read_apart_on_one_connection(meters_battery):
+    with SimulatedHybrid(sun_kw=4, house_kw=0.5, meters_battery=meters_battery) as hybrid:
+        tables = described(hybrid.port)
+        assert [table["kind"] for table in tables] == ["battery", "solar", "base"]
+        with all_connected(tables) as (battery, panels, meter):
+            for battery_kw in (0.0, 3.0, -2.0):
+                battery.port.command = command(battery_kw)
+                reads(battery, "power_kw", battery_kw)
+                draws(panels, -4)
+                reads(meter, "power_kw", 0.5 - 4 + battery_kw)
+            assert "hybrid's panels" in problem(panels)
+            assert len(hybrid._connections) == 1
+
+
+@pytest.mark.parametrize(
+    ("maker", "sign", "power_kw"),
+    [
+        (b"Fronius", {}, 1.5),
+        (b"SolarEdge ", {}, -1.5),
+        (b"SolarEdge", {"sign": 1}, 1.5),
+        (b"", {"sign": -1}, -1.5),
+    ],
+)
+def test_a_meters_sign_goes_by_its_maker_unless_the_file_gives_it(maker, sign, power_kw):
+    with SimulatedBattery(more_models=(213,)) as meter:
+        meter._put(1, 2, "32s", maker)
+        meter._put(213, 28, "f", 1500.0)
+        table = {"kind": "base", "sunspec": {"host": "127.0.0.1", "port": meter.port, **sign}}
+        with connected(meter.port, table) as device:
+            reads(device, "power_kw", power_kw)
+        assert meter.writes == 0
+
+
+def test_a_batterys_size_is_its_nameplates_and_its_rates_are_shares_of_wchamax():
+    with SimulatedBattery(max_kw=25.6, series=100) as battery:
+        battery._put(120, 3, "H", 5000)  # WRtg
+        with connected(battery.port) as device:
+            assert device.port.model.max_kw == 5
+            device.port.command = command(2.56)
+            eventually(lambda: battery.setpoint_kw == pytest.approx(2.56))
+
+
+def test_an_inverter_whose_battery_has_yet_to_be_fitted_is_solar():
+    with SimulatedHybrid() as hybrid:
+        hybrid._put(124, 2, "H", 0)  # WChaMax
+        assert [table["kind"] for table in described(hybrid.port)] == ["solar", "base"]
+
+
+def test_an_inverter_that_follows_the_sun_is_not_written_to():
+    with SimulatedInverter(sun_kw=4) as inverter, connected(inverter.port) as device:
+        reads(device, "available_kw", 4)
+        writes = inverter.writes
+        for _ in range(3):
+            device.port.command = command(-4.0)
+            after_more_readings(device)
+        assert inverter.writes == writes
+
+
+def test_a_setpoint_is_written_again_only_if_it_ends_sooner_or_is_about_to_lapse(monkeypatch):
+    with SimulatedBattery() as battery, connected(battery.port) as device:
+        device.port.command = command(2.5, lasts_s=1000)
+        reads(device, "power_kw", 2.5)
+        writes = battery.writes
+        device.port.command = command(2.5, lasts_s=2000)
+        after_more_readings(device)
+        assert battery.writes == writes
+        monkeypatch.setattr(sunspec_steering, "_RENEW_WITHIN_S", 1100)
+        eventually(lambda: battery.timeout_s > 1100)
+        device.port.command = command(2.5, lasts_s=300)
+        eventually(lambda: battery.timeout_s <= 320)
+
+
+def test_a_device_that_does_not_keep_what_is_written_is_tried_ever_more_seldom(monkeypatch):
+    now_s = 0.0
+    monkeypatch.setattr(sunspec_steering, "uptime", lambda: now_s)
+    with SimulatedBattery() as battery, contextlib.closing(Modbus("127.0.0.1", battery.port)) as modbus:
+        battery._measure = lambda: battery._put(*battery._timeout_at(), 0)
+        registers, steering = Registers(Models(modbus, 1)), sunspec_steering.Steering(is_battery=True)
+        for now_s in range(0, 86_400, 300):  # noqa: B007
+            assert "does not keep the timeout" in steering.follow(registers, sunspec_steering.HANDED_BACK)
+        assert 24 <= battery.writes < 40

@@ -89,9 +89,10 @@ class SlowInverter(SimulatedInverter):
 
 def once_it_has_been_told_again(inverter, device):
     """A link that has read twice since it reconnected has also passed on its command."""
-    for connection in list(inverter._connections):
+    dropped = list(inverter._connections)
+    for connection in dropped:
         connection.shutdown(socket.SHUT_RDWR)
-    eventually(lambda: inverter.timeout_s == 10 or None in [kw for _, kw in inverter.followed[1:]])
+    eventually(lambda: set(inverter._connections) - set(dropped))
     with mock.patch.object(device.port, "report", wraps=device.port.report) as report:
         eventually(lambda: report.call_count >= 6)
     return inverter.setpoint_kw

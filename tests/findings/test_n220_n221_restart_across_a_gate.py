@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import pytest
 
-from hushgrid.devices.adapters import adapters, sunspec
+from hushgrid.devices.adapters import adapters, sun, sunspec
 from hushgrid.devices.household import Household
 from hushgrid.market.outlook import FIRST_OUTLOOK
 from hushgrid.market.terms import NO_TERMS
@@ -26,7 +26,7 @@ def restarted(folder, devices, gates_later):
 
 
 def test_an_inverter_that_has_yet_to_rise_is_bid_as_before_and_stays_curtailed(monkeypatch):
-    monkeypatch.setattr(sunspec, "_RISES_WITHIN_S", 3600, raising=False)
+    monkeypatch.setattr(sun, "_RISES_WITHIN_S", 3600, raising=False)
     inverter = SlowInverter(sun_kw=5)
     inverter.is_slow = True
     with inverter, connected(inverter.port) as device:
@@ -40,7 +40,7 @@ def test_an_inverter_that_has_yet_to_rise_is_bid_as_before_and_stays_curtailed(m
 
 
 def test_so_does_one_that_takes_longer_to_rise_than_is_allowed(monkeypatch):
-    monkeypatch.setattr(sunspec, "_RISES_WITHIN_S", 0)
+    monkeypatch.setattr(sun, "_RISES_WITHIN_S", 0)
     inverter = SlowInverter(sun_kw=5)
     inverter.is_slow = True
     with inverter, connected(inverter.port) as device:
@@ -88,13 +88,13 @@ def test_a_bid_just_after_a_start_waits_for_the_inverters_first_reading(tmp_path
 
 @pytest.mark.parametrize("says_that_it_sleeps", [False, True])
 def test_one_that_never_rises_is_believed_after_a_while(says_that_it_sleeps, monkeypatch):
-    monkeypatch.setattr(sunspec, "_RISES_WITHIN_S", 3600, raising=False)
+    monkeypatch.setattr(sun, "_RISES_WITHIN_S", 3600, raising=False)
     if not says_that_it_sleeps:
         monkeypatch.setattr(sunspec.Registers, "is_asleep", lambda _: False)
     with SlowInverter(sun_kw=0) as inverter, connected(inverter.port) as device:
         device.port.offered_before_kw = 5
         reads(device, "available_kw", 5)
-        monkeypatch.setattr(sunspec, "_RISES_WITHIN_S", 0)
+        monkeypatch.setattr(sun, "_RISES_WITHIN_S", 0)
         reads(device, "available_kw", 0)
 
 

@@ -1,21 +1,21 @@
 """A car unplugged at a limit of zero (N420), a clock over a day slow (N421), sunset (N422), a hang (N423)."""
 
-import contextlib
 import datetime
+import math
 import threading
 from unittest import mock
 
 import pytest
 
-from hushgrid.devices.adapters.settings import SunSpecConfig, parse_device
-from hushgrid.devices.adapters.sunspec import SunSpecLink
-from hushgrid.devices.adapters.sunspec_registers import Registers
+from hushgrid.devices.adapters.settings import parse_device
+from hushgrid.devices.adapters.sun import Sun
 from hushgrid.devices.household import Household
 from hushgrid.devices.models.battery import Battery
 from hushgrid.market.outlook import FIRST_OUTLOOK
 from hushgrid.market.terms import NO_TERMS
 from hushgrid_testbed.sunspec import SimulatedInverter
 from tests.devices.test_adapters import command
+from tests.devices.test_sunspec import after_more_readings, connected, hurry, reads  # noqa: F401
 from tests.findings.test_n130_to_n133_taking_up_a_setpoint import AGENT, fresh
 from tests.findings.test_n372_to_n376_real_devices import Garage
 from tests.support import eventually
@@ -55,20 +55,13 @@ def test_n421_an_old_message_from_its_queue_does_not_free_a_car_that_waits(garag
 
 @pytest.mark.parametrize("series", [700, 100])
 @pytest.mark.parametrize("sun_kw", [0, 5])
-def test_n422_an_inverter_that_is_held_at_zero_offers_its_sun_until_it_sleeps(series, sun_kw, monkeypatch):
-    monkeypatch.setattr("hushgrid.devices.adapters.sunspec_registers._TIMEOUT_S", 60)
-    device = parse_device("solar", {"peak_kw": 6}, "test")
-    with SimulatedInverter(sun_kw=5, series=series) as inverter:
-        config = SunSpecConfig("127.0.0.1", inverter.port)
-        link = SunSpecLink(config, device)
-        with contextlib.closing(Registers(config)) as registers:
-            registers.open()
-            link._read(registers)
-            device.port.command, device.port.offered_kw = command(0.0), 5
-            link._follow(registers)
-            inverter.sun_kw = sun_kw
-            link._read(registers)
-            link._follow(registers)
+def test_n422_an_inverter_that_is_held_at_zero_offers_its_sun_until_it_sleeps(series, sun_kw):
+    with SimulatedInverter(sun_kw=5, series=series) as inverter, connected(inverter.port) as device:
+        reads(device, "available_kw", 5)
+        device.port.offered_kw, device.port.command = 5, command(0.0)
+        reads(device, "power_kw", 0)
+        inverter.sun_kw = sun_kw
+        after_more_readings(device)
         assert device.port.latest("available_kw") == sun_kw
         assert inverter.setpoint_kw == 0
 
@@ -76,15 +69,9 @@ def test_n422_an_inverter_that_is_held_at_zero_offers_its_sun_until_it_sleeps(se
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="N422: at zero, no reading shows the sun")
 def test_n422_an_inverter_that_was_held_at_zero_through_sunset_offers_nothing():
     device = parse_device("solar", {"peak_kw": 6}, "test")
-    link, registers = SunSpecLink(SunSpecConfig("127.0.0.1"), device), mock.Mock()
-    registers.is_asleep.return_value = False  # it gives no state
-    registers.power_kw.return_value = -5.0
-    link._read(registers)
-    device.port.command = command(0.0)
-    link._follow(registers)
-    registers.power_kw.return_value = 0.0
-    link._read(registers)
-    assert device.port.latest("available_kw") == 0
+    sun = Sun(device.port)
+    sun.available_kw(-5.0, -math.inf, is_asleep=False)  # it gives no state
+    assert sun.available_kw(0.0, sun.limit_kw(command(0.0)), is_asleep=False) == 0
 
 
 class Hangs(Battery):

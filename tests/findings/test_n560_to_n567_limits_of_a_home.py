@@ -14,8 +14,8 @@ import pyarrow.parquet as pq
 import pytest
 
 from hushgrid.devices.adapters.port import Command
-from hushgrid.devices.adapters.settings import SunSpecConfig, parse_device
-from hushgrid.devices.adapters.sunspec import SunSpecLink
+from hushgrid.devices.adapters.settings import parse_device
+from hushgrid.devices.adapters.sun import Sun
 from hushgrid.devices.household import Household
 from hushgrid.market.outlook import FIRST_OUTLOOK
 from hushgrid.market.rewriting import under_terms
@@ -99,7 +99,7 @@ def test_n561_a_solar_plant_that_is_out_stays_at_zero_when_the_sun_comes():
     home.power_kw(80)
     home.household.act(replace(fresh(solar=0), switched_off=(0,)))
     device = home.devices["solar"]
-    assert SunSpecLink(SunSpecConfig("127.0.0.1"), device)._power_to_tell_kw(device.port.command) == 0
+    assert Sun(device.port).limit_kw(device.port.command) == 0
 
 
 def limit_amps(garage):
@@ -264,6 +264,5 @@ def test_n567_nor_for_one_whose_gate_closes_while_the_post_is_stored(tmp_path):
 def test_n422_an_inverter_sees_the_sun_rise_though_a_battery_fills_the_envelope():
     home = Home(terms=envelope(5.0), solar=solar(0), battery=battery(90))
     home.household.act(replace(fresh(solar=0, battery=home.power_kw(400, "battery")), price=400.0))
-    link, registers = SunSpecLink(SunSpecConfig("127.0.0.1"), home.devices["solar"]), mock.Mock()
-    link._follow(registers)
-    assert link._told_kw < 0
+    port = home.devices["solar"].port
+    assert Sun(port).limit_kw(port.command) < 0

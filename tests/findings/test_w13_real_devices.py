@@ -6,6 +6,7 @@ from unittest import mock
 import numpy as np
 import pytest
 
+from hushgrid.devices.adapters.sunspec_controls import Control
 from hushgrid.devices.adapters.sunspec_registers import Registers
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.terms import NO_TERMS
@@ -60,18 +61,22 @@ def test_a_clock_alone_does_not_make_a_saved_setpoint_fresh(tmp_path, monkeypatc
 
 
 @each_series
-@pytest.mark.parametrize("fails", ["steer", "soc_percent"])
+@pytest.mark.parametrize("fails", [(Control, "steer"), (Registers, "soc_percent")], ids=["steer", "read"])
 def test_redialling_a_sunspec_device_does_not_renew_its_old_setpoint(monkeypatch, series, fails):
     def refuse(*_):
+        refused.append(True)
         raise OSError("Modbus exception 4")
 
+    refused = []
     with SimulatedBattery(series=series) as battery, connected(battery.port) as device:
         device.port.command = command(2.5)
         eventually(lambda: battery.setpoint_kw == 2.5)
-        monkeypatch.setattr(Registers, fails, refuse)
+        lapses_at = battery._reverts_at
+        monkeypatch.setattr(*fails, refuse)
         device.port.command = command(-1.0)
-        eventually(lambda: battery.timeout_s == 10)  # the trial of its timeout, on a new connection
-        assert battery.setpoint_kw is None
+        eventually(lambda: len(refused) >= 3)
+        assert battery.setpoint_kw != 2.5 or battery._reverts_at == lapses_at
+        assert device.port.fault
 
 
 def test_a_new_connection_to_the_broker_is_not_told_that_a_setpoint_past_its_period_is_fresh(tmp_path):

@@ -14,7 +14,7 @@ from hushgrid.devices.adapters.central_system import CentralSystem
 from hushgrid.devices.adapters.mqtt import Bridge
 from hushgrid.devices.adapters.port import PAUSED_S, POLL_S, DeviceProblem, uptime
 from hushgrid.devices.adapters.settings import Device, MqttConfig, OcppConfig
-from hushgrid.devices.adapters.sunspec import SunSpecLink
+from hushgrid.devices.adapters.sunspec import links_to
 from hushgrid.devices.choices import Choices
 from hushgrid.system.errors import BadInput
 
@@ -47,7 +47,7 @@ class Adapters:
         if any(device.wiring.ocpp for device in devices):
             tls = _server_tls(ocpp)
             self._central_system = CentralSystem(_listen(ocpp), devices, tls)
-        self._links = [SunSpecLink(wired, device) for device in devices if (wired := device.wiring.sunspec)]
+        self._links = links_to(devices)
         self._ticked_at = math.inf
         self._started_at = -math.inf
         self._closing = threading.Event()

@@ -83,6 +83,8 @@ class SunSpecConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     host: Annotated[str, msgspec.Meta(min_length=1, max_length=253)]
     port: PortNumber = 502
     unit: Annotated[int, msgspec.Meta(ge=0, le=255)] = 1
+    sign: Literal[1, -1] | None = None
+    """Of a meter: -1 if it counts export as positive. None goes by its maker."""
 
 
 class SgReadyConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -159,8 +161,10 @@ def parse_device(name: str, table: dict[str, Any], where: str) -> Device:
 
 
 def _check_kind(wiring: Wiring, where: str) -> None:
-    if wiring.sunspec is not None and wiring.kind not in ("battery", "solar"):
-        raise BadInput(f'{where}: only kind = "battery" or "solar" can have a sunspec table')
+    if wiring.sunspec is not None and wiring.kind not in ("base", "battery", "solar"):
+        raise BadInput(f'{where}: only kind = "base", "battery" or "solar" can have a sunspec table')
+    if wiring.sunspec is not None and wiring.sunspec.sign and wiring.kind != "base":
+        raise BadInput(f"{where}: only a meter's sunspec table can have a sign")
     if wiring.sg_ready is not None and wiring.kind != "heat_pump":
         raise BadInput(f'{where}: only kind = "heat_pump" can have an sg_ready table')
     if wiring.ocpp is not None and (wiring.topics or wiring.preset):

@@ -1,165 +1,154 @@
-"""A battery or a solar inverter over SunSpec Modbus TCP.
+"""A battery, solar panels or a meter over SunSpec Modbus TCP.
 
 Rules:
-- Every setpoint goes with the device's own timeout, so it ends without us. One that keeps no timeout is
-  handed back and reported.
-- A device that has dropped its setpoint, as after a restart, is given it again.
-- Solar that is to give all it can is limited only by its home's envelope and fuse, because the sun may grow.
-  At a price at which it would give nothing, the household leaves it no such room.
-  While a limit binds, the panels are taken to have what they last had or were bid at: no register says so.
-  But an inverter that says that it sleeps has no sun.
-- A reading may be low for a moment, under a cloud or as a limit ends. So the bid counts too.
-  Our own start may have ended a limit, so for a while the panels are taken to have what they were bid at.
+- Reading comes first, and goes on whatever becomes of steering. A device that can't be steered is handed back
+  and reported, and so is bid at what it does.
+- Every setpoint goes with the device's own timeout, so it ends without us.
 """
 
 import asyncio
 import logging
 import math
 import time
-from contextlib import closing, suppress
-from typing import Any
+from collections.abc import Sequence
+from contextlib import closing
+from typing import Any, NamedTuple
 
 import msgspec
 
-from hushgrid.devices.adapters.port import POLL_S, Command, DeviceProblem, uptime
+from hushgrid.devices.adapters.port import POLL_S, DeviceProblem, uptime
 from hushgrid.devices.adapters.settings import Device, SunSpecConfig
+from hushgrid.devices.adapters.sun import Sun
+from hushgrid.devices.adapters.sunspec_models import Modbus, Models, in_short
 from hushgrid.devices.adapters.sunspec_registers import Registers
-from hushgrid.devices.models.battery import Battery
+from hushgrid.devices.adapters.sunspec_steering import HANDED_BACK, Setting, Steering
 from hushgrid.system.errors import BadInput
 
 _READ_EVERY_S = 1.0
-_REDIAL_S = 2.0
-_RETRY_S = 30.0
-_RISES_WITHIN_S = 10.0
-_NEARLY = 0.95
-"""The sun moves between a bid and its setpoint, and an inverter runs a little under its limit."""
+_SCAN_EVERY_S = 30.0
 
 log = logging.getLogger(__name__)
 
 
-def describe(config: SunSpecConfig) -> dict[str, Any]:
-    """The device's table for a home's file, from its nameplate. Raises `BadInput`."""
+def describe(config: SunSpecConfig) -> list[dict[str, Any]]:
+    """A table of a home's file for each device at that address, from its nameplate. Raises `BadInput`."""
     where = f"SunSpec device at {config.host}:{config.port}"
-    table: dict[str, Any]
     try:
-        with closing(Registers(config)) as registers:
-            registers.open()
-            if registers.has_battery():
-                table = {"kind": "battery", "capacity_kwh": registers.capacity_kwh()}
-                table["max_kw"] = registers.most_kw(battery=True)
-            else:
-                table = {"kind": "solar", "peak_kw": registers.most_kw(battery=False)}
+        with closing(Modbus(config.host, config.port)) as modbus:
+            tables = _tables(Registers(Models(modbus, config.unit)))
     except DeviceProblem as problem:
         raise BadInput(f"{where}: {problem}") from problem
     except Exception as error:  # the library has no one class for its errors
-        raise BadInput(
-            f"no {where}: {_in_short(error)}. Check its address, and turn on Modbus TCP"
-        ) from error
-    return table | {"sunspec": msgspec.to_builtins(config)}
+        raise BadInput(f"no {where}: {in_short(error)}. Check its address, and turn on Modbus TCP") from error
+    address = {key: value for key, value in msgspec.to_builtins(config).items() if value is not None}
+    return [table | {"sunspec": address} for table in tables]
+
+
+def _tables(registers: Registers) -> list[dict[str, Any]]:
+    tables: list[dict[str, Any]] = []
+    if registers.has_battery():
+        size = {"capacity_kwh": registers.capacity_kwh(), "max_kw": registers.most_battery_kw()}
+        tables.append({"kind": "battery", **size})
+    if registers.is_hybrid() or (registers.has_inverter() and not tables):
+        tables.append({"kind": "solar", "peak_kw": registers.most_output_kw()})
+    if registers.has_meter():
+        tables.append({"kind": "base"})
+    if not tables:
+        raise DeviceProblem("it has no model of a battery, an inverter or a meter; try another unit")
+    return tables
+
+
+def links_to(devices: Sequence[Device]) -> list["SunSpecLink"]:
+    """One for each SunSpec device among those. Those at one address share a connection."""
+    wired = [(config, device) for device in devices if (config := device.wiring.sunspec)]
+    connections = {(config.host, config.port): Modbus(config.host, config.port) for config, _ in wired}
+    return [SunSpecLink(config, device, connections[config.host, config.port]) for config, device in wired]
+
+
+class _Scanned(NamedTuple):
+    registers: Registers
+    is_hybrid: bool
+    at: float
 
 
 class SunSpecLink:
-    def __init__(self, config: SunSpecConfig, device: Device) -> None:
-        self._config = config
-        self._name = device.name
-        self._port = device.port
+    def __init__(self, config: SunSpecConfig, device: Device, modbus: Modbus) -> None:
+        self._config, self._modbus = config, modbus
+        self._name, self._kind, self._port = device.name, device.wiring.kind, device.port
         self._over_mqtt = {reading for reading, _ in device.sources}
-        self._is_battery = isinstance(device.port.model, Battery)
-        self._sent: Command | None = None
-        self._sent_spare_kw = math.inf
-        self._told_kw = -math.inf
-        """What it was last steered to, which is infinite if it was let go."""
-        self._available_kw = 0.0
-        self._started_at = uptime()
+        self._sun = Sun(device.port)
+        self._steering = Steering(is_battery=self._kind == "battery")
+        self._scanned: _Scanned | None = None
+        self._failures = 0
+        """In a row. One alone is no fault, since devices drop connections and are busy at times."""
+        self._port.fault = "silent: it has yet to answer"
 
     async def run(self, stop: asyncio.Event) -> None:
         """Serve until `stop`, then give the device its last command."""
+        read_at = -math.inf
         while not stop.is_set():
-            with closing(Registers(self._config)) as registers:
-                wait_s = await self._serve_until_it_fails(registers, stop)
-            with suppress(TimeoutError):
-                await asyncio.wait_for(stop.wait(), wait_s)
-
-    async def _serve_until_it_fails(self, registers: Registers, stop: asyncio.Event) -> float:
-        """Returns how long to leave it alone."""
-        try:
-            await asyncio.to_thread(registers.open)
-            await self._serve(registers, stop)
-        except DeviceProblem as problem:
-            with suppress(Exception):
-                await asyncio.to_thread(registers.release, self._is_battery)
-            self._complain(str(problem))
-            return _RETRY_S
-        except Exception as error:  # the library has no one class for its errors
-            self._complain(f"silent: {self._config.host}:{self._config.port}: {_in_short(error)}")
-        return _REDIAL_S
-
-    async def _serve(self, registers: Registers, stop: asyncio.Event) -> None:
-        await asyncio.to_thread(registers.try_timeout, self._is_battery)
-        await asyncio.to_thread(self._read, registers)
-        await asyncio.to_thread(self._follow, registers)
-        self._port.fault = None
-        read_at = time.monotonic()
-        stopping = False
-        while not stopping:
+            if uptime() - read_at >= _READ_EVERY_S:
+                await asyncio.to_thread(self._read_and_steer)
+                read_at = uptime()
             await asyncio.sleep(POLL_S)
-            stopping = stop.is_set()
-            if (self._command(), self._port.spare_kw) != (self._sent, self._sent_spare_kw):
-                await asyncio.to_thread(self._follow, registers)
-            if time.monotonic() - read_at >= _READ_EVERY_S and not stopping:
-                read_at = time.monotonic()
-                await asyncio.to_thread(self._read, registers)
+            if self._scanned and self._steering.must_write(self._wanted()):
+                await asyncio.to_thread(self._read_and_steer, is_reading_due=False)
+        if self._wanted() == HANDED_BACK:
+            await asyncio.to_thread(self._steering.hand_back)
+        await asyncio.to_thread(self._modbus.close)
 
-    def _command(self) -> Command | None:
+    def _read_and_steer(self, is_reading_due: bool = True) -> None:
+        try:
+            scanned, wanted = self._scan(), self._wanted()
+            if is_reading_due:
+                self._read(scanned)
+            is_steered = self._kind != "base"
+            self._complain(self._steering.follow(scanned.registers, wanted) if is_steered else None)
+            self._failures = 0
+        except DeviceProblem as problem:
+            self._steering.hand_back()
+            self._complain(str(problem))
+        except Exception as error:  # the library has no one class for its errors
+            self._scanned = None
+            self._failures += 1
+            if self._failures > 1:
+                self._complain(f"silent: {self._config.host}:{self._config.port}: {in_short(error)}")
+
+    def _scan(self) -> _Scanned:
+        """It is scanned again while it has a fault, since turning control on adds models."""
+        scanned = self._scanned
+        if scanned is None or (self._port.fault and uptime() - scanned.at > _SCAN_EVERY_S):
+            registers = Registers(Models(self._modbus, self._config.unit))
+            self._scanned = scanned = _Scanned(registers, registers.is_hybrid(), uptime())
+            self._steering.forget_control()
+        return scanned
+
+    def _read(self, scanned: _Scanned) -> None:
+        registers, asked_at = scanned.registers, uptime()
+
+        def report(reading: str, value: float) -> None:
+            if reading not in self._over_mqtt:
+                self._port.report(reading, value, uptime() - asked_at)  # we may have been paused since
+
+        if self._kind == "base":
+            report("power_kw", registers.metered_kw() * (self._config.sign or registers.meter_sign()))
+        elif self._kind == "battery":
+            report("power_kw", registers.battery_kw())
+            if "soc_percent" not in self._over_mqtt:
+                report("soc_percent", registers.soc_percent())
+        else:
+            power_kw, limit_kw = registers.panels_kw(scanned.is_hybrid), self._steering.written.power_kw
+            report("power_kw", power_kw)
+            report("available_kw", self._sun.available_kw(power_kw, limit_kw, registers.is_asleep()))
+
+    def _wanted(self) -> Setting:
         command = self._port.command
-        return command if command is not None and time.time() < command.valid_until else None
+        if self._kind == "base" or command is None or (left_s := command.valid_until - time.time()) <= 0:
+            return HANDED_BACK
+        power_kw = command.setpoint_kw if self._kind == "battery" else self._sun.limit_kw(command)
+        return Setting(power_kw, uptime() + left_s) if math.isfinite(power_kw) else HANDED_BACK
 
-    def _follow(self, registers: Registers) -> None:
-        command, self._sent_spare_kw = self._command(), self._port.spare_kw
-        told_kw = -math.inf if command is None else self._power_to_tell_kw(command)
-        if command is not None and math.isfinite(told_kw):
-            registers.steer(self._is_battery, told_kw, command.valid_until - time.time())
-        else:
-            registers.release(self._is_battery)
-        self._sent, self._told_kw = command, told_kw
-
-    def _power_to_tell_kw(self, command: Command) -> float:
-        if self._is_battery:
-            return command.setpoint_kw
-        available_kw = self._port.latest("available_kw")
-        if available_kw is None or -command.setpoint_kw < _NEARLY * max(available_kw, self._port.offered_kw):
-            return command.setpoint_kw
-        most_kw = self._port.spare_kw - command.setpoint_kw
-        return -most_kw if most_kw < -self._port.ranges["power_kw"][0] else -math.inf
-
-    def _read(self, registers: Registers) -> None:
-        asked_at = uptime()
-        is_steered = registers.is_steered(self._is_battery)
-        power_kw = registers.power_kw(self._is_battery)
-        self._report("power_kw", power_kw, asked_at)
-        if self._is_battery:
-            self._report("soc_percent", registers.soc_percent(), asked_at)
-        else:
-            is_at_limit = -power_kw >= _NEARLY * -self._told_kw - 0.05  # even one that has just been dropped
-            may_have_more = is_at_limit and not registers.is_asleep()
-            at_least_kw = max(self._available_kw, self._port.offered_kw) if may_have_more else 0.0
-            if asked_at - self._started_at < _RISES_WITHIN_S:
-                at_least_kw = max(at_least_kw, self._port.offered_before_kw)
-            self._available_kw = max(-power_kw, at_least_kw)
-            self._report("available_kw", self._available_kw, asked_at)
-        if math.isfinite(self._told_kw) and not is_steered:
-            self._follow(registers)
-
-    def _report(self, reading: str, value: float, asked_at: float) -> None:
-        """We may have been paused since we asked."""
-        if reading not in self._over_mqtt:
-            self._port.report(reading, value, uptime() - asked_at)
-
-    def _complain(self, problem: str) -> None:
-        if problem != self._port.fault:
+    def _complain(self, problem: str | None) -> None:
+        if problem and problem != self._port.fault:
             log.warning("%s: %s", self._name, problem)
         self._port.fault = problem
-
-
-def _in_short(error: Exception) -> str:
-    return str(error).partition("\n")[0].strip(". ") or type(error).__name__

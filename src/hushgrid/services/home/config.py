@@ -66,11 +66,10 @@ def load_home(path: Path) -> HomeConfig:
                 raise BadInput(f"{where}: another charger already has the id {charger.id}")
             charger_ids.add(charger.id)
         if (address := device.wiring.sunspec) is not None:
-            if address in addresses:
-                raise BadInput(
-                    f"{where}: another device has that sunspec address; of a hybrid, list the battery"
-                )
-            addresses.add(address)
+            part = address.host, address.port, address.unit, device.wiring.kind
+            if part in addresses:
+                raise BadInput(f"{where}: another device of its kind has that sunspec address")
+            addresses.add(part)
         if isinstance(device.port.model, BaseLoad):
             device.port.believe_at_most(METER_SLACK * file.main_fuse_kw)
     host = load_config(file.host, HostConfig)

@@ -31,9 +31,9 @@ def first_file(sunspec: Sequence[str], page: str | None) -> str:
         tables["page"] = {"listen": config.listen, "password": config.password}
     devices: dict[str, Any] = {}
     for config_of_one in dict.fromkeys(map(_parse_sunspec, sunspec)):
-        device = describe(config_of_one)
-        kind = device["kind"]
-        devices[f"{kind}_{len(devices) + 1}" if kind in devices else kind] = device
+        for device in describe(config_of_one):
+            kind = device["kind"]
+            devices[f"{kind}_{len(devices) + 1}" if kind in devices else kind] = device
     if not devices:
         tables["mqtt"] = {"host": "127.0.0.1"}
     return _HEADING + tomli_w.dumps(tables | {"devices": devices or {"base": {}}})
