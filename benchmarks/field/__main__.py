@@ -38,7 +38,7 @@ from hushgrid_testbed.cluster.prepare import Options
 from hushgrid_testbed.cluster.progress import HEADING, Progress, say
 from hushgrid_testbed.cluster.stage import read_lines
 from hushgrid_testbed.cluster.summary import Summary
-from hushgrid_testbed.field.faults import slow_and_far
+from hushgrid_testbed.field.faults import handicaps
 from hushgrid_testbed.scenario.generate import STANDARD_FAULTS
 from hushgrid_testbed.scenario.placement import spread
 from hushgrid_testbed.scenario.recipe import PRICE_CAP, PRICE_FLOOR, Recipe, sample_bids
@@ -245,7 +245,7 @@ def with_an_own_price(run: Path) -> list[float]:
 
 def who_took_part(launcher: Launcher, homes: int) -> Figures:
     """Times taken part, and chances: a home has one in each fresh interval in which it did not crash."""
-    _, far = slow_and_far(launcher.scenario.settings.faults, np.arange(homes, dtype=np.int32))
+    far = handicaps(launcher.scenario.settings.faults, np.arange(homes, dtype=np.int32)).far
     groups = {"far_homes_took_part": far - {REAL_HOME}, "real_home_took_part": {REAL_HOME}}
     figures = {name: [0, 0] for name in groups}
     faults = read_lines(launcher.run.root / "faults.jsonl")

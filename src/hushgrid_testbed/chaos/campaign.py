@@ -33,10 +33,10 @@ from hushgrid_testbed.chaos.storms import DISK_LOSSES, Blow
 from hushgrid_testbed.chaos.witness import acts_folder, read_acts, true_time
 from hushgrid_testbed.check.files import check_run
 from hushgrid_testbed.cluster.feed import Feed
+from hushgrid_testbed.cluster.gather import scenario_faults
 from hushgrid_testbed.cluster.launcher import Launcher, RunFailed
 from hushgrid_testbed.cluster.ports import Ports
 from hushgrid_testbed.cluster.prepare import Options
-from hushgrid_testbed.cluster.stage import read_lines
 from hushgrid_testbed.scenario.scenario import Scenario
 
 _TICK_S = 0.02
@@ -161,8 +161,8 @@ class Campaign:
         faults = list(
             excuses(history, self.intervals, {n: p.agents for n, p in self.launcher.programs.items()})
         )
+        faults += scenario_faults(run, self.launcher.records)
         for name, host in self._hosts.items():
-            faults += read_lines(run.notes(host.index))
             bids_of = partial(Feed(feeds[name], self.intervals).bids, agents=np.array(host.agents, np.int32))
             hosts[name] = HostHistory(partial(read_acts, acts_folder(run, name)), bids_of)
         (run.root / "faults.jsonl").write_bytes(msgspec.json.Encoder().encode_lines(faults))

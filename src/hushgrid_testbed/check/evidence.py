@@ -1,7 +1,7 @@
 """What the judge is given, besides the bids and the records. Plain data."""
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Annotated, Self
 
@@ -15,6 +15,17 @@ from hushgrid_testbed.check.envelopes import Envelopes
 from hushgrid_testbed.scenario.grid import Grid
 
 Number = Annotated[int, msgspec.Meta(ge=0, lt=2**31)]
+
+
+@dataclass(frozen=True, eq=False)
+class Lies:
+    """What is needed to judge the faults of the kind `liar`."""
+
+    lie_kw: float
+    rating_kw: Callable[[], Floats]
+    """By agent number. It is asked only if someone lied."""
+    named: Mapping[int, Collection[int]]
+    """By interval, the agents that the servers named for a false power."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -41,6 +52,7 @@ class Terms:
     grid: Grid | None = None
     enrolled: Callable[[int], Flags] | None = None
     """By interval, if not all agents were enrolled all through the run."""
+    lies: Lies | None = None
 
     def enrolled_in(self, interval: int) -> Flags:
         return self.enrolled(interval).copy() if self.enrolled else np.ones_like(self.generator)
@@ -75,6 +87,13 @@ class Fault(msgspec.Struct, frozen=True):
     @property
     def last(self) -> int:
         return max(self.interval, self.until or 0)
+
+
+class Named(msgspec.Struct, frozen=True):
+    """A line of `named.jsonl`."""
+
+    interval: Number
+    agents: list[Number]
 
 
 class Opening(msgspec.Struct, frozen=True, rename={"pass_number": "pass"}):

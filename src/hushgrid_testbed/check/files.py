@@ -8,7 +8,7 @@ import msgspec
 
 from hushgrid.system.errors import BadInput
 from hushgrid_testbed.check.envelopes import Envelopes
-from hushgrid_testbed.check.evidence import Fault, Opening, Terms
+from hushgrid_testbed.check.evidence import Fault, Lies, Named, Opening, Terms
 from hushgrid_testbed.check.judge import judge
 from hushgrid_testbed.check.setpoint_files import SetpointFiles
 from hushgrid_testbed.check.verdict import Findings, Verdict
@@ -29,6 +29,8 @@ def check_run(scenario_folder: Path, run: Path) -> Verdict:
     settings, found = scenario.settings, Findings()
     market = settings.price_floor, settings.price_cap, settings.min_homes
     summary = _summary(run / "summary.json", found)
+    named_file = run / "named.jsonl"
+    named = _lines(named_file, Named, 5, found) if named_file.exists() else ()
     terms = Terms(
         scenario.generator,
         settings.intervals,
@@ -38,6 +40,9 @@ def check_run(scenario_folder: Path, run: Path) -> Verdict:
         min_share=settings.min_share,
         grid=scenario.grid,
         envelopes=Envelopes(*scenario.envelopes_kw) if scenario.has_envelopes else None,
+        lies=Lies(
+            settings.faults.lie_kw, lambda: scenario.rating_kw, {each.interval: each.agents for each in named}
+        ),
     )
     faults_file = run / "faults.jsonl"  # without it nobody has an excuse, which is the strict reading
     faults = list(_lines(faults_file, Fault, 5, found)) if faults_file.exists() else []

@@ -25,6 +25,7 @@ from hushgrid_testbed.check import clearing
 from hushgrid_testbed.check.devices import Blame, Conduct, Offers, Seating, seat_acts
 from hushgrid_testbed.check.evidence import Acts, Fault, Opening, Terms
 from hushgrid_testbed.check.grid import Connection, generators_out, grid_curves
+from hushgrid_testbed.check.liars import Liars
 from hushgrid_testbed.check.memory import Memory
 from hushgrid_testbed.check.openings import judge_openings
 from hushgrid_testbed.check.participation import Attendance, Excuses
@@ -67,6 +68,7 @@ class _Trial:
         self._terms, self._found = terms, found
         self._excuses = Excuses(terms, faults)
         self._attendance = Attendance(terms, found)
+        self._liars = Liars(terms, terms.lies, faults, found) if terms.lies else None
         self._seating = Seating()
         self._memory = Memory(terms.expire_after, terms.envelopes is not None)
         self._connection = Connection(terms)
@@ -100,6 +102,8 @@ class _Trial:
         healthy &= terms.enrolled_in(interval) & ~out
         disk_lost = self._excuses.disk_lost(interval)[offers.agent]
 
+        if self._liars:
+            self._liars.judge(entry, bids, taking_part)
         ignored = _judge_rows(entry, taking_part, offers, conduct, disk_lost, blame)
         self._judge_not_acted(entry, offers.agent[ignored], up, blame)
         self._memory.judge_holding(offers, conduct, disk_lost, blame)

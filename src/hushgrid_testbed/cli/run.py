@@ -103,7 +103,7 @@ def _introduce(launcher: Launcher) -> None:
         f"{scenario.settings.name}: {scenario.agents - generators:,} homes and {generators:,} generators on "
         f"{hosts}, {scenario.settings.intervals:,} intervals, ledger on {options.ledger}"
     )
-    if options.hosts not in (None, launcher.hosts):
+    if (options.hosts or 0) > launcher.hosts:
         say(f"There are too few agents for {options.hosts} hosts, so each has a host to itself.")
 
 

@@ -26,6 +26,10 @@ _FAULT_FLAGS = {
     "slow_delay_ms": (float, "for how long"),
     "far_homes": (float, "with `run --field`: share of homes that are healthy, but far away"),
     "far_ms": (float, "their round trip"),
+    "slow_disks": (float, "with `run --field`: share of homes that are healthy, but take 1.5 s for an fsync"),
+    "thin_lines": (float, "with `run --field`: share of homes that are healthy, but send at 0.5 Mbit/s"),
+    "liars": (int, "how many homes claim a false power, and forge their proofs"),
+    "lie_kw": (float, "what each adds below a price of 17,000, and takes off above"),
 }
 
 
@@ -43,6 +47,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--price-jumps", action="store_true", help="hundredfold spikes, and plunges below zero")
     add("--inelastic", action="store_true", help="a market in which 0.1%% of demand moves the price 6%%")
     add("--grid", action="store_true", help="a grid connection, with hourly prices and a peak target")
+    add("--rating-kw", type=float, metavar="KW", help="of each home that it fits; otherwise `run` chooses")
     add("--hosts", type=int, help="fix each agent's host; otherwise `run` chooses")
     add("--uneven", type=float, default=1.0, metavar="RATIO", help="largest host's size over the smallest's")
     add("--diameter", type=int, help="allow only the links of a directed host graph of this diameter")
@@ -55,13 +60,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "duplication and reordering",
     )
     add("--fault-seed", type=int, help="draws the faults")
+    add("--churn-over", choices=["clearing", "period"], help="period: spread the crashes over 300 s")
     for name, (kind, meaning) in _FAULT_FLAGS.items():
         add(f"--{name.replace('_', '-')}", type=kind, metavar="N", help=meaning)
 
 
 def main(arguments: argparse.Namespace) -> int:
     given = vars(arguments).copy()
-    flags = {name: given[name] for name in _FAULT_FLAGS} | {"seed": arguments.fault_seed}
+    flags = {name: given[name] for name in (*_FAULT_FLAGS, "churn_over")} | {"seed": arguments.fault_seed}
     preset = STANDARD_FAULTS if arguments.faults == "standard" else Faults()
     given["faults"] = msgspec.structs.replace(preset, **{k: v for k, v in flags.items() if v is not None})
     recipe = Recipe(**{field.name: given[field.name] for field in fields(Recipe)})

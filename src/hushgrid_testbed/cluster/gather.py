@@ -59,11 +59,10 @@ def gather(
     plan = run.read_plan()
     hosts = range(plan.hosts)
     agents = [plan.field.agents_of(host) if plan.field else [0] for host in hosts]
-    noted = (line for host in hosts for line in read_lines(run.notes(host)))
-    faults = sorted([*noted, *more_faults], key=lambda fault: fault["at"])
-    _write_lines(run.root / "ledger.jsonl", (record.to_json() for record in records))
-    _write_lines(run.root / "openings.jsonl", openings)
-    _write_lines(run.root / "faults.jsonl", faults)
+    faults = sorted([*scenario_faults(run, records), *more_faults], key=lambda fault: fault["at"])
+    write_lines(run.root / "ledger.jsonl", (record.to_json() for record in records))
+    write_lines(run.root / "openings.jsonl", openings)
+    write_lines(run.root / "faults.jsonl", faults)
     crashed: defaultdict[int, list[int]] = defaultdict(list)
     for fault in faults:
         for interval in range(fault["interval"], fault.get("until", fault["interval"]) + 1):
@@ -77,6 +76,17 @@ def gather(
             done_at = np.fmax(done_at, acted_at)
     clearing_s: Floats = done_at - gates_at
     return clearing_s
+
+
+def scenario_faults(run: RunFolder, records: Sequence[Record]) -> list[dict[str, Any]]:
+    """The lines of `faults.jsonl` for what the scenario itself asked for."""
+    plan = run.read_plan()
+    lies = [
+        {"interval": record.interval, "kind": "liar", "agents": plan.liars, "at": record.gate_closed_at}
+        for record in records
+        if plan.liars
+    ]
+    return lies + [line for host in range(plan.hosts) for line in read_lines(run.notes(host))]
 
 
 def _pool(in_processes: bool) -> Executor:
@@ -122,6 +132,6 @@ def _table(setpoints: Setpoints, own_price: Floats) -> pa.Table:
     return pa.table(columns, schema=_SCHEMA)
 
 
-def _write_lines(path: Path, lines: Iterable[object]) -> None:
+def write_lines(path: Path, lines: Iterable[object]) -> None:
     with path.open("wb") as file:
         file.writelines(msgspec.json.encode(line) + b"\n" for line in lines)

@@ -33,8 +33,9 @@ from hushgrid_testbed.cluster.brokers import FEW_THREADS, broker_argv
 from hushgrid_testbed.cluster.disks import HostDisk
 from hushgrid_testbed.cluster.etcd import MEMBERS, EtcdCluster, provision_etcd
 from hushgrid_testbed.cluster.folders import new_folder
-from hushgrid_testbed.cluster.gather import gather
+from hushgrid_testbed.cluster.gather import gather, write_lines
 from hushgrid_testbed.cluster.grid_meter import GridMeter
+from hushgrid_testbed.cluster.named import named_lines
 from hushgrid_testbed.cluster.node import HUGE_PAGES, node_argv
 from hushgrid_testbed.cluster.openings import Openings
 from hushgrid_testbed.cluster.outages import Outages
@@ -209,9 +210,9 @@ class Launcher:
         seen += outages.auditor_wipes(new_log_at)
         clearing_s = gather(self.run, self.records, self._openings.lines, self.faults + seen)
         provisioned = self.prepared.provisioned
-        convert_logs(
-            self.run.message_logs, provisioned.directory.fleet, provisioned.seal_key, self.run.transcripts
-        )
+        fleet = provisioned.directory.fleet
+        write_lines(self.run.root / "named.jsonl", named_lines(self.run, self.records, fleet))
+        convert_logs(self.run.message_logs, fleet, provisioned.seal_key, self.run.transcripts)
         homes = self.run.read_plan().homes
         usage = measure_usage(self.nodes.meter, self.nodes.deaths, self.records, clearing_s, homes)
         return write_summary(self.run, self.records, clearing_s, usage)

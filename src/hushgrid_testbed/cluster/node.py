@@ -7,6 +7,7 @@ role imports only its own code, and does so before it says that it is loaded.
 import sys
 import time
 from collections.abc import Callable
+from contextlib import AbstractContextManager, nullcontext
 from functools import partial
 from pathlib import Path
 
@@ -131,6 +132,12 @@ def _recorded(run: RunFolder, plan: Plan, name: str, world: World, build: Callab
     )
 
 
+def _lying(plan: Plan) -> AbstractContextManager[None]:
+    from hushgrid_testbed.faults.liars import lying
+
+    return lying(plan.liars, plan.faults.lie_kw)
+
+
 def await_release(run: RunFolder, name: str) -> None:
     run.loaded(name).touch()
     while not run.released.exists():
@@ -151,10 +158,12 @@ def main(
         "concentrator": _serve_concentrator,
     }
     run = RunFolder(Path(root))
-    if run.read_plan().field:
+    plan, role = run.read_plan(), parse_peer(name).role
+    if plan.field:
         serve["host"] = _serve_emulator
     try:
-        serve[parse_peer(name).role](run, name)
+        with _lying(plan) if plan.liars and role == "host" else nullcontext():
+            serve[role](run, name)
     except BadInput as error:
         sys.exit(f"{name}: {error}")
 

@@ -36,6 +36,7 @@ from hushgrid.transport.config import NodeConfig
 from hushgrid_testbed.cluster.feed import write_feeds
 from hushgrid_testbed.cluster.provision import Provisioned, provision
 from hushgrid_testbed.cluster.run_folder import Field, Plan, RunFolder
+from hushgrid_testbed.scenario.placement import links_between
 from hushgrid_testbed.scenario.scenario import Scenario
 
 _MAX_REPLICAS = 16
@@ -199,6 +200,7 @@ def prepare(
         deadline_s=options.deadline_s,
         period_s=options.period_s,
         field=Field(host.tolist(), np.flatnonzero(scenario.generator).tolist()) if options.field else None,
+        liars=scenario.liars.tolist(),
     )
     run.plan.write_bytes(msgspec.json.encode(plan))
     return Prepared(provisioned, links)
@@ -234,7 +236,8 @@ def _fleet(scenario: Scenario, host: Index) -> Fleet:
         generator=scenario.generator,
         active=np.ones(scenario.agents, np.bool_),
         cohort=np.zeros(scenario.agents, np.int32),
-        links=scenario.links,
+        links=links_between(scenario, host),
+        rating_kw=scenario.rating_kw,
         min_share=scenario.settings.min_share,
         terms=(HomeTerms(version=1).with_envelopes(*scenario.envelopes_kw),),
     )

@@ -45,6 +45,7 @@ class Plan(msgspec.Struct, frozen=True):
     auditors: int = 1
     concentrators: int = 0
     field: Field | None = None
+    liars: list[int] = []
 
 
 @dataclass(frozen=True)

@@ -6,7 +6,9 @@ silence.
 
 Victims crash at uniform moments of the clearing, whose length is taken from recent intervals. Any that are
 left crash as soon as their host can tell that the last pass is over, so that all fall between gate closure
-and commit. Those on a stalled host, which may sleep through both, crash at the gate.
+and commit. Those on a stalled host, which may sleep through both, crash at the gate. If churn is spread over
+the period instead, each crashes at its own moment, unless the next gate has closed by then. An agent that
+shares its host has nothing of its own to lose after the commit, so it is then spared.
 """
 
 import heapq
@@ -14,7 +16,7 @@ import itertools
 from collections import deque
 from collections.abc import Callable, Iterable
 from concurrent.futures import Future
-from typing import Protocol, TypeGuard, TypeVar
+from typing import Literal, Protocol, TypeGuard, TypeVar
 
 import msgspec
 import numpy as np
@@ -23,7 +25,7 @@ from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.names import Peer
 from hushgrid.market.price_grid import price_grid
 from hushgrid.market.timetable import Timetable
-from hushgrid.market.units import Flags, Index
+from hushgrid.market.units import Flags, Floats, Index
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.device.device import Device
 from hushgrid.protocol.record import Record, parse_record
@@ -34,6 +36,9 @@ from hushgrid.services.host.journal import Journal
 
 T = TypeVar("T")
 
+CHURN_PERIOD_S = 300.0
+
+_LIE_TURNS_AT = 17_000.0
 _FIRST_WINDOW_S = 1.0
 _CRASH_EVERY_S = 0.005
 _OVERTAKE_WITHIN_S = 0.2
@@ -57,6 +62,23 @@ class Faults(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     slow_delay_ms: float = 0.0
     far_homes: float = 0.0
     far_ms: float = 600.0
+    churn_over: Literal["clearing", "period"] = "clearing"
+    slow_disks: float = 0.0
+    thin_lines: float = 0.0
+    liars: int = 0
+    lie_kw: float = 0.0
+
+    @property
+    def is_spread(self) -> bool:
+        """Whether crashes are spread over the period, and not all within the clearing."""
+        return self.churn_over == "period"
+
+    def window_s(self, clearings_s: Iterable[float]) -> float:
+        """For how long after a gate the crashes go on, given the lengths of recent clearings."""
+        return CHURN_PERIOD_S if self.is_spread else min(clearings_s, default=_FIRST_WINDOW_S)
+
+    def liars_among(self, homes: Index) -> Index:
+        return np.sort(self.generator(8).permutation(homes)[: self.liars]) if self.liars else homes[:0]
 
     def generator(self, *purpose: int) -> np.random.Generator:
         return np.random.default_rng([self.seed % 2**63, *purpose])
@@ -66,10 +88,15 @@ class Faults(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return self.generator(0).permutation(hosts)[: self.slow_hosts if self.slow_delay_ms else 0]
 
     def victims(self, purpose: int, interval: int, among: Index, share: float) -> tuple[Index, np.ndarray]:
-        """Who is hit in an interval, and how far through its clearing."""
+        """Who is hit in an interval, and how far through its `window_s`."""
         draw = self.generator(purpose, interval)
         count = min(len(among), int(share * len(among) + draw.random()))
         return among[draw.choice(len(among), count, replace=False)], np.sort(draw.random(count))
+
+
+def lie_at(prices: Floats, lie_kw: float) -> Floats:
+    """What a liar adds to its power at each price."""
+    return np.where(prices < _LIE_TURNS_AT, lie_kw, -lie_kw)
 
 
 class Stage(Protocol):
@@ -319,6 +346,8 @@ class FaultyHost:
         self._slow = number in faults.slow(self._fleet)
         self._stalled_for: tuple[int, int] | None = None
         self._interval: int | None = None
+        """None from a record to the next gate."""
+        self._drawn_for = 0
         self._opened_at = self._crashed_at = 0.0
         self._lengths_s: deque[float] = deque(maxlen=3)
         self._victims, self._moments = np.empty(0, np.int32), np.empty(0)
@@ -334,7 +363,7 @@ class FaultyHost:
         self.host.disconnected(peer)
 
     def receive(self, peer: Peer, message: m.Message) -> None:
-        if isinstance(message, m.Commit) and self._interval is not None:
+        if isinstance(message, m.Commit) and self._interval is not None and not self._faults.is_spread:
             for record in reaching(message, self._interval):  # they have done nothing since it was committed
                 self._crash(1.0, record.committed_at)
         self.host.receive(peer, message)
@@ -352,8 +381,7 @@ class FaultyHost:
                 return 0.0
         pending = len(self._victims) or self._kill_moment < np.inf
         if pending and self._world.now() - self._crashed_at >= _CRASH_EVERY_S:
-            window_s = min(self._lengths_s, default=_FIRST_WINDOW_S)
-            self._crash((self._world.now() - self._opened_at) / window_s)
+            self._crash((self._world.now() - self._opened_at) / self._faults.window_s(self._lengths_s))
         due_s = min(
             self.host.poll(), self._lossy_wire.flush(), self._control_wire.flush(), self._slow_wire.flush()
         )
@@ -363,12 +391,13 @@ class FaultyHost:
 
     def _sent(self, message: m.Message) -> None:
         current = self.device.current
-        if isinstance(message, m.Report) and current:
+        if isinstance(message, m.Report) and current and not self._faults.is_spread:
             self._settling |= len(current.announce.probes) == len(price_grid(self._membership.fleet.limits))
 
     def _open(self, announce: m.Announce) -> None:
         fleet, faults, interval = self._fleet, self._faults, announce.interval
         self._interval, self._opened_at, self._settling = interval, self._world.now(), False
+        self._drawn_for, self._kill_moment = interval, np.inf
         self._meter.own_bytes = np.zeros(len(self.device.agents))
         victims, moments = faults.victims(
             1, interval, np.flatnonzero(fleet.homes).astype(np.int32), faults.agent_churn
@@ -382,6 +411,7 @@ class FaultyHost:
             self._kill_moment = moments[hosts == self._number][0]
         if self._slow:
             self._note("slow_host", self.device.agents, announce.gate_closed_at)
+        if self._slow and not faults.is_spread:
             self._crash_agents(len(self._victims), announce.gate_closed_at)
 
     def _crash(self, progress: float, no_later_than: float = np.inf) -> None:
@@ -402,6 +432,8 @@ class FaultyHost:
 
     def _close(self) -> None:
         self.device.regain()
+        if self._faults.is_spread:
+            self._victims, self._moments = self._victims[:0], self._moments[:0]
         self._lengths_s.append(max(0.01, self._world.now() - self._opened_at))
         agents, meter = self.device.agents, self._meter
         sent = meter.own_bytes[: len(agents)] + meter.shared_bytes / max(1, len(agents))
@@ -412,4 +444,4 @@ class FaultyHost:
         self._interval, self._settling = None, False
 
     def _note(self, kind: str, agents: Index, at: float) -> None:
-        self._stage.note({"interval": self._interval, "kind": kind, "agents": agents.tolist(), "at": at})
+        self._stage.note({"interval": self._drawn_for, "kind": kind, "agents": agents.tolist(), "at": at})

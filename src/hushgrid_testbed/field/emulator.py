@@ -5,7 +5,8 @@ directory, the graph and checked signatures. Every message between two of them g
 
 Victims crash at uniform moments of the clearing, whose length is taken from recent intervals. Any that are
 left crash just before the record reaches the first home here. They stay down until then, so that nothing
-but their silence tells of the crash.
+but their silence tells of the crash. If churn is spread over the period instead, each crashes at its own
+moment, unless the next gate has closed by then. One that crashes after the record starts again at once.
 """
 
 import asyncio
@@ -36,10 +37,11 @@ from hushgrid_testbed.cluster.feed import SharedFeed
 from hushgrid_testbed.cluster.run_folder import RunFolder
 from hushgrid_testbed.cluster.stage import ProcessStage, note_start
 from hushgrid_testbed.faults.injection import reaching
-from hushgrid_testbed.field.faults import Crash, crashes, slow_and_far
+from hushgrid_testbed.field.faults import Crash, crashes, handicaps
 from hushgrid_testbed.field.home import Home
 from hushgrid_testbed.field.journals import JOURNALS_FILE, HomeJournal, SharedDisk
 from hushgrid_testbed.field.line import Delays
+from hushgrid_testbed.field.slow_disk import SlowJournal
 
 Wrap = Callable[[str, World, Callable[[World], Node]], Node]
 """Given a home's name, it may put another node around the home's."""
@@ -48,7 +50,7 @@ _TURN_S = 0.05
 _STARTS_A_TURN = 20
 _BEHIND_S = 0.2  # between two turns; then one home starts, or the handshakes of all would time out
 _FAR_BEHIND_S = 1.0
-_FIRST_WINDOW_S = 1.0
+_RESTART_S = 5.0  # to start from its journal, connect and say hello
 _PACKET_BYTES = 35 + 40 + 22  # around a frame: the session's header and tag, the broker's line, and TLS
 _OBJECTS_BETWEEN_COLLECTIONS = 50_000  # or every pass would set off hundreds
 _MOST_UNCOLLECTED = 0.2  # crashed homes, as a share of all
@@ -77,7 +79,7 @@ class Emulator:
         self._all_homes = plan.field.homes()
         self._agents = plan.field.agents_of(number)
         self._counted = set(self._agents).intersection(self._all_homes.tolist())
-        self.slow, self.far = (self._counted & each for each in slow_and_far(plan.faults, self._all_homes))
+        self.handicaps = handicaps(plan.faults, self._all_homes)
         self._run = run
         self._number = number
         self._wrap = wrap
@@ -95,6 +97,8 @@ class Emulator:
         """None once the interval's record has come."""
         self._lengths_s: deque[float] = deque(maxlen=3)
         self._to_crash: deque[Crash] = deque()
+        self._crashed_idle: list[tuple[Crash, float]] = []
+        """Since the record came, and when."""
         self._bytes: Counter[int] = Counter()
         self._messages = 0
         self._uncollected = 0
@@ -122,7 +126,8 @@ class Emulator:
         elif isinstance(message, m.Commit) and self._opened_at is not None:
             for record in reaching(message, self._interval):
                 self._lengths_s.append(time.monotonic() - self._opened_at)
-                self._crash_until(1.0, record.committed_at)
+                if not self.faults.is_spread:
+                    self._crash_until(1.0, record.committed_at)
                 self._close()
 
     def count(self, home: int, frame_bytes: int) -> None:
@@ -183,7 +188,7 @@ class Emulator:
         name = peer_name(Peer("host", number))
         NODE.set(name)
         config = load_config(self._run.config(name), HostConfig)
-        journal = HomeJournal(self._disk, number)
+        journal = (SlowJournal if number in self.handicaps.slow_disk else HomeJournal)(self._disk, number)
 
         def build(world: World, membership: Membership) -> Node:
             return self._wrap(
@@ -208,11 +213,15 @@ class Emulator:
         self._report_counts()
         self._interval = announce.interval
         self._opened_at = time.monotonic()
-        if self.slow:
-            self._note("slow_host", sorted(self.slow), announce.gate_closed_at)
+        if stalling := self._counted & self.handicaps.stalling:
+            self._note("slow_host", sorted(stalling), announce.gate_closed_at)
+        for crash, at in self._crashed_idle:
+            if at + _RESTART_S > announce.gate_closed_at:  # so it is a fault of this interval too
+                self._note(crash.kind, [crash.home], at)
+        self._crashed_idle.clear()
         everywhere = crashes(self.faults, self._all_homes, announce.interval)
         self._to_crash = deque(crash for crash in everywhere if crash.home in self._counted)
-        window_s = min(self._lengths_s, default=_FIRST_WINDOW_S)
+        window_s = self.faults.window_s(self._lengths_s)
         for crash in self._to_crash:
             self.loop.call_later(
                 crash.moment * window_s, self._crash_on_time, announce.interval, crash.moment
@@ -229,6 +238,9 @@ class Emulator:
             if crash.home in self._up:
                 home, _ = self._up.pop(crash.home)
                 self._down[crash.home] = home, home.crash(reset=crash.reset)
+            if self._opened_at is None:
+                self._crashed_idle.append((crash, at))
+                self._close()
 
     def _close(self) -> None:
         self._opened_at = None

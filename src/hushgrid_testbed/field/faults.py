@@ -3,6 +3,7 @@
 import math
 import time
 from collections.abc import Container
+from itertools import cycle, islice
 from typing import NamedTuple
 
 import numpy as np
@@ -22,19 +23,30 @@ _BACK_WITHIN_S = 30.0
 
 class Crash(NamedTuple):
     moment: float
-    """How far through the clearing."""
+    """How far through the window of `Faults.window_s`."""
     home: int
     kind: str
     reset: bool
     """It resets its connection. Otherwise it just stops."""
 
 
-def slow_and_far(faults: Faults, homes: Index) -> tuple[set[int], set[int]]:
-    """No home is both, since a far home is healthy."""
-    drawn = faults.generator(0).permutation(homes).tolist()
-    slow = HOMES_A_SLOW_HOST * faults.slow_hosts if faults.slow_delay_ms else 0
-    far = math.ceil(round(faults.far_homes * len(homes), 6))
-    return set(drawn[:slow]), set(drawn[slow : slow + far])
+class Handicaps(NamedTuple):
+    """The homes that have each, all through a run. All but the stalling ones are healthy."""
+
+    stalling: set[int]
+    far: set[int]
+    slow_disk: set[int]
+    thin_line: set[int]
+
+
+def handicaps(faults: Faults, homes: Index) -> Handicaps:
+    """A liar has none, and a home that stalls no other. The rest have one at most, while there are enough."""
+    drawn = faults.generator(0).permutation(np.setdiff1d(homes, faults.liars_among(homes))).tolist()
+    stalling = HOMES_A_SLOW_HOST * faults.slow_hosts if faults.slow_delay_ms else 0
+    healthy = cycle(drawn[stalling:])
+    shares = faults.far_homes, faults.slow_disks, faults.thin_lines
+    counts = (math.ceil(round(share * len(homes), 6)) for share in shares)
+    return Handicaps(set(drawn[:stalling]), *(set(islice(healthy, count)) for count in counts))
 
 
 def crashes(faults: Faults, homes: Index, interval: int) -> list[Crash]:

@@ -7,6 +7,7 @@ it sends, by where that is going and whatever its type.
 import asyncio
 import contextlib
 import contextvars
+import math
 import os
 import random
 import re
@@ -28,12 +29,14 @@ from hushgrid.transport.config import NodeConfig
 from hushgrid.transport.membership import KEPT_FILE, KEPT_KEY_FILE, FileMembership
 from hushgrid.transport.runtime import NodeRuntime
 from hushgrid_testbed.faults.injection import Faults
+from hushgrid_testbed.field.faults import Handicaps
 from hushgrid_testbed.field.journals import Crashed, HomeJournal
 from hushgrid_testbed.field.line import Delays, Line
 
 T = TypeVar("T")
 
 _OVERTAKE_WITHIN_S = 0.2
+_THIN_LINE_BITS_S = 500_000
 _ANNOUNCEMENT = re.compile(rb".{3,16}\xa8Announce", re.DOTALL)
 _announcement = lru_cache(maxsize=512)(m.decode)
 """A cell's is public, and with many homes off the roster it takes 100 kB."""
@@ -46,8 +49,7 @@ class Street(Protocol):
     delays: Delays
     faults: Faults
     draw: random.Random
-    slow: set[int]
-    far: set[int]
+    handicaps: Handicaps
 
     def overhear(self, message: m.Message) -> None:
         """From a coordinator, just before a home does. The home may crash meanwhile."""
@@ -92,7 +94,7 @@ class Home(NodeRuntime):
         super().__init__(config, self._new_line)
         self._street = street
         self._journal = journal
-        self._is_slow = config.number in street.slow
+        self._is_slow = config.number in street.handicaps.stalling
         self._jobs: list[_Outcome[Any]] = []
         self._to_be_overtaken: dict[Peer, bytes] = {}
         self._stalled_for: tuple[int, int] | None = None
@@ -156,13 +158,15 @@ class Home(NodeRuntime):
     def _new_line(self, *arguments: Any) -> Line:
         """A far home's line makes up the rest of its round trip, half each way."""
         faults, draw = self._street.faults, self._street.draw
-        far = self._config.number in self._street.far
+        far = self._config.number in self._street.handicaps.far
+        thin = self._config.number in self._street.handicaps.thin_line
         further_ms = max(0.0, faults.far_ms / 2 - faults.delay_ms) if far else 0.0
 
         def up_s() -> float:
             return (further_ms + faults.delay_ms + faults.jitter_ms * draw.random()) / 1000
 
-        self._line = Line(self._street.delays, up_s, further_ms / 1000, *arguments)
+        up_bits_s = _THIN_LINE_BITS_S if thin else math.inf
+        self._line = Line(self._street.delays, up_s, further_ms / 1000, *arguments, up_bits_s=up_bits_s)
         return self._line
 
     def _send_frame(self, peer: Peer, frame: bytes) -> None:

@@ -1,11 +1,13 @@
 """An emulated home's connection to its broker: the product's own client, on a line that takes time.
 
 Every packet is delayed, a session's handshake too. A line keeps its order, as TCP does. What a home publishes
-within a millisecond travels together, as it would in the client's one write.
+within a millisecond travels together, as it would in the client's one write. On a thin line, each packet also
+waits for those before it to be sent.
 """
 
 import asyncio
 import contextvars
+import math
 import socket
 import struct
 import time
@@ -59,12 +61,22 @@ class _Receiver:
 
 
 class Line(NatsClient):
-    def __init__(self, delays: Delays, up_s: Callable[[], float], down_s: float, *arguments: Any) -> None:
+    def __init__(
+        self,
+        delays: Delays,
+        up_s: Callable[[], float],
+        down_s: float,
+        *arguments: Any,
+        up_bits_s: float = math.inf,
+    ) -> None:
         """`up_s` draws the delay of what the home sends. The rest is what `NatsClient` takes."""
         super().__init__(*arguments)
         self._delays = delays
         self._up_s = up_s
         self._down_s = down_s
+        self._up_bits_s = up_bits_s
+        self._sent_at = 0.0
+        """When the last byte so far will have left the home."""
         self._home = self._owner
         self._burst: list[bytes] = []
         self._burst_ends_at = 0.0
@@ -81,13 +93,15 @@ class Line(NatsClient):
         return max(0.0, self._stalled_until - time.monotonic())
 
     def publish(self, subject: bytes, payload: bytes) -> None:
-        now = time.monotonic()
-        if now > self._burst_ends_at or not self._burst:
+        now, packet = time.monotonic(), publication(subject, payload)
+        sending_s = 8 * len(packet) / self._up_bits_s
+        if now > self._burst_ends_at or not self._burst or sending_s:
             self._burst = []
             self._burst_ends_at = now + _BURST_S
-            self._up_at = max(self._up_at, max(now, self._stalled_until) + self._up_s())
+            self._sent_at = max(now, self._stalled_until, self._sent_at) + sending_s
+            self._up_at = max(self._up_at, self._sent_at + self._up_s())
             self._delays.add(self._up_at, self._arrive_up, self._burst)
-        self._burst.append(publication(subject, payload))
+        self._burst.append(packet)
 
     def stall(self, seconds: float) -> None:
         self._stalled_until = time.monotonic() + self.stalled_s + seconds

@@ -9,6 +9,7 @@ from hushgrid.system.errors import BadInput
 from hushgrid_testbed.faults.injection import Faults
 from hushgrid_testbed.scenario.grid import sample_grid
 from hushgrid_testbed.scenario.placement import spread
+from hushgrid_testbed.scenario.ratings import largest_bids_kw
 from hushgrid_testbed.scenario.recipe import PRICE_CAP, PRICE_FLOOR, Recipe, sample_bids
 from hushgrid_testbed.scenario.scenario import MAX_HOSTS, Settings, check_settings, write_scenario
 
@@ -48,7 +49,12 @@ def generate(folder: Path, recipe: Recipe) -> None:
     grid = (
         sample_grid(recipe.homes, recipe.intervals, recipe.start_hour, recipe.seed) if recipe.grid else None
     )
-    write_scenario(folder, settings, generator, sample_bids(recipe), host, links, grid=grid)
+    rating_kw = None
+    if recipe.rating_kw is not None:
+        fits = largest_bids_kw(sample_bids(recipe), len(generator)) <= recipe.rating_kw
+        rating_kw = np.where(fits & ~generator, recipe.rating_kw, np.inf)
+    bids = sample_bids(recipe)
+    write_scenario(folder, settings, generator, bids, host, links, grid=grid, rating_kw=rating_kw)
 
 
 def ring_of_layers(hosts: int, diameter: int) -> Index:
@@ -68,6 +74,8 @@ def _check(recipe: Recipe) -> None:
         ),
         "--grid takes at most 6000000 --homes": not recipe.grid or recipe.homes <= 6_000_000,
         "--start-hour must be from 0 to 24": 0 <= recipe.start_hour <= 24,
+        "--rating-kw must be above 0": recipe.rating_kw is None or recipe.rating_kw > 0,
+        "--liars must not exceed --homes": recipe.faults.liars <= recipe.homes,
         "--seed must not be negative": recipe.seed >= 0,
         "--uneven must be from 1 to 1e9": 1 <= recipe.uneven <= 1e9,
         "--uneven and --diameter need --hosts": hosts is not None

@@ -33,8 +33,31 @@ def place_agents(scenario: Scenario, hosts: int | None, *, field: bool = False) 
             )
     if field:
         _check_for_the_field(scenario)
-    else:
-        _check_for_hosts(scenario, int(host.max()) + 1)
+        return host
+    _check_for_hosts(scenario, int(host.max()) + 1)
+    return _with_hosts_of_their_own(host, scenario.liars)
+
+
+def links_between(scenario: Scenario, host: Index) -> Index | None:
+    """The scenario's links. A liar that was moved has those of its old host, and both ways with that."""
+    if scenario.links is None or scenario.host is None:
+        return None
+    links, moved = scenario.links, np.flatnonzero(host != scenario.host)
+    for old, new in zip(scenario.host[moved], host[moved], strict=True):
+        inherited = links[(links == old).any(axis=1)]
+        links = np.concatenate([links, np.where(inherited == old, new, inherited), [(old, new), (new, old)]])
+    return np.unique(links, axis=0).astype(np.int32)
+
+
+def _with_hosts_of_their_own(host: Index, agents: Index) -> Index:
+    """Each of these agents that shares its host is moved to a new one, numbered after the rest."""
+    host, sizes = host.copy(), np.bincount(host)
+    new = len(sizes)
+    for agent in agents:
+        if sizes[host[agent]] > 1:
+            sizes[host[agent]] -= 1
+            host[agent] = new
+            new += 1
     return host
 
 
@@ -42,8 +65,9 @@ def _check_for_hosts(scenario: Scenario, hosts: int) -> None:
     faults, source = scenario.settings.faults, scenario.folder / "scenario.toml"
     if faults.slow_hosts > hosts:
         raise BadInput(f"{source}: slow_hosts is {faults.slow_hosts}, but there are {hosts} hosts")
-    if faults.far_homes:
-        raise BadInput(f"{source}: far_homes needs each home on a line of its own: run it with --field")
+    for key in ("far_homes", "slow_disks", "thin_lines"):
+        if getattr(faults, key):
+            raise BadInput(f"{source}: {key} needs each home on a machine of its own: run it with --field")
 
 
 def _check_for_the_field(scenario: Scenario) -> None:

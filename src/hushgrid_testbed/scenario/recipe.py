@@ -39,6 +39,8 @@ class Recipe:
     price_jumps: bool = False
     inelastic: bool = False
     grid: bool = False
+    rating_kw: float | None = None
+    """Of each home whose bids fit it. The others' are left to the run."""
     faults: Faults = field(default_factory=Faults)
 
 

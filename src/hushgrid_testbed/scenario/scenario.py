@@ -8,6 +8,7 @@ import math
 import tomllib
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
 
 import msgspec
@@ -19,12 +20,13 @@ from scipy.sparse.csgraph import connected_components
 
 from hushgrid.market.bids import Bids
 from hushgrid.market.connection import Terms
-from hushgrid.market.units import MAX_PRICE, Flags, Floats, Index
+from hushgrid.market.units import MAX_FLEET_KW, MAX_PRICE, Flags, Floats, Index
 from hushgrid.system.errors import BadInput
 from hushgrid_testbed.faults.injection import Faults
 from hushgrid_testbed.scenario.bid_file import BidFile, write_bids
 from hushgrid_testbed.scenario.columns import Chunk, ColumnFile, Kind, table_path
 from hushgrid_testbed.scenario.grid import Grid, read_grid, write_grid
+from hushgrid_testbed.scenario.ratings import largest_bids_kw, ratings_for
 
 MAX_HOSTS = 100_000
 MAX_INTERVALS = 10_000_000
@@ -39,6 +41,8 @@ _SHARES = (
     "control_duplicate",
     "late",
     "far_homes",
+    "slow_disks",
+    "thin_lines",
     "min_share",
 )
 _MAX_DELAY_MS = 3_600_000
@@ -71,11 +75,23 @@ class Scenario:
     _bid_file: BidFile
     envelopes_kw: Floats
     """The import limits by agent number, and then the export limits. Infinite where there is none."""
+    given_rating_kw: Floats
+    """By agent number. Infinite where none is given."""
     grid: Grid | None = None
 
     @property
     def agents(self) -> int:
         return len(self.generator)
+
+    @property
+    def liars(self) -> Index:
+        return self.settings.faults.liars_among(np.flatnonzero(~self.generator).astype(np.int32))
+
+    @cached_property
+    def rating_kw(self) -> Floats:
+        """What a run enrols, by agent number. This reads every bid, and refuses one beyond a given rating."""
+        largest_kw = largest_bids_kw(self.each_interval(), self.agents)
+        return ratings_for(self.given_rating_kw, largest_kw, table_path(self.folder, "agents"))
 
     @property
     def has_envelopes(self) -> bool:
@@ -93,12 +109,16 @@ def load_scenario(folder: Path) -> Scenario:
     if not folder.is_dir():
         raise BadInput(f"{folder}: no such scenario folder")
     settings = _read_settings(folder / "scenario.toml")
-    generator, host, envelopes_kw = _read_agents(table_path(folder, "agents"))
+    generator, host, envelopes_kw, rating_kw = _read_agents(table_path(folder, "agents"))
+    if settings.faults.liars > (homes := int((~generator).sum())):
+        raise BadInput(
+            f"{folder / 'scenario.toml'}: liars is {settings.faults.liars}, but there are {homes} homes"
+        )
     links_path = table_path(folder, "links")
     links = _read_links(links_path, host) if links_path.exists() else None
     bid_file = BidFile(table_path(folder, "bids"), settings.intervals, len(generator))
     grid = read_grid(folder, settings.grid, settings.intervals)
-    return Scenario(folder, settings, generator, host, links, bid_file, envelopes_kw, grid)
+    return Scenario(folder, settings, generator, host, links, bid_file, envelopes_kw, rating_kw, grid)
 
 
 def write_scenario(
@@ -110,8 +130,9 @@ def write_scenario(
     links: Index | None = None,
     envelopes_kw: Floats | None = None,
     grid: Grid | None = None,
+    rating_kw: Floats | None = None,
 ) -> None:
-    """`generator` and `host` are by agent number, and `bids` has one item for each interval."""
+    """`generator`, `host` and `rating_kw` are by agent number, and `bids` has one item for each interval."""
     folder.mkdir(parents=True, exist_ok=True)
     agents = {
         "agent": np.arange(len(generator), dtype=np.int32),
@@ -122,6 +143,8 @@ def write_scenario(
     if envelopes_kw is not None:
         for name, limit_kw in zip(_ENVELOPE, envelopes_kw, strict=True):
             agents[name] = pa.array(limit_kw, mask=np.isinf(limit_kw))
+    if rating_kw is not None:
+        agents["rating_kw"] = pa.array(rating_kw, mask=np.isinf(rating_kw))
     pq.write_table(pa.table(agents), folder / "agents.parquet")
     if links is not None:
         source, destination = np.asarray(links, np.int32).reshape(-1, 2).T
@@ -145,6 +168,8 @@ def check_settings(settings: Settings, source: str) -> None:
         "min_homes": (0, 2**31 - 1),
         "seed": (0, math.inf),
         "slow_hosts": (0, MAX_HOSTS),
+        "liars": (0, MAX_HOSTS),
+        "lie_kw": (-MAX_FLEET_KW, MAX_FLEET_KW),
     }
     limits |= dict.fromkeys(_SHARES, (0, 1))
     limits |= dict.fromkeys(
@@ -174,8 +199,9 @@ def _read_settings(path: Path) -> Settings:
     return settings
 
 
-def _read_agents(path: Path) -> tuple[Flags, Index | None, Floats]:
-    file = ColumnFile(path, {"agent": "int32", "role": "string"}, optional={"host": "int32", **_ENVELOPE})
+def _read_agents(path: Path) -> tuple[Flags, Index | None, Floats, Floats]:
+    optional: dict[str, Kind] = {"host": "int32", "rating_kw": "float64", **_ENVELOPE}
+    file = ColumnFile(path, {"agent": "int32", "role": "string"}, optional)
     if (rows := file.whole()) is None:
         raise BadInput(f"{path}: there are no agents")
     order = _agent_order(rows)
@@ -187,12 +213,13 @@ def _read_agents(path: Path) -> tuple[Flags, Index | None, Floats]:
     misplaced = np.zeros(len(order), np.bool_)
     misplaced[order] = generator & np.isfinite(envelopes_kw).any(axis=0)
     rows.refuse(misplaced, lambda _: "only a home has an envelope; leave a generator's null")
+    rating_kw = rows.limits("rating_kw")[order]
     if "host" not in file.names:
-        return generator, None, envelopes_kw
+        return generator, None, envelopes_kw, rating_kw
     host = rows.integers("host")
     unknown = (host < 0) | (host >= MAX_HOSTS)
     rows.refuse(unknown, lambda at: f"host is {host[at]}, and must be from 0 to {MAX_HOSTS - 1}")
-    return generator, host[order], envelopes_kw
+    return generator, host[order], envelopes_kw, rating_kw
 
 
 def _agent_order(rows: Chunk) -> Index:

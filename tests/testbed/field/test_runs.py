@@ -11,7 +11,7 @@ import pytest
 from hushgrid_testbed.cluster.launcher import Launcher
 from hushgrid_testbed.cluster.prepare import Options
 from hushgrid_testbed.faults.injection import Faults
-from hushgrid_testbed.field.faults import crashes, slow_and_far
+from hushgrid_testbed.field.faults import crashes, handicaps
 from hushgrid_testbed.scenario.generate import Recipe, generate
 from hushgrid_testbed.scenario.scenario import load_scenario
 from tests.support import eventually
@@ -114,6 +114,6 @@ def test_a_scenario_that_does_not_fit_is_refused(
 @pytest.mark.parametrize("seed", range(20))
 def test_whom_the_faults_hit(seed: int) -> None:
     faults = Faults(seed, agent_churn=0.02, slow_hosts=2, slow_delay_ms=1, far_homes=0.02)
-    slow, far = slow_and_far(faults, np.arange(1000))
+    slow, far, *_ = handicaps(faults, np.arange(1000))
     assert (len(slow), len(far), slow & far) == (100, 20, set())
     assert sorted(crash.reset for crash in crashes(faults, np.arange(1000), 3)) == [False] * 10 + [True] * 10

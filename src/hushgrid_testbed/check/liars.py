@@ -1,0 +1,53 @@
+"""Whether homes that claimed more than their rating were left out and named, and nobody else was.
+
+A liar that is counted also makes the price wrong, since every other rule holds the run to the true bids.
+"""
+
+from collections import defaultdict
+from collections.abc import Sequence
+
+import numpy as np
+
+from hushgrid.market.bids import Bids
+from hushgrid.market.units import Flags
+from hushgrid_testbed.check.evidence import Fault, Lies, Terms
+from hushgrid_testbed.check.participation import Excuses
+from hushgrid_testbed.check.records import Entry
+from hushgrid_testbed.check.verdict import Findings
+from hushgrid_testbed.faults.injection import lie_at
+
+_SLACK = 1.005  # of a rating, for a proof's rounding and the price's tolerance
+
+
+class Liars:
+    def __init__(self, terms: Terms, lies: Lies, faults: Sequence[Fault], found: Findings) -> None:
+        self._terms = terms
+        self._lies = lies
+        self._found = found
+        self._other_faults = Excuses(terms, (fault for fault in faults if fault.kind != "liar"))
+        self._lying: defaultdict[int, list[int]] = defaultdict(list)
+        for fault in (fault for fault in faults if fault.kind == "liar"):
+            for interval in range(fault.interval, min(fault.last + 1, terms.intervals)):
+                self._lying[interval] += fault.agents
+
+    def judge(self, entry: Entry, bids: Bids, taking_part: Flags) -> None:
+        """A liar that had another fault, or whose server had one, may be left out without being named."""
+        interval = entry.interval
+        lying, named = np.zeros((2, len(taking_part)), np.bool_)
+        lying[self._lying[interval]] = True
+        named[[agent for agent in self._lies.named.get(interval, ()) if agent < len(named)]] = True
+        _, healthy = self._other_faults.stayed_up_and_healthy(interval)
+        self._blame(interval, named & healthy & ~lying, "an honest agent was named for a false power")
+        if entry.status != "fresh" or entry.price is None or not lying.any():
+            return
+        true_kw = np.bincount(bids.agent, bids.power_kw(entry.price), len(lying))
+        claimed_kw = true_kw + lie_at(np.array(entry.price), self._lies.lie_kw)
+        beyond = lying & (np.abs(claimed_kw) > _SLACK * self._lies.rating_kw())
+        self._blame(interval, beyond & taking_part, "a home that claimed more than its rating was counted")
+        if not self._other_faults.may_be_stale(interval):
+            unnamed = beyond & healthy & ~taking_part & ~named & self._terms.enrolled_in(interval)
+            self._blame(interval, unnamed, "a home that claimed more than its rating was not named")
+
+    def _blame(self, interval: int, agents: Flags, what: str) -> None:
+        if agents.any():
+            self._found.add(5, interval, f"{what} ({agents.sum()} in all; first agent {agents.argmax()})")

@@ -1,0 +1,37 @@
+"""The rating that a run enrols for each agent: the most that it may bid, either way."""
+
+from collections.abc import Iterable
+
+import numpy as np
+
+from hushgrid.market.bids import ROUNDING_KW, Bids
+from hushgrid.market.units import Floats
+from hushgrid.system.errors import BadInput
+
+USUAL_RATING_KW = 100.0
+"""What `hushgrid init` gives a home."""
+
+
+def largest_bids_kw(each_interval: Iterable[Bids], agents: int) -> Floats:
+    """By agent, the most that it ever offers to draw or to give."""
+    largest_kw = np.zeros(agents)
+    for bids in each_interval:
+        for side_kw in (bids.p_max_kw, -bids.p_min_kw):
+            largest_kw = np.maximum(largest_kw, np.bincount(bids.agent, side_kw, agents))
+    return largest_kw
+
+
+def ratings_for(given_kw: Floats, largest_kw: Floats, source: object) -> Floats:
+    """An agent whose given rating is infinite gets the usual one, doubled until its bids fit.
+
+    The directory is public, so a rating must not be a close measure of a bid.
+    """
+    if len(beyond := np.flatnonzero(largest_kw > given_kw + ROUNDING_KW)):
+        agent = beyond[0]
+        raise BadInput(
+            f"{source}: agent {agent} has a rating_kw of {given_kw[agent]}, and bids {largest_kw[agent]} kW: "
+            "raise it, or leave it null"
+        )
+    doublings = np.ceil(np.log2(np.maximum(largest_kw / USUAL_RATING_KW, 1)))
+    least_kw = np.maximum(given_kw, ROUNDING_KW)  # a directory holds no rating of zero
+    return np.where(np.isfinite(given_kw), least_kw, USUAL_RATING_KW * 2**doublings)
