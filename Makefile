@@ -37,8 +37,8 @@ wheel-test: install
 
 demo: install
 	rm -rf out/demo
-	$(BIN)/hushgrid scenario out/demo/scenario --homes 3000 --intervals 20 --hosts 12 --faults standard --price-jumps
-	$(BIN)/hushgrid run out/demo/scenario --out out/demo/run --brokers 2 --period-s 2.5 --http 127.0.0.1:$(PORT) --linger-s $(LINGER_S)
+	$(BIN)/hushgrid scenario out/demo/scenario --homes 600 --generators 20 --intervals 6 --faults standard --price-jumps
+	$(BIN)/hushgrid run out/demo/scenario --out out/demo/run --field --http 127.0.0.1:$(PORT) --linger-s $(LINGER_S)
 	$(BIN)/hushgrid check out/demo/scenario out/demo/run
 
 bench: install

@@ -32,6 +32,7 @@ from hushgrid.market.units import Flags
 from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid_testbed.scenario.generate import STANDARD_FAULTS
 from hushgrid_testbed.scenario.markets import GENERATORS, inelastic_on_steep_supply, range_of_prices
+from hushgrid_testbed.scenario.ratings import largest_bids_kw, ratings_for
 from hushgrid_testbed.scenario.recipe import PRICE_CAP, PRICE_FLOOR, Recipe, sample_bids
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.cluster import Cluster, Setup, make_fleet
@@ -68,6 +69,7 @@ def setup_of(case: str, homes: int, seed: int, consensus: str) -> Setup:
     host = agents % _HOSTS
     host[np.random.default_rng(seed).choice(agents[generator])] = _HOSTS
     rules = {"active": agents != agents[-1], "min_share": 0.5 if case == "churn" else 0.75}
+    rules["rating_kw"] = ratings_for(largest_bids_kw(bids, len(agents)))
     return Setup(
         make_fleet(generator, host, PRICE_FLOOR, PRICE_CAP, seed, **rules),
         bids.__getitem__,

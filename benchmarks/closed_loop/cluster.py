@@ -20,6 +20,7 @@ import numpy as np
 from benchmarks.closed_loop.day import PRICE_CAP, PRICE_FLOOR, Day
 from benchmarks.closed_loop.outcome import Outcome
 from benchmarks.closed_loop.street import Street, Trace, add_up
+from hushgrid.cli.deployment import HOME_RATING_KW
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.names import peer_name
 from hushgrid.ledger.location import LedgerConfig, open_reader
@@ -117,7 +118,7 @@ def _ledger_in(folder: Path) -> LedgerConfig:
     return LedgerConfig(path=folder / "ledger.db")
 
 
-def fleet_of(day: Day, hosts: int) -> Fleet:
+def fleet_of(day: Day, hosts: int, home_rating_kw: float = HOME_RATING_KW) -> Fleet:
     agent = np.arange(day.agents, dtype=np.int32)
     return Fleet(
         version=1,
@@ -130,6 +131,7 @@ def fleet_of(day: Day, hosts: int) -> Fleet:
         generator=agent >= day.homes,
         active=np.ones(day.agents, np.bool_),
         cohort=np.zeros(day.agents, np.int32),
+        rating_kw=np.where(agent >= day.homes, np.inf, home_rating_kw),
     )
 
 

@@ -39,6 +39,7 @@ from hushgrid_testbed.cluster.ports import Ports
 from hushgrid_testbed.cluster.provision import provision
 
 HOSTS = 3
+_RATING_KW = 1000.0  # some of a district's loads are businesses
 _DISTRICT_FILE, _DAY_AHEAD_FILE, _METERED_FILE = "district.npz", "day-ahead.csv", "metered"
 _INTERVAL_S = 300.0
 
@@ -97,7 +98,8 @@ def play_on_cluster(network, rules, days: int, folder: Path):
     with contextlib.ExitStack() as stack:
         ports = stack.enter_context(contextlib.closing(Ports()))
         nodes = [(f"127.0.0.1:{ports.reserve()}", config) for config in [*hosts, auditor, coordinator]]
-        provision(folder, replace(cluster.fleet_of(district.day, HOSTS), terms=(terms,)), nodes)
+        fleet = cluster.fleet_of(district.day, HOSTS, _RATING_KW)
+        provision(folder, replace(fleet, terms=(terms,)), nodes)
         district.save(folder / _DISTRICT_FILE)
         running = [stack.enter_context(cluster.running(folder, config)) for config in [auditor, *hosts]]
         _wait_for([at / cluster.READY_FILE for at in host_folders], running)

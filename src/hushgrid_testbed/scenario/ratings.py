@@ -21,17 +21,20 @@ def largest_bids_kw(each_interval: Iterable[Bids], agents: int) -> Floats:
     return largest_kw
 
 
-def ratings_for(given_kw: Floats, largest_kw: Floats, source: object) -> Floats:
-    """An agent whose given rating is infinite gets the usual one, doubled until its bids fit.
+def ratings_for(largest_kw: Floats) -> Floats:
+    """The usual rating, doubled until the bids fit. The directory is public, so it is no closer than that."""
+    doublings = np.ceil(np.log2(np.maximum(largest_kw / USUAL_RATING_KW, 1)))
+    rating_kw: Floats = USUAL_RATING_KW * 2**doublings
+    return rating_kw
 
-    The directory is public, so a rating must not be a close measure of a bid.
-    """
+
+def enrolled_ratings(given_kw: Floats, largest_kw: Floats, source: object) -> Floats:
+    """Those given, and `ratings_for` the agents whose given one is infinite."""
     if len(beyond := np.flatnonzero(largest_kw > given_kw + ROUNDING_KW)):
         agent = beyond[0]
         raise BadInput(
             f"{source}: agent {agent} has a rating_kw of {given_kw[agent]}, and bids {largest_kw[agent]} kW: "
             "raise it, or leave it null"
         )
-    doublings = np.ceil(np.log2(np.maximum(largest_kw / USUAL_RATING_KW, 1)))
     least_kw = np.maximum(given_kw, ROUNDING_KW)  # a directory holds no rating of zero
-    return np.where(np.isfinite(given_kw), least_kw, USUAL_RATING_KW * 2**doublings)
+    return np.where(np.isfinite(given_kw), least_kw, ratings_for(largest_kw))

@@ -26,7 +26,7 @@ from hushgrid_testbed.faults.injection import Faults
 from hushgrid_testbed.scenario.bid_file import BidFile, write_bids
 from hushgrid_testbed.scenario.columns import Chunk, ColumnFile, Kind, table_path
 from hushgrid_testbed.scenario.grid import Grid, read_grid, write_grid
-from hushgrid_testbed.scenario.ratings import largest_bids_kw, ratings_for
+from hushgrid_testbed.scenario.ratings import enrolled_ratings, largest_bids_kw
 
 MAX_HOSTS = 100_000
 MAX_INTERVALS = 10_000_000
@@ -91,7 +91,7 @@ class Scenario:
     def rating_kw(self) -> Floats:
         """What a run enrols, by agent number. This reads every bid, and refuses one beyond a given rating."""
         largest_kw = largest_bids_kw(self.each_interval(), self.agents)
-        return ratings_for(self.given_rating_kw, largest_kw, table_path(self.folder, "agents"))
+        return enrolled_ratings(self.given_rating_kw, largest_kw, table_path(self.folder, "agents"))
 
     @property
     def has_envelopes(self) -> bool:

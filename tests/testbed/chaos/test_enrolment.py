@@ -33,7 +33,10 @@ def test_homes_join_and_leave_between_intervals(tmp_path: Path) -> None:
         whole = dataclasses.replace(
             provisioned.directory.fleet, version=2, cohort=(~founding).astype(np.int32)
         )
-        founders = {key: getattr(whole, key)[founding] for key in ("host", "generator", "active", "cohort")}
+        founders = {
+            key: getattr(whole, key)[founding]
+            for key in ("host", "generator", "active", "cohort", "rating_kw")
+        }
         provisioned.publish_fleet(dataclasses.replace(whole, version=1, **founders))
         launcher.start()
         record = launcher.wait_for(1)

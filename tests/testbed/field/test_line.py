@@ -87,6 +87,15 @@ def test_packets_take_their_time_on_both_lines_and_keep_their_order(street: Stre
     assert heard[0][1] - sent_at > stall_s + 0.28
 
 
+def test_a_thin_line_sends_one_packet_after_another(street: Street) -> None:
+    street.home.line._up_bits_s = 100_000
+    sent_at, heard = time.monotonic(), street.neighbour.heard
+    for _ in range(3):
+        street.home.line.publish(TO_NEIGHBOUR, bytes(5000))
+    street.until(lambda: len(heard) == 3)
+    assert heard[2][1] - sent_at > 3 * 0.4 + 0.25
+
+
 def test_a_reset_ends_the_connection(street: Street) -> None:
     assert street.home.line.cut(reset=True) is None
     street.until(lambda: street.connections() == 1)

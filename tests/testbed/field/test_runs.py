@@ -7,11 +7,14 @@ import numpy as np
 import psutil
 import pyarrow.parquet as pq
 import pytest
+from msgspec.structs import replace
 
 from hushgrid_testbed.cluster.launcher import Launcher
 from hushgrid_testbed.cluster.prepare import Options
-from hushgrid_testbed.faults.injection import Faults
+from hushgrid_testbed.cluster.stage import read_lines
+from hushgrid_testbed.faults.injection import CHURN_PERIOD_S, Faults
 from hushgrid_testbed.field.faults import crashes, handicaps
+from hushgrid_testbed.field.slow_disk import FSYNC_S
 from hushgrid_testbed.scenario.generate import Recipe, generate
 from hushgrid_testbed.scenario.scenario import load_scenario
 from tests.support import eventually
@@ -45,6 +48,31 @@ def test_homes_crash_alone_and_are_back_for_the_next_interval(tmp_path: Path) ->
     summary = json.loads((out / "summary.json").read_text())
     assert len(hosts) == 2 and not summary["usage"]["deaths"]
     assert summary["messages_per_home_mean"] > 6
+
+
+def test_far_homes_slow_disks_and_thin_lines_take_part(tmp_path: Path) -> None:
+    faults = Faults(far_homes=0.05, slow_disks=0.05, thin_lines=0.05)
+    scenario, out = made(tmp_path, 1, faults)
+    assert hushgrid("run", scenario, "--out", out, "--field").returncode == 0
+    assert_checks_clean(scenario, out)
+    (record,) = lines(out / "ledger.jsonl")
+    assert (record["status"], record["left_out"], lines(out / "faults.jsonl")) == ("fresh", [], [])
+    assert record["committed_at"] - record["gate_closed_at"] > FSYNC_S  # a bid counts only once it is saved
+
+
+def test_churn_that_is_spread_over_the_period_strikes_each_home_at_its_own_moment(tmp_path: Path) -> None:
+    faults = Faults(agent_churn=1.0, churn_over="period")
+    scenario, out = made(tmp_path, 1, faults)
+    due_s = {crash.home: crash.moment * CHURN_PERIOD_S for crash in crashes(faults, np.arange(HOMES), 0)}
+    with Launcher(load_scenario(scenario), out, Options(field=True)) as launcher:
+        launcher.start()
+        record = launcher.wait_for(0)
+        eventually(lambda: read_lines(launcher.run.notes(0)), min(due_s.values()) + 60)
+        launcher.finish()
+    assert_checks_clean(scenario, out)
+    hit = lines(out / "faults.jsonl")
+    assert record.status == "fresh" and 0 < len(hit) < HOMES
+    assert all(fault["at"] - record.gate_closed_at > due_s[fault["agents"][0]] - 0.1 for fault in hit)
 
 
 def test_each_home_has_its_own_connection_and_outlives_its_emulator(tmp_path: Path) -> None:
@@ -114,6 +142,7 @@ def test_a_scenario_that_does_not_fit_is_refused(
 @pytest.mark.parametrize("seed", range(20))
 def test_whom_the_faults_hit(seed: int) -> None:
     faults = Faults(seed, agent_churn=0.02, slow_hosts=2, slow_delay_ms=1, far_homes=0.02)
-    slow, far, *_ = handicaps(faults, np.arange(1000))
-    assert (len(slow), len(far), slow & far) == (100, 20, set())
+    faults = replace(faults, slow_disks=0.03, thin_lines=0.04, liars=5)
+    groups = *handicaps(faults, np.arange(1000)), faults.liars_among(np.arange(1000))
+    assert [*map(len, groups)] == [100, 20, 30, 40, 5] and len(set().union(*groups)) == 195
     assert sorted(crash.reset for crash in crashes(faults, np.arange(1000), 3)) == [False] * 10 + [True] * 10

@@ -122,6 +122,16 @@ MALFORMED: list[tuple[Change, str]] = [
     (fault("agent_churn = nan"), "scenario.toml: .*agent_churn"),
     (fault("delay_ms = -1"), "scenario.toml: .*delay_ms"),
     (fault("slow_hosts = 5"), "scenario.toml: slow_hosts is 5"),
+    (fault("liars = 4"), "scenario.toml: liars is 4, but there are 3 homes"),
+    (fault("lie_kw = nan"), "scenario.toml: lie_kw is nan"),
+    (fault('churn_over = "day"'), "scenario.toml: .*churn_over"),
+    (fault("slow_disks = 0.1"), "scenario.toml: slow_disks .* --field"),
+    (fault("thin_lines = 2"), "scenario.toml: thin_lines is 2"),
+    (column("agents", "rating_kw", [50, 1, -1, 5]), "agents.parquet row 2: rating_kw is -1"),
+    (
+        column("agents", "rating_kw", [50, 1, 1, 4.9]),
+        "agents.parquet: agent 1 has a rating_kw of 4.9, and bids 5",
+    ),
     (fault("churn = 0.1"), "scenario.toml: .*churn"),
 ]
 
@@ -133,6 +143,19 @@ def test_a_malformed_scenario_is_refused(tmp_path: Path, change: Change, message
         scenario = load_scenario(write(tmp_path, files))
         place_agents(scenario, None)
         list(scenario.each_interval())
+        assert len(scenario.rating_kw)
+
+
+def test_a_bid_may_sit_on_its_rating_and_a_missing_rating_is_a_round_one_that_fits(tmp_path: Path) -> None:
+    files = small()
+    files["agents"]["rating_kw"] = [None, None, 0.0, 5.0]
+    files["bids"]["p_min_kw"][3] = -250.0
+    assert load_scenario(write(tmp_path, files)).rating_kw.tolist() == [
+        100,
+        5,
+        pytest.approx(0, abs=1e-5),
+        400,
+    ]
 
 
 def test_a_fleet_beyond_the_fixed_point_range_is_refused(tmp_path: Path) -> None:
