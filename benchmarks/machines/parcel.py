@@ -17,8 +17,7 @@ from benchmarks.machines.clocks import Reading, ahead_s
 from benchmarks.machines.layout import read_layout
 from benchmarks.machines.logbook import Logbook, entries
 from hushgrid.market.setpoints import Setpoints
-from hushgrid.protocol.messages import SignedRecord
-from hushgrid.services.host.journal import FileJournal
+from hushgrid.services.host.journal import FileJournal, record_in
 from hushgrid.transport.broker_links import CONNECTED
 from hushgrid_testbed.cluster.disks import HostDisk, journalled_rows
 from hushgrid_testbed.cluster.run_folder import RunFolder
@@ -125,7 +124,7 @@ def _on_signers_clock(
 ) -> Setpoints:
     if not record or (at := np.fmax.reduce(setpoints.acted_at, initial=0.0)) <= 0:
         return setpoints
-    offset_s, doubt_s = ahead_s(readings, msgspec.msgpack.decode(record, type=SignedRecord).signer, float(at))
+    offset_s, doubt_s = ahead_s(readings, record_in(record).coordinator, float(at))
     parcel.clock_offset_s = max(parcel.clock_offset_s, abs(offset_s))
     parcel.clock_doubt_s = max(parcel.clock_doubt_s, doubt_s)
     return replace(setpoints, acted_at=setpoints.acted_at + offset_s)

@@ -58,7 +58,6 @@ _COMPLAINTS = {
     "keeps_restarting": "says again and again that it has restarted",
 }
 _CONTRADICTIONS = {
-    "not_countersigned": "the auditor has not countersigned it, with any key that their directory lists",
     "off_the_ladder": "its two prices are not on the ladder that they bid on",
     "no_bracket": "its totals do not show supply meeting demand between its two prices",
     "wrong_fill": "its fill is not the one that its totals give",

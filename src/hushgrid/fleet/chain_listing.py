@@ -1,10 +1,9 @@
 """What the directory says of the chain of records: which one it is, its timetable, and where its ledger is.
 
 An interval's number means nothing without these, and a record can't be undone. So no node takes them from its
-own config alone, and a coordinator's signature counts only for the chain and the ledger that it was made for.
+own config alone, and a coordinator's signature counts only for the chain that it was made for.
 """
 
-from collections.abc import Iterator
 from typing import NamedTuple
 
 import msgspec
@@ -27,24 +26,15 @@ class ChainListing(NamedTuple):
     number: int = 0
     """How many chains the deployment had before this one."""
     moved_after: tuple[int, ...] = ()
-    """For each place that the ledger has left, the last interval that may be signed for there."""
+    """For each place that the ledger has left, about when that was. Only their number counts."""
     log: LedgerPlace | None = None
     """Where the auditor's replicas share their log. None for SQLite, which serves only one."""
 
-    def labels(self, interval: int) -> Iterator[bytes]:
-        """What a signature of that interval's record may start with. New signatures take the first.
-
-        Interval -1 gives those of every place that the ledger has had.
-        """
-        yield self._label(len(self.moved_after))
-        yield from (self._label(place) for place, last in enumerate(self.moved_after) if interval <= last)
-
-    def _label(self, place: int) -> bytes:
-        """A deployment's first is empty, so that what was signed before chains were listed still counts."""
-        if not self.number and not place:
-            return b""
-        named = self.number, self.timetable.first_gate_at, self.timetable.period_s, place
-        return b"chain " + msgspec.msgpack.encode(named)
+    @property
+    def label(self) -> bytes:
+        """What a coordinator's signature starts with. It is empty for a deployment's first chain."""
+        named = self.number, self.timetable.first_gate_at, self.timetable.period_s
+        return b"chain " + msgspec.msgpack.encode(named) if self.number else b""
 
     def wrong_in_timetable(self, given: Timetable) -> list[str]:
         """A deadline beyond the period can't be signed, and counts as the period."""

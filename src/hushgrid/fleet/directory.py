@@ -167,9 +167,10 @@ class Directory:
     def chain_number(self) -> int:
         return self.chain.number if self.chain else 0
 
-    def labels(self, interval: int) -> list[bytes]:
-        """See `ChainListing.labels`."""
-        return list(self.chain.labels(interval)) if self.chain else [b""]
+    @property
+    def label(self) -> bytes:
+        """See `ChainListing.label`."""
+        return self.chain.label if self.chain else b""
 
     @property
     def every_address(self) -> tuple[str, ...]:

@@ -122,7 +122,7 @@ CLEARING_MOVES: Mapping[ClearingPhase, set[ClearingPhase]] = {
 
 class LeaderPhase(Enum):
     RECOVERING = auto()
-    """Reading the ledger's head, asking the hosts where they stand, and healing the ledger from them."""
+    """Getting a term, asking the hosts where they stand, and healing the ledger."""
     WAITING = auto()
     """For the gate, and then for hosts that are nearly ready."""
     CLEARING = auto()

@@ -68,10 +68,6 @@ class Membership(Protocol):
     def signed(self) -> bytes:
         """The directory with the authority's signature, for passing on."""
 
-    @property
-    def signed_at(self) -> float:
-        """When the authority made the directory, in Unix seconds. Zero if it does not say."""
-
     def signed_for(self, cell: int) -> bytes:
         """Likewise, for the hosts of one cell."""
 
@@ -88,13 +84,10 @@ class Membership(Protocol):
 
     @property
     def certificate(self) -> bytes:
-        """What lets others verify a host's signature, or a coordinator's on a claim."""
+        """What lets others verify a host's signature."""
 
     def verify_host(self, host: int, certificate: bytes, data: bytes, signature: bytes) -> bool:
         """Whether the authority issued that certificate to that host, it stands, and its key signed."""
-
-    def verify_coordinator(self, coordinator: int, certificate: bytes, data: bytes, signature: bytes) -> bool:
-        """Likewise, and that it has not expired. Those are the terms on which a link is let in."""
 
     @property
     def seal_key(self) -> bytes | None:
@@ -107,16 +100,13 @@ class Membership(Protocol):
     def verify_auditor(self, interval: int, data: bytes, signature: bytes) -> bool:
         """Whether a key of the auditor signed it, and the directory lets that key sign that interval."""
 
-    def sign(self, data: bytes, as_certified: bool = False) -> bytes:
-        """With `as_certified`, by the key of its `certificate`, even if the directory does not list that."""
+    def sign(self, data: bytes) -> bytes:
+        """A coordinator signs with the key that the directory lists, and a host with its certificate's."""
 
-    def verify(
-        self, coordinator: int, interval: int, data: bytes, signature: bytes, any_place: bool = False
-    ) -> bool:
-        """Whether a key of that coordinator signed it, and the directory lets that key sign that interval.
+    def verify(self, coordinator: int, interval: int, data: bytes, signature: bytes) -> bool:
+        """Whether a key of that coordinator signed it for this chain.
 
-        For `END_OF_TIME` that is only its newest key. With `any_place`, it may have been signed for a place
-        that the ledger had left by then.
+        For `NO_INTERVAL` that is any key that it has had, and for `END_OF_TIME` only its newest.
         """
 
 

@@ -30,7 +30,6 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from hushgrid.fleet.directory import (
     END_OF_TIME,
-    NO_INTERVAL,
     BadDirectory,
     ConflictingDirectory,
     Directory,
@@ -127,10 +126,6 @@ class FileMembership:
     def revoked_keys(self) -> frozenset[bytes]:
         return self.directory.revoked_keys
 
-    @property
-    def signed_at(self) -> float:
-        return self.directory.signed_at
-
     def signed_for(self, cell: int) -> bytes:
         return self.directory.signed_cells[cell] if self.directory.signed_cells else self.signed
 
@@ -198,26 +193,19 @@ class FileMembership:
         except OSError:
             return b""
 
-    def sign(self, data: bytes, as_certified: bool = False) -> bytes:
+    def sign(self, data: bytes) -> bytes:
         """A coordinator's signature is held against the directory, and a host's against its certificate."""
         if self._config.role != "coordinator":
             return self.identity.key.sign(SIGNATURE_CONTEXT + data)
-        label = self.directory.labels(END_OF_TIME)[0]
-        signer = self.identity if as_certified else self._listed or self.identity
-        return signer.key.sign(SIGNATURE_CONTEXT + label + data)
+        return (self._listed or self.identity).key.sign(SIGNATURE_CONTEXT + self.directory.label + data)
 
-    def verify(
-        self, coordinator: int, interval: int, data: bytes, signature: bytes, any_place: bool = False
-    ) -> bool:
+    def verify(self, coordinator: int, interval: int, data: bytes, signature: bytes) -> bool:
         keys = self.directory.record_keys
         if not 0 <= coordinator < len(keys):
             return False
         in_use = self.directory.keys_in_use(coordinator, time.time())
         own = in_use if interval == END_OF_TIME else keys[coordinator]
-        return any(
-            _signed_by_any(own, interval, SIGNATURE_CONTEXT + label + data, signature)
-            for label in self.directory.labels(NO_INTERVAL if any_place else interval)
-        )
+        return _signed_by_any(own, interval, SIGNATURE_CONTEXT + self.directory.label + data, signature)
 
     def verify_auditor(self, interval: int, data: bytes, signature: bytes) -> bool:
         keys = self.directory.auditor.record_keys
@@ -243,16 +231,6 @@ class FileMembership:
             case (credential, key) if not self.directory.has_revoked(credential):
                 return _signed_by(key.public_bytes_raw(), SIGNATURE_CONTEXT + data, signature)
         return False
-
-    def verify_coordinator(self, coordinator: int, certificate: bytes, data: bytes, signature: bytes) -> bool:
-        if (vouched := self.identity.vouched_for(certificate, Peer("coordinator", coordinator))) is None:
-            return False
-        credential, key = vouched[0], vouched[1].public_bytes_raw()
-        is_revoked = self.directory.has_revoked(credential) or key in self.revoked_keys
-        if is_revoked or credential.expires_at < time.time():
-            return False
-        labels = self.directory.labels(NO_INTERVAL)
-        return any(_signed_by(key, SIGNATURE_CONTEXT + label + data, signature) for label in labels)
 
     def refresh(self) -> None:
         """Pick up a directory or a certificate that has been put in place since the last call."""

@@ -272,9 +272,7 @@ def _some(frame: m.Shares, chosen: Flags) -> m.Shares:
 
 def reaching(commit: m.Commit, interval: int) -> list[Record]:
     """Its last record, unless it is a late copy of an earlier commit."""
-    return [
-        record for signed in commit.records[-1:] if (record := parse_record(signed.body)).interval >= interval
-    ]
+    return [record for body in commit.records[-1:] if (record := parse_record(body)).interval >= interval]
 
 
 class _Meter(Relay):

@@ -9,9 +9,9 @@ import msgspec
 import numpy as np
 
 from hushgrid.market.units import Flags
-from hushgrid.protocol.auditor.log import Begun, Countersigned, Entry, IntervalLog, SetFixed
+from hushgrid.protocol.auditor.log import Begun, Countersigned, Entry, IntervalLog, SetFixed, Stale
 from hushgrid.protocol.auditor.rules import MAX_BLURRED, MAX_EXACT, MAX_OPENINGS
-from hushgrid.protocol.record import parse_record, unpack_flags
+from hushgrid.protocol.record import unpack_flags
 from hushgrid_testbed.check.cover import lacks_cover
 from hushgrid_testbed.check.envelopes import Envelopes
 from hushgrid_testbed.check.evidence import Acts, Fault, Terms
@@ -101,11 +101,10 @@ def _audit_history(cluster: Cluster) -> Iterator[str]:
 
 
 def _countersignatures(cluster: Cluster) -> Iterator[str]:
-    entries = (entry for entry in cluster.audit_log.confirmed if isinstance(entry, Countersigned))
-    countersigned = {parse_record(entry.record).countersigned_part for entry in entries}
+    logged = {each.record for each in cluster.audit_log.confirmed if isinstance(each, Countersigned | Stale)}
     for record in cluster.ledger.confirmed:
-        if record.status == "fresh" and record.countersigned_part not in countersigned:
-            yield f"interval {record.interval}: a fresh record is not one that the auditor logged"
+        if record.body not in logged:
+            yield f"interval {record.interval}: the record is not one that the auditor logged"
 
 
 def _ledger_history(cluster: Cluster) -> Iterator[str]:

@@ -15,22 +15,18 @@ import numpy as np
 from hushgrid.consensus.recovery import Fact, Recovery
 from hushgrid.protocol.coordinator.jobs import Work
 from hushgrid.protocol.coordinator.leader import Leader
-from hushgrid.protocol.coordinator.resources import StartOver
 from hushgrid.protocol.messages import Deliver
 from hushgrid.protocol.record import Record
-from hushgrid.protocol.signing import sign_record
 from hushgrid.services.host.store import Store
 
 
-def _sign_before_commit() -> AbstractContextManager[object]:
+def _deliver_before_appending() -> AbstractContextManager[object]:
     append = Leader._append
 
-    def hasty(leader: Leader, record: Callable[[], Record], needs_a_claim: bool = False) -> Work[Record]:
-        chosen = record()
-        signed = [sign_record(chosen, leader._resources.number, leader._resources.membership)]
+    def hasty(leader: Leader, record: Record) -> Work[None]:
         for cell in leader._resources.concentrator.cells.values():
-            cell.delivery.broadcast(Deliver(signed, newest=True, greeted=2**62))
-        return append(leader, lambda: chosen, needs_a_claim)
+            cell.delivery.broadcast(Deliver([record.body], newest=True, greeted=2**62))
+        return append(leader, record)
 
     return patch.object(Leader, "_append", hasty)
 
@@ -54,21 +50,6 @@ def _answer_before_saving() -> AbstractContextManager[object]:
     return patch.multiple(Store, note=put_off, follow=saving_first(Store.follow))
 
 
-def _ignore_the_fencing() -> AbstractContextManager[object]:
-    """A leader whose append the ledger has refused carries on as if it had been accepted."""
-    append = Leader._append
-
-    def deaf(leader: Leader, record: Callable[[], Record], needs_a_claim: bool = False) -> Work[Record]:
-        chosen = record()
-        try:
-            return (yield from append(leader, record, needs_a_claim))
-        except StartOver:
-            leader._cells.head = chosen
-            return chosen
-
-    return patch.object(Leader, "_append", deaf)
-
-
 def without_facts(*dropped: Fact) -> AbstractContextManager[object]:
     add_up = Recovery._sum
     return patch.object(
@@ -90,8 +71,7 @@ def without_certificate() -> Iterator[None]:
 
 
 BUGS: dict[str, Callable[[], AbstractContextManager[object]]] = {
-    "sign-before-commit": _sign_before_commit,
+    "deliver-before-appending": _deliver_before_appending,
     "answer-before-saving": _answer_before_saving,
-    "ignore-the-fencing": _ignore_the_fencing,
     "drop-a-correction": lambda: without_facts(Fact.OPEN_SENT),
 }

@@ -1,7 +1,7 @@
 """The auditor's log on any store, which hands back only what was written.
 
 A page holds all the entries of an interval, and is rewritten by each append. The head says when the log was
-created, vouches for the newest page, and holds the newest claim. Both start with their own checksum.
+created, vouches for the newest page, and holds the chain's end. Both start with their own checksum.
 
 The rules read only the newest page. If that or the head is damaged, or a write meets damage, a new log is
 begun. That is as safe as a wiped disk: the interval in progress loses its token, and its seals stay shut.
@@ -16,9 +16,8 @@ import msgspec
 
 from hushgrid.ledger.audit.store import Fetch, Page, Store, kept_intervals
 from hushgrid.market.timetable import Timetable
-from hushgrid.protocol.auditor.log import Entry, IntervalLog, Newest
+from hushgrid.protocol.auditor.log import ChainEnd, Entry, IntervalLog, Newest
 from hushgrid.protocol.ledger import Conflict, Damaged, NeedsUpgrade, Unavailable
-from hushgrid.protocol.messages import Claim
 
 log = logging.getLogger(__name__)
 
@@ -32,7 +31,7 @@ class _Head(msgspec.Struct, frozen=True):
     created_at: float = 0.0
     interval: int | None = None
     page_checksum: bytes = b""
-    claim: Claim | None = None
+    end: ChainEnd = ChainEnd()
 
 
 class _State(NamedTuple):
@@ -112,19 +111,13 @@ class StoredAuditLog(AuditReader):
             _check_chain(audit, self._timetable)
         return self._known.newest
 
-    def append(self, after: Newest, entries: list[Entry]) -> None:
-        before = self._head_of(after)
-        interval = entries[0].interval
-        earlier = after.log.entries if after.log and after.log.interval == interval else ()
-        extended = IntervalLog((*earlier, *entries))
-        page = Page(interval, _with_checksum(extended.entries))
-        head = _with_checksum(_Head(after.created_at, interval, page.data[:_CHECKSUM_BYTES], after.claim))
-        self._replace(before, _State(head, Newest(after.created_at, extended, after.claim)), page)
-
-    def grant(self, after: Newest, claim: Claim) -> None:
-        before = self._head_of(after)
-        head = msgspec.structs.replace(_checked(before, _Head, "the log's head"), claim=claim)
-        self._replace(before, _State(_with_checksum(head), Newest(after.created_at, after.log, claim)))
+    def append(self, after: Newest, entries: list[Entry], end: ChainEnd | None = None) -> None:
+        before, newest, page = self._head_of(after), after.extended(entries, end or after.end), None
+        head = msgspec.structs.replace(_checked(before, _Head, "the log's head"), end=newest.end)
+        if entries and newest.log:
+            page = Page(newest.log.interval, _with_checksum(newest.log.entries))
+            head = _Head(head.created_at, page.interval, page.data[:_CHECKSUM_BYTES], newest.end)
+        self._replace(before, _State(_with_checksum(head), newest), page)
 
     def _head_of(self, after: Newest) -> bytes:
         if self._known is None or self._known.newest != after:
@@ -134,7 +127,7 @@ class StoredAuditLog(AuditReader):
             raise Conflict(_CHANGED)
         return self._known.head
 
-    def _replace(self, before: bytes, state: _State, page: Page | None = None) -> None:
+    def _replace(self, before: bytes, state: _State, page: Page | None) -> None:
         if not self._swap(before, state.head, page):
             raise Conflict(_CHANGED)
         self._known = state
@@ -193,11 +186,11 @@ def _read_state(head: bytes, fetch: Fetch) -> _State | None:
         return None
     parsed = _checked(head, _Head, "the log's head")
     if parsed.interval is None:
-        return _State(head, Newest(parsed.created_at, None, parsed.claim))
+        return _State(head, Newest(parsed.created_at, None, parsed.end))
     pages = fetch(parsed.interval, 1)
     if not pages or not pages[0].data.startswith(parsed.page_checksum):
         raise Damaged(f"the page of interval {parsed.interval} is not the last that was written")
-    return _State(head, Newest(parsed.created_at, _parse(pages[0]), parsed.claim))
+    return _State(head, Newest(parsed.created_at, _parse(pages[0]), parsed.end))
 
 
 def _has_forgotten(now: Newest, before: Newest) -> bool:

@@ -1,9 +1,8 @@
-"""What an auditor asks of its log's store. Either may fail as `Unavailable`."""
+"""What an auditor asks of its log's store. Any may fail as `Unavailable`."""
 
 from dataclasses import dataclass
 
-from hushgrid.protocol.auditor.log import Entry, Newest
-from hushgrid.protocol.messages import Claim
+from hushgrid.protocol.auditor.log import ChainEnd, Entry, IntervalLog, Newest
 from hushgrid.protocol.step import Job
 
 
@@ -18,11 +17,10 @@ class AppendToLog(Job[None]):
 
     after: Newest
     entries: list[Entry]
+    end: ChainEnd
 
 
 @dataclass(eq=False)
-class GrantClaim(Job[None]):
-    """Fails likewise."""
-
-    after: Newest
-    claim: Claim
+class ReadPages(Job[list[IntervalLog]]):
+    first: int
+    limit: int

@@ -1,7 +1,8 @@
 """What one replica has seen of the log, so that it can tell if the log is put back to a copy.
 
-A copy from the middle of an interval has that interval's token, but not all that was opened. So the replica
-keeps a note where no backup reaches. The note outlasts the process, but not the machine's next boot.
+A copy from the middle of an interval has that interval's token, but not all that was opened, and any copy may
+lack records. So the replica keeps a note where no backup reaches. The note outlasts the process, but not the
+machine's next boot.
 """
 
 import hashlib
@@ -9,13 +10,16 @@ from collections.abc import Callable
 
 import msgspec
 
-from hushgrid.protocol.auditor.log import Countersigned, IntervalLog
+from hushgrid.protocol.auditor.log import ChainEnd, Countersigned, IntervalLog, Newest
+from hushgrid.protocol.record import header_of
 from hushgrid.protocol.step import Senses
 
 Seen = dict[bytes, tuple[int, int, bytes]]
-"""By an interval's token: its number, how many entries its log had, and their digest."""
+"""By an interval's token: its number, how many entries its log had, and their digest.
+Under `_END`: the chain's next interval, the term, and the newest record."""
 
 _INTERVALS_KEPT = 16
+_END = b"end"
 
 
 class Recall:
@@ -42,10 +46,31 @@ class Recall:
             return False  # it began before the note did
         if not noted or noted[1] < entries:
             oldest = log.interval - _INTERVALS_KEPT  # not by count, or other tokens could push this one out
-            recent = {each: mark for each, mark in self._seen.items() if mark[0] > oldest}
+            recent = {each: mark for each, mark in self._seen.items() if mark[0] > oldest or each == _END}
             self._seen = recent | {token: _mark(log, entries)}
             self._keep(self._seen)
         return True
+
+    @property
+    def record(self) -> bytes | None:
+        """The newest that this replica has seen. It is whole if the log had it so, and else only a header."""
+        return self._seen[_END][2] or None if _END in self._seen else None
+
+    def lost_end(self, end: ChainEnd) -> ChainEnd | None:
+        """Returns the end that it remembers, unless it can vouch that the log's is no older."""
+        if _END not in self._seen:
+            return ChainEnd()
+        next_interval, term, record = self._seen[_END]
+        is_older = end.next_interval < next_interval or end.term < term
+        return ChainEnd(term, head=header_of(record) or None) if is_older else None
+
+    def note_end(self, newest: Newest) -> None:
+        end = newest.end
+        if self._seen.get(_END, ())[:2] != (end.next_interval, end.term):
+            bodies = newest.log and newest.log.committed, self.record
+            record = next((body for body in bodies if body and header_of(body) == end.head), end.head)
+            self._seen[_END] = end.next_interval, end.term, record or b""
+            self._keep(self._seen)
 
 
 def _mark(log: IntervalLog, entries: int) -> tuple[int, int, bytes]:

@@ -1,4 +1,4 @@
-"""All that the auditor allows. Everything else about it is plumbing.
+"""All that the auditor opens. These rules and those of `commit` are the whole of it; the rest is plumbing.
 
 Each agent's input carries a *seal*, so the operator's totals mean nothing until the auditor *opens* them: it
 gives the sum of the seals of one set of agents, on one column. Two exact totals over almost the same homes
@@ -9,10 +9,10 @@ would show the difference. These rules keep that from happening.
    prices, so is each generator.
 3. Passes may be opened *blurred*, 13 times an interval at most. Both kinds together come to 24 at most.
 4. A blur follows from the auditor's own secret, the pass, the set and the column. Asking again gains nothing.
-5. One record an interval is countersigned. It names the exact set, and nothing is opened after it.
+5. A fresh record names the exact set. Nothing is opened after an interval's record.
 6. One outlook an hour is signed, an hour before it applies. No pass may name one older than the last three.
 
-The auditor also serves each interval only between its gate and its deadline, by its own clock.
+The auditor also opens each interval only between its gate and its deadline, by its own clock.
 
 Each function here gives the entries that must be in the log before the answer is sent, or raises `Refused`.
 A request that has been granted before needs none, and is answered as it was then.
@@ -42,7 +42,7 @@ from hushgrid.protocol.auditor.log import (
     Opened,
     SetFixed,
 )
-from hushgrid.protocol.messages import OVERRIDES_KEPT, Announce, AskToWrite, AuditRefusalReason, Claim
+from hushgrid.protocol.messages import Announce, AuditRefusalReason
 from hushgrid.protocol.record import Record, unpack_flags
 
 MAX_OPENINGS = 24
@@ -217,7 +217,7 @@ def blur(secret: bytes, fleet: Fleet, announce: Announce, participants: Flags, c
 
 
 def check_not_countersigned(log: IntervalLog) -> None:
-    if log.record is not None:
+    if log.committed is not None:
         raise Refused("countersigned")
 
 
@@ -238,23 +238,6 @@ def check_record(log: IntervalLog, record: Record) -> None:
     hair = price_tolerance(0.0)  # the grid's ends lie just outside the floor and the cap
     if record.price is None or not ends[0] - hair <= record.price <= ends[1] + hair:
         raise Refused("prices_not_opened")  # homes that were left out can't check it
-
-
-def claim_to_keep(held: Claim | None, request: AskToWrite, log: IntervalLog | None) -> Claim:
-    """One leader at a time may write an interval, even after its deadline: see `coordinator.claims`."""
-    claim = replace(request.claim, overridden_in=max(request.claim.interval, log.interval if log else 0))
-    if held is None:
-        return claim
-    if claim.overrides.items() <= held.overrides.items():
-        claim = replace(claim, overridden_in=held.overridden_in)
-    if held.term == claim.term:
-        is_granted = held.attempt < claim.attempt
-    else:
-        is_granted = held.interval < claim.interval or held.name == request.replaces
-    given_up_from = min([claim.interval, *claim.overrides])  # only the claim can speak of its own interval
-    overrides = {first: held.overrides[first] for first in held.overrides if first < given_up_from}
-    newest = sorted((overrides | claim.overrides).items())[-OVERRIDES_KEPT:]
-    return replace(claim, overrides=dict(newest)) if is_granted else held
 
 
 def next_outlook(log: IntervalLog, day_ahead: DayAhead) -> SignedOutlook | None:

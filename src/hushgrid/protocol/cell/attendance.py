@@ -66,14 +66,14 @@ class Attendance:
         """For how long an answer has been due, with not a word from any host."""
         return max(0.0, self._context.now() - max(self._unheard_since, self._woke_at))
 
-    def summon_all(self, records_from: int) -> None:
+    def summon_all(self, next_interval: int) -> None:
         self.summoned_all_at = self._newcomer_at = self._context.now()
         self._answered.clear()
-        self.summon(sorted(self.connected), records_from)
+        self.summon(sorted(self.connected), next_interval)
 
-    def summon(self, hosts: list[int], records_from: int) -> None:
+    def summon(self, hosts: list[int], next_interval: int) -> None:
         spell = None if self._orders.is_serving else self._orders.spell
-        message = m.Summon(records_from, self._context.nonce(), spell, self._orders.wants_last_claim)
+        message = m.Summon(next_interval, self._context.nonce(), spell)
         self._unanswered |= {host: _Summons(message, self._context.now(), Resend()) for host in hosts}
         self._send(hosts)
 

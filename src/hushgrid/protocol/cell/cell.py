@@ -5,6 +5,7 @@ Here hosts have their numbers in the whole fleet. The roster and the pass use th
 
 import logging
 import math
+import random
 from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
@@ -123,7 +124,7 @@ class Cell:
         return m.CellState(
             has_heard_enough=self._has_heard_enough,
             witnesses=None if orders.is_serving else self._lost_records.witnesses(self._fleets[-1]),
-            lost_records=self._lost_records.from_interval(orders.next_interval),
+            heads=self._lost_records.heads(orders.next_interval),
             clock_offset_s=self.delivery.clock_offset_s(),
             wants_records_from=self.delivery.wants_records_from() if orders.is_serving else None,
             has_other_directory=self._lacks_directory
@@ -224,7 +225,7 @@ class Cell:
         """Keep hosts up to date, whatever else is going on."""
         self._attendance.summon_again()
         orders, period_s = self.delivery.orders, self._settings.period_s
-        self.delivery.spread_directory()  # at once, since it may end the records that a host holds
+        self.delivery.spread_directory()
         if not orders.is_serving:
             return
         self.delivery.tell_the_time()
@@ -286,17 +287,12 @@ class Cell:
             case m.SumWithout():
                 return self._sum_without(request)
             case m.TraceChain():
-                hosts = self._lost_records.hosts_with_records() & self._attendance.connected
-                first = self.delivery.orders.next_interval
-                self._trace = Trace(self._context, self._membership, hosts, request, first)
-                return partial(self._traced, self._trace)
+                draw = random.Random(self._context.nonce())
+                hosts = self._lost_records.to_ask_for_records(self._attendance.connected, draw)
+                self._trace = Trace(self._context, hosts, request, self.delivery.orders.next_interval)
+                return self._trace.reply
             case m.Deliver():
                 return partial(self._deliver, self._broadcast(request))
-
-    def _traced(self, trace: Trace) -> m.Traced | None:
-        if reply := trace.reply():
-            self._lost_records.note_traced(reply.headers)
-        return reply
 
     def _await_hosts(self, waiting: Waiting, inherited: bool) -> m.Begun | None:
         if self._is_settling() or not waiting.is_over():

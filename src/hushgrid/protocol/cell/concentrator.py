@@ -6,7 +6,6 @@ It keeps nothing that matters: its cells' hosts and the next orders tell it all 
 import itertools
 import math
 from collections import defaultdict
-from collections.abc import Iterable
 from functools import lru_cache
 
 from hushgrid.fleet.fleet import Fleet
@@ -18,7 +17,6 @@ from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.attendance import Attendance
 from hushgrid.protocol.cell.cell import Cell, HostMessage
 from hushgrid.protocol.cell.cell_summing import Graphs
-from hushgrid.protocol.cell.poll import Poll
 from hushgrid.protocol.clocks import SleepCheck
 from hushgrid.protocol.step import Connected, Context, Disconnected, Event, Received, Senses, Step, Tick
 from hushgrid.protocol.world import Membership
@@ -46,19 +44,14 @@ class Concentrator:
         self._moves: dict[int, int] = {}
         """From the last orders, for the next leader."""
         self._greetings = itertools.count(1)
-        self._polls: dict[Peer | None, tuple[int, dict[int, Poll]]] = {}
-        """By the coordinator that asks, or None for this node's own: its newest nonce, and each cell's."""
 
     def serve(self, cells: list[int]) -> None:
         for cell in {*cells} - {*self.served}:
             self._attendance[cell].listening_since = self._context.now()
         self.served = cells
 
-    def obey(self, orders: m.Orders, others_cells: Iterable[int] = ()) -> None:
-        """A cell that this node's directory lacks must wait for that.
-
-        It keeps its links in `others_cells`, which another leader has just given it, so both can poll them.
-        """
+    def obey(self, orders: m.Orders) -> None:
+        """A cell that this node's directory lacks must wait for that."""
         self.follow_directory()
         if self._orders is None or orders.spell != self._orders.spell:
             self.cells = {}
@@ -67,16 +60,15 @@ class Concentrator:
         self._orders = orders
         self._moves = orders.moves
         self._is_behind = orders.uptime_s > self._context.now() + timeouts.READING_LAG_S
-        self.serve(sorted({*orders.cells, *others_cells} & {*self._fleet.cells}))
+        self.serve(sorted({*orders.cells} & {*self._fleet.cells}))
         ordered = [cell for cell in orders.cells if cell in self.served]
         self.cells = {cell: self.cells.get(cell) or self._new_cell(cell, orders) for cell in ordered}
         for cell in self.cells.values():
             cell.obey(orders)
 
-    def has_outlived(self, orders: m.Orders) -> bool:
-        """They are another leader's, and were long on their way. To obey them would end a pass."""
-        is_late = orders.uptime_s < self._context.now() - timeouts.ORDERS_STAND_S
-        return is_late and self._orders is not None and orders.spell != self._orders.spell
+    def is_superseded(self, orders: m.Orders) -> bool:
+        """Whether it is obeying the leader of a later term."""
+        return self._orders is not None and orders.term < self._orders.term
 
     def ask_the_time(self, peers: list[Peer]) -> None:
         """If a cell needs it, to answer a host whose clock has jumped."""
@@ -92,24 +84,6 @@ class Concentrator:
 
     def stand_down(self) -> None:
         self.cells, self._orders = {}, None
-
-    def poll(self, asker: Peer | None, poll: m.PollHosts) -> None:
-        """The leader repeats it for as long as it waits."""
-        if asker not in self._polls or self._polls[asker][0] != poll.nonce:
-            self._polls[asker] = poll.nonce, {}
-        _, polls = self._polls[asker]
-        for cell in self.served:
-            if cell not in polls:
-                polls[cell] = Poll(self._context, self._membership, cell, poll.request)
-                self._attendance[cell].expect_an_answer()
-            forked = self.cells[cell].delivery.forked if cell in self.cells else set()
-            polls[cell].ask(self._attendance[cell].connected - forked)
-        if asker:
-            self._context.send([asker], self.polled(asker))
-
-    def polled(self, asker: Peer | None) -> m.Polled:
-        nonce, polls = self._polls[asker]
-        return m.Polled(nonce, {cell: poll.votes() for cell, poll in polls.items()})
 
     def tick(self) -> bool:
         """Returns whether a cell has just got a reply."""
@@ -151,10 +125,6 @@ class Concentrator:
         elif isinstance(event, Disconnected):
             self.connected.discard(host)
             self._leave(host, number)
-        elif isinstance(event.message, m.Grant):
-            for asker, (_, polls) in self._polls.items():
-                if number in polls and polls[number].hear(host, event.message) and asker:
-                    self._context.send([asker], self.polled(asker))
         elif not isinstance(event.message, HostMessage):
             raise Rejected("unexpected_message")
         elif cell:
@@ -204,7 +174,7 @@ class Concentrator:
 
 
 class ConcentratorMachine:
-    """As a process of its own. It obeys whichever coordinator has last given orders, if they are recent."""
+    """As a process of its own. Of the orders that are recent, it obeys those of the highest term."""
 
     def __init__(self, senses: Senses, membership: Membership) -> None:
         self._context = Context(senses)
@@ -214,8 +184,6 @@ class ConcentratorMachine:
         self._offset_s = -math.inf
         """Of the market's time, by the last orders that it obeyed."""
         self._leader: Peer | None = None
-        self._cells_given: dict[Peer, tuple[float, list[int]]] = {}
-        """By each coordinator's last orders, and when they came."""
         self._ordered_at = self._reported_at = self._directory_at = -math.inf
 
     def step(self, event: Event) -> Step:
@@ -234,8 +202,6 @@ class ConcentratorMachine:
                     pass  # orders are sent again
                 case Received(Peer("coordinator") as peer, m.Orders() as orders):
                     self._obey(peer, orders)
-                case Received(Peer("coordinator") as peer, m.PollHosts() as poll):
-                    self.concentrator.poll(peer, poll)
                 case Received(Peer("coordinator") as peer, m.Ping() as ping):
                     self._context.send([peer], ping)
                 case Received(_, m.NewDirectory()):  # the membership has it already
@@ -252,9 +218,8 @@ class ConcentratorMachine:
         return self._context.end_step()
 
     def _obey(self, leader: Peer, orders: m.Orders) -> None:
-        if orders.life is not None and self.concentrator.has_outlived(orders):
-            # If their sender still leads, it has misread this node's clock, and this puts that right.
-            return self._context.send([leader], self.concentrator.states(with_health=False))
+        if self.concentrator.is_superseded(orders):
+            return
         now = self._context.now()
         self._leader, self._ordered_at = leader, now
         if orders.life != self.concentrator.life:
@@ -266,9 +231,7 @@ class ConcentratorMachine:
             self._directory_at = now
             self._context.send([leader], m.NewDirectory(self._membership.signed))
         self._offset_s = orders.offset_s
-        self._cells_given[leader] = now, orders.cells
-        recent = (cells for at, cells in self._cells_given.values() if now - at <= timeouts.ORDERS_STAND_S)
-        self.concentrator.obey(orders, itertools.chain(*recent))
+        self.concentrator.obey(orders)
         self.concentrator.draw_graphs()
 
     def _tick(self) -> None:

@@ -12,7 +12,6 @@ import math
 from dataclasses import dataclass, field
 
 import numpy as np
-from msgspec.structs import replace
 
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.names import Peer
@@ -28,7 +27,7 @@ from hushgrid.protocol.step import Context
 from hushgrid.protocol.wait import Wait
 from hushgrid.protocol.world import Membership
 
-BATCH = 64
+BATCH = m.RECORDS_AT_ONCE
 _KEEPERS = 3
 _SHARE_WORTH_COPIES = 0.1
 _HISTORY_FOR_AN_EMPTY_HOST = 288
@@ -376,12 +375,10 @@ class Delivery:
         standing.told = max(standing.told, records.last + 1)
         standing.records_again.sent(self._context.now())
 
-    def _send_commit(
-        self, host: int, signed: list[m.SignedRecord], newest: bool, after_damage: bool = False
-    ) -> None:
+    def _send_commit(self, host: int, bodies: list[bytes], newest: bool, after_damage: bool = False) -> None:
         standing = self.hosts[host]
         commit = m.Commit(
-            signed,
+            bodies,
             newest,
             standing.said.life,
             self.time(),
@@ -398,14 +395,14 @@ class _Records:
     But a few in each cell get them whole, so that the ledger can be healed without cell 0.
     """
 
-    def __init__(self, signed: list[m.SignedRecord], fleet: Fleet, cell: Fleet) -> None:
+    def __init__(self, bodies: list[bytes], fleet: Fleet, cell: Fleet) -> None:
         self._fleet = fleet
         self._keepers = {cell.host_numbers[host] for host in np.flatnonzero(cell.host_sizes)[:_KEEPERS]}
-        self.parsed: list[Record] = [parse_record(each.body) for each in signed]
+        self.parsed: list[Record] = [parse_record(body) for body in bodies]
         self.first, self.last = self.parsed[0].interval, self.parsed[-1].interval
-        self._by_leaf: dict[int | None, list[m.SignedRecord]] = {None: signed}
+        self._by_leaf: dict[int | None, list[bytes]] = {None: bodies}
 
-    def for_host(self, host: int) -> list[m.SignedRecord]:
+    def for_host(self, host: int) -> list[bytes]:
         gets_excerpts = self._fleet.cell_of(host) and host not in self._keepers
         agents = self._fleet.agents_of(host).tolist() if gets_excerpts else []
         leaves = {agent // LEAF_AGENTS for agent in agents}
@@ -413,7 +410,6 @@ class _Records:
         if leaf not in self._by_leaf:
             assert leaf is not None
             self._by_leaf[leaf] = [
-                replace(signed, body=record.excerpt_for(leaf).body) if record.lists_root else signed
-                for signed, record in zip(self._by_leaf[None], self.parsed, strict=True)
+                (record.excerpt_for(leaf) if record.lists_root else record).body for record in self.parsed
             ]
         return self._by_leaf[leaf]

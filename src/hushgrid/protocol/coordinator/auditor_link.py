@@ -1,9 +1,10 @@
 """A coordinator's link to the auditor: one request at a time, repeated until some replica answers it.
 
-It goes to the replica that last answered, and then to all of them. Repeating is safe, because the auditor
-answers a repeated request the same way.
+It goes to the replica that last answered, and then to all of them. One about a term goes to all at once, so
+that none takes the leader to be silent. Repeating is safe: the auditor answers a repeat the same way.
 """
 
+import math
 from typing import TypeVar
 
 from hushgrid.consensus.proof import provers
@@ -14,7 +15,7 @@ from hushgrid.protocol.coordinator.health import AuditorHealth
 from hushgrid.protocol.coordinator.jobs import Work, until
 from hushgrid.protocol.record import BadRecord, parse_record
 from hushgrid.protocol.resend import Resend
-from hushgrid.protocol.signing import is_countersigned
+from hushgrid.protocol.signing import is_genuine
 from hushgrid.protocol.step import Context
 from hushgrid.protocol.world import Membership
 from hushgrid.system.errors import Rejected
@@ -25,6 +26,8 @@ _MAY_PASS: tuple[m.AuditRefusalReason, ...] = (
     "outside_its_time", "log_unavailable", "other_directory", "miscounted",
 )  # fmt: skip
 """Another replica may answer otherwise, or this one a moment later."""
+ENDS_THE_TERM: tuple[m.AuditRefusalReason, ...] = ("not_leading", "out_of_turn")
+"""The auditor serves another leader, or has a record that this one lacks."""
 _ADVICE: dict[m.AuditRefusalReason, str] = {
     "outside_its_time": "its clock or its timetable disagrees with this coordinator's",
     "log_unavailable": "it can't use its log; check its disk, or its etcd",
@@ -62,6 +65,8 @@ class AuditorLink:
         """Of the latest request, unless it has since been granted."""
         self._unanswered = False
         """A request has long been, and none has been answered since."""
+        self._outage: tuple[float, float, str | None] = math.inf, math.inf, None
+        """When that last began and ended, and the `stale_reason` meanwhile."""
 
     @property
     def waiting(self) -> bool:
@@ -80,6 +85,11 @@ class AuditorLink:
             return None
         return "auditor_refused" if self._refusal and self.replicas else "no_auditor"
 
+    def stale_reason_at(self, at: float) -> str | None:
+        """Likewise, for an interval that ran out at that time."""
+        began_at, ended_at, reason = self._outage
+        return reason if began_at <= at <= ended_at else None
+
     @property
     def has_other_directory(self) -> bool:
         return self.waiting and self._refusal == "other_directory"
@@ -88,8 +98,8 @@ class AuditorLink:
         problem = None
         if not self.replicas:
             problem = "no auditor is connected"
-        elif self._refusal == "false_receipt":
-            pass  # that is a host's doing, and its cell names it
+        elif self._refusal in ("false_receipt", *ENDS_THE_TERM):
+            pass  # that is not the auditor's doing
         elif self._refusal and (self._unanswered or self._refusal not in _MAY_PASS):
             problem = f"the auditor refuses: {_ADVICE.get(self._refusal, self._refusal.replace('_', ' '))}"
         elif self._unanswered:
@@ -103,7 +113,8 @@ class AuditorLink:
         self._reply = self._refusal = None
         self._asked_at = self._context.now()
         self._again = Resend()
-        self._send({self._preferred} & self.replicas or self.replicas)
+        preferred = set() if isinstance(request, m.AskTerm) else {self._preferred}
+        self._send(preferred & self.replicas or self.replicas)
 
     def take(self, kind: type[Reply]) -> Reply:
         """Once it is no longer `waiting`. Raises `Refused`."""
@@ -128,7 +139,10 @@ class AuditorLink:
     def tick(self) -> None:
         if self._request is None:
             return
+        began_at = self._outage[0] if self._unanswered else self._asked_at
         self._unanswered |= self._waited_s() > timeouts.AUDITOR_ANSWERS_WITHIN_S
+        if self._unanswered:
+            self._outage = began_at, self._context.now(), self.stale_reason
         if self._context.now() >= self._again.due_at:
             self._send(self.replicas)
 
@@ -174,9 +188,9 @@ class AuditorLink:
         """Devices would hold on a record whose countersignature they can't verify."""
         if not isinstance(reply, m.AUDIT_REPLIES[type(request)]):
             raise Rejected("unexpected_message")
-        if isinstance(reply, m.AuditStanding | m.Countersignature) and reply.record is not None:
+        if isinstance(reply, m.Countersignature):
             try:
-                genuine = is_countersigned(parse_record(reply.record), self._membership)
+                genuine = is_genuine(parse_record(reply.record), self._membership)
             except BadRecord:
                 genuine = False
             if not genuine:

@@ -18,7 +18,7 @@ from hushgrid.market.units import balance_tolerance_kw
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.contradiction import contradiction
-from hushgrid.protocol.coordinator.auditor_link import Refused
+from hushgrid.protocol.coordinator.auditor_link import ENDS_THE_TERM, Refused
 from hushgrid.protocol.coordinator.cells import Cells
 from hushgrid.protocol.coordinator.jobs import Post, ReadSealedTotals, Work, until
 from hushgrid.protocol.coordinator.resources import Resources, StartOver
@@ -33,7 +33,7 @@ log = logging.getLogger(__name__)
 
 _TRIES_TO_SAVE = 3
 _ANOTHER_LEADERS_DOING: tuple[m.AuditRefusalReason, ...] = (
-    "second_ladder", "second_set", "set_grew", "second_exact_pass", "too_many_openings", "countersigned",
+    "second_ladder", "second_set", "set_grew", "second_exact_pass", "too_many_openings",
 )  # fmt: skip
 
 
@@ -44,7 +44,12 @@ class Clearing:
     """Each is there from the phase that makes it."""
 
     def __init__(
-        self, resources: Resources, cells: Cells, gate: Gate, record_of: Callable[[Verdict], Record]
+        self,
+        resources: Resources,
+        cells: Cells,
+        gate: Gate,
+        term: int,
+        record_of: Callable[[Verdict], Record],
     ) -> None:
         self.phase = Phases(CLEARING_MOVES)
         self.gate = gate
@@ -53,6 +58,7 @@ class Clearing:
         self._resources = resources
         self._context = resources.context
         self._auditor = resources.auditor
+        self._term = term
         self._record_of = record_of
         self._search = _search_after(gate)
         if earlier := resources.searches.get(gate.interval):
@@ -78,7 +84,6 @@ class Clearing:
             self.verdict = Verdict(self._auditor.stale_reason or self.summing.reason)
             self._auditor.drop()
             return True
-        self._auditor.tick()
         next(self._work, None)
         return self.phase.now is ClearingPhase.DECIDED
 
@@ -101,8 +106,6 @@ class Clearing:
             return self._decide(Verdict("too_few_homes"))
         request = m.AskStanding(self._context.nonce(), self.gate.interval)
         self._standing = standing = yield from self._auditor.answer(request, m.AuditStanding)
-        if standing.record is not None:
-            return self._conclude(standing.record)
         was_begun = self._token is None and (self.gate.passes_before or standing.openings)
         self._token = self._token or standing.token
         if standing.token != self._token:
@@ -145,9 +148,7 @@ class Clearing:
         for _ in range(_TRIES_TO_SAVE):
             saving = self._context.save(Post("sealed_totals", self._sealed.to_bytes()))
             yield from until(lambda: saving.done and self._surely_leads())  # noqa: B023
-            self._resources.saved_passes.clear()
             if not saving.error and saving.result():
-                self._resources.saved_passes.add(self._sealed.announce.pass_id)
                 break
             self._resources.election.note_failure(is_needed=False)
         return ClearingPhase.OPENING
@@ -187,9 +188,9 @@ class Clearing:
             return self._decide(Verdict("no_certificate"))
         if not unsealing.is_balanced_enough(record):
             return self._decide(Verdict("no_certificate"))
-        request = unsealing.ask_to_countersign(self._context.nonce(), record, seals.each)
+        request = unsealing.ask_to_countersign(self._context.nonce(), record, self._term, seals.each)
         countersigned = yield from self._auditor.answer(request, m.Countersignature)
-        return self._conclude(countersigned.record)
+        return self._decide(Verdict(countersigned=parse_record(countersigned.record)))
 
     _WORK: ClassVar[dict[ClearingPhase, Callable[["Clearing"], Work[ClearingPhase]]]] = {
         ClearingPhase.CONSULTING: _consult,
@@ -226,6 +227,8 @@ class Clearing:
 
     def _refused(self, reason: m.AuditRefusalReason) -> ClearingPhase:
         log.warning("the auditor refused a request in interval %d: %s", self.gate.interval, reason)
+        if reason in ENDS_THE_TERM:
+            raise StartOver("the auditor has moved on")
         if reason in _ANOTHER_LEADERS_DOING and self.phase.after(ClearingPhase.SUMMING):
             return self._end_pass("overtaken")
         if reason == "false_receipt" and self.phase.now is ClearingPhase.OPENING:
@@ -236,12 +239,6 @@ class Clearing:
         if reason == "old_outlook":  # the ledger never got the newer ones, so this record brings them
             return self._decide(Verdict("auditor_refused", outlooks=self._standing.outlooks))
         return self._decide(Verdict("auditor_refused"))
-
-    def _conclude(self, countersigned: bytes) -> ClearingPhase:
-        """It follows another record than the ledger's only if the ledger has lost that one for good."""
-        record = parse_record(countersigned)
-        follows = record.follows(self.gate.previous)
-        return self._decide(Verdict(countersigned=record) if follows else Verdict("auditor_refused"))
 
     def _decide(self, verdict: Verdict) -> ClearingPhase:
         self.verdict = verdict

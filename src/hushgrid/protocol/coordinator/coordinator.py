@@ -1,8 +1,7 @@
 """A coordinator's state machine: it leads while the `election` says so, and otherwise keeps its links warm.
 
-Leading is for efficiency. Safety rests on the ledger's compare-and-swap: a leader that has been deposed and
-does not know it can disturb a pass, but can't commit, and so has nothing to sign. Against a leader on another
-store it rests on `claims`.
+Leading is for efficiency. Safety rests on the auditor, which signs one record for each interval: a leader
+that has been deposed and does not know it can disturb a pass, but can't commit.
 """
 
 import logging
@@ -15,7 +14,6 @@ from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.concentrator import Concentrator
 from hushgrid.protocol.clocks import SleepCheck
 from hushgrid.protocol.coordinator.auditor_link import AuditorLink
-from hushgrid.protocol.coordinator.claims import Overtaken
 from hushgrid.protocol.coordinator.election import Election
 from hushgrid.protocol.coordinator.health import Health, added_up
 from hushgrid.protocol.coordinator.jobs import Resign, Work, sleep
@@ -47,7 +45,7 @@ class CoordinatorMachine:
         self._membership = membership
         self.concentrator = Concentrator(context, membership)
         self._auditor = AuditorLink(context, membership)
-        self._auditor_for_claims = AuditorLink(context, membership)
+        self._auditor_for_terms = AuditorLink(context, membership)
         self._election = Election(context, number, membership)
         self._resources = Resources(
             context,
@@ -58,15 +56,13 @@ class CoordinatorMachine:
             self.concentrator,
             self._election,
             self._auditor,
-            self._auditor_for_claims,
+            self._auditor_for_terms,
             MarketTime(context, membership),
             SleepCheck(context, timeouts.clock_slack_s(timetable.period_s)),
             senses.now(),
             may_close_gate,
         )
         self.leader: Leader | None = None
-        self._overtaken: Overtaken | None = None
-        """If that ended its last term."""
         self._problem: str | None = None
         """With the ledger, or with this coordinator's key."""
         self._revoked_keys = membership.revoked_keys
@@ -90,7 +86,6 @@ class CoordinatorMachine:
             self._context.step.rejected = rejection
         except StartOver as reason:
             self._step_down(str(reason))
-            self._overtaken = reason if isinstance(reason, Overtaken) else None
         return self._context.end_step()
 
     def health(self) -> Health:
@@ -103,6 +98,7 @@ class CoordinatorMachine:
         hosts = [host for each in healths.values() for host in each.listed] if cells else self._own_hosts()
         guilty = (host.host for host in hosts if host.complaint in m.PROVEN)
         connected = self._election.connected["concentrator"]
+        of_clearing = self._auditor.health()
         return Health(
             coordinator=self._resources.number,
             leading=leader is not None,
@@ -114,7 +110,7 @@ class CoordinatorMachine:
             guilty=[a for h in guilty for a in self._membership.fleet.agents_of(h).tolist()][:_GUILTY_NAMED],
             idle_generators=leader.idle_generators(healths) if leader else [],
             price_checks=added_up([each.price_checks for each in healths.values()]),
-            auditor=self._auditor.health(),
+            auditor=of_clearing if of_clearing.problem or not leader else self._auditor_for_terms.health(),
             cells=[cells.health_of(cell, healths) for cell in cells.numbers] if cells else [],
             concentrators={each: each in connected for each in self._membership.concentrators},
         )
@@ -139,7 +135,7 @@ class CoordinatorMachine:
         elif role == "concentrator" and self.leader and self.leader.cells:
             self.leader.cells.note_new_connection(number)
         elif role == "auditor":
-            for link in (self._auditor, self._auditor_for_claims):
+            for link in (self._auditor, self._auditor_for_terms):
                 link.note_link(number, is_up=isinstance(event, Connected))
 
     def _receive(self, peer: Peer, message: m.Message) -> None:
@@ -153,9 +149,6 @@ class CoordinatorMachine:
             case "concentrator", m.CellStates():
                 if self.leader and self.leader.cells:
                     self.leader.cells.hear(peer.number, message)
-            case "concentrator", m.Polled():
-                if self.leader and self.leader.cells:
-                    self.leader.cells.hear_votes(peer.number, message)
             case "concentrator", m.AskTime():
                 if self.leader:
                     self.leader.tell_the_time(peer, message)
@@ -164,7 +157,7 @@ class CoordinatorMachine:
                     self.leader.hear_auditor(peer.number, message)
             case "auditor", _ if isinstance(message, m.AuditReply):
                 self._auditor.receive(peer.number, message)
-                self._auditor_for_claims.receive(peer.number, message)
+                self._auditor_for_terms.receive(peer.number, message)
             case _:
                 raise Rejected("unexpected_message")
 
@@ -173,7 +166,7 @@ class CoordinatorMachine:
         if problem := self._membership.key_problem:
             self._leave_the_lead_to_others(problem)
             return timeouts.LEADER_TICK_S
-        if self._auditor.is_overdue:
+        if self._auditor.is_overdue or self._auditor_for_terms.is_overdue:
             self._election.ping("auditor")
         next(self._campaigning)
         if self.leader:
@@ -237,12 +230,13 @@ class CoordinatorMachine:
             self._step_down(why_not_lead)
         elif self.leader is None:
             log.info("leading")
-            self.leader, self._overtaken = Leader(self._resources, self._overtaken), None
+            self.leader = Leader(self._resources)
 
     def _step_down(self, why: str) -> None:
         if self.leader:
             log.warning("no longer leading: %s", why)
             self.leader = None
             self._auditor.stand_down()
-            self._auditor_for_claims.drop()
+            self._auditor_for_terms.drop()
+            self._context.send(self._resources.time.auditors, m.EndTerm())
             self.concentrator.stand_down()

@@ -30,8 +30,8 @@ class Resources:
     """Its own."""
     election: Election
     auditor: AuditorLink
-    auditor_for_claims: AuditorLink
-    """So that a claim that is granted does not hide why the auditor has refused to clear."""
+    auditor_for_terms: AuditorLink
+    """So that renewing the term does not wait for a clearing's request, or hide why that was refused."""
     time: MarketTime
     sleep: SleepCheck
     started_at: float
@@ -41,7 +41,5 @@ class Resources:
     """By interval, of the newest alone. A term that starts it again need not look for the price again."""
     took_part: dict[int, bytes] = field(default_factory=dict)
     """By pass id, of the newest passes: their participants, packed. A record names only the absent."""
-    saved_passes: set[int] = field(default_factory=set)
-    """The id of the one whose sealed totals the store is known to hold, if any."""
     gossip_failed_in: set[int] = field(default_factory=set)
     """The last interval, if any, in which the ratio was too coarse for devices to work out the price."""

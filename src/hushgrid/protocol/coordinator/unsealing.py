@@ -138,14 +138,24 @@ class Unsealing:
             nonce, announce.interval, announce, self.sealed.participants, self._columns(bracket)
         )
 
-    def ask_to_countersign(self, nonce: int, record: Record, generator_seals: bytes) -> m.AskCountersignature:
+    def ask_to_countersign(
+        self, nonce: int, record: Record, term: int, generator_seals: bytes
+    ) -> m.AskCountersignature:
         asked, bracket = self.ask_for_generators(nonce), self.finding()
         assert isinstance(bracket, Bracket)
         seals = np.array([self._seals[column] for column in asked.columns], np.int64).tobytes()
         receipts, of_mass = self.sealed.receipts_for(bracket, self._fleet.agents)
         low, high = (self.sealed.at_probes[column] for column in asked.columns)
         return m.AskCountersignature(
-            nonce, asked.interval, record.body, asked, seals + generator_seals, receipts, of_mass, (low, high)
+            nonce,
+            asked.interval,
+            record.body,
+            term,
+            asked,
+            seals + generator_seals,
+            receipts,
+            of_mass,
+            (low, high),
         )
 
     def verdict(self, generator_seals: bytes = b"") -> Verdict:

@@ -54,13 +54,11 @@ class Verdict(NamedTuple):
     operator: AtGate | None = None
     """That the pass was opened with. An earlier leader's may differ from this one's."""
     countersigned: Record | None = None
-    """The record that has been made of the rest, by this leader or an earlier one."""
+    """The record that has been made of the rest, and committed."""
 
 
 def record_of(gate: Gate, verdict: Verdict, passes: int, rounds: int, not_acted: Flags, now: float) -> Record:
     """`not_acted` is by agent, about the previous record."""
-    if verdict.countersigned:
-        return replace(verdict.countersigned, committed_at=float(now))
     fleet, previous = gate.fleet, gate.previous
     operator = verdict.operator or gate.operator
     record = Record(

@@ -22,10 +22,10 @@ from hushgrid.protocol.device.chain import Chain
 from hushgrid.protocol.device.device_pass import DevicePass
 from hushgrid.protocol.device.early_frames import EarlyFrames
 from hushgrid.protocol.device.gates import Gates
-from hushgrid.protocol.device.jobs import Account, GiveAccount, Recover, Recovered, Retry, SaveGrant
+from hushgrid.protocol.device.jobs import Account, GiveAccount, Recovered, Retry
 from hushgrid.protocol.device.market_clock import MarketClock
 from hushgrid.protocol.device.price_checks import PriceChecks
-from hushgrid.protocol.signing import grant_statement, hello_statement, is_a_leaders, sign_as_host, summary_of
+from hushgrid.protocol.signing import hello_statement, sign_as_host, summary_of
 from hushgrid.protocol.step import Context, Disconnected, Done, Event, Received, Senses, Step, Tick
 from hushgrid.protocol.world import Membership
 from hushgrid.system.errors import Rejected
@@ -48,11 +48,9 @@ class Device:
         self._life = self._context.nonce()
         self.clock = MarketClock(self._context, timeouts.clock_slack_s(timetable.period_s))
         self._gates = Gates(self._context, timetable, self.clock)
-        self._chain = Chain(
-            self._context, membership, timetable, self.clock, recovered.granted, recovered.holds_an_old_chains
-        )
+        self._chain = Chain(self._context, membership, timetable, self.clock, recovered.holds_an_old_chains)
         self._chain.start_from(recovered.head, recovered.acted_through)
-        self._last_commit: tuple[Peer, int, int, bool, list[m.SignedRecord]] | None = None
+        self._last_commit: tuple[Peer, int, int, bool, list[bytes]] | None = None
         self._commit_at = -math.inf
         self._is_behind = False
         self._down: Index = np.empty(0, np.int32)
@@ -97,10 +95,6 @@ class Device:
                 job.finish(result, error)
                 if isinstance(job, GiveAccount) and not error:
                     self._give_account(job, result)
-                elif isinstance(job, SaveGrant) and result != "skipped":
-                    self._context.send([job.leader], job.answer)
-                elif isinstance(job, Recover) and not error:
-                    self._chain.start_from(result.head)
                 elif isinstance(job, Retry) and result and self._last_commit:
                     self._acknowledge()
             case Disconnected(peer) if self.current and self.current.leader == peer:
@@ -151,8 +145,6 @@ class Device:
                 self._follow(peer, message)
             case "leader", m.Summon():
                 self._context.do(GiveAccount(peer, self.next_interval, message))
-            case "leader", m.AskGrant():
-                self._grant(peer, message)
             case "leader", m.Ping():
                 self._context.send([peer], message)
             case "leader", m.NewDirectory():  # the membership has it already
@@ -169,10 +161,6 @@ class Device:
             return
         self._fleets.append(fleet)
         self.wiring = self._wiring(fleet, (), b"")
-        if not self._chain.head_is_genuine():
-            self._chain.start_from(None)
-            self._life = self._context.nonce()
-            self._context.do(Recover())
 
     # Passes.
 
@@ -256,19 +244,6 @@ class Device:
                 self.current = None
             self._acknowledge()
 
-    def _grant(self, leader: Peer, request: m.AskGrant) -> None:
-        is_passed_on = leader.role == "concentrator"
-        if is_passed_on and not is_a_leaders(request, self._membership):
-            raise Rejected("unsigned_claim")
-        answer = self._chain.grant(request)
-        if answer.is_given:
-            if is_passed_on:
-                signed = sign_as_host(grant_statement(request.claim), self._membership)
-                answer = replace(answer, signed=signed)
-            self._context.save(SaveGrant(request.claim, leader, answer))
-        else:
-            self._context.send([leader], answer)
-
     def _acknowledge(self) -> None:
         """To whoever sent the last `Commit`."""
         assert self._last_commit
@@ -281,7 +256,6 @@ class Device:
             )
             return
         last = self._passes[-1] if self._passes else None
-        granted = self._chain.tell_of_grant(job.summons)
         hello = m.Hello(
             nonce=job.summons.nonce,
             standing=self._standing(self.next_interval, account),
@@ -290,12 +264,9 @@ class Device:
             pass_interval=last.interval if last else 0,
             pass_number=last.number if last else 0,
             gate_closed_at=last.gate_closed_at if last else 0.0,
-            has_run_since=self._chain.has_followed,
-            granted=None if account.records else granted,
-            reached=self._chain.reached,
         )
         if job.leader.role == "concentrator" and job.summons.spell is not None:
-            statement = hello_statement(job.summons.spell, job.summons.records_from, summary_of(hello))
+            statement = hello_statement(job.summons.spell, summary_of(hello))
             hello = replace(hello, signed=sign_as_host(statement, self._membership))
         self._context.send([job.leader], hello)
 

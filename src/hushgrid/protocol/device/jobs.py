@@ -1,7 +1,7 @@
 """What a device asks of its disk and its equipment. `services.host.store` carries these out."""
 
 from dataclasses import dataclass
-from typing import Literal, NamedTuple
+from typing import NamedTuple
 
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.names import Peer
@@ -10,17 +10,16 @@ from hushgrid.market.own_prices import OwnPrices
 from hushgrid.market.timetable import NOMINAL_PERIOD_S
 from hushgrid.market.units import Index
 from hushgrid.protocol.clocks import NO_DEADLINE, Deadline
-from hushgrid.protocol.messages import Announce, Claim, Contradiction, Grant, SignedRecord, Summon
+from hushgrid.protocol.messages import Announce, Contradiction, Summon
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.step import Job
 
 
 class Recovered(NamedTuple):
-    head: SignedRecord | None
+    head: Record | None
     """The newest record that has been dealt with."""
     passes: list[Announce]
     """Those of the newest interval."""
-    granted: Claim | None = None
     holds_an_old_chains: bool = False
     """Its devices have setpoints that must be held even before the first gate."""
     acted_through: int = -1
@@ -56,7 +55,8 @@ class Account(NamedTuple):
     """Why none did, if the record is at fault."""
     damaged: int
     """How many entries of the journal were set aside in the last day."""
-    records: list[SignedRecord]
+    records: list[bytes]
+    """As in a `Hello`."""
 
 
 # To save.
@@ -105,18 +105,6 @@ class SaveOwnPrices(Job[None]):
     prices: OwnPrices
 
 
-@dataclass(eq=False)
-class SaveGrant(Job[Literal["skipped"] | None]):
-    """The leader is answered afterwards, also if the disk is full: stale records must go on.
-
-    One is skipped, and not answered, if a later interval's is queued behind it.
-    """
-
-    claim: Claim
-    leader: Peer
-    answer: Grant
-
-
 # To do.
 
 
@@ -125,7 +113,6 @@ class FollowRecord(Job[None]):
     """Save a committed record, and work out its setpoints. If it is the newest, move the equipment."""
 
     record: Record
-    signed: SignedRecord
     newest: bool
     """The leader says that it is the ledger's head."""
     fresh_until: float
@@ -167,11 +154,6 @@ class MarkStale(Job[None]):
 @dataclass(eq=False)
 class Retry(Job[bool]):
     """Offer again what the disk or the equipment refused. True if a record has now been acted on."""
-
-
-@dataclass(eq=False)
-class Recover(Job[Recovered]):
-    """Read the journal back."""
 
 
 @dataclass(eq=False)

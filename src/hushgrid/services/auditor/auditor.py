@@ -50,8 +50,8 @@ class Auditor(Driver):
         match job:
             case jobs.ReadLog():
                 return self._log.newest()
-            case jobs.AppendToLog(after, entries):
-                return self._log.append(after, entries)
-            case jobs.GrantClaim(after, claim):
-                return self._log.grant(after, claim)
+            case jobs.AppendToLog(after, entries, end):
+                return self._log.append(after, entries, end)
+            case jobs.ReadPages(first, limit):
+                return self._log.read(first, limit)
         raise AssertionError(f"{job} is not an auditor's job")

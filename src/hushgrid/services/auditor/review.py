@@ -35,7 +35,7 @@ class Review:
     def finished(self) -> Iterator[Reviewed]:
         """Those from `first` on that are over, and that no earlier call gave."""
         while logs := self._reader.read(self._next, _AT_ONCE):
-            over = logs if logs[-1].record else logs[:-1]
+            over = logs if logs[-1].committed else logs[:-1]
             self.unfinished = [
                 Reviewed(each, []) for each in logs[len(over) :] if each.interval >= self._first
             ]

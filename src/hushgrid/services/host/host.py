@@ -40,8 +40,7 @@ class Host(Driver):
         """The newest that its devices worked out."""
         self._store = Store(journal, equipment, world, membership, expire_after, take_outlook, last_told)
         self._last_record: jobs.FollowRecord | None = None
-        self._last_claimed = -1
-        """Of the jobs that have been queued. The worker reads them, to spare a slow disk after an outage."""
+        """Of the jobs that have been queued. The worker reads it, to spare a slow disk after an outage."""
         recovered = self._store.recover()
         self._store.recall(timetable)
         recovered = recovered._replace(holds_an_old_chains=self._store.holds_an_old_chains)
@@ -88,8 +87,6 @@ class Host(Driver):
     def _start(self, job: Job[Any]) -> None:
         if isinstance(job, jobs.FollowRecord):
             self._last_record = job
-        elif isinstance(job, jobs.SaveGrant):
-            self._last_claimed = job.claim.interval
         super()._start(job)
 
     def _prepare_links(self) -> None:
@@ -122,16 +119,8 @@ class Host(Driver):
             case jobs.SaveOwnPrices(prices):
                 self.own_prices = prices
                 return self._store.save_prices(prices)
-            case jobs.SaveGrant(claim) if claim.interval < self._last_claimed:
-                return "skipped"
-            case jobs.SaveGrant(claim):
-                return self._store.save_grant(claim)
-            case jobs.Recover():
-                return self._store.recover()
-            case jobs.GiveAccount(summons=summons) if summons:
-                return self._store.account(summons.records_from, and_newest=summons.spell is not None)
-            case jobs.GiveAccount():
-                return self._store.account(None)
+            case jobs.GiveAccount(summons=summons):
+                return self._store.account(summons)
             case jobs.MarkStale():
                 return self._store.mark_stale()
             case jobs.Retry():

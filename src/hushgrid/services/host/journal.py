@@ -1,4 +1,4 @@
-"""A host's disk: for each interval its bids, its passes, the record, setpoints, own prices and grant.
+"""A host's disk: for each interval its bids, its passes, the record, setpoints and own prices.
 While a record is overdue, it also has what the devices hold meanwhile.
 
 A save takes one fsync, because the market waits for it and a home's disk may need seconds for each. A new
@@ -20,10 +20,11 @@ from typing import Literal, Protocol, get_args
 
 import msgspec
 
+from hushgrid.protocol.record import Record, parse_record
 from hushgrid.services.host.journal_entry import Damaged, unwrap, wrap
 from hushgrid.system.files import sync
 
-Kind = Literal["bids", "passes", "record", "setpoints", "prices", "grants", "holds"]
+Kind = Literal["bids", "passes", "record", "setpoints", "prices", "holds"]
 Entry = tuple[Kind, int, bytes]
 SET_ASIDE_FOLDER = "set-aside"
 _ANY_NAME = "the file"  # it holds its entries' own names
@@ -31,6 +32,16 @@ _DRAFTS = 64
 _DRAFTS_FOR_AN_INTERVAL = 16
 _MOST_BYTES_IN_A_RUN = 4_000_000  # since a load reads the whole file
 _UNREADABLE = (errno.EIO, errno.EISDIR, errno.EBADMSG)
+
+
+def record_in(entry: bytes) -> Record:
+    """Parses an entry of the kind "record". Raises `BadRecord`.
+
+    Up to version 5 a record was saved together with its signer and a signature, which are no longer needed.
+    """
+    with suppress(msgspec.DecodeError):
+        entry, _, _ = msgspec.msgpack.decode(entry, type=tuple[bytes, int, bytes])
+    return parse_record(entry)
 
 
 class Journal(Protocol):

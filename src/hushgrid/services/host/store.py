@@ -15,7 +15,7 @@ After construction every method runs on the worker thread, in the order submitte
 - One that moves nothing waits for the next that is queued, so that a run of them takes one sync.
 - A record's age is judged at the last moment. One that is too old is never fresh: its devices hold.
 - If only a wall clock that has jumped says so, the record waits a moment for a leader to tell the time.
-- Devices also hold if the record is not countersigned, or contradicts itself or what they bid.
+- Devices also hold if the record contradicts itself or what they bid.
 - Whatever is held is cut to the limits that the host knows, and stays cut: see `limits`.
 - Setpoints are offered to the equipment until it takes them or newer ones come, and saved only then. So after
   a crash their record is sent again. Once their time is over they are offered as stale.
@@ -23,7 +23,6 @@ After construction every method runs on the worker thread, in the order submitte
   `last_told`. If that is not known for certain, and the journal lacks a gate before that start, devices have
   nothing to hold until the leader has brought the host up to date.
 - A full disk keeps a host out of new passes, but not from acting on one it was part of.
-- A record that a directory withdraws is set aside. Its devices hold what they have, and never go back.
 - An entry that is damaged is set aside, and the host carries on as if it had never been saved.
 """
 
@@ -51,26 +50,19 @@ from hushgrid.market.units import Index, among
 from hushgrid.protocol.clocks import NO_DEADLINE, Deadline
 from hushgrid.protocol.contradiction import contradiction
 from hushgrid.protocol.device.jobs import Account, FollowRecord, FrozenBids, Hold, Recovered
-from hushgrid.protocol.messages import HELLO_RECORDS_BYTES, Announce, Claim, Contradiction, SignedRecord
-from hushgrid.protocol.record import Record
-from hushgrid.protocol.signing import (
-    is_countersigned,
-    open_held_record,
-    open_withdrawn_record,
-    outlook_for,
-    was_countersigned,
-)
+from hushgrid.protocol.messages import Announce, Contradiction, Summon, one_batch
+from hushgrid.protocol.record import BadRecord, Record
+from hushgrid.protocol.signing import outlook_for
 from hushgrid.protocol.step import Senses
 from hushgrid.protocol.timeouts import CLOCK_SLACK_S, RECORD_SLACK_S
 from hushgrid.protocol.world import Membership
 from hushgrid.services.host.equipment import Equipment, TakeOutlook
 from hushgrid.services.host.frozen import Frozen
 from hushgrid.services.host.generator_lines import at_its_prices, nearest_to_its_line, on_their_lines
-from hushgrid.services.host.journal import Entry, Journal, Kind
+from hushgrid.services.host.journal import Entry, Journal, Kind, record_in
 from hushgrid.services.host.journal_entry import Damaged
 from hushgrid.services.host.last_told import LastTold
 from hushgrid.services.host.limits import known_limits
-from hushgrid.system.errors import Rejected
 
 log = logging.getLogger(__name__)
 
@@ -79,7 +71,6 @@ T = TypeVar("T")
 _PASS_COMES_WITHIN_S = 0.75  # of the gate. A save that began sooner would hold it up
 _MAX_UNSAVED = 64
 _MAX_UNCONFIRMED = 16
-_RECORDS_AT_ONCE = 64
 _REPORT_DAMAGE_FOR_S = 86_400.0
 _DISK_FULL = "the journal can't be written; free some disk space: %s"
 _NOBODY: Index = np.empty(0, np.int32)
@@ -104,14 +95,13 @@ class NotedPass(NamedTuple):
 
 
 class Judged(NamedTuple):
-    """A record, with what the journal and the auditor's signature say of it."""
+    """A record, with what the journal says of it."""
 
     record: Record
     frozen: Frozen | None
     joined: NotedPass | None
     """The record's pass, if the journal holds it and the bids that went into it."""
     fresh: bool
-    """It says so, and is countersigned."""
     fault: Contradiction | None
 
 
@@ -177,8 +167,6 @@ class Store:
         self._unsaved: deque[Entry] = deque()
         self._is_catching_up = False
         """The record at hand moves no device, and a later one is queued."""
-        self._granted: Claim | None = None
-        """A leader repeats its request, and it is saved once."""
         self._set_aside_at: list[float] = []
         self._last: Setpoints | None = None
         """What the devices hold."""
@@ -223,8 +211,8 @@ class Store:
     def newest(self) -> tuple[Record | None, Contradiction | None]:
         return self._head, self._contradiction
 
-    def account(self, records_from: int | None, and_newest: bool = False) -> Account:
-        records = [] if records_from is None else self._records_from(records_from, and_newest)
+    def account(self, summons: Summon | None) -> Account:
+        records = self._records_for(summons) if summons else []
         damaged = sum(at > self._senses.now() - _REPORT_DAMAGE_FOR_S for at in self._set_aside_at)
         return Account(self._followed, self._contradiction, damaged, records)
 
@@ -237,12 +225,12 @@ class Store:
         acted_through = -1
         self._lines.clear()
         head = self._newest_record()
-        self._head = head[0] if head else None
+        self._head = head
         saved = sorted({*self._journal.intervals("record"), *self._journal.intervals("setpoints")})
         for interval in saved[-self._expire_after - 1 :]:
             record = self._saved_record(interval)
             data = self._load("setpoints", interval)
-            if record and self._is_fresh(record):
+            if record and record.status == "fresh":
                 self._forget_participants(record)
                 if data is None:
                     self._note_lines(self._judge(record))
@@ -252,25 +240,24 @@ class Store:
                 if not len(setpoints.agent) or not np.isnan(setpoints.acted_at).all():
                     acted_through = interval
         self._held = self._saved_hold()
-        self._read_on_from(max(head[0].interval if head else -1, self._last.interval if self._last else -1))
-        if head and (self._last is None or self._last.interval < head[0].interval):
-            judged = self._judge(head[0])
+        self._read_on_from(max(head.interval if head else -1, self._last.interval if self._last else -1))
+        if head and (self._last is None or self._last.interval < head.interval):
+            judged = self._judge(head)
             if judged.frozen:
                 self._unfinished = self._dispatch(judged.frozen.sound, judged, in_time=True)
                 self._remember(judged, self._unfinished)
-            head = self._newest_record(before=head[0].interval)  # so that it is sent again
+            head = self._newest_record(before=head.interval)  # so that it is sent again
         self._followed = _NOBODY
-        self._contradiction = self._judge(head[0]).fault if head else None
-        if head and self._last and self._last.hash == head[0].hash:
+        self._contradiction = self._judge(head).fault if head else None
+        if head and self._last and self._last.hash == head.hash:
             self._followed = self._last.agent[(self._last.stale_for == 0) & ~np.isnan(self._last.acted_at)]
             if len(self._followed) or not len(self._last.agent):  # or else the record came too late
-                self._followed = np.union1d(self._followed, self._with_no_device(self._judge(head[0])))
+                self._followed = np.union1d(self._followed, self._with_no_device(self._judge(head)))
         # Only the newest is needed, but damage to any recent entry is reported.
         recent = [self._passes(at) for at in self._journal.intervals("passes")[-self._expire_after - 1 :]]
         passes = [noted.announce for noted in next(filter(None, reversed(recent)), list[NotedPass]())]
-        granted = self._newest_grant()
         self._journal.prepare()  # again, since setting an entry aside uses up its drafts
-        return Recovered(head[1] if head else None, passes, granted, acted_through=acted_through)
+        return Recovered(head, passes, acted_through=acted_through)
 
     def _with_no_device(self, judged: Judged) -> Index:
         """They have no setpoint to show that they acted. Other hosts' agents are among them."""
@@ -445,7 +432,7 @@ class Store:
             self._is_catching_up = False
 
     def _follow(self, job: FollowRecord) -> None:
-        record, entry = job.record, msgspec.msgpack.encode(job.signed)
+        record, entry = job.record, job.record.body
         self._stop_delivering()
         self._head, self._wall_offset_s = record, job.wall_offset_s
         self._followed = _NOBODY
@@ -563,33 +550,18 @@ class Store:
     def save_prices(self, prices: OwnPrices) -> None:
         self._save("prices", prices.interval, prices.to_bytes())
 
-    def save_grant(self, claim: Claim) -> None:
-        if claim != self._granted:
-            self._granted = claim
-            self._save("grants", claim.interval, msgspec.msgpack.encode(claim))
-
-    def _newest_grant(self) -> Claim | None:
-        newest = self._journal.intervals("grants")[-1:]
-        data = self._load("grants", newest[0]) if newest else None
-        return msgspec.msgpack.decode(data, type=Claim) if data else None
-
-    def _records_from(self, first: int, and_newest: bool) -> list[SignedRecord]:
-        """The newest vouches for those before it, whose keys may have ended."""
+    def _records_for(self, summons: Summon) -> list[bytes]:
+        """Returns those that the ledger lacks, as a `Hello` shows them."""
+        if summons.records_through is None:
+            head = self._head
+            return [head.body] if head and head.interval >= summons.next_interval else []
         unsaved = {interval: data for kind, interval, data in self._unsaved if kind == "record"}
-        held = sorted(i for i in {*self._journal.intervals("record"), *unsaved} if i >= first)
-        entries = (unsaved.get(i) or self._load("record", i) for i in held[:_RECORDS_AT_ONCE])
-        newest = (unsaved.get(held[-1]) or self._load("record", held[-1])) if held and and_newest else None
-        newest = newest if newest and len(newest) < HELLO_RECORDS_BYTES else None
-        shown = []
-        room_bytes = HELLO_RECORDS_BYTES - len(newest or b"")
-        for entry in filter(None, entries):
-            shown.append(entry)
-            room_bytes -= len(entry)
-            if room_bytes <= 0:
-                break
-        if newest and newest not in shown:
-            shown.append(newest)
-        return [msgspec.msgpack.decode(entry, type=SignedRecord) for entry in shown]
+        held = sorted({*self._journal.intervals("record"), *unsaved}, reverse=True)
+        wanted = (each for each in held if summons.next_interval <= each <= summons.records_through)
+        records = (
+            record_in(unsaved[each]) if each in unsaved else self._saved_record(each) for each in wanted
+        )
+        return one_batch(record.body for record in records if record)
 
     def retry(self) -> bool:
         """Offer again what the disk or the equipment refused. Returns whether a record has been acted on."""
@@ -829,22 +801,12 @@ class Store:
         is_out = np.isin(self._membership.fleet.generator_numbers, out)
         return tuple(self._membership.fleet.generator_numbers[is_out].tolist())
 
-    def _is_fresh(self, record: Record) -> bool:
-        """One that the devices have acted on stays so, even if the auditor's key has ended since."""
-        last = self._last
-        was_acted_on = last and last.hash == record.hash and (0 in last.stale_for or not len(last.agent))
-        has_countersignature = was_countersigned if was_acted_on else is_countersigned
-        return record.status == "fresh" and has_countersignature(record, self._membership)
-
     def _judge(self, record: Record) -> Judged:
-        """A record from before there was an auditor is at fault only if it claims a pass of this release."""
         frozen, joined = self._saved_pass(record.interval, record.pass_id)
-        fresh = self._is_fresh(record)
+        fresh = record.status == "fresh"
         fault = None
-        if record.status == "fresh" and joined:
+        if fresh and joined:
             fault = contradiction(record, joined.announce, self._limits)
-        if record.status == "fresh" and not fresh and (joined or record.takes_a_countersignature):
-            fault = fault or "not_countersigned"
         if fresh and frozen and not fault and not self._lines_are_true(record, frozen, joined):
             fault = "wrong_generator"
         return Judged(record, frozen, joined, fresh, fault)
@@ -933,35 +895,16 @@ class Store:
         data = self._load(kind, interval)
         try:
             return None if data is None else parse(data)
-        except msgspec.DecodeError:
+        except (msgspec.DecodeError, BadRecord):
             self._set_aside(kind, interval, f"{kind}/{interval} is from another release")
             return None
 
-    def _newest_record(self, before: float = np.inf) -> tuple[Record, SignedRecord] | None:
+    def _newest_record(self, before: float = np.inf) -> Record | None:
         older = (interval for interval in reversed(self._journal.intervals("record")) if interval < before)
-        return next(filter(None, map(self._genuine_record, older)), None)
+        return next(filter(None, map(self._saved_record, older)), None)
 
     def _saved_record(self, interval: int) -> Record | None:
-        """The head vouches for those before it, so they stay even if their keys have ended."""
-        is_vouched_for = self._head is not None and interval < self._head.interval
-        genuine = self._genuine_record(
-            interval, open_withdrawn_record if is_vouched_for else open_held_record
-        )
-        return genuine[0] if genuine else None
-
-    def _genuine_record(
-        self, interval: int, opened: Callable[[SignedRecord, Membership], Record] = open_held_record
-    ) -> tuple[Record, SignedRecord] | None:
-        """If it is signed by a key which the directory vouches for."""
-        entry = self._load("record", interval)
-        if entry is None:
-            return None
-        try:
-            signed = msgspec.msgpack.decode(entry, type=SignedRecord)
-            return opened(signed, self._membership), signed
-        except (Rejected, msgspec.DecodeError) as error:
-            self._set_aside("record", interval, f"record/{interval} is not genuine ({error})")
-            return None
+        return self._parsed("record", interval, record_in)
 
     def _load(self, kind: Kind, interval: int) -> bytes | None:
         try:

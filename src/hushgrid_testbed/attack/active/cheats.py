@@ -265,5 +265,5 @@ class _Cheat:
         signed = sign_record(record, OPERATOR.number, FixedMembership(self._fleet, OPERATOR.number))
         for hello in self._operator.tell({victim.number: m.Summon(0, 0)}, m.Hello).values():
             assert isinstance(hello, m.Hello)
-            commit = m.Commit([signed], True, hello.standing.life, self._game.wall(), self._game.now)
+            commit = m.Commit([signed.body], True, hello.standing.life, self._game.wall(), self._game.now)
             self._operator.tell({victim.number: commit})

@@ -22,8 +22,10 @@ from hushgrid.market.units import Flags, Index
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.messages import pack, view
 from hushgrid.protocol.record import Record, pack_flags
+from hushgrid.protocol.signing import sign_record
 from hushgrid_testbed.attack.active.balances import subjects
 from hushgrid_testbed.attack.active.game import AUDITORS, GATE_AT, OPERATOR, Game
+from hushgrid_testbed.simulator.stores import FixedMembership
 from hushgrid_testbed.transcripts.cells import cell_by_agent, cell_of_host, graph_of, own_bitmap, own_hosts
 
 _SILENCE_S = 1.0
@@ -289,7 +291,13 @@ class Operator:
         )
 
     def have_countersigned(self, record: Record) -> None:
-        self.petition(m.AskCountersignature(0, 0, record.body))
+        signed = sign_record(record, OPERATOR.number, FixedMembership(self.fleet, OPERATOR.number))
+        for replica in AUDITORS:  # one that has just booted ends the other's term
+            self.game.inbox.clear()
+            self.game.send(OPERATOR, replica, m.AskTerm(next(self._nonces), 0, None))
+            self.game.settle()
+        terms = [entry.message.number for entry in self.game.inbox if isinstance(entry.message, m.Term)]
+        self.petition(m.AskCountersignature(0, 0, signed.body, max(terms, default=0)))
 
     def _hurry(self, messages: Mapping[int, m.Message], hosts: set[int]) -> None:
         for host, message in messages.items():

@@ -1,0 +1,91 @@
+"""The rules of the commit. A record exists once the auditor has signed it, and not before.
+
+1. It signs one record for each interval, fresh or stale, in order. Each follows the last that it signed.
+2. It signs only for the coordinator that holds the newest *term*. It gives a new term only when the holder
+   has resigned or fallen silent. So leaders on two copies of the ledger can't both write.
+3. It never goes back. A log that has lost records takes the newest genuine one that a leader shows it.
+4. After a boot, or a loss that it has noticed, it ends the term and says that its log may not be whole. The
+   next leader must then ask the hosts for newer records. The log is whole again with that leader's record.
+
+Each function gives the `ChainEnd` that must be in the log before the answer is sent, or raises `Refused`.
+"""
+
+from msgspec.structs import replace
+
+from hushgrid.market.timetable import Timetable
+from hushgrid.protocol.auditor.log import ChainEnd, Newest
+from hushgrid.protocol.auditor.rules import Refused
+from hushgrid.protocol.messages import AskTerm
+from hushgrid.protocol.record import Record
+
+
+def in_doubt(logged: ChainEnd, noted: ChainEnd) -> ChainEnd:
+    """Rules 3 and 4. `noted` is the furthest that this replica remembers."""
+    further = max(logged, noted, key=lambda end: end.next_interval)
+    return ChainEnd(term=max(logged.term, noted.term) + 1, head=further.head)
+
+
+def with_term(end: ChainEnd, coordinator: int, request: AskTerm, is_free: bool, now: float) -> ChainEnd:
+    """Rule 2. `is_free` says that the holder has resigned or fallen silent.
+
+    A term's number is at least the time, so that numbers rise even if the log is lost.
+    """
+    if request.term is not None:
+        check_term(end, coordinator, request.term)
+        return end
+    if (end.holder, end.asked_with) == (coordinator, request.nonce):
+        return end
+    if not is_free:
+        check_no_other_leads(end, coordinator)
+    return replace(end, term=max(end.term + 1, int(now)), holder=coordinator, asked_with=request.nonce)
+
+
+def with_head(end: ChainEnd, shown: Record, is_genuine: bool) -> ChainEnd:
+    """Rule 3. A record of an earlier release has no such proof, so it is taken only until this one signs."""
+    head = end.record
+    is_from_before = shown.coordinator is None and (head is None or head.coordinator is None)
+    is_later = shown.interval >= end.next_interval
+    return replace(end, head=shown.header) if is_later and (is_genuine or is_from_before) else end
+
+
+def with_record(end: ChainEnd, record: Record) -> ChainEnd:
+    """Rules 1 and 4."""
+    return replace(end, head=record.header, is_whole=True)
+
+
+def check_term(end: ChainEnd, coordinator: int, term: int) -> None:
+    """Rule 2."""
+    if (end.holder, end.term) != (coordinator, term):
+        raise Refused("not_leading")
+
+
+def check_no_other_leads(end: ChainEnd, coordinator: int) -> None:
+    """Rule 2. It holds for openings too, since a deposed leader's would bind its successor."""
+    if end.holder not in (None, coordinator):
+        raise Refused("not_leading")
+
+
+def check_is_next(end: ChainEnd, interval: int) -> None:
+    """Rule 1. An interval that was begun out of turn would shut out the records before it."""
+    if end.head is not None and interval != end.next_interval:
+        raise Refused("out_of_turn")
+
+
+def check_follows(newest: Newest, record: Record, timetable: Timetable, now: float) -> None:
+    """Rule 1."""
+    if not record.follows(newest.end.record) or record.interval < newest.reached:
+        raise Refused("out_of_turn")
+    gate_at = timetable.gate_at(record.interval)
+    if gate_at is not None and now < gate_at:
+        raise Refused("outside_its_time")
+    if not timetable.has_gate(record.interval, record.gate_closed_at):
+        raise Refused("malformed")
+
+
+def check_repeats(end: ChainEnd, record: Record) -> None:
+    """A stale record repeats the last schedule, and has nothing that a device could take for a new one."""
+    last = end.record
+    schedule = (last.price, last.homes_kw, last.generators) if last else (None, 0.0, {})
+    has_prices = (record.price_lo, record.price_hi, record.fill) != (None, None, None)
+    if has_prices or (record.price, record.homes_kw, record.generators) != schedule:
+        raise Refused("new_schedule")

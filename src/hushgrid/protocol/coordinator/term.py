@@ -1,0 +1,74 @@
+"""A leader's side of its term, which the auditor numbers: see `auditor.commit`."""
+
+from hushgrid.protocol import messages as m
+from hushgrid.protocol import timeouts
+from hushgrid.protocol.coordinator.auditor_link import Refused
+from hushgrid.protocol.coordinator.jobs import Work, sleep, until
+from hushgrid.protocol.coordinator.resources import Resources, StartOver
+from hushgrid.protocol.record import Record
+
+_ANOTHER_LEADS = (
+    "the auditor serves another coordinator, which must have another store. Stop whichever of the two is not "
+    "meant to run; see the runbook, under 'Two stores'"
+)
+
+
+class Term:
+    """Asks for a term, and renews it. `tick` raises `StartOver` once the auditor has ended it."""
+
+    said: m.Term
+    """The auditor's newest answer, from the first `take` on."""
+
+    def __init__(self, resources: Resources) -> None:
+        self._context = resources.context
+        self._auditor = resources.auditor_for_terms
+        self._number: int | None = None
+        self._began_at = self._context.now()
+        self._is_refused = False
+        self._head: Record | None = None
+        """The ledger's newest record, until the auditor has it."""
+        self._renewing: Work[None] | None = None
+
+    @property
+    def problem(self) -> str | None:
+        """Why it has no term, once that has taken longer than is usual."""
+        if self._number is not None or self._context.now() < self._began_at + timeouts.SAYS_WHOM_AFTER_S:
+            return None
+        return _ANOTHER_LEADS if self._is_refused else "it waits for the auditor, which signs every record"
+
+    def take(self, head: Record | None) -> Work[None]:
+        """Waits until it has the term, and the auditor has been shown this record."""
+        self._head, self._renewing = head, None
+        self._began_at = self._context.now()
+        while not (yield from self._ask()):
+            yield from sleep(self._context, timeouts.RENEW_TERM_EVERY_S)
+        self._renewing = self._renew()
+
+    def until_answered(self) -> Work[None]:
+        """Waits while the auditor is away."""
+        yield from until(lambda: self._auditor.stale_reason is None)
+
+    def tick(self) -> None:
+        self._auditor.tick()
+        if self._renewing:
+            next(self._renewing)
+
+    def _renew(self) -> Work[None]:
+        while True:
+            yield from sleep(self._context, timeouts.RENEW_TERM_EVERY_S)
+            yield from self._ask()
+
+    def _ask(self) -> Work[bool]:
+        head = self._head
+        request = m.AskTerm(self._context.nonce(), 0, self._number, head.header if head else None)
+        try:
+            self.said = yield from self._auditor.answer(request, m.Term)
+        except Refused:
+            if self._number is not None:
+                raise StartOver("the auditor has ended its term") from None
+            self._is_refused = True
+            return False
+        self._number = self.said.number
+        if head and self.said.head == head.header:
+            self._head = None
+        return True

@@ -1,0 +1,87 @@
+"""Whether the ledger is whole, so that a new leader may ask for the next record.
+
+A ledger that was put back to an old copy looks like any other, and a second record for an interval can't be
+undone. So a leader first restores all that it can (see `ledger_check`), and then goes by these rules.
+
+1. The ledger ends with the auditor's newest record. Nothing overrides this.
+2. If the auditor vouches for its log, that settles it.
+3. Otherwise no host may show a genuine later record, and hosts with most of the agents must hold nothing
+   newer. A host that says it does, and can't show it, counts as silent. So does one on another chain, and so
+   do agents that the ledger counts and the directory lacks.
+4. An empty ledger beside an empty log starts only within a day of the first gate.
+
+The operator's override ends the wait of rules 3 and 4.
+"""
+
+from dataclasses import dataclass
+from typing import Literal
+
+Objection = Literal[
+    "auditor_is_ahead", "auditor_differs", "unsigned_head",
+    "hosts_are_ahead", "unlisted_host", "too_few_witnesses", "late_start",
+]  # fmt: skip
+
+
+@dataclass(frozen=True)
+class Testimony:
+    """What the hosts have said of the ledger's end. All but the last two count agents."""
+
+    nothing_newer: int = 0
+    empty: int = 0
+    """Their hosts hold no record at all."""
+    missing: int = 0
+    """All the others."""
+    on_the_largest_missing_host: int = 0
+    can_clear_without_the_missing: bool = False
+    shows_a_later_record: bool = False
+    """A host has a genuine one, and nobody has those that lead to it."""
+    has_unlisted_host: bool = False
+    """One has called that the directory lacks."""
+
+
+@dataclass(frozen=True)
+class Evidence:
+    next_interval: int
+    """The ledger's."""
+    head_hash: str | None
+    auditors_next_interval: int
+    auditors_head_hash: str | None
+    auditor_vouches: bool
+    """It has not booted since its last record, and no other replica can have signed a later one."""
+    log_had_the_head: bool
+    """The auditor's log had reached the ledger's end before this leader showed it that."""
+    hosts: Testimony
+    is_long_after_the_first_gate: bool
+    is_overridden: bool = False
+
+
+def objection(evidence: Evidence) -> Objection | None:
+    """Returns why the leader must wait, if it must."""
+    if evidence.auditors_next_interval > evidence.next_interval:
+        return "auditor_is_ahead"
+    if evidence.auditors_next_interval < evidence.next_interval:
+        return "unsigned_head"
+    if evidence.auditors_head_hash != evidence.head_hash:
+        return "auditor_differs"
+    if evidence.auditor_vouches or evidence.is_overridden:
+        return None
+    hosts = evidence.hosts
+    if hosts.shows_a_later_record:
+        return "hosts_are_ahead"
+    if hosts.has_unlisted_host:
+        return "unlisted_host"
+    if not are_enough(hosts, count_the_empty=evidence.log_had_the_head or not hosts.missing):
+        return "too_few_witnesses"
+    if evidence.head_hash is None and evidence.is_long_after_the_first_gate:
+        return "late_start"
+    return None
+
+
+def are_enough(hosts: Testimony, count_the_empty: bool) -> bool:
+    """Whether they have most of the agents, or two thirds of all but one large silent host's.
+
+    A host with an empty journal may have lost records too, so its word counts only beside the auditor's.
+    """
+    vouching = hosts.nothing_newer + hosts.empty * count_the_empty
+    other_missing = hosts.missing - hosts.on_the_largest_missing_host
+    return vouching > hosts.missing or (vouching > 2 * other_missing and hosts.can_clear_without_the_missing)
