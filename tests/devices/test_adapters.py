@@ -240,10 +240,10 @@ def test_a_session_counts_from_plugging_in_until_the_next_departure(car):
     assert reading(car) == pytest.approx({"power_kw": 3.6, "needed_kwh": 15, "leaves_in_h": 9})
     session.report(evening + 10 * 3600)
     assert reading(car)["leaves_in_h"] == 0
-    for register_kwh in (3.0, math.nan):
+    for register_kwh in (0.0, 3.0, math.nan):
         session.read_register(register_kwh)
         session.report(evening)
-        assert "nonsense: needed_kwh" in problem(car)
+        assert reading(car)["needed_kwh"] == 15
     session.set_status("Available", evening)
     session.report(evening)
     assert reading(car)["needed_kwh"] == 0

@@ -2,156 +2,20 @@
 
 import contextlib
 import datetime
-import itertools
-import json
 import os
-import subprocess
-import threading
 import time
 from unittest import mock
 
 import pytest
-from websockets import WebSocketException
-from websockets.headers import build_authorization_basic
-from websockets.sync.client import connect
 
-from hushgrid.devices.adapters import charger, charging_session
+from hushgrid.devices.adapters import charger_clock
+from hushgrid.devices.adapters.charger_clock import ChargerClock
 from hushgrid.devices.adapters.charging_session import ChargingSession
-from hushgrid.devices.models.car import Car
-from tests.devices.test_adapters import PASSWORD, command, reading, running
-from tests.devices.test_other_charger import PEER, car, needs_peer
+from hushgrid.devices.adapters.port import Command
+from tests.devices.chargers import FLAT_OUT, Box, Garage, Relay, dial
+from tests.devices.test_adapters import command, reading, running
+from tests.devices.test_other_charger import car, needs_peer
 from tests.support import eventually, free_port
-
-FLAT_OUT = 32
-
-
-def dial(port, **options):
-    headers = {"Authorization": build_authorization_basic("garage", PASSWORD)}
-    url = f"ws://127.0.0.1:{port}/garage"
-    return connect(url, subprotocols=["ocpp1.6"], additional_headers=headers, proxy=None, **options)
-
-
-class Relay:
-    """The same connection through npm's `ocpp-rpc`: see ocpp_peer/relay.js."""
-
-    def __init__(self, port):
-        program = ["node", PEER / "relay.js", f"ws://127.0.0.1:{port}", "garage", PASSWORD]
-        self._process = subprocess.Popen(program, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-        assert b"connected" in self._process.stdout.readline()
-
-    def __enter__(self):
-        return self
-
-    def __exit__(self, *_):
-        self.close()
-        self._process.stdin.close()
-
-    def __iter__(self):
-        with self._process.stdout as lines:
-            yield from lines
-
-    def send(self, frame):
-        with contextlib.suppress(ValueError):  # closed
-            self._process.stdin.raw.write(f"{frame}\n".encode())
-
-    def close(self):
-        self._process.kill()
-        self._process.wait()
-
-
-class Box:
-    """It accepts every call but the `ignored`. It shares no OCPP library with us."""
-
-    def __init__(self, port, stack, ahead_s=0, dial=dial):
-        self.ahead_s = ahead_s
-        self.zone = None
-        """In which it reads a time that has none. None is the home's own."""
-        self.ignored = ()
-        self.errors = {}
-        """By action: the code that it answers with."""
-        self.tells_time_in = None
-        """The one message in which it does, when it is asked."""
-        self.heard = []
-        self.profiles = []
-        self.transaction = 1
-        self._dial = lambda: dial(port)
-        self._stack = stack
-        self._answers = {}
-        self._keys = itertools.count()
-        self.reconnect()
-
-    def reconnect(self):
-        self.link = self._stack.enter_context(self._dial())
-        threading.Thread(target=self._listen, args=[self.link], daemon=True).start()
-
-    def call(self, action, **payload):
-        self.link.send(json.dumps([2, key := str(next(self._keys)), action, payload]))
-        kind, _, *answer = eventually(lambda: self._answers.get(key))
-        assert kind == 3, answer
-        return answer[0]
-
-    def stamp(self, ago_s=0):
-        return datetime.datetime.fromtimestamp(time.time() + self.ahead_s - ago_s, datetime.UTC).isoformat()
-
-    def boot(self):
-        self.call("BootNotification", chargePointVendor="any", chargePointModel="any")
-
-    def say(self, status):
-        self.call("StatusNotification", connectorId=1, errorCode="NoError", status=status)
-
-    def start(self, register_wh):
-        facts = {"connectorId": 1, "idTag": "tag", "meterStart": register_wh, "timestamp": self.stamp()}
-        self.transaction = self.call("StartTransaction", **facts)["transactionId"]
-
-    def meter(self, register_wh, ago_s=0):
-        values = [{"timestamp": self.stamp(ago_s), "sampledValue": [{"value": str(register_wh)}]}]
-        self.call("MeterValues", connectorId=1, transactionId=self.transaction, meterValue=values)
-
-    def stop(self, register_wh):
-        facts = {"meterStop": register_wh, "timestamp": self.stamp()}
-        self.call("StopTransaction", transactionId=self.transaction, **facts)
-
-    def amps(self, wall_s):
-        """At that true time."""
-        if not self.profiles:
-            return FLAT_OUT
-        profile, clock_s = self.profiles[-1], wall_s + self.ahead_s
-        schedule = profile["chargingSchedule"]
-        into_s = clock_s - self._seconds(schedule["startSchedule"])
-        begun = [
-            each["limit"] for each in schedule["chargingSchedulePeriod"] if each["startPeriod"] <= into_s
-        ]
-        is_valid = clock_s < self._seconds(profile["validTo"])
-        return begun[-1] if begun and is_valid and into_s < schedule["duration"] else FLAT_OUT
-
-    def _seconds(self, stamp):
-        stamped = datetime.datetime.fromisoformat(stamp)
-        return stamped.replace(tzinfo=stamped.tzinfo or self.zone).timestamp()
-
-    def _listen(self, link):
-        with contextlib.suppress(WebSocketException, OSError):
-            for frame in map(json.loads, link):
-                if frame[0] != 2:
-                    self._answers[frame[1]] = frame
-                    continue
-                is_ignored = frame[2] in self.ignored
-                self.heard.append(frame[2])
-                if not is_ignored:
-                    if frame[2] == "SetChargingProfile":
-                        self.profiles.append(frame[3]["csChargingProfiles"])
-                    self._answer(link, *frame[1:])
-
-    def _answer(self, link, key, action, payload):
-        if action in self.errors:
-            link.send(json.dumps([4, key, self.errors[action], "", {}]))
-            return
-        answer = {"status": "Accepted"}
-        if action == self.tells_time_in == "GetCompositeSchedule":
-            answer["scheduleStart"] = self.stamp()
-        link.send(json.dumps([3, key, answer]))
-        if payload.get("requestedMessage") == self.tells_time_in == "MeterValues":
-            values = [{"timestamp": self.stamp(), "sampledValue": [{"value": "50000"}]}]
-            link.send(json.dumps([2, f"for {key}", "MeterValues", {"connectorId": 1, "meterValue": values}]))
 
 
 @pytest.fixture
@@ -299,7 +163,7 @@ def test_a_fast_clock_is_not_forgotten(box, device, event):
 
 
 def test_until_it_has_been_right_for_a_while(box, device, monkeypatch):
-    monkeypatch.setattr(charging_session, "_QUEUE_EMPTIED_S", 0.2, raising=False)
+    monkeypatch.setattr(charger_clock, "_QUEUE_EMPTIED_S", 0.2)
     device.port.command = sent = command(0.0)
     box.meter(50_000, ago_s=-3600)
     eventually(lambda: box.amps(sent.valid_until + 5) == 0)
@@ -332,15 +196,13 @@ def test_a_charge_is_not_bid_as_steerable_until_the_charger_has_told_its_time(bo
     eventually(lambda: box.amps(sent.ends_at) == 0)
 
 
-def test_a_charger_that_has_just_booted_is_steered_until_it_charges_with_no_time_told(box, device):
+@pytest.mark.parametrize("status", ["SuspendedEVSE", "SuspendedEV", "Charging"])
+def test_nor_after_a_boot_which_its_transaction_may_outlive(box, device, status):
     box.boot()
-    box.say("SuspendedEVSE")
-    eventually(lambda: reading(device))
-    box.say("Charging")
+    box.say(status)
     eventually(lambda: "has not told its time" in (device.port.fault or ""))
 
 
-@pytest.mark.xfail(strict=True, reason="W17: a charger that boots and tells no time is taken to have ours")
 def test_a_fast_charger_that_keeps_its_transaction_through_a_boot_and_tells_no_time_is_held(box, device):
     box.ahead_s = 3600
     device.port.command = sent = command(0.0)
@@ -354,57 +216,28 @@ def test_a_fast_charger_that_keeps_its_transaction_through_a_boot_and_tells_no_t
 
 
 @pytest.mark.parametrize("ahead_s", [60, 3600, 23 * 3600])
-def test_but_it_is_held_once_it_says_that_it_charges(box, device, monkeypatch, ahead_s):
-    monkeypatch.setattr(charger, "_OBEYS_WITHIN_S", 0.2, raising=False)
+def test_it_is_steered_from_its_first_timestamp(box, device, ahead_s):
     box.ahead_s = ahead_s
-    device.port.command = sent = command(0.0)
     box.boot()
-    box.say("SuspendedEVSE")
-    eventually(lambda: box.profiles)
     box.say("Charging")
-    eventually(lambda: box.amps(time.time()) == box.amps(sent.ends_at) == 0)
-    box.say("SuspendedEVSE")
-    box.profiles.clear()
-    device.port.command = sent = command(0.0)
-    eventually(lambda: box.profiles)
-    assert box.amps(sent.ends_at) == 0 and "has not told its time" in device.port.fault
+    eventually(lambda: "has not told its time" in (device.port.fault or ""))
     box.meter(50_000)
-    eventually(lambda: box.amps(sent.valid_until + 3) == FLAT_OUT)
-    assert box.amps(sent.ends_at) == 0
-
-
-_TOO_SLOW = pytest.mark.xfail(strict=True, raises=AssertionError, reason="N263: it looks like a fast clock")
-
-
-@pytest.mark.parametrize("stops_in_s", [6, pytest.param(15, marks=_TOO_SLOW)])
-def test_a_right_clock_is_not_held_for_a_day_because_its_car_is_slow_to_stop(stops_in_s):
-    session = mock.Mock(status="Charging", knows_clock=False, fast_by_s=0.0, is_in_local_time=False)
-    with mock.patch.object(charger, "uptime", return_value=0.0) as uptime:
-        link = charger.Charger(mock.Mock(), mock.Mock(model=Car()), session, mock.Mock())
-        link._sent = command(0.0)
-        uptime.return_value = stops_in_s
-        link._see_whether_it_obeys()
-        assert link._ahead_s() < 60
-
-
-def test_one_that_was_slow_to_stop_gets_the_ordinary_profile_again(box, device, monkeypatch):
-    """N263. If it then charges again its clock is fast, and it stays held."""
-    monkeypatch.setattr(charger, "_OBEYS_WITHIN_S", 0.2)
-    box.boot()
-    box.say("Charging")
-    device.port.command = sent = command(0.0)
-    eventually(lambda: box.amps(sent.valid_until + 3600) == 0)
-    box.say("SuspendedEVSE")
-    eventually(lambda: box.amps(sent.valid_until + 3) == FLAT_OUT)
-    assert box.amps(sent.ends_at) == 0
-    box.ahead_s = 3600
-    box.say("Charging")
-    eventually(lambda: box.amps(sent.ends_at) == 0)
-    box.say("SuspendedEVSE")
-    box.profiles.clear()
+    eventually(lambda: reading(device))
     device.port.command = sent = command(0.0)
     eventually(lambda: box.profiles)
-    assert box.amps(sent.ends_at) == 0
+    assert box.amps(sent.ends_at) == 0 and box.amps(sent.valid_until + 3) == FLAT_OUT
+
+
+@pytest.mark.parametrize("stops_in_s", [6, 15, 200])
+def test_a_right_clock_is_not_held_for_a_day_because_its_car_is_slow_to_stop(monkeypatch, stops_in_s):
+    garage = Garage(monkeypatch)
+    valid_until = garage.now_s + 320
+    garage.device.port.give(Command(0.0, False, valid_until - 20, valid_until), 300)
+    for _ in range(stops_in_s):
+        garage.say("Charging", after_s=1)
+        schedule = garage.schedule()
+        starts_at = datetime.datetime.fromisoformat(schedule["startSchedule"]).timestamp()
+        assert starts_at + schedule["duration"] == valid_until
 
 
 @pytest.fixture
@@ -474,7 +307,8 @@ def test_a_charge_for_part_of_an_interval_ends_on_time_and_is_not_begun_again(bo
     box.profiles.clear()
     box.say("SuspendedEVSE")
     eventually(lambda: box.profiles)
-    assert box.profiles[-1]["chargingSchedule"]["chargingSchedulePeriod"] == [{"startPeriod": 0, "limit": 0}]
+    periods = box.profiles[-1]["chargingSchedule"]["chargingSchedulePeriod"]
+    assert periods == [{"startPeriod": 0, "limit": 0, "numberPhases": 1}]
 
 
 def test_a_charger_that_speaks_before_it_boots_and_ignores_calls_until_then_is_steered(box, device):
@@ -516,10 +350,10 @@ def test_a_charger_that_stops_giving_its_power_is_metered_by_its_register(device
     ("before_s", "redials"), [(3599.7, False), (3500.0, True)], ids=["after jitter", "after a redial"]
 )
 def test_the_first_timestamp_of_a_queue_is_not_believed_for_an_earlier_one_that_was_late(before_s, redials):
-    session = ChargingSession(mock.Mock(), mock.Mock(ranges={"power_kw": (0, 7)}))
-    session.read_clock(3600.0, 0.0)
-    session.read_clock(before_s, 10.0)
+    clock = ChargerClock()
+    clock.learn(3600.0, 0.0)
+    clock.learn(before_s, 10.0)
     if redials:
-        session.connect(0.0)
-    session.read_clock(3310.0, 310.0)
-    assert session.fast_by_s == 3600.0
+        clock.connect()
+    clock.learn(3310.0, 310.0)
+    assert clock.fast_by_s == 3600.0

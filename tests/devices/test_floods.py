@@ -16,9 +16,9 @@ from hushgrid.devices.adapters import central_system
 from hushgrid.devices.adapters.adapters import Adapters
 from hushgrid.devices.adapters.settings import OcppConfig, parse_device
 from hushgrid.services.home.page import server
+from tests.devices.chargers import Box, dial
 from tests.devices.support import MqttPeer, mosquitto
 from tests.devices.test_adapters import PASSWORD, POWER, problem, reading, running
-from tests.devices.test_charger_quirks import Box, dial
 from tests.devices.test_other_charger import car
 from tests.services.page.test_access import Home
 from tests.support import PATIENCE_S, eventually, free_port

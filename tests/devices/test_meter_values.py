@@ -1,12 +1,12 @@
-"""N151: whatever lawful form a charger's meter values take, its car is not thought to have had more."""
+"""Whatever lawful form a charger's meter values take, its car is not thought to have had more."""
 
 import contextlib
 
 import pytest
 
 from hushgrid.devices.adapters.charging_session import ChargingSession
+from tests.devices.chargers import Box
 from tests.devices.test_adapters import running
-from tests.devices.test_charger_quirks import Box
 from tests.devices.test_other_charger import car
 from tests.support import eventually, free_port
 
@@ -38,17 +38,21 @@ FORMS = {
 }
 
 
-def needed_kwh(readings, meter_start_kwh=None, every_s=0):
-    """Of 20 kWh, after those lists of samples. They come at once, with timestamps `every_s` apart."""
+def after(readings, meter_start_kwh=None, every_s=0, status="Charging"):
+    """A car that wants 20 kWh, after those lists of samples. They come at once, stamped `every_s` apart."""
     device = car()
     session = ChargingSession(device.wiring.ocpp, device.port)
-    session.set_status("Charging", 0)
+    session.set_status(status, 0)
     if meter_start_kwh is not None:
         session.start_transaction(1, meter_start_kwh, 0)
     for number, samples in enumerate(readings, 1):
         session.read_meter(samples, number * every_s)
     session.report(0)
-    return device.port.latest("needed_kwh")
+    return device
+
+
+def needed_kwh(*arguments, **keywords):
+    return after(*arguments, **keywords).port.latest("needed_kwh")
 
 
 @pytest.mark.parametrize("form", FORMS)
@@ -68,11 +72,13 @@ def test_the_bodys_register_counts_if_the_transaction_began_with_it():
     assert needed_kwh(readings, meter_start_kwh=100) == pytest.approx(19)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N222: other load sends the same messages")
 @pytest.mark.parametrize("meter_start_kwh", [None, 0])
-def test_the_bodys_register_counts_though_nothing_says_where_it_began(meter_start_kwh):
+def test_if_nothing_says_where_it_began_the_car_gets_no_less_and_is_still_metered(meter_start_kwh):
+    """The car may have had that kWh, or other load may have. The messages are the same."""
     readings = [[sample(100 + kwh, location="Body")] for kwh in (0, 0.5, 1)]
-    assert needed_kwh(readings, meter_start_kwh) == pytest.approx(19)
+    device = after(readings, meter_start_kwh, every_s=600)
+    assert device.port.latest("needed_kwh") == 20
+    assert device.port.latest("power_kw") == pytest.approx(3)
 
 
 def test_an_inlet_alone_counts_for_nothing():
@@ -87,14 +93,61 @@ def test_a_step_from_the_sessions_register_to_that_of_the_chargers_life_is_not_c
 
 
 def test_a_new_chargers_readings_count_though_they_come_at_once_from_its_queue():
-    assert needed_kwh([[sample(kwh)] for kwh in (6, 9, 12)], 3, every_s=3600) == 11
+    assert needed_kwh([[sample(3 + 0.6 * n)] for n in range(1, 16)], 3, every_s=300) == pytest.approx(11)
 
 
 def test_so_do_those_of_a_register_that_moves_less_often_than_it_is_sent():
-    assert needed_kwh([[sample(2 + 3 * (minute // 30))] for minute in range(61)], every_s=60) == 14
+    assert needed_kwh([[sample(2 + 1.5 * (minute // 15))] for minute in range(61)], every_s=60) == 14
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N151: a real charge sends the same messages")
+def test_a_step_that_five_minutes_could_not_have_given_costs_the_car_nothing():
+    assert needed_kwh([[sample(kwh)] for kwh in (6, 9, 12, 12.5)], 3, every_s=3600) == 19.5
+
+
+@pytest.mark.parametrize(
+    ("registers_kwh", "had_kwh"),
+    [
+        ((81, 82, 0, 0, 0, 82, 83), 2),
+        ((81, 82, 0, 0.25, 0.5, 0.75), 1.5),
+        ((81, 82, 81.999, 82, 83), 2),
+        ((81, 82, 72, 72, 82, 83), 2),
+        ((81, 82, 0.1, 0.1, 82, 83), 2),
+    ],
+    ids=["zero for a while", "begins again", "jitter", "dips", "nearly zero"],
+)
+def test_a_register_that_drops_takes_nothing_back_and_adds_nothing(registers_kwh, had_kwh):
+    assert needed_kwh([sample(kwh)] for kwh in registers_kwh) == pytest.approx(20 - had_kwh)
+
+
+def currents(amps, phases=PHASES):
+    return [{"measurand": "Current.Import", "phase": f"L{n}", "value": amps} for n in phases]
+
+
+@pytest.mark.parametrize(
+    "samples",
+    [
+        [POWER | {"value": 3680}],
+        [POWER | {"value": "3,68", "unit": "KW"}],
+        [{"measurand": "power.active.import ", "value": "3680", "location": "outlet", "phase": None}],
+        [POWER | {"value": "3680", "unit": "kW"}],
+        [POWER | {"value": "3.68", "unit": "W"}, *currents("16", [1])],
+        [POWER | {"value": ""}, *currents("8", [1, 2])],
+        [sample(0, **POWER), *(sample(1.84, phase=f"L{n}", **POWER) for n in (1, 2))],
+        [sample(3.68, phase=phase, **POWER) for phase in ("L1", "N")],
+        [sample(3.68, **POWER), *currents("16000")],
+        [sample(3.68, **POWER), {"value": "n/a"}, {"measurand": "Frequency", "unit": "Hz", "value": "50"}],
+    ],
+)
+def test_power_is_read_however_it_is_given(samples):
+    assert after([samples]).port.latest("power_kw") == pytest.approx(3.68)
+
+
+@pytest.mark.parametrize(("rises_kwh", "power_kw"), [(0.03, 3.68), (0, 0)], ids=["draws", "frozen"])
+def test_a_charger_that_says_it_is_suspended_draws_only_if_its_register_agrees(rises_kwh, power_kw):
+    readings = [[sample(3.68, **POWER), sample(100 + n * rises_kwh)] for n in range(3)]
+    assert after(readings, every_s=30, status="SuspendedEVSE").port.latest("power_kw") == power_kw
+
+
 def test_a_change_of_register_across_a_long_silence_is_not_counted():
     assert needed_kwh([[sample(0.5)], [sample(1 + 5)]], every_s=3600) >= 19
 

@@ -41,10 +41,9 @@ class Peer:
     def said(self, event):
         return [each for each in self._events if each["event"] == event]
 
-    def limits(self):
-        return [
-            each["chargingSchedule"]["chargingSchedulePeriod"][0]["limit"] for each in self.said("profile")
-        ]
+    def limits(self, purpose="TxProfile"):
+        profiles = [each for each in self.said("profile") if each["chargingProfilePurpose"] == purpose]
+        return [each["chargingSchedule"]["chargingSchedulePeriod"][0]["limit"] for each in profiles]
 
 
 @contextlib.contextmanager
@@ -65,7 +64,8 @@ def test_an_awkward_charger_is_started_steered_metered_and_handed_back():
     device.port.command = command(2.3)
     with running(device, port), peer_of(port) as peer:
         assert eventually(lambda: peer.said("started"))[0]["idTag"] == "ours"
-        assert peer.limits() == [10]
+        assert peer.limits("TxDefaultProfile")[0] == 10
+        assert eventually(peer.limits) == [10]
         peer.tell("meter 0")
         peer.tell("meter 360")
         eventually(lambda: (reading(device) or {}).get("power_kw") == pytest.approx(2.3))
@@ -91,7 +91,7 @@ def test_no_charge_is_started_unless_the_owner_gave_a_tag():
         eventually(lambda: reading(device))
         for count in (1, 2):
             device.port.command = command(2.3)
-            eventually(lambda count=count: len(peer.limits()) == count)
+            eventually(lambda count=count: len(peer.limits("TxDefaultProfile")) == count)
         assert peer.said("started") == []
 
 

@@ -16,9 +16,9 @@ from hushgrid.devices.adapters.sunspec_registers import Registers
 from hushgrid.devices.household import GRACE_S, Household
 from hushgrid.market.setpoints import Setpoints
 from hushgrid_testbed.sunspec import SimulatedBattery
+from tests.devices.chargers import FLAT_OUT, Box
 from tests.devices.support import MqttPeer, mosquitto
 from tests.devices.test_adapters import POWER, SETPOINT, SOC, command, reading, running
-from tests.devices.test_charger_quirks import FLAT_OUT, Box
 from tests.devices.test_other_charger import car
 from tests.devices.test_sg_ready import pump
 from tests.devices.test_sunspec import connected

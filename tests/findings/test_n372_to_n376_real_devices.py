@@ -4,82 +4,24 @@ Also a car's share of the time (N375), and relays that opened by themselves (N37
 """
 
 import asyncio
-import datetime
 from dataclasses import replace
 from unittest import mock
 
 import numpy as np
 import pytest
 
-from hushgrid.devices.adapters import charger, mqtt
-from hushgrid.devices.adapters.charging_session import ChargingSession
+from hushgrid.devices.adapters import mqtt
 from hushgrid.devices.adapters.port import Command
 from hushgrid.devices.adapters.settings import MqttConfig
 from hushgrid.devices.adapters.time_share import TimeShare
 from hushgrid.market.terms import NO_TERMS
 from hushgrid_testbed.sunspec import SimulatedInverter
-from tests.devices.test_adapters import command, reading
-from tests.devices.test_other_charger import car
+from tests.devices.chargers import Garage
+from tests.devices.test_adapters import command
 from tests.devices.test_sg_ready import pump
 from tests.devices.test_sunspec import connected, hurry, reads  # noqa: F401
 from tests.findings.test_n130_to_n133_taking_up_a_setpoint import AGENT, Agent, fresh
 from tests.support import eventually
-
-EVENING = datetime.datetime(2027, 1, 4, 22).timestamp()
-
-
-class Garage:
-    """A charger's connection, on a clock that the test moves. The car wants 20 kWh by seven."""
-
-    def __init__(self, monkeypatch):
-        self.now_s = EVENING
-        clock = mock.Mock(time=self._now, monotonic=self._now)
-        monkeypatch.setattr(charger, "time", clock)
-        monkeypatch.setattr(charger, "uptime", self._now)
-        self.device = car()
-        self.device.port._now = self._now
-        self.session = ChargingSession(self.device.wiring.ocpp, self.device.port)
-        self.connect()
-
-    def _now(self):
-        return self.now_s
-
-    def connect(self):
-        self.link = charger.Charger(self.device.wiring.ocpp, self.device.port, self.session, mock.Mock())
-        self.link._ask = mock.AsyncMock(return_value=True)
-
-    def say(self, status, after_s=0, **more):
-        self.now_s += after_s
-        self.link._on_status(1, status, **more)
-        self.session.report(self.now_s)
-
-    def charge(self, energy_kwh):
-        self.say("SuspendedEVSE")
-        for register_kwh in 50, 50 + energy_kwh:
-            self.session.read_register(register_kwh)
-        self.say("SuspendedEVSE")
-
-    @property
-    def needed_kwh(self):
-        return reading(self.device)["needed_kwh"]
-
-    def seconds_on(self, shares, reconnects_at=None):
-        """`shares` of the least current's power, by the second of the interval at which each is commanded."""
-        began_at, total_s = self.now_s, 0
-        for second in range(300):
-            if second in shares:
-                self.device.port.give(
-                    Command(1.38 * shares[second], False, began_at + 300, began_at + 320), 0
-                )
-            if second == reconnects_at:
-                self.connect()
-            asyncio.run(self.link._keep_on_command())
-            schedule = self.link._ask.call_args.args[0].cs_charging_profiles["charging_schedule"]
-            into_s = self.now_s - datetime.datetime.fromisoformat(schedule["start_schedule"]).timestamp()
-            periods = schedule["charging_schedule_period"]
-            total_s += [each["limit"] for each in periods if each["start_period"] <= into_s][-1] > 0
-            self.now_s += 1
-        return total_s
 
 
 @pytest.fixture

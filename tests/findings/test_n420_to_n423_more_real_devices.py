@@ -14,10 +14,10 @@ from hushgrid.devices.models.battery import Battery
 from hushgrid.market.outlook import FIRST_OUTLOOK
 from hushgrid.market.terms import NO_TERMS
 from hushgrid_testbed.sunspec import SimulatedInverter
+from tests.devices.chargers import Garage
 from tests.devices.test_adapters import command
 from tests.devices.test_sunspec import after_more_readings, connected, hurry, reads  # noqa: F401
 from tests.findings.test_n130_to_n133_taking_up_a_setpoint import AGENT, fresh
-from tests.findings.test_n372_to_n376_real_devices import Garage
 from tests.support import eventually
 
 
@@ -41,7 +41,8 @@ def test_n420_a_car_that_is_unplugged_at_a_limit_of_zero_counts_afresh(garage, h
 def fault_after(garage, status, hours_ago):
     stamp = datetime.datetime.fromtimestamp(garage.now_s - 3600 * hours_ago, datetime.UTC)
     garage.say(status, timestamp=stamp.isoformat())
-    return garage.link._fault()
+    garage.charger.report()
+    return garage.device.port.fault
 
 
 def test_n421_a_charge_by_a_clock_that_is_over_a_day_slow_is_reported(garage):

@@ -1,6 +1,5 @@
 """What passed a home's limits in plain use (N560, N561, N563), and smaller slips of its agent."""
 
-import asyncio
 import math
 import struct
 import time
@@ -24,8 +23,8 @@ from hushgrid.market.timetable import Timetable
 from hushgrid.services.host.bid_table import read_table
 from hushgrid.system.errors import BadInput
 from tests.console.support import Site
+from tests.devices.chargers import Garage
 from tests.findings.test_n130_to_n133_taking_up_a_setpoint import AGENT, Agent, fresh
-from tests.findings.test_n372_to_n376_real_devices import Garage
 
 LIMITS = -1000, 17_500
 AFTER_A_SPIKE = FIRST_OUTLOOK._replace(spread=15_000.0)
@@ -103,9 +102,7 @@ def test_n561_a_solar_plant_that_is_out_stays_at_zero_when_the_sun_comes():
 
 
 def limit_amps(garage):
-    asyncio.run(garage.link._keep_on_command())
-    schedule = garage.link._ask.call_args.args[0].cs_charging_profiles["charging_schedule"]
-    return schedule["charging_schedule_period"][0]["limit"]
+    return garage.schedule()["chargingSchedulePeriod"][0]["limit"]
 
 
 @pytest.mark.parametrize("comes_back_as", ["Charging", "SuspendedEV"])

@@ -14,17 +14,17 @@ import time
 from collections.abc import Sequence
 from http import HTTPStatus
 
-from websockets import Request, Response, Subprotocol
+from websockets import NegotiationError, Request, Response, Subprotocol
 from websockets.asyncio.server import ServerConnection, serve
 from websockets.headers import build_authorization_basic, build_www_authenticate_basic
 
 from hushgrid.devices.adapters.charger import Charger
 from hushgrid.devices.adapters.charging_session import ChargingSession
+from hushgrid.devices.adapters.ocpp_link import Connection, Link
 from hushgrid.devices.adapters.settings import Device
 from hushgrid.system.listener import Listener
 
 _MAX_FRAME_BYTES = 1 << 16
-_MAX_REQUEST_BYTES = 1 << 16
 _HANDSHAKE_S = 10
 _SIGN_OFF_S = 3.0
 _WARN_EVERY_S = 10.0
@@ -56,10 +56,11 @@ class CentralSystem:
             self._serve,
             sock=self._listener,
             ssl=self._tls,
-            subprotocols=[Subprotocol("ocpp1.6")],
+            select_subprotocol=self._choose_version,
             process_request=self._authenticate,
-            create_connection=_LimitedConnection,
+            create_connection=Connection,
             open_timeout=_HANDSHAKE_S,
+            ping_interval=None,  # some chargers answer no pings, so `Link` watches them
             close_timeout=1,
             max_size=_MAX_FRAME_BYTES,
             compression=None,  # one packet could unpack to hundreds of megabytes
@@ -82,20 +83,24 @@ class CentralSystem:
         response.headers["WWW-Authenticate"] = build_www_authenticate_basic("hushgrid")
         return response
 
+    def _choose_version(self, _: ServerConnection, offered: Sequence[Subprotocol]) -> Subprotocol | None:
+        """A charger that names no version is taken to speak ours."""
+        ours = next((each for each in offered if each.lower().startswith("ocpp1.6")), None)
+        if offered and ours is None:
+            self._warn("refused a charger that offers only %.80r: set it to OCPP 1.6", offered)
+            raise NegotiationError("only OCPP 1.6 is served")
+        return ours
+
     async def _serve(self, connection: ServerConnection) -> None:
-        assert connection.request is not None
+        assert connection.request is not None and isinstance(connection, Connection)
         config, port, session = self._chargers[_charger_id(connection.request)]
         self._listener.trust(connection.transport.get_extra_info("socket").fileno())
         if old := self._current.get(config.id):
             old.transport.abort()
         self._current[config.id] = connection
-        charger = Charger(config, port, session, connection)
         try:
-            async with asyncio.TaskGroup() as tasks:
-                listening = tasks.create_task(charger.start())
-                await charger.steer(self._stop)
-                listening.cancel()
-        except* Exception as errors:  # the library has no one class for what a charger can send
+            await Charger(config, port, session, Link(connection)).serve(self._stop)
+        except* Exception as errors:  # the library has no one class for how a connection can end
             self._warn("lost charger %s: %s", config.id, type(errors.exceptions[0]).__name__)
         finally:
             if self._current.get(config.id) is connection:
@@ -108,23 +113,5 @@ class CentralSystem:
             log.warning(message, *details)
 
 
-class _LimitedConnection(ServerConnection):
-    """The library keeps a megabyte of a stranger's headers, and any number of pongs that nobody reads."""
-
-    _request_bytes = 0
-
-    def data_received(self, data: bytes) -> None:
-        if self.request is None:
-            self._request_bytes += len(data)
-        if self._request_bytes > _MAX_REQUEST_BYTES:
-            self.transport.abort()
-        else:
-            super().data_received(data)
-
-    def pause_writing(self) -> None:
-        super().pause_writing()
-        self.transport.abort()
-
-
 def _charger_id(request: Request) -> str:
-    return request.path.rpartition("/")[2]
+    return request.path.partition("?")[0].rstrip("/").rpartition("/")[2]

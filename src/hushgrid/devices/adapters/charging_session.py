@@ -10,38 +10,29 @@ import math
 import time
 from collections import defaultdict
 from dataclasses import dataclass
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
+from hushgrid.devices.adapters.charger_clock import ChargerClock
+from hushgrid.devices.adapters.ocpp_fields import CURRENT, ENERGY, OUTLET, POWER, Fields, Meter, measured
 from hushgrid.devices.adapters.port import Port, uptime
 from hushgrid.devices.adapters.settings import ChargerConfig
 from hushgrid.devices.adapters.time_share import TimeShare
 from hushgrid.devices.choices import next_time
+from hushgrid.devices.models.car import Car
 from hushgrid.devices.models.model import METER_SLACK
 
 OUT_OF_ORDER = {"Faulted", "Unavailable"}
-_PLUGGED_IN = {"Preparing", "Charging", "SuspendedEV", "SuspendedEVSE"}
+IN_A_TRANSACTION = {"Charging", "SuspendedEV", "SuspendedEVSE"}
+"""In any other status it draws nothing before a `StartTransaction`, which has a timestamp."""
+_PLUGGED_IN = {"Preparing", *IN_A_TRANSACTION}
 _BETWEEN_TRANSACTIONS = {"Available", "Reserved", "Preparing", "Finishing"}
-_ENERGY, _POWER = "Energy.Active.Import.Register", "Power.Active.Import"
+STATUSES = {status.lower(): status for status in OUT_OF_ORDER | _PLUGGED_IN | _BETWEEN_TRANSACTIONS}
 _COARSEST_KWH = 1.0  # of a register's steps
 _LEAST_SPAN_S = 20.0
 _SHORTEST_TRIP_S = 60.0
 _POWER_KEPT_S = 60.0
-_QUEUE_EMPTIED_S = 60.0
-_JITTER_S = 2.0  # timestamps may be in whole seconds, and take a while to come
-
-
-class _Meter(NamedTuple):
-    location: str
-    phase: str
-    """Empty for the total of all phases."""
-
-    @property
-    def group(self) -> tuple[str, bool]:
-        """The meters of a group add up to all that the car takes."""
-        return self.location, bool(self.phase)
-
-
-_OUTLET = _Meter("Outlet", "")
+_LONGEST_STEP_S = 300.0
+_STANDBY_KW = 0.5
 
 
 class _Moment(NamedTuple):
@@ -56,15 +47,16 @@ class _Moment(NamedTuple):
 
 @dataclass
 class _Register:
-    first_kwh: float
     last_kwh: float
-    """The last that was a number, and not below the first."""
+    highest_kwh: float
     last_at: float
     flat_since: _Moment
     """While charging. Some registers move less often than they are sent."""
     is_the_cars: bool
     """Or else it may count other load too."""
     delivered_kwh: float = 0.0
+    low_kwh: float | None = None
+    """The latest reading, if it was below `last_kwh`."""
 
 
 class ChargingSession:
@@ -72,23 +64,35 @@ class ChargingSession:
         self.status: str | None = None
         self._status_since = math.inf
         self.time_share = TimeShare()
-        self._config, self._port = config, port
+        self.clock = ChargerClock()
+        assert isinstance(port.model, Car)
+        self._config, self._port, self._car = config, port, port.model
         self._has_car = self._is_unplugged = self._is_at_zero = False
         self.must_be_left_on = False
         """Its car is away, and at a limit of zero the next would bring no new status."""
-        self.knows_clock = False
-        self.fast_by_s = 0.0
-        """The charger's clock, than the time that it last had from us."""
-        self.is_in_local_time = False
-        """`fast_by_s` is of a timestamp with no zone, and may be only the home's offset from UTC."""
-        self._less_fast_since = math.inf
         self._metered: tuple[float, float] | None = None
         """The charger's time, and the power that it gave then."""
         self._full_kw = port.ranges["power_kw"][1] / METER_SLACK
-        self._average_kw = self._full_kw
+        self._allowed_kw = self._full_kw
+        self._average_kw: float | None = None
+        self._is_metered = False
+        """Since its status last changed."""
+        self._drew_at = -math.inf
+        """Since then too: the uptime at which its power and its register last showed that it draws."""
         self._span_start: tuple[float, float] | None = None
         """The charger's time, and the energy delivered by then."""
         self._count_afresh()
+
+    @property
+    def transaction(self) -> int | None:
+        return None if self._transaction is None else int(self._transaction)
+
+    def is_in(self, transaction: int | None) -> bool:
+        return transaction is not None and transaction == self._transaction
+
+    def allow(self, amps: float) -> None:
+        """Sets the current that it is taken to draw while it charges, until its meter shows what it does."""
+        self._allowed_kw = float(amps * self._car.kw_per_amp)
 
     def _start_afresh(self) -> None:
         self._keep_the_stay(is_short=False)
@@ -110,42 +114,28 @@ class ChargingSession:
         self._transaction = self._port.kept.get("transaction")
         self._meter_start_kwh = 0.0
         self._counts_since = _Moment(uptime(), math.inf)
-        self._registers: dict[_Meter, _Register] = {}
+        self._registers: dict[Meter, _Register] = {}
         self._span_start = None
 
     def _delivered_kwh(self, surely: bool = False) -> float:
-        """By the group that has counted most, since a charger may stop giving another. NaN for nonsense.
+        """By the group that has counted most, since a charger may stop giving another.
 
         A meter elsewhere may count another connector too, so it serves only if the outlet has none.
         `surely` leaves out one that may count other load.
         """
-        has_outlet = any(meter.location == _OUTLET.location for meter in self._registers)
+        has_outlet = any(meter.location == OUTLET.location for meter in self._registers)
         groups: defaultdict[tuple[str, bool], float] = defaultdict(float)
         for meter, register in self._registers.items():
-            if (meter.location == _OUTLET.location or not has_outlet) and (
-                register.is_the_cars or not surely
-            ):
+            if (meter.location == OUTLET.location or not has_outlet) and (register.is_the_cars or not surely):
                 groups[meter.group] += register.delivered_kwh
-        return math.nan if any(map(math.isnan, groups.values())) else max(groups.values(), default=0.0)
+        return max(groups.values(), default=0.0)
 
     def connect(self, wall_s: float) -> None:
         """A charger does not repeat the statuses that we missed, and may have lost its other messages."""
-        self._less_fast_since = math.inf  # its queue is still to come
+        self.clock.connect()
         self.must_be_left_on &= self._is_at_zero  # a car may have come, and a limit of zero brings a status
         if 0 < self._leaves_at <= wall_s:
             self._count_afresh()
-
-    def read_clock(self, fast_by_s: float, now_s: float, is_in_local_time: bool = False) -> None:
-        """A timestamp from the charger's queue shows too little, so less is not believed at once."""
-        self.knows_clock = True
-        if fast_by_s >= self.fast_by_s - _JITTER_S:
-            self.fast_by_s, self._less_fast_since = max(fast_by_s, self.fast_by_s), math.inf
-        elif now_s - self._less_fast_since > _QUEUE_EMPTIED_S:
-            self.fast_by_s, self._less_fast_since = fast_by_s, math.inf
-        else:
-            self._less_fast_since = min(self._less_fast_since, now_s)
-            return
-        self.is_in_local_time = is_in_local_time
 
     def hear_status(self, status: str, says_unplugged: bool, wall_s: float) -> None:
         """Some keep their transaction while the car is away, and only add a note to their status."""
@@ -161,7 +151,9 @@ class ChargingSession:
 
     def set_status(self, status: str, wall_s: float) -> None:
         if status != self.status:
-            self._span_start = None
+            self._span_start = self._average_kw = self._metered = None
+            self._is_metered = False
+            self._drew_at = -math.inf
             if status in _BETWEEN_TRANSACTIONS:
                 self._start_afresh()
             elif status in _PLUGGED_IN and self._may_have_been_away(wall_s):
@@ -188,75 +180,107 @@ class ChargingSession:
         self._transaction, self._meter_start_kwh = transaction, meter_start_kwh
         self._has_car = True
 
-    def stop_transaction(self, transaction: int) -> None:
+    def stop_transaction(self, transaction: int | None) -> None:
         """It may be another connector's."""
-        if transaction == self._transaction:
+        if self.is_in(transaction):
             self._start_afresh()
         self._has_car = self.status in _PLUGGED_IN
 
-    def read_register(self, register_kwh: float, meter: _Meter = _OUTLET, at_s: float | None = None) -> None:
+    def read_register(self, register_kwh: float, meter: Meter = OUTLET, at_s: float | None = None) -> None:
         """Some chargers start from 0, or in another unit, and go on with the total of their whole life.
 
-        So a step is not counted if there was no time to give it. The charger's timestamps can vouch for that
-        time, but not for a step of over the car's whole energy, since its clock may have been set.
-        A register that is past that energy needs no such care: if it is the session's, the car has had it.
+        So a step is not counted if there was no time to give it. The charger's timestamps can vouch for five
+        minutes of that time. A register that is past the car's whole energy needs no such care for a lesser
+        step: if it is the session's, the car has had it.
 
-        A meter at the `Body` may be the whole station's, unless it goes on from `meterStart`.
+        A register never takes energy back. A zero or one low reading is passed over, and a second low one
+        shows that the register has begun again. A meter at the `Body` may be the whole station's, unless it
+        goes on from `meterStart`.
         """
         now = _Moment(uptime(), time.time() if at_s is None else at_s)
-        if meter not in self._registers:
-            if not self._has_car or not 0 < register_kwh < math.inf:
-                return
-            start_kwh, since = self._meter_start_kwh, self._counts_since
-            continues = not meter.phase and start_kwh <= register_kwh <= 2 * start_kwh
-            first_kwh = start_kwh if continues else register_kwh
-            is_the_cars = meter.location != "Body" or (
-                continues and self._could_give(register_kwh - start_kwh, now.seconds_since(since))
-            )
-            flat_since = since if continues else now
-            self._registers[meter] = _Register(first_kwh, first_kwh, since.uptime_s, flat_since, is_the_cars)
-        register = self._registers[meter]
-        if not register.first_kwh <= register_kwh < math.inf:
-            register.delivered_kwh = math.nan
+        if not self._has_car or not 0 < register_kwh < math.inf:
             return
+        if meter not in self._registers:
+            self._registers[meter] = self._first_register(register_kwh, meter, now)
+        register = self._registers[meter]
+        low_kwh, register.low_kwh = register.low_kwh, None
+        if register_kwh < register.last_kwh:
+            if low_kwh is None:
+                register.low_kwh = register_kwh
+                return
+            register.last_kwh = min(low_kwh, register_kwh)
         step_kwh = register_kwh - register.last_kwh
         if step_kwh > self._config.energy_kwh:
             counts = self._could_give(step_kwh, now.uptime_s - register.last_at)
         else:
-            is_safe = register.last_kwh >= self._config.energy_kwh
-            counts = is_safe or self._could_give(step_kwh, now.seconds_since(register.flat_since))
-        if not counts:
-            register.first_kwh = register_kwh - (register.last_kwh - register.first_kwh)
+            is_safe = register.last_kwh >= max(self._config.energy_kwh, register.highest_kwh)
+            flat_s = min(now.seconds_since(register.flat_since), _LONGEST_STEP_S)
+            counts = is_safe or self._could_give(step_kwh, flat_s)
+        if counts:
+            register.delivered_kwh += step_kwh
         if step_kwh or self.status != "Charging":
             register.flat_since = now
         register.last_kwh, register.last_at = register_kwh, now.uptime_s
-        register.delivered_kwh = max(0.0, register_kwh - register.first_kwh)
+        register.highest_kwh = max(register.highest_kwh, register_kwh)
+
+    def _first_register(self, register_kwh: float, meter: Meter, now: _Moment) -> _Register:
+        start_kwh, since = self._meter_start_kwh, self._counts_since
+        continues = not meter.phase and start_kwh <= register_kwh <= 2 * start_kwh
+        is_the_cars = meter.location != "body" or (
+            continues and self._could_give(register_kwh - start_kwh, now.seconds_since(since))
+        )
+        first_kwh = start_kwh if continues else register_kwh
+        return _Register(first_kwh, first_kwh, since.uptime_s, since if continues else now, is_the_cars)
 
     def _could_give(self, energy_kwh: float, in_s: float) -> bool:
         coarse_kwh = min(_COARSEST_KWH, self._config.energy_kwh)
         return energy_kwh <= coarse_kwh + METER_SLACK * self._full_kw * in_s / 3600
 
-    def read_meter(self, samples: list[dict[str, Any]], at_s: float, transaction: int | None = None) -> None:
+    def read_meter(self, samples: list[Fields], at_s: float, transaction: int | None = None) -> None:
         """`at_s` is by the charger's clock."""
         if transaction is not None and transaction > 0:  # chargers put 0 or -1 for none
             if self._transaction not in (None, transaction):
                 self._start_afresh()
             self._transaction = transaction
-        if powers_kw := _values(samples, _POWER):
-            self._metered = at_s, sum(powers_kw.values())
-            self._port.report("power_kw", self._metered[1])
-        if registers_kwh := _values(samples, _ENERGY):
-            for meter, register_kwh in registers_kwh.items():
-                self.read_register(register_kwh, meter, at_s)
-            if self.status == "Charging":
-                self._average(self._delivered_kwh(), at_s)
-                self._port.report("power_kw", self._power_kw(at_s))
+        before_kwh, was_metered = self._delivered_kwh(), self._is_metered
+        if (power_kw := self._sampled_kw(samples)) is not None:
+            self._metered = at_s, power_kw
+        registers_kwh = measured(samples, ENERGY)
+        for meter, register_kwh in registers_kwh.items():
+            self.read_register(register_kwh, meter, at_s)
+        if power_kw is None and not registers_kwh:
+            return
+        self._is_metered = True
+        if self.status == "Charging" and registers_kwh:
+            self._average(self._delivered_kwh(), at_s)
+        if power_kw and was_metered and self._delivered_kwh() > before_kwh:
+            self._drew_at = uptime()
+        if self._is_drawing() and (self.status == "Charging" or power_kw is not None):
+            self._port.report("power_kw", self._power_kw(at_s))
+
+    def _sampled_kw(self, samples: list[Fields]) -> float | None:
+        """The currents stand in for a power that is missing, or is far less than they show."""
+        phases = self._car.phases
+        amps = measured(samples, CURRENT)
+        by_current_kw = sum(each * (1 if meter.phase else phases) for meter, each in amps.items())
+        by_current_kw *= float(self._car.volts) / 1000
+        if not (powers_kw := measured(samples, POWER)):
+            return max(0.0, by_current_kw) if amps else None
+        power_kw = sum(powers_kw.values())
+        if power_kw > 100 * self._full_kw:  # watts that it calls kilowatts
+            power_kw /= 1000
+        is_belied = max(10 * power_kw, _STANDBY_KW) < by_current_kw <= METER_SLACK * self._full_kw
+        return by_current_kw if is_belied else max(0.0, power_kw)
+
+    def _is_drawing(self) -> bool:
+        """A status may be wrong, and a power may be frozen. So it takes a register to overrule a status."""
+        return self.status in ("Charging", None) or uptime() - self._drew_at <= _POWER_KEPT_S
 
     def _power_kw(self, at_s: float) -> float:
         """Power and energy may come in separate messages, and a charger may stop giving power."""
         if self._metered is not None and abs(at_s - self._metered[0]) <= _POWER_KEPT_S:
             return self._metered[1]
-        return self._average_kw
+        return self._allowed_kw if self._average_kw is None else self._average_kw
 
     def _set_departure(self, wall_s: float) -> None:
         """Never later than the next, since the clock may have been fast when the car came."""
@@ -281,31 +305,11 @@ class ChargingSession:
         self._set_departure(wall_s)
         needed_kwh = self._config.energy_kwh - self._delivered_kwh(surely=True) if self._has_car else 0.0
         if self._has_car:
-            self._keep_the_stay(is_short=not needed_kwh <= 0)
+            self._keep_the_stay(is_short=needed_kwh > 0)
         if self.status not in OUT_OF_ORDER:  # which does not say whether the car has left
-            self._port.report("needed_kwh", 0.0 if needed_kwh < 0 else needed_kwh)
+            self._port.report("needed_kwh", max(0.0, needed_kwh))
         self._port.report("leaves_in_h", max(0.0, self._leaves_at - wall_s) / 3600)
-        if self.status != "Charging":
+        if not self._is_drawing():
             self._port.report("power_kw", 0.0)
-
-
-def _values(samples: list[dict[str, Any]], measurand: str) -> dict[_Meter, float]:
-    """In kW or kWh, at one location. Chargers give a total, or each phase, or both.
-
-    An inlet may be the whole house's connection to the grid, so it says nothing of the car.
-    """
-    values: dict[_Meter, float] = {}
-    for sample in samples:
-        meter = _Meter(sample.get("location", _OUTLET.location), sample.get("phase", "").removesuffix("-N"))
-        is_wanted = sample.get("measurand", _ENERGY) == measurand and sample.get("format") != "SignedData"
-        if is_wanted and meter.location != "Inlet":
-            values.setdefault(meter, _number(sample))
-    best = min(values, key=lambda meter: (meter.location != _OUTLET.location, meter.phase), default=_OUTLET)
-    return {meter: value for meter, value in values.items() if meter.group == best.group}
-
-
-def _number(sample: dict[str, Any]) -> float:
-    try:
-        return float(sample["value"]) / (1 if sample.get("unit", "").startswith("k") else 1000)
-    except ValueError:
-        return math.nan
+        elif not self._is_metered:
+            self._port.report("power_kw", self._allowed_kw)

@@ -1,0 +1,103 @@
+"""What a charger's timestamps show of its clock. No I/O.
+
+A profile's times are by the charger's clock, and outside them it runs flat out. So a profile starts long ago,
+for a clock that is slow, and is put off by as much as the charger's own timestamps show its clock to be fast.
+No profile is brought forward for an old timestamp, since its message may have waited in the charger's queue.
+A charger that gives local time with no zone, east of Greenwich, may know its zone or take that time for UTC.
+Its profiles are in local time with no zone too, which is right for both.
+"""
+
+import datetime
+import math
+import time
+from contextlib import suppress
+from typing import NamedTuple
+
+from hushgrid.devices.adapters.port import uptime
+
+MOST_ERROR_S = 86_400
+_RIGHT_WITHIN_S = 10.0  # a command lasts twice as long beyond its interval
+_QUEUE_EMPTIED_S = 60.0
+_JITTER_S = 2.0  # timestamps may be in whole seconds, and take a while to come
+
+
+class Dial(NamedTuple):
+    """How to write our times so that the charger reads them rightly."""
+
+    ahead_s: int = 0
+    zone: str = "Z"
+
+    def stamp(self, wall_s: float) -> str:
+        moment = datetime.datetime.fromtimestamp(wall_s + self.ahead_s, datetime.UTC)
+        return moment.strftime("%Y-%m-%dT%H:%M:%S") + self.zone
+
+    def differs_from(self, other: "Dial") -> bool:
+        return self.zone != other.zone or abs(self.ahead_s - other.ahead_s) > _JITTER_S
+
+
+class ChargerClock:
+    """It lasts across reconnections."""
+
+    def __init__(self) -> None:
+        self.is_known = False
+        self.fast_by_s = 0.0
+        """Than the time that it last had from us."""
+        self._is_in_local_time = False
+        """`fast_by_s` is of a timestamp with no zone, and may be only the home's offset from UTC."""
+        self.connect()
+
+    def connect(self) -> None:
+        self.seems_a_day_slow = False
+        """By its latest timestamp. During a charge a true one soon follows any from its queue."""
+        self._less_fast_since = math.inf  # its queue is still to come
+        self._told_offset_s = _offset_s()
+        """Of the time that it last had from us. It does not learn at once that our clock has been set."""
+
+    def tell_time(self) -> str:
+        self._told_offset_s = _offset_s()
+        return Dial().stamp(time.time())
+
+    def dial(self) -> Dial:
+        """It is never behind ours, since the charger may keep its own time and not the one that we told."""
+        fast_by_s = self.fast_by_s
+        if self._is_in_local_time:  # summer time may have begun since its last timestamp
+            fast_by_s = max(fast_by_s, time.localtime().tm_gmtoff)
+        ahead_s = max(0, round(self._told_offset_s - _offset_s() + fast_by_s))
+        return Dial(ahead_s, "" if self._is_in_local_time else "Z")
+
+    def read(self, stamp: str) -> None:
+        """One without a time zone may be in local time or in UTC. It counts only if that leaves no doubt."""
+        with suppress(ValueError, OverflowError):
+            stamped = datetime.datetime.fromisoformat(stamp.upper())
+            meanings, now_s = (stamped, stamped.replace(tzinfo=stamped.tzinfo or datetime.UTC)), uptime()
+            as_local_s, as_utc_s = (each.timestamp() - (now_s + self._told_offset_s) for each in meanings)
+            least_s, most_s = sorted((as_local_s, as_utc_s))
+            self.seems_a_day_slow = most_s < -MOST_ERROR_S
+            is_right = min(abs(least_s), abs(most_s)) < _RIGHT_WITHIN_S
+            if abs(as_local_s) < _RIGHT_WITHIN_S < as_utc_s:
+                self.learn(as_utc_s, now_s, is_in_local_time=True)
+            elif is_right or most_s < max(0.0, least_s) + _JITTER_S:
+                self.learn(min(max(0.0, least_s), MOST_ERROR_S), now_s)
+
+    def learn(self, fast_by_s: float, now_s: float, is_in_local_time: bool = False) -> None:
+        """A timestamp from the charger's queue shows too little, so less is not believed at once."""
+        self.is_known = True
+        if fast_by_s >= self.fast_by_s - _JITTER_S:
+            self.fast_by_s, self._less_fast_since = max(fast_by_s, self.fast_by_s), math.inf
+        elif now_s - self._less_fast_since > _QUEUE_EMPTIED_S:
+            self.fast_by_s, self._less_fast_since = fast_by_s, math.inf
+        else:
+            self._less_fast_since = min(self._less_fast_since, now_s)
+            return
+        self._is_in_local_time = is_in_local_time
+
+
+def seconds(stamp: str) -> float:
+    """Unix seconds by the charger's clock, or by ours if that is no timestamp."""
+    with suppress(ValueError, OverflowError):
+        return datetime.datetime.fromisoformat(stamp.upper()).timestamp()
+    return time.time()
+
+
+def _offset_s() -> float:
+    return time.time() - uptime()
