@@ -15,9 +15,11 @@ import numpy as np
 import pandapower
 from pandapower.topology import connected_components, create_nxgraph
 
-from hushgrid.cli.terms import COLUMNS, read_rows
+from hushgrid.cli.terms import COLUMNS
+from hushgrid.cli.unsteered import Unsteered
 from hushgrid.market.terms import LEAST_ENVELOPE_KW
 from hushgrid.market.units import Flags, Floats, Ints
+from hushgrid.system.csv_table import read_csv
 from hushgrid.system.errors import BadInput
 from hushgrid.system.files import new_file
 
@@ -40,7 +42,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "network",
         type=Path,
         metavar="NETWORK",
-        help="from pandapower.to_json; its loads and static generators are the unsteered ones, at their peak",
+        help="from pandapower.to_json; its loads and plants are the unsteered ones, at their peak",
     )
     parser.add_argument("homes", type=Path, metavar="HOMES", help="a CSV of agent, bus, draws_kw, gives_kw")
     parser.add_argument("--out", type=Path, required=True, metavar="FILE")
@@ -82,15 +84,50 @@ def signable_kw(room_kw: float) -> float:
 def shares(network: Any, home_bus: Ints, sizes_kw: Floats, loading: float = USUAL_LOADING) -> Iterator[Share]:
     """`sizes_kw` has the most that each home's devices can draw, and then the most that they can give."""
     graph = create_nxgraph(network, include_trafos=False, include_trafo3ws=False)
-    switches = network.switch
-    cut_off = switches.element[(switches.et == "t") & ~switches.closed]
-    transformers = network.trafo[network.trafo.in_service & ~network.trafo.index.isin(cut_off)]
-    for buses in map(list, connected_components(graph)):
-        feeding, homes = transformers[transformers.lv_bus.isin(buses)], np.isin(home_bus, buses)
-        if len(feeding) and homes.any():
-            usable_kva = 1000 * loading * float((feeding.sn_mva * feeding.parallel * feeding.df).sum())
-            room_kw = (_room_kw(usable_kva, table, buses) for table in (network.load, network.sgen))
-            yield Share(feeding.index.tolist(), homes, *map(_limit_kw, room_kw, sizes_kw[:, homes]))
+    zones = list(connected_components(graph))
+    transformers, three_winding = _connected(network, "trafo", "t"), _connected(network, "trafo3w", "t3")
+    steps_down = [
+        *zip(transformers.hv_bus, transformers.lv_bus, strict=True),
+        *zip(three_winding.hv_bus, three_winding.mv_bus, strict=True),
+        *zip(three_winding.hv_bus, three_winding.lv_bus, strict=True),
+    ]
+    unsteered = Unsteered(network)
+    for buses in map(list, zones):
+        if not (homes := np.isin(home_bus, buses)).any():
+            continue
+        for index in three_winding.index[three_winding.mv_bus.isin(buses) | three_winding.lv_bus.isin(buses)]:
+            raise BadInput(f"trafo3w {index} feeds homes: model it as two-winding transformers")
+        if len(feeding := transformers[transformers.lv_bus.isin(buses)]):
+            rooms_kw = unsteered.rooms_kw(_behind(buses, zones, steps_down), loading * _rating_kva(feeding))
+            yield Share(feeding.index.tolist(), homes, *map(_limit_kw, rooms_kw, sizes_kw[:, homes]))
+
+
+def _connected(network: Any, table: str, switch_type: str) -> Any:
+    """Returns the transformers of a table that are in service, and that no open switch cuts off."""
+    switches, rows = network.switch, network[table]
+    cut_off = switches.element[(switches.et == switch_type) & ~switches.closed]
+    has_supply = rows.hv_bus.isin(network.bus.index[network.bus.in_service])
+    # One open switch leaves the other two windings of a three-winding transformer connected.
+    return rows[rows.in_service & has_supply & ((table == "trafo3w") | ~rows.index.isin(cut_off))]
+
+
+def _behind(buses: list[int], zones: list[set[int]], steps_down: list[tuple[int, int]]) -> list[int]:
+    """Returns these buses, and all that they feed through further transformers."""
+    reached = set(buses)
+    while fed := {low for high, low in steps_down if high in reached} - reached:
+        reached.update(fed, *(zone for zone in zones if zone & fed))
+    return list(reached)
+
+
+def _rating_kva(feeding: Any) -> float:
+    """Transformers in parallel share the load by their impedances, so the first to be full sets the limit."""
+    admittance = feeding.sn_mva * feeding.parallel / feeding.vk_percent
+    rating_kva = 1000 * float(
+        admittance.sum(skipna=False) * (feeding.vk_percent * feeding.df).min(skipna=False)
+    )
+    if not 0 < rating_kva < math.inf:
+        raise BadInput(f"trafo {feeding.index[0]}: give it sn_mva, vk_percent, parallel and df above 0")
+    return rating_kva
 
 
 def _limit_kw(room_kw: float, sizes_kw: Floats) -> float:
@@ -102,30 +139,23 @@ def _limit_kw(room_kw: float, sizes_kw: Floats) -> float:
     return math.inf
 
 
-def _room_kw(usable_kva: float, unsteered: Any, buses: list[int]) -> float:
-    own = unsteered[unsteered.in_service & unsteered.bus.isin(buses)]
-    power_kw, reactive_kvar = (1000 * float((own[name] * own.scaling).sum()) for name in ("p_mw", "q_mvar"))
-    return math.sqrt(max(usable_kva**2 - reactive_kvar**2, 0.0)) - power_kw
-
-
 def _read_homes(path: Path) -> tuple[Ints, Ints, Floats]:
     """A size that is left empty is not known, and may be anything."""
-    places, sizes_kw = [], []
-    for where, row in read_rows(path, ("agent", "bus", "draws_kw", "gives_kw")):
-        try:
-            places.append([np.int64(cell) for cell in row[:2]])
-            sizes_kw.append([float(cell or "inf") for cell in row[2:]])
-        except (ValueError, OverflowError) as error:
-            raise BadInput(f"{where}: give an agent's number, its bus's index, and two sizes") from error
-        if not all(size_kw >= 0 for size_kw in sizes_kw[-1]):
-            raise BadInput(f"{where}: a size must be at least 0 kW, or empty")
-    agent, bus = np.array(places, np.int64).reshape(-1, 2).T
-    return agent, bus, np.array(sizes_kw).reshape(-1, 2).T
+    table = read_csv(path, ("agent", "bus", "draws_kw", "gives_kw"))
+    agent, bus = table.whole_numbers("agent"), table.whole_numbers("bus")
+    sizes_kw = np.array([table.numbers(name, empty=math.inf) for name in ("draws_kw", "gives_kw")])
+    for row in np.flatnonzero((sizes_kw < 0).any(axis=0)).tolist():
+        table.refuse(row, "a size must be at least 0 kW, or empty")
+    for row in np.setdiff1d(np.arange(len(agent)), np.unique(agent, return_index=True)[1]).tolist():
+        table.refuse(row, f"agent {agent[row]} is listed twice")
+    if not len(agent):
+        raise BadInput(f"{path}: it lists no homes")
+    return agent, bus, sizes_kw
 
 
 def _read_network(path: Path) -> Any:
     try:
-        with path.open() as file:
+        with path.open(encoding="utf-8-sig") as file:
             network = pandapower.from_json(file)
     except Exception as error:  # pandapower raises many kinds
         raise BadInput(f"{path}: not a network saved by pandapower.to_json: {error}") from error

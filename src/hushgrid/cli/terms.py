@@ -1,7 +1,6 @@
 """`hushgrid enroll DIR terms`: the board signs the fee on imports, and the operator's envelopes."""
 
 import argparse
-import csv
 import math
 from dataclasses import replace
 from datetime import datetime, time, timedelta
@@ -14,6 +13,7 @@ from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.terms import LEAST_ENVELOPE_KW, NO_TERMS
 from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import Floats
+from hushgrid.system.csv_table import read_csv
 from hushgrid.system.errors import BadInput
 
 COLUMNS = ("agent", "import_kw", "export_kw")
@@ -60,35 +60,17 @@ def _first_after_midnight(timetable: Timetable, interval: int) -> int:
 def _read_envelopes(path: Path, fleet: Fleet) -> Floats:
     """Import and export limits by agent. An empty cell, or a home that is not listed, has none."""
     limits_kw = np.full((2, fleet.agents), np.inf)
-    listed = set()
-    for where, row in read_rows(path, COLUMNS):
-        try:
-            agent, own_kw = int(row[0]), [float(cell or "inf") for cell in row[1:]]
-        except ValueError as error:
-            raise BadInput(f"{where}: give an agent's number, and two limits in kW: {error}") from error
-        if not 0 <= agent < fleet.agents or fleet.generator[agent] or agent in listed:
-            raise BadInput(f"{where}: agent {agent} is not an enrolled home, or is listed twice")
-        if not all(limit_kw >= LEAST_ENVELOPE_KW for limit_kw in own_kw):
-            raise BadInput(
-                f"{where}: a limit must be at least {LEAST_ENVELOPE_KW:g} kW, since homes that can't move "
-                "hide nobody. Ask the operator for another proposal"
+    table, listed = read_csv(path, COLUMNS), set()
+    own_kw = np.array([table.numbers(name, empty=math.inf) for name in COLUMNS[1:]])
+    for row, agent in enumerate(table.whole_numbers("agent").tolist()):
+        if agent >= fleet.agents or fleet.generator[agent] or agent in listed:
+            table.refuse(row, f"agent {agent} is not an enrolled home, or is listed twice")
+        if min(own_kw[:, row]) < LEAST_ENVELOPE_KW:
+            table.refuse(
+                row,
+                f"a limit must be at least {LEAST_ENVELOPE_KW:g} kW, since homes that can't move hide "
+                "nobody. Ask the operator for another proposal",
             )
         listed.add(agent)
-        limits_kw[:, agent] = own_kw
+        limits_kw[:, agent] = own_kw[:, row]
     return limits_kw
-
-
-def read_rows(path: Path, columns: tuple[str, ...]) -> list[tuple[str, list[str]]]:
-    """Each row's place, for a message, and its cells in those columns."""
-    try:
-        with path.open(newline="", encoding="utf-8-sig") as file:
-            reader = csv.DictReader(file, skipinitialspace=True)
-            if not set(columns) <= set(reader.fieldnames or ()):
-                raise BadInput(f"{path}: its first line must name the columns {', '.join(columns)}")
-            rows = [(f"{path} line {reader.line_num}", row) for row in reader]
-    except (OSError, UnicodeDecodeError, csv.Error) as error:
-        raise BadInput(f"{path}: can't read it as a CSV file: {error}") from error
-    for where, row in rows:
-        if None in row or None in row.values():  # how the reader shows a cell too many, or too few
-            raise BadInput(f"{where}: give one cell for each column, and write decimals with a point")
-    return [(where, [row[name] for name in columns]) for where, row in rows]

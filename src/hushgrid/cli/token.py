@@ -75,7 +75,7 @@ def _change(path: Path, arguments: argparse.Namespace) -> int:
 
 def _write_tokens(path: Path, entries: list[dict[str, Any]]) -> None:
     try:
-        document = tomlkit.parse(path.read_text())
+        document = tomlkit.parse(path.read_text("utf-8-sig"))
         http = document.setdefault("http", tomlkit.table())
         http.pop("tokens", None)
         http["tokens"] = entries

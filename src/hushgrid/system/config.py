@@ -17,10 +17,15 @@ Table = TypeVar("Table", bound=msgspec.Struct)
 Positive = Annotated[int, msgspec.Meta(ge=1, lt=2**31)]
 
 
+def read_toml(path: Path) -> dict[str, Any]:
+    """Reads TOML as editors save it, which some do with a byte-order mark."""
+    return tomllib.loads(path.read_text("utf-8-sig"))
+
+
 def load_table(path: Path, kind: type[Table]) -> Table:
     """Any TOML file as `kind`, with every `Path` in it made absolute."""
     try:
-        table = msgspec.convert(_with_nulls(tomllib.loads(path.read_text())), kind, dec_hook=_to_path)
+        table = msgspec.convert(_with_nulls(read_toml(path)), kind, dec_hook=_to_path)
     except OSError as error:
         raise BadInput(f"{path}: can't be read: {error.strerror}") from error
     except (ValueError, msgspec.ValidationError) as error:

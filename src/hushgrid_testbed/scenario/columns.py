@@ -15,6 +15,7 @@ import pyarrow.csv
 import pyarrow.parquet as pq
 
 from hushgrid.market.units import Flags, Floats, Index
+from hushgrid.system.csv_table import CsvTable, read_csv
 from hushgrid.system.errors import BadInput
 
 Kind = Literal["int32", "float64", "string"]
@@ -29,12 +30,15 @@ class Chunk:
     path: Path | str
     first_row: int
     batch: pa.RecordBatch
+    lines: Sequence[int] = ()
+    """Of a CSV file, the line of each of its rows."""
 
     def refuse(self, bad: Flags, describe: Callable[[int], str]) -> None:
         """Raise for the first bad row, if any. `describe` gets its position in this chunk."""
         if bad.any():
             at = int(bad.argmax())
-            raise BadInput(f"{self.path} row {self.first_row + at}: {describe(at)}")
+            line = f" (line {self.lines[self.first_row + at]})" if self.lines else ""
+            raise BadInput(f"{self.path} row {self.first_row + at}: {describe(at)}{line}")
 
     def integers(self, name: str) -> Index:
         stored = self._numbers(name)
@@ -84,8 +88,9 @@ class ColumnFile:
         if not path.is_file():
             raise BadInput(f"{path}: no such file")
         is_csv = path.suffix == ".csv"
+        self._lines: Sequence[int]
         try:
-            source = _csv_as_parquet(path, required, optional or {}) if is_csv else path
+            source, self._lines = _csv_as_parquet(path, required, optional or {}) if is_csv else (path, ())
             schema = pq.read_schema(source)
             kinds = required | {name: kind for name, kind in (optional or {}).items() if name in schema.names}
             check_columns(path, schema, kinds)
@@ -105,7 +110,7 @@ class ColumnFile:
         try:
             for batch in self._file.iter_batches(_ROWS_AT_ONCE, [group], names or self.names):
                 if batch.num_rows:
-                    yield Chunk(self.path, first_row, batch)
+                    yield Chunk(self.path, first_row, batch, self._lines)
                 first_row += batch.num_rows
         except (pa.ArrowException, OSError) as error:
             raise BadInput(f"{self.path} row {first_row} or after: the file is damaged: {error}") from error
@@ -115,7 +120,9 @@ class ColumnFile:
         batches = [chunk.batch for group in range(self.groups) for chunk in self.chunks(group)]
         if not batches:
             return None
-        return Chunk(self.path, 0, pa.Table.from_batches(batches).combine_chunks().to_batches()[0])
+        return Chunk(
+            self.path, 0, pa.Table.from_batches(batches).combine_chunks().to_batches()[0], self._lines
+        )
 
 
 def table_path(folder: Path, name: str) -> Path:
@@ -140,14 +147,51 @@ def check_columns(source: Path | str, schema: pa.Schema, kinds: dict[str, Kind])
             raise BadInput(f"{source}: column {name} is {stored}, and must be {kind}")
 
 
-def _csv_as_parquet(path: Path, required: dict[str, Kind], optional: dict[str, Kind]) -> pa.BufferReader:
-    """So that there is one reader. Whole numbers are read as floats, which it then checks row by row."""
-    kinds = required | optional
-    types = {name: pa.string() if kind == "string" else pa.float64() for name, kind in kinds.items()}
-    convert = pyarrow.csv.ConvertOptions(column_types=types, null_values=[""], strings_can_be_null=True)
-    in_order = pyarrow.csv.ReadOptions(use_threads=False)  # or an error would name no row
-    table = pyarrow.csv.read_csv(path, in_order, convert_options=convert)
-    check_columns(path, table.schema, required)
+def _csv_as_parquet(
+    path: Path, required: dict[str, Kind], optional: dict[str, Kind]
+) -> tuple[pa.BufferReader, Sequence[int]]:
+    """Returns the file as Parquet, so that there is one set of checks, and each row's line.
+
+    Whole numbers are read as floats, which those checks then see row by row.
+    """
+    types = {
+        name: pa.string() if kind == "string" else pa.float64()
+        for name, kind in (required | optional).items()
+    }
+    lines: Sequence[int]
+    if (table := _read_if_plain(path, types, list(required))) is not None:
+        lines = range(2, len(table) + 2)
+    else:
+        csv = read_csv(path, list(required), list(optional))
+        table, lines = pa.table({name: _column(csv, name, types[name]) for name in csv.cells}), csv.lines
     parquet = pa.BufferOutputStream()
     pq.write_table(table, parquet)
-    return pa.BufferReader(parquet.getvalue())
+    return pa.BufferReader(parquet.getvalue()), lines
+
+
+def _column(csv: CsvTable, name: str, kind: pa.DataType) -> pa.Array:
+    is_empty = np.array([not cell for cell in csv.cells[name]], np.bool_)
+    return pa.array(
+        csv.cells[name] if kind == pa.string() else csv.numbers(name, empty=0.0), kind, mask=is_empty
+    )
+
+
+def _read_if_plain(path: Path, types: dict[str, pa.DataType], required: list[str]) -> pa.Table | None:
+    """Reads a file that is just as a program writes it, or returns None.
+
+    Programs write the scenarios that have millions of rows, and Arrow reads those several times faster.
+    """
+    convert = pyarrow.csv.ConvertOptions(column_types=types, null_values=[""], strings_can_be_null=True)
+    every_line = pyarrow.csv.ParseOptions(ignore_empty_lines=False)
+    try:
+        table = pyarrow.csv.read_csv(path, parse_options=every_line, convert_options=convert)
+        names = table.column_names
+    except (pa.ArrowInvalid, UnicodeDecodeError):
+        return None
+    if len(set(names)) < len(names) or not set(required) <= set(names) <= set(types):
+        return None
+    texts = (
+        text for name in names if types[name] == pa.string() for text in table[name].unique().to_pylist()
+    )
+    is_plain = not any(table[name].null_count for name in required)
+    return table if is_plain and all(text == text.strip() for text in texts if text) else None

@@ -21,6 +21,7 @@ from scipy.sparse.csgraph import connected_components
 from hushgrid.market.bids import Bids
 from hushgrid.market.connection import Terms
 from hushgrid.market.units import MAX_FLEET_KW, MAX_PRICE, Flags, Floats, Index
+from hushgrid.system.config import read_toml
 from hushgrid.system.errors import BadInput
 from hushgrid_testbed.faults.injection import Faults
 from hushgrid_testbed.scenario.bid_file import BidFile, write_bids
@@ -190,7 +191,7 @@ def _toml_keys(table: dict[str, object]) -> str:
 
 def _read_settings(path: Path) -> Settings:
     try:
-        settings = msgspec.convert(tomllib.loads(path.read_text("utf-8")), Settings)
+        settings = msgspec.convert(read_toml(path), Settings)
     except OSError as error:
         raise BadInput(f"{path}: {error.strerror}") from error
     except (tomllib.TOMLDecodeError, UnicodeDecodeError, msgspec.ValidationError) as error:
@@ -206,6 +207,7 @@ def _read_agents(path: Path) -> tuple[Flags, Index | None, Floats, Floats]:
         raise BadInput(f"{path}: there are no agents")
     order = _agent_order(rows)
     roles, role = rows.strings("role")
+    roles = [name.lower() for name in roles]
     unknown = np.array([name not in ("home", "generator") for name in roles])[role]
     rows.refuse(unknown, lambda at: f"role is {roles[role[at]]!r}, and must be 'home' or 'generator'")
     generator = np.array([name == "generator" for name in roles])[role[order]]

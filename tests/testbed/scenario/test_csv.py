@@ -27,6 +27,16 @@ def test_a_spreadsheet_s_files_load(folder):
     assert (scenario.bids(0).names, scenario.bids(0).p_min_kw.tolist()) == (("NA", "7"), [1, -2.5])
 
 
+def test_so_do_those_of_a_german_one_and_a_scenario_with_a_byte_order_mark(folder):
+    before = load_scenario(folder).bids(0).to_bytes()
+    (folder / "scenario.toml").write_text((folder / "scenario.toml").read_text(), "utf-8-sig")
+    (folder / "agents.csv").write_text("Agent\tRole\n0\tHome\n\n1\tGenerator\n")
+    bids = (folder / "bids.csv").read_text().replace(",", ";").replace(".", ",").upper()
+    (folder / "bids.csv").write_text(f"Gebote;;;;;;\n{bids};;;;;;\n")
+    scenario = load_scenario(folder)
+    assert scenario.generator.tolist() == [False, True] and scenario.bids(0).to_bytes() == before
+
+
 def test_every_table_means_the_same_as_in_parquet(tmp_path):
     bids = [
         Bids.from_rows([Row(agent, "base", 0.1 * n, -1 / 3, 0, n) for agent in range(3)]) for n in range(2)
@@ -50,13 +60,17 @@ def test_every_table_means_the_same_as_in_parquet(tmp_path):
 @pytest.mark.parametrize(
     ("name", "text", "said"),
     [
-        ("bids.csv", HEADER + "0,0,a,1,1,0,0\n0,1,a,1,2,0,0\n", "bids.csv row 1: p_min_kw 2.0 is above"),
-        ("bids.csv", HEADER + "0,0,a,1,1,0,0\n0,1,a,1 kW,1,0,0\n", r"bids.csv.*Row #3.*'1 kW'"),
+        (
+            "bids.csv",
+            HEADER + "0,0,a,1,1,0,0\n0,1,a,1,2,0,0\n",
+            r"bids.csv row 1: p_min_kw 2.0 is above.*line 3",
+        ),
+        ("bids.csv", HEADER + "0,0,a,1,1,0,0\n0,1,a,1 kW,1,0,0\n", "bids.csv line 3: p_max_kw is '1 kW'"),
         ("bids.csv", HEADER + "0,0.5,a,1,1,0,0\n", "row 0: agent is 0.5"),
         ("bids.csv", HEADER + "0,0,,1,1,0,0\n", "row 0: device is null"),
-        ("bids.csv", HEADER + "0,0,a,1,1\n", "Expected 7 columns"),
-        ("bids.csv", HEADER.replace(",", ";"), r"column interval \(int32\) is missing"),
-        ("bids.csv", "", "not a readable CSV"),
+        ("bids.csv", HEADER + "0,0,a,1,1\n", "line 2: it has 5 cells, and the header has 7"),
+        ("bids.csv", HEADER.replace("interval", "n"), "line 1: column interval is missing"),
+        ("bids.csv", "", "the file is empty"),
         ("agents.parquet", "", "agents.csv is there too"),
     ],
 )
