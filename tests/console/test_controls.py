@@ -171,11 +171,15 @@ def test_prices_that_do_not_fit_are_refused_and_push_none_out(tmp_path: Path) ->
     assert client.get("/api/controls").json()["wholesale_price"] == 7
 
 
+def hourly(first_interval, prices):
+    return {"first_interval": first_interval, "step_s": 3600, "prices": prices}
+
+
 def test_prices_that_later_ones_cover_take_no_room(tmp_path: Path) -> None:
     site = Site(tmp_path)
     client = site.client(site.board(), "meter")
     for first in range(12):  # a week of hours, from each gate in turn
-        assert client.post("/api/prices", json={"first_interval": first, "prices": [first] * 168}).is_success
+        assert client.post("/api/prices", json=hourly(first, [first] * 168)).is_success
     assert [at_gate(site, n).bid.wholesale_price for n in (0, 5, 11, 2000)] == [0, 5, 11, 11]
 
 
@@ -183,10 +187,10 @@ def test_prices_for_a_distant_time_cannot_keep_all_others_out(tmp_path: Path) ->
     site = Site(tmp_path)
     client = site.client(site.board(), "meter")
     for first in (10**9, 2 * 10**9):
-        answer = client.post("/api/prices", json={"first_interval": first, "prices": [1] * 1000})
+        answer = client.post("/api/prices", json=hourly(first, [1] * 1000))
         assert answer.status_code == 400 and "days" in answer.text
     for first in (10**5, 2 * 10**5):
-        assert client.post("/api/prices", json={"first_interval": first, "prices": [1] * 1000}).is_success
+        assert client.post("/api/prices", json=hourly(first, [1] * 1000)).is_success
     for step_s in (86_400, 300):
         post = {"first_interval": 0, "step_s": step_s, "prices": [step_s / 100] * 1000}
         assert client.post("/api/prices", json=post).is_success

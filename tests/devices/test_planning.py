@@ -99,7 +99,7 @@ def test_day_ahead_prices_are_read_by_the_hour_and_a_bad_file_loses_none(tmp_pat
         "starts_at,price\n1970-01-01T02:00+01:00,10\n1970-01-01T01:30Z,30\n1970-01-01T02:00Z,-5\n"
     )
     assert file.prices() == {HOUR: 20, 2 * HOUR: -5}
-    for bad, said in ("1970-01-01T02:00,1", "time zone"), ("1970-01-01T02:00Z,nan", "line 2: nan"):
+    for bad, said in ("1970-01-01T02:00,1", "time zone"), ("1970-01-01T02:00Z,nan", "line 2: price is 'nan'"):
         path.write_text(f"starts_at,price\n{bad}\n")
         assert file.prices() == {HOUR: 20, 2 * HOUR: -5} and said in caplog.text
 

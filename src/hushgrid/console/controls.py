@@ -13,7 +13,7 @@ import math
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 from fastapi import APIRouter, HTTPException, Path, Request
@@ -35,6 +35,7 @@ from hushgrid.console.views import (
     without_names_of_homes,
 )
 from hushgrid.market.controls import REFUSED, Controls, Order, Posted, Reading, Span, terms_in_force
+from hushgrid.market.price_lists import factor_to_mwh, first_interval_priced, look_per_kwh
 from hushgrid.market.timetable import NOMINAL_PERIOD_S, Timetable
 from hushgrid.market.units import MAX_PRICE
 from hushgrid.protocol.ledger import Unavailable
@@ -43,6 +44,7 @@ from hushgrid.protocol.timeouts import CLOCK_SLACK_S, POST_STANDS_S
 from hushgrid.services.coordinator.config import GridConfig
 
 _MOST_PRICES = 1000
+_HOURS_OF_A_LONG_DAY = 25
 _LONGEST_STEP_S = 86_400
 """One post can replace every price that waits, since none may be further ahead than a post can reach."""
 _LAST_INTERVAL = 2**40
@@ -71,7 +73,10 @@ class NewPrices(Body):
         list[Annotated[Number, Field(ge=-MAX_PRICE, le=MAX_PRICE)]],
         Field(min_length=1, max_length=_MOST_PRICES),
     ]
-    step_s: Annotated[Number, Field(gt=0, le=_LONGEST_STEP_S)] = 3600.0
+    step_s: Annotated[Number, Field(gt=0, le=_LONGEST_STEP_S)] | None = None
+    """How long each price lasts. Up to 25 prices may go without it, and then each lasts an hour."""
+    per: Literal["MWh", "kWh"] | None = None
+    """What the prices are for. Without it they are per MWh, and are refused if they look per kWh."""
     starts_at: AwareDatetime | None = None
     first_interval: Annotated[int, Field(ge=0, le=_LAST_INTERVAL)] | None = None
 
@@ -312,11 +317,23 @@ def _spans(body: NewPrices, timetable: Timetable) -> list[Span]:
         start = (body.starts_at.timestamp() - timetable.first_gate_at) / period_s
     else:
         raise HTTPException(400, "Give either first_interval or, if gates have a period, starts_at.")
-    if body.step_s < period_s:
+    if body.step_s is None and len(body.prices) > _HOURS_OF_A_LONG_DAY:
+        raise HTTPException(
+            400, f"step_s: say how long each of the {len(body.prices)} prices lasts, such as 900."
+        )
+    if (step_s := body.step_s or 3600.0) < period_s:
         raise HTTPException(400, f"step_s: must be at least the period, {period_s:g} s.")
-    steps = range(len(body.prices) + 1)
-    edges = [math.ceil(round(start + step * body.step_s / period_s, 6)) for step in steps]
-    return list(map(Span, edges, edges[1:], body.prices))
+    edges = [first_interval_priced(start + step * step_s / period_s) for step in range(len(body.prices) + 1)]
+    return list(map(Span, edges, edges[1:], _per_mwh(body)))
+
+
+def _per_mwh(body: NewPrices) -> list[float]:
+    if body.per is None and look_per_kwh(body.prices):
+        raise HTTPException(400, 'prices: they look per kWh. Say which, with "per": "kWh" or "per": "MWh".')
+    prices = [price * (factor_to_mwh(body.per or "") or 1.0) for price in body.prices]
+    if max(map(abs, prices)) > MAX_PRICE:
+        raise HTTPException(400, f"prices: one is over {MAX_PRICE:g} per MWh.")
+    return prices
 
 
 def _state(board: Board, posted: Posted) -> ControlsState:

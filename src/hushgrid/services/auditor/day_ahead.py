@@ -5,18 +5,20 @@ used costs only accuracy: the last good one stays, and hours without a price get
 """
 
 import contextlib
-import csv
 import logging
 import math
 from collections import defaultdict
-from datetime import datetime
 from itertools import pairwise
 from pathlib import Path
 from statistics import fmean
 
 from hushgrid.market.outlook import HOUR, DayAhead
+from hushgrid.market.price_lists import factor_to_mwh, first_interval_priced, look_per_kwh
 from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import MAX_PRICE
+from hushgrid.system.csv_table import CsvTable, read_csv
+from hushgrid.system.errors import BadInput
+from hushgrid.system.timestamps import timestamps
 
 log = logging.getLogger(__name__)
 
@@ -41,49 +43,76 @@ class DayAheadFile:
             self._seen = seen
             try:
                 self._prices = self._read(self._path)
-            except (OSError, ValueError, csv.Error) as error:
-                log.error("%s is ignored until it is mended: %s", self._path, error)
+            except BadInput as error:
+                log.error("the day-ahead file is ignored until it is mended: %s", error)
         return self._prices
 
     def _read(self, path: Path) -> DayAhead:
-        by_start = defaultdict(list)
-        with path.open(newline="", encoding="utf-8-sig") as file:
-            rows = csv.DictReader(file, restval="", skipinitialspace=True)
-            for row in rows:
-                try:
-                    interval, price = self._interval(row), float(row["price"])
-                    if not abs(price) <= MAX_PRICE:
-                        raise ValueError(f"{price} is not a price")
-                except KeyError as error:
-                    raise ValueError("give the columns `price`, and `starts_at` or `interval`") from error
-                except ValueError as error:
-                    raise ValueError(f"line {rows.line_num}: {error}") from error
-                by_start[interval].append(price)
-            is_by_interval = "interval" in (rows.fieldnames or ())
-        period_s = None if is_by_interval else self._timetable.period_s
-        return _by_hour(by_start, math.ceil(_HOUR_S / period_s) if period_s else HOUR)
-
-    def _interval(self, row: dict[str, str]) -> int:
-        if "interval" in row:
-            return int(row["interval"])
-        starts_at = datetime.fromisoformat(row["starts_at"])
-        if starts_at.tzinfo is None:
-            raise ValueError("give `starts_at` with its time zone, as in 2027-01-05T13:00+01:00")
-        if self._timetable.period_s is None:
-            raise ValueError("this market has no period, so give `interval` in place of `starts_at`")
-        periods = (starts_at.timestamp() - self._timetable.first_gate_at) / self._timetable.period_s
-        return math.ceil(round(periods, 6))
+        table = read_csv(path, ["price"], ["starts_at", "interval", "unit"])
+        period_s = self._timetable.period_s
+        if "starts_at" in table.cells and period_s:
+            starts = [
+                (at - self._timetable.first_gate_at) / period_s for at in timestamps(table, "starts_at")
+            ]
+            most_intervals = math.ceil(_HOUR_S / period_s)
+        elif "interval" in table.cells:
+            starts, most_intervals = table.whole_numbers("interval").tolist(), HOUR
+        else:
+            needed = "starts_at, or interval" if period_s else "interval, since this market has no period"
+            raise BadInput(f"{path} line {table.header.line}: give the column {needed}")
+        prices, gaps = _by_start(table, starts, _per_mwh(table))
+        if all(map(math.isnan, prices.values())):
+            raise BadInput(f"{path} {gaps[0]}" if gaps else f"{path}: it has no rows")
+        if gaps:
+            log.warning("%s: %d periods have no price. The first is at %s", path, len(gaps), gaps[0])
+        return _by_hour(prices, most_intervals)
 
 
-def _by_hour(by_start: dict[int, list[float]], most_intervals: int) -> DayAhead:
-    """A price holds until the next, or for `most_intervals`.
+def _per_mwh(table: CsvTable) -> list[float]:
+    """Returns the prices in the market's unit. The file's is in a `unit` column, or in the title."""
+    prices = table.numbers_or_nan("price").tolist()
+    units = table.cells.get("unit", [""] * len(prices))
+    factors = [factor_to_mwh(unit) or factor_to_mwh(table.header.note("price")) for unit in units]
+    if not any(factors) and look_per_kwh([price for price in prices if math.isfinite(price)]):
+        table.refuse(0, "the prices look per kWh: name their column `price (per kWh)` or `price (per MWh)`")
+    if len(set(factors)) > 1 and None in factors:
+        table.refuse(factors.index(None), "give its unit, such as EUR/MWh, as other rows do")
+    return [price * (factor or 1.0) for price, factor in zip(prices, factors, strict=True)]
+
+
+def _by_start(
+    table: CsvTable, starts: list[float], prices: list[float]
+) -> tuple[dict[float, float], list[str]]:
+    """Returns the price from each start, which is NaN if it has none or two, and why for each of those."""
+    first_rows: dict[float, int] = {}
+    gaps: dict[float, str] = {}
+    for row, (start, price) in enumerate(zip(starts, prices, strict=True)):
+        first = first_rows.setdefault(start, row)
+        if math.isnan(price):
+            why = table.why_no_number("price", row)
+        elif abs(price) > MAX_PRICE:
+            why = f"{price:g} is not a price"
+        elif price != prices[first]:
+            why = f"line {table.lines[first]} gives that period another price: keep one, or mend its zone"
+        else:
+            continue
+        gaps.setdefault(start, f"line {table.lines[row]}: {why}")
+    by_start = {start: math.nan if start in gaps else prices[row] for start, row in first_rows.items()}
+    return by_start, list(gaps.values())
+
+
+def _by_hour(by_start: dict[float, float], most_intervals: int) -> DayAhead:
+    """A price holds until the next period starts, or for `most_intervals`.
 
     The forecast's hours count from interval 0, so may straddle the clock's. Each gets its intervals' mean.
     """
+    by_interval = defaultdict(list)
+    for start, price in by_start.items():
+        by_interval[first_interval_priced(start)].append(price)
     by_hour = defaultdict(list)
-    for start, following in pairwise([*sorted(by_start), math.inf]):
+    for start, following in pairwise([*sorted(by_interval), math.inf]):
         first = int(start)
-        price = fmean(by_start[first])
-        for interval in range(first, int(min(following, first + most_intervals))):
-            by_hour[interval - interval % HOUR].append(price)
+        if known := [price for price in by_interval[first] if not math.isnan(price)]:
+            for interval in range(first, int(min(following, first + most_intervals))):
+                by_hour[interval - interval % HOUR].append(fmean(known))
     return {first: fmean(prices) for first, prices in by_hour.items()}

@@ -1,0 +1,50 @@
+"""Wholesale prices as markets' feeds give them."""
+
+import time
+from datetime import UTC, datetime
+
+import pytest
+
+from hushgrid.market.timetable import Timetable
+from tests.console.support import Site
+
+
+@pytest.fixture
+def post(tmp_path):
+    """Posts prices that start an hour after the first gate, or some seconds more."""
+    first_gate_at = int(time.time())
+    site = Site(tmp_path, Timetable(first_gate_at=first_gate_at))
+    client = site.client(site.board(), "meter")
+
+    def post(prices, late_s=0, **more):
+        starts_at = datetime.fromtimestamp(first_gate_at + 3600 + late_s, UTC).isoformat()
+        return client.post("/api/prices", json={"starts_at": starts_at, "prices": prices} | more)
+
+    return post
+
+
+@pytest.mark.parametrize("late_s", [-1, 0, 1, 60])
+def test_periods_that_start_just_past_the_hour_are_not_shifted(post, late_s):
+    assert post([70, 900], late_s, step_s=1800).json() == {"first_interval": 12, "last_interval": 23}
+
+
+@pytest.mark.parametrize("count", [48, 92, 96, 288])
+def test_more_prices_than_a_day_has_hours_need_their_step(post, count):
+    refused = post([80] * count)
+    assert refused.status_code == 400 and "step_s" in refused.text
+    assert post([80] * count, step_s=900).json()["last_interval"] == 11 + 3 * count
+
+
+def test_a_day_of_hours_needs_none(post):
+    assert post([80] * 25).json()["last_interval"] == 11 + 25 * 12
+
+
+def test_prices_that_look_per_kwh_need_their_unit(tmp_path):
+    site = Site(tmp_path)
+    client, body = site.client(site.board()), {"first_interval": 0, "prices": [0.125, 0.3, -0.01]}
+    refused = client.post("/api/prices", json=body)
+    assert refused.status_code == 400 and "per kWh" in refused.text
+    for per, price in ("kWh", 125), ("MWh", 0.125):
+        assert client.post("/api/prices", json=body | {"per": per}).is_success
+        assert client.get("/api/controls").json()["wholesale_price"] == price
+    assert client.post("/api/prices", json=body | {"per": "kWh", "prices": [1e8]}).status_code == 400
