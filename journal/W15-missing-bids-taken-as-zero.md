@@ -9,7 +9,7 @@ Status: partly fixed
 **Fix.** An agent with no rows is left out, at a file gateway and with any other equipment. A file with no last line break leaves out all. A row whose agent can't be told leaves out
 those whose it may be: the agent whose number is part of the cell; or else, if each agent's rows are together, its one or two neighbours; or else all. `problems.txt` says each.
 
-**Test.** `tests/findings/test_w15_missing_bids.py`.
+**Test.** `tests/services/test_unsealed_bids.py`.
 
 **Not chosen.** Leaving out all for every such row: a line break in one home's device name would then drop its whole host.
 

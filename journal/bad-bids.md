@@ -1,7 +1,7 @@
 # One bad row, one agent
 
 One extra cell in a gateway's file left out every agent of its host. So did a bad agent number, a byte that is not UTF-8,
-and a stray quote, which swallows the lines after it (`tests/findings/test_s6_bad_bids.py`).
+and a stray quote, which swallows the lines after it (`tests/services/test_bad_bid_rows.py`).
 
 No reader of whole files can contain a stray quote, since CSV lets a quoted cell span lines. A bid has no use for that, so
 each line is now parsed by itself. Reading 62,500 rows for 12,500 agents takes 0.28 s of CPU, up from 0.21 s (medians of 7,

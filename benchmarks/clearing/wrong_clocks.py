@@ -26,6 +26,7 @@ from hushgrid.ledger.location import LedgerConfig, open_reader
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.ledger import Unavailable
 from hushgrid.protocol.record import Record
+from hushgrid.services.host.sealing import sealed
 from hushgrid.system.files import replace_file
 from hushgrid_testbed.cluster.ports import Ports
 
@@ -189,7 +190,10 @@ class Deployment(ExitStack):
             rows = [f"{agent['agent']},{bids[agent['role']]}\n" for agent in _rows(host / "agents.csv")]
             text = "".join(["agent,device,p_max_kw,p_min_kw,price_lo,price_hi\n", *rows])
             (host / "bids").mkdir(exist_ok=True)
-            replace_file(host / "bids/bids.csv", text.encode(), durable=False)
+            (host / "draft.csv").write_text(text)
+            # The same rows for every interval near this one, so that a read at the wrong time shows.
+            data, _ = sealed(host / "draft.csv", range(max(interval - 30, 0), max(interval, 0) + 30))
+            replace_file(host / "bids/bids.csv", data, durable=False)
 
 
 def play(folder: Path, case: Case, period_s: float = PERIOD_S, wrong_for: int = _WRONG_FOR_PERIODS) -> Result:

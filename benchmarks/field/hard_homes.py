@@ -129,6 +129,7 @@ def write_bids(grid: Path, arguments: argparse.Namespace) -> None:
         folder.mkdir()
         with (folder / "bids.csv").open("w") as file:
             csv.writer(file).writerows([["interval", "agent", "device", *_NUMBERS], *own])
+        assert command("bids", "seal", folder / "bids.csv") == 0
 
 
 def put_behind(node: Path, relay_to: Callable[[str], Any]) -> list[Any]:

@@ -205,11 +205,17 @@ def test_nor_does_one_while_they_are_rewritten(monkeypatch):
     assert_damaged_bids_give_no_wrong_record(monkeypatch, store, "under_terms", faulty)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="H12: a bid that is damaged as it is read looks like another"
-)
-def test_nor_does_one_while_the_equipment_reads_them(monkeypatch):
-    def faulty(bids, *given):
-        return spoiled(bids(*given))
+@pytest.mark.parametrize("kw", [10.5, -10.5, 1e6])
+def test_one_while_the_equipment_reads_them_goes_no_further_than_the_homes_rating(monkeypatch, kw):
+    """Within its rating of 10 kW it is the very bid that another home might make."""
+    read = VirtualEquipment.bids
 
-    assert_damaged_bids_give_no_wrong_record(monkeypatch, VirtualEquipment, "bids", faulty)
+    def faulty(*given):
+        if len((bids := read(*given)).agent) == 1:
+            bids.p_max_kw[:] = bids.p_min_kw[:] = kw
+        return bids
+
+    monkeypatch.setattr(VirtualEquipment, "bids", faulty)
+    (record,) = played().ledger.records
+    assert (record.status, record.left_out.tolist()) == ("fresh", [AGENTS[-1]])
+    assert record.homes_kw == pytest.approx(119)

@@ -43,7 +43,6 @@ def test_nobody_bids_without_a_row_that_a_lost_line_break_took(tmp_path, order, 
             read(tmp_path, file_of(rows))
         drawn = read(tmp_path, file_of([*rows[:at], rows[at] + rows[at + 1], *rows[at + 2 :]]))
         assert set(drawn.values()) <= {12.0}
-        assert order == "by device" or len(drawn) >= 2
         assert "it may have swallowed another row" in (tmp_path / "problems.txt").read_text()
 
 
@@ -57,7 +56,6 @@ def test_nobody_bids_without_a_row_that_a_block_of_zeros_took(tmp_path, order, s
         assert set(drawn.values()) <= {12.0}, at
 
 
-@pytest.mark.xfail(strict=True, reason="N350: what is left looks like a file with each agent's rows together")
 def test_a_new_row_that_is_swallowed_far_from_its_agents_others_leaves_that_agent_out(tmp_path):
     rows = ORDERS["by device"][:4]
     read(tmp_path, file_of(rows))
@@ -81,7 +79,7 @@ def parquet(folder, **changed):
 @pytest.mark.parametrize("name", ["agent", "device", "p_max_kw"])
 def test_a_null_leaves_its_agent_out_and_gives_nobody_another_row(tmp_path, name, encode):
     bids = parquet(tmp_path, **{name: lambda column: encode(pa.array([None, *column.to_pylist()[1:]]))})
-    assert bids.unsound_agents().tolist() == [20]
+    assert bids.unsound_agents().tolist() == (AGENTS.tolist() if name == "agent" else [20])
     assert bids.agent[bids.agent != 20].tolist() == [21, 21, 22, 22, 23, 23]
     assert "row 0" in (tmp_path / "problems.txt").read_text()
 

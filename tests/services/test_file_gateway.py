@@ -1,10 +1,13 @@
 import csv
+import os
+import time
 
 import numpy as np
 import pyarrow.csv
 import pyarrow.parquet
 import pytest
 
+from hushgrid.market.rewriting import clipped
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.services.host.file_gateway import FileGateway
 
@@ -33,7 +36,7 @@ def test_the_intervals_rows_are_read(tmp_path, parquet):
         ("7,ev,1,0,9,3", [7], "row 1: agent 7 is left out: price_lo is above price_hi"),
         ("7,ev,1e30,0,0,0", [7], "row 1: agent 7 is left out: its rows add up"),
         ("9,ev,1,0,0,0", [], "row 1: agent 9 is ignored"),
-        ("7.5,ev,1,0,0,0", [7], "row 1: agent is '7.5'"),
+        ("7.5,ev,1,0,0,0", [4, 7], "row 1: agent is '7.5'"),
         ("7,ev,1,0", [7], "row 1: agent 7 is left out: it has 4 cells"),
     ],
 )
@@ -86,9 +89,8 @@ def test_setpoints_are_written_out(tmp_path):
 
 
 @pytest.mark.parametrize("parquet", [False, True])
-@pytest.mark.parametrize("name", ["Interval", "interval ", "intervall", "intreval", "interval_id"])
+@pytest.mark.parametrize("name", ["intervall", "intreval", "interval_id"])
 def test_a_mistyped_interval_column_does_not_add_up_all_intervals(tmp_path, name, parquet):
-    """N153."""
     path = tmp_path / "bids.csv"
     rows = "".join(f"{interval},{agent},base,1,1,0,0\n" for interval in (2, 3) for agent in AGENTS)
     path.write_text(f"{name},{HEADER}\n{rows}")
@@ -97,6 +99,45 @@ def test_a_mistyped_interval_column_does_not_add_up_all_intervals(tmp_path, name
         path.unlink()
     assert FileGateway(tmp_path).bids(3, AGENTS).unsound_agents().tolist() == [4, 7]
     assert f"column {name!r} looks like interval" in (tmp_path / "problems.txt").read_text()
+
+
+@pytest.mark.parametrize("parquet", [False, True])
+@pytest.mark.parametrize("name", ["Interval", "interval "])
+def test_capitals_and_spaces_in_a_title_do_not_count(tmp_path, name, parquet):
+    path = tmp_path / "bids.csv"
+    rows = "".join(f"{n},{agent},base,{n},{n},0,0\n" for n in (2, 3) for agent in AGENTS)
+    path.write_text(f"{name},{HEADER.upper()}\n{rows}")
+    if parquet:
+        pyarrow.parquet.write_table(pyarrow.csv.read_csv(path), tmp_path / "bids.parquet")
+        path.unlink()
+    assert FileGateway(tmp_path).bids(3, AGENTS).power_kw(0).tolist() == [3, 3]
+
+
+@pytest.mark.parametrize("end", ["end", "end,,,,,", "END\n,,,,,", '"End","",""'])
+def test_a_spreadsheets_end_is_an_end(tmp_path, end):
+    rows = f"{HEADER}\n4,base,1,1,0,0\n7,base,1,1,0,0\n"
+    for text, left_out in (rows + end, []), (rows, [4, 7]):
+        (tmp_path / "bids.csv").write_text(text)
+        assert FileGateway(tmp_path).bids(3, AGENTS).unsound_agents().tolist() == left_out
+
+
+@pytest.mark.parametrize("parquet", [False, True])
+@pytest.mark.parametrize(("hours", "left_out"), [(25, []), (27, [4, 7]), (7 * 24, [4, 7])])
+def test_bids_that_name_no_interval_stand_for_a_day(tmp_path, parquet, hours, left_out):
+    (path := tmp_path / "bids.csv").write_text(f"{HEADER}\n4,base,1,1,0,0\n7,base,1,1,0,0\n")
+    if parquet:
+        pyarrow.parquet.write_table(pyarrow.csv.read_csv(path), tmp_path / "bids.parquet")
+        path.unlink()
+    os.utime(next(tmp_path.iterdir()), (time.time() - 3600 * hours,) * 2)
+    assert FileGateway(tmp_path).bids(3, AGENTS).unsound_agents().tolist() == left_out
+    assert not left_out or f"written {hours} hours ago" in (tmp_path / "problems.txt").read_text()
+
+
+@pytest.mark.parametrize("name", ["base", "Base", "BASE ", "Base (shed)"])
+def test_an_envelope_does_not_count_base_in_any_case(tmp_path, name):
+    (tmp_path / "bids.csv").write_text(f"{HEADER}\n4,{name},3,3,0,0\n4,battery,5,0,20,40\n")
+    bids = FileGateway(tmp_path).bids(3, AGENTS[:1])
+    assert clipped(bids, np.full(2, 5.0), np.full(2, 5.0), (-1000, 17_500)).power_kw(0).sum() == 8
 
 
 def test_other_columns_are_ignored(tmp_path):

@@ -14,7 +14,7 @@ import zlib
 
 import internals
 import psutil
-from market import HEADER, as_csv, bids, meter, unscheduled
+from market import HEADER, as_csv, bids, meter, sealed, unscheduled
 
 HTTP, ETCD, MQTT = 22580, 22510, 22883
 UNREACHABLE = (
@@ -87,7 +87,7 @@ class Clients:
 
     def _feed_bids(self):
         """A `window` file holds the intervals around this one, `next` only the coming gate's, and
-        `standing` names none.
+        `standing` names none. `spoil` is the gateway's own mistake, and `damage` comes after it has sealed.
         """
         rig, fed, readings_at = self.rig, {}, 0.0
         text = functools.lru_cache(400)(
@@ -118,7 +118,9 @@ class Clients:
                     body = HEADER + "".join(text(host.i, k) for k in window)
                     body = re.sub(r"(?m)^[^,]*,", "", body) if host.feed == "standing" else body
                     draft = rig.out / "feeds/draft"
-                    draft.write_text(host.spoil(body) if host.spoil else body)
+                    body = host.spoil(body) if host.spoil else body
+                    body = sealed(body) if host.seals else body
+                    draft.write_text(host.damage(body) if host.damage else body)
                     draft.replace(rig.out / "feeds" / f"{host.name}.csv")
                 if fed.get(host) != n:
                     self.history["feeds"].setdefault(host.i, []).append((now(), n))

@@ -15,6 +15,7 @@ import faults
 import internals
 import nemesis
 from faults import blow, case, kill, start, strike
+from market import bids
 from rig import NATS, now, sh
 
 LANES = {}
@@ -447,6 +448,25 @@ def bad_files(rig):
                 f"only that agent is left out: {name}",
             )
             host.spoil = None
+
+
+@lane("D26", **SMALL | {"real": 0, "fleet": ((40, 1),) * 4 + ((10, 0),) * 2, "unsealed": (4,)})
+def cut_files(rig):
+    """A file is cut in the midst of a home's rows, twice running. It had an `end` line, or else checks."""
+    for host, end in ((rig.H[4], "end\n"), (rig.H[5], "")):
+        rig.at_gate(1)
+        host.feed = rig.history["hosts"][host.i]["feed"] = "next"
+        host.damage = lambda text, end=end: text + end
+        agents = bids(rig.seed, host.i, rig.history["hosts"][host.i], 0)[:, 0]
+        last = max(at for at in range(1, len(agents)) if agents[at] == agents[at - 1])
+        time.sleep(2 * rig.period)
+        with case(rig, f"a file with {'an end' if end else 'checks'} is cut", [host], spoiled=[host.i]):
+            host.damage = lambda text, last=last: "".join(text.splitlines(keepends=True)[: 1 + last])
+            rig.at_gate()
+            for k in range(2):
+                is_out = agents[last] in newest_record(rig)["left_out"]
+                rig.expect("D26", is_out, f"a bid that is cut is left out: {end!r}, {k}")
+            host.damage = lambda text, end=end: text + end
 
 
 @lane("B6 D10", **SMALL)

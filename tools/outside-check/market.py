@@ -3,6 +3,9 @@
 A row is (agent, device, p_max, p_min, price_lo, price_hi).
 """
 
+import zlib
+from collections import defaultdict
+
 import numpy as np
 
 DEVICES = ["base", "solar", "battery", "car", "unit", "heat_pump"]
@@ -79,6 +82,16 @@ def as_csv(rows, interval):
     return "".join(
         f"{interval},{int(a)},{DEVICES[int(d)]},{w},{x},{y},{z}\n" for a, d, w, x, y, z in rows.tolist()
     )
+
+
+def sealed(text):
+    """Adds the `check` column, as docs/file-gateway.md says."""
+    header, *lines = text.splitlines()
+    rows = defaultdict(list)
+    for line in lines:
+        rows[tuple(line.split(",")[:2])].append(f"{line}\n")
+    checks = {bid: zlib.crc32("".join(sorted(own)).encode()) for bid, own in rows.items()}
+    return f"{header},check\n" + "".join(f"{line},{checks[tuple(line.split(',')[:2])]}\n" for line in lines)
 
 
 def power(rows, price, upper):

@@ -171,25 +171,6 @@ def boots(rig):
         start(rig.C)
 
 
-@lane("D26", **NO_HOME | {"fleet": ((40, 1),) * 4 + ((10, 0),) * 2})
-def cut_files(rig):
-    """W15. A file is cut in the midst of a home's rows, twice running. It had an `end` line, or had none."""
-    for host, end in ((rig.H[4], "end\n"), (rig.H[5], "")):
-        rig.at_gate(1)
-        host.feed = rig.history["hosts"][host.i]["feed"] = "next"
-        host.spoil = lambda text, end=end: text + end
-        agents = bids(rig.seed, host.i, rig.history["hosts"][host.i], 0)[:, 0]
-        last = max(at for at in range(1, len(agents)) if agents[at] == agents[at - 1])
-        time.sleep(2 * rig.period)
-        with case(rig, f"a file {'with' if end else 'without'} an end is cut", [host], spoiled=[host.i]):
-            host.spoil = lambda text, last=last: "".join(text.splitlines(keepends=True)[: 1 + last])
-            rig.at_gate()
-            for k in range(2):
-                is_out = agents[last] in newest_record(rig)["left_out"]
-                rig.expect("D26", is_out, f"a bid that is cut is left out: {end!r}, {k}")
-            host.spoil = lambda text, end=end: text + end
-
-
 @lane("D5", **NO_HOME | {"equipment": (Plant,), "levels": (0.1,)})
 def long_shortage(rig):
     """N91. A real generator is at its minimum when a shortage of four intervals begins."""

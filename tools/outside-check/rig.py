@@ -294,6 +294,7 @@ class Rig:
         disks=False,
         consensus="tree",
         standing=(),
+        unsealed=(),
         levels=(0.3, 0.6, 1, 1, 1.5, 4),
         min_homes=100,
         lead_in=25,
@@ -305,6 +306,7 @@ class Rig:
         """`fleet`: (homes, generators) of each host.
 
         `real`: one-home hosts on MQTT. `standing`: hosts whose bids name no interval.
+        `unsealed`: others whose bids have no checks.
         `connection`: the grid's terms, or else it is an island. `cell_hosts`: a cell's usual size. With it
         come a second pair of brokers and two concentrators. `equipment`: a class of equipment.py for each
         further real home.
@@ -389,7 +391,9 @@ class Rig:
         for ip in k:
             self.authority("concentrator", "--address", f"{ip}:{PORT}")
         for i, (homes, generators) in enumerate(fleet):
-            self.enroll(homes, generators, feed="standing" if i in standing else "window")
+            self.enroll(
+                homes, generators, feed="standing" if i in standing else "window", seals=i not in unsealed
+            )
         for _ in range(real):
             self.enroll(1, feed="mqtt")
         self.equipment = [kind() for kind in equipment]
@@ -435,7 +439,7 @@ class Rig:
         urls = [x for ip in ips for x in (flag, f"https://{ip}:{ETCD}")]
         return members, [*urls, f"{flag}-ca", ca, f"{flag}-cert", cert, f"{flag}-key", key]
 
-    def enroll(self, homes, generators=0, feed="window"):
+    def enroll(self, homes, generators=0, feed="window", seals=True):
         i = len(self.H)
         ip = f"10.99.0.{100 + i}"
         self.authority(
@@ -444,6 +448,7 @@ class Rig:
         host = Node(self, f"h{i}", ip, ["host"], self.grid / f"nodes/host-{i}", "node.toml")
         agents = [line.split(",")[:2] for line in (host.dir / "agents.csv").read_text().split()[1:]]
         host.i, host.feed, host.real, host.spoil = i, feed, feed == "mqtt", None
+        host.seals, host.damage = seals and feed != "standing", None
         host.homes, host.gens = (
             [int(a) for a, role in agents if (role == "home") == is_home] for is_home in (True, False)
         )

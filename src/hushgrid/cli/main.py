@@ -38,6 +38,7 @@ COMMANDS = {
     "auditor": Command("run the auditor, or one of its replicas", "operator"),
     "broker": Command("run one of the NATS servers that hosts dial", "operator"),
     "host": Command("run a host", None),
+    "bids": Command("seal a gateway's file of bids", None),
     "home": Command("run one home's agent", None),
     "ledger": Command("run a ledger member, or export, back up, restore or verify a ledger", "operator"),
     "status": Command("show a running cluster's health", "operator"),

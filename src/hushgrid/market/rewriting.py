@@ -29,13 +29,12 @@ def under_terms(bids: Bids, terms: HomeTerms, generators: Index, limits: Limits)
 
 def is_base(bids: Bids) -> Flags:
     """By row: load that is only metered, which an envelope does not count. A home may have several such."""
-    return np.array([name == "base" or name.startswith("base (") for name in bids.names], np.bool_)[
-        bids.device
-    ]
+    names = (name.strip().lower() for name in bids.names)
+    return np.array([name == "base" or name.startswith("base (") for name in names], np.bool_)[bids.device]
 
 
 def _is_on_or_off(bids: Bids) -> Flags:
-    return np.array([name.endswith(ON_OR_OFF) for name in bids.names], np.bool_)[bids.device]
+    return np.array([name.rstrip().lower().endswith(ON_OR_OFF) for name in bids.names], np.bool_)[bids.device]
 
 
 def clipped(bids: Bids, import_kw: Floats, export_kw: Floats, limits: Limits) -> Bids:

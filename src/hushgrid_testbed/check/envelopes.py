@@ -23,7 +23,7 @@ class Envelopes(NamedTuple):
 
 
 def counted_rows(bids: Bids) -> Flags:
-    return np.array([name != "base" for name in bids.names], np.bool_)[bids.device]
+    return np.array([name.strip().lower() != "base" for name in bids.names], np.bool_)[bids.device]
 
 
 def clip(bids: Bids, envelopes: Envelopes, floor: float, cap: float) -> Curves:

@@ -1,153 +1,212 @@
-"""A gateway's CSV or Parquet file, as columns of cells. Nothing in one row can spoil another.
+"""A gateway's CSV or Parquet file, as columns. Nothing in one row can spoil the cells of another.
 
-So a CSV row is one line, whatever its quotes say, and bytes that are not UTF-8 become `UNREADABLE`.
+So a CSV row is one line, whatever its quotes say.
 """
 
-import csv
-import io
 import os
 from collections import Counter
-from collections.abc import Sequence
-from contextlib import suppress
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass, field
 from difflib import get_close_matches
-from itertools import takewhile
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 
-from hushgrid.market.bids import MAX_ROWS
+from hushgrid.market.bids import MAX_ROWS, Bids
+from hushgrid.market.units import Flags, Floats, Index, Ints
+from hushgrid.services.host.bid_check import CHECK, CHECKED, NUMBERS, checks_of
+from hushgrid.system.csv_table import (
+    UNREADABLE,
+    CsvTable,
+    Header,
+    find_header,
+    lines_of,
+    places_of,
+    split_rows,
+)
 from hushgrid.system.errors import BadInput
 
-NUMBERS = ("p_max_kw", "p_min_kw", "price_lo", "price_hi")
 END = "end"
-UNREADABLE = "\N{REPLACEMENT CHARACTER}"
+NO_NUMBER = -1
 
-_REQUIRED = ("agent", "device", *NUMBERS)
-_MAX_FILE_BYTES = 1 << 29
+_REQUIRED = CHECKED[1:]
+_NOT_FINITE = "is not a finite number"
+MAX_FILE_BYTES = 1 << 29
 
 
-class BidTable(NamedTuple):
-    columns: dict[str, np.ndarray]
-    broken: dict[int, str]
-    """By row, from 0: why its cells are only a guess."""
-    numbers: Sequence[int]
-    """Each row's number in the file."""
+@dataclass(frozen=True)
+class BidTable:
+    bids: Bids
+    """Every row. An agent that can't be read is `NO_NUMBER`, and any other number NaN."""
+    intervals: Index | None
+    written: os.stat_result
+    csv: CsvTable | None = None
+    rows: Sequence[int] = ()
+    """Of a CSV file, each row's number, from 0 below the header."""
+    broken: dict[int, str] = field(default_factory=dict)
+    """The rows whose cells are only a guess, and why."""
+    swallowing: Sequence[int] = ()
+    """The rows whose line is so damaged that it may have swallowed others."""
+    matches_check: Flags | None = None
+    """If the file has a `check` column, whether each row has the right one."""
     is_cut_short: bool = False
-    """Or may be: its last line does not end. Then any agent may have lost rows."""
+    """Its last line has no line break, so it may have lost rows."""
     has_end: bool = False
-    """Its last line is `END`, so it is whole."""
-    version: tuple[int, int] | None = None
-    """Of a CSV file: another for each time that it is written. Parquet has an end of its own."""
-    continued: frozenset[int] = frozenset()
-    """The rows that are the rest of the one before, which a line break in a cell has split."""
-    swallowed: frozenset[int] = frozenset()
-    """Empty rows, each of which stands for any that the line before it has swallowed."""
+
+    def say(self, row: int, what: str) -> str:
+        """Returns what is wrong with a row, with its place, to follow the file's name."""
+        if self.csv is None:
+            return f"row {row}: {what}"
+        return f"row {self.rows[row]}: {what} (line {self.csv.lines[row]})"
+
+    def explain(self, row: int, fault: str) -> str:
+        """Returns one of `faults`, with the cell itself if that is a number which can't be read."""
+        name, _, rest = fault.partition(" ")
+        if self.csv and rest == _NOT_FINITE:
+            return f"{fault}: {self.csv.why_no_number(name, row)}"
+        return fault
+
+    def faults(self, rows: Ints) -> dict[str, Flags]:
+        """Returns what can be wrong with a row by itself, and which of these rows it is wrong with."""
+        bids = self.bids
+        faults = {f"{name} {_NOT_FINITE}": ~np.isfinite(getattr(bids, name)) for name in NUMBERS}
+        faults["p_min_kw is above p_max_kw"] = bids.p_min_kw > bids.p_max_kw
+        faults["price_lo is above price_hi"] = bids.price_lo > bids.price_hi
+        unreadable = np.array([UNREADABLE in name for name in bids.names], np.bool_)
+        faults["device is not in UTF-8, or is null"] = unreadable[bids.device]
+        if self.intervals is not None:
+            faults["interval is not a whole number from 0 up"] = self.intervals == NO_NUMBER
+        whole = ~np.isin(rows, list(self.broken))
+        faults = {what: bad[rows] & whole for what, bad in faults.items()}
+        for what in set(self.broken.values()):
+            faults[what] = np.isin(rows, [row for row, why in self.broken.items() if why == what])
+        return faults
 
 
-def read_table(path: Path) -> BidTable:
-    """Raises `BadInput` if the file can't be used at all."""
+def read_table(path: Path, interval: int | None = None) -> BidTable:
+    """Raises `BadInput` if the file can't be used at all. Given an interval, it may skip the others' rows."""
+    with _opened(path) as (data, written):
+        if path.suffix == ".parquet":
+            return _read_parquet(data, written)
+        return _read_csv(path, data, written, interval)
+
+
+def read_draft(path: Path) -> BidTable:
+    """Reads a CSV file that its author says is finished, so that it needs no last line break."""
+    with _opened(path) as (data, written):
+        return _read_csv(path, data + b"\n", written, None)
+
+
+@contextmanager
+def _opened(path: Path) -> Iterator[tuple[bytes, os.stat_result]]:
     try:
-        if path.stat().st_size > _MAX_FILE_BYTES:
-            raise ValueError(f"it is over {_MAX_FILE_BYTES >> 20} MiB; leave past intervals out")
-        table = _read_csv(path) if path.suffix == ".csv" else _read_parquet(path)
-    except (OSError, ValueError, csv.Error) as error:
+        with path.open("rb") as file:
+            if (written := os.fstat(file.fileno())).st_size > MAX_FILE_BYTES:
+                raise ValueError(f"it is over {MAX_FILE_BYTES >> 20} MiB; leave past intervals out")
+            yield file.read(), written
+    except (OSError, ValueError) as error:
         raise BadInput(f"{path}: {error}") from error
-    if missing := [name for name in _REQUIRED if name not in table.columns]:
-        raise BadInput(f"{path}: column {missing[0]} is missing")
-    return table
 
 
-def _check_columns(names: list[str]) -> None:
+def _refuse_mistyped_interval(titles: list[str]) -> None:
     """If `interval` is mistyped, the rows of all intervals would add up to one bid."""
-    for name in ("interval", *_REQUIRED):
-        if names.count(name) > 1:
-            raise ValueError(f"column {name} comes twice: keep only one")
-    if "interval" in names:
+    if places_of(titles, ["interval"]):
         return
-    for name in names:
-        if "interval" in name.lower() or get_close_matches(name.lower(), ["interval"], cutoff=0.75):
-            raise ValueError(f"column {name!r} looks like interval: name it just that, or something else")
+    for title in titles:
+        if "interval" in title.lower() or get_close_matches(title.lower(), ["interval"], cutoff=0.75):
+            raise ValueError(f"column {title!r} looks like interval: name it just that, or something else")
 
 
-def _read_csv(path: Path) -> BidTable:
-    with path.open("rb") as file:
-        data = io.BytesIO(file.read().replace(b"\xff\xff\xff", b"\0\0\0"))  # erased flash is like zeros
-        found = os.fstat(file.fileno())
-    with io.TextIOWrapper(data, "utf-8-sig", errors="replace") as text:
-        every_line = text.read().split("\n")
-    lines = [line for line in every_line if line.strip()]
-    if has_end := bool(lines) and lines[-1].strip() == END:
-        lines.pop()
-    header = _cells(lines.pop(0)) if lines else []
-    _check_columns(header)
-    rows: list[list[str]] = []
-    broken, widths, numbers, swallowed = {}, [], [], set()
-    for in_file in _worth_reading(header, lines):
-        number, line = len(rows), lines[in_file]
-        try:
-            cells = _cells(line)
-        except csv.Error as error:
-            cells = line.replace('"', "").split(",")
-            broken[number] = f"it has a stray quote, or a cell that is too long ({error})"
-        widths.append(len(cells))
-        if len(cells) != len(header):
-            broken.setdefault(number, f"it has {len(cells)} cells, and the header has {len(header)}")
-            cells = (cells + [""] * len(header))[: len(header)]
-        rows.append(cells)
-        numbers.append(in_file)
-        if "\0" in line or (number in broken and (UNREADABLE in line or widths[-1] >= 2 * len(header) - 1)):
-            broken[number + 1] = broken.setdefault(number, "it has zero bytes or 0xFF, as after a power cut")
-            swallowed.add(number + 1)
-            rows.append([""] * len(header))
-            numbers.append(in_file)
-            widths.append(len(header) + 1)  # so that it continues no row
-    is_cut_short = bool(every_line[-1].strip()) and not has_end
-    if is_cut_short and rows and numbers[-1] == len(lines) - 1:
+def _read_csv(path: Path, data: bytes, written: os.stat_result, interval: int | None) -> BidTable:
+    every_line = lines_of(data.replace(b"\xff\xff\xff", b"\0\0\0"))  # erased flash is like zeros
+    header = find_header(path, every_line, _REQUIRED, ("interval", CHECK))
+    _refuse_mistyped_interval(header.titles)
+    if CHECK in header.places and "interval" not in header.places:
+        raise ValueError(f"column interval is missing, which a file with a {CHECK} column must have")
+    filled = header.rows_in(every_line)
+    if has_end := bool(filled) and every_line[filled[-1]].strip(f'{header.separator}" \t').lower() == END:
+        filled.pop()
+    rows = _worth_reading(header, [every_line[at] for at in filled], interval)
+    table = split_rows(path, header, every_line, [filled[row] for row in rows])
+    broken, swallowing = dict(table.broken), []
+    for row, number in enumerate(table.lines):
+        if "\0" in (line := every_line[number - 1]) or (row in broken and _is_two_rows(header, line)):
+            broken.setdefault(row, "it has zero bytes or 0xFF, as after a power cut")
+            swallowing.append(row)
+    columns = {name: table.numbers_or_nan(name) for name in header.places if name != "device"}
+    matches_check = columns[CHECK] == checks_of(table.cells) if CHECK in columns else None
+    is_cut_short = bool(every_line[-1].strip()) and not has_end and matches_check is None
+    if is_cut_short and table.lines[-1:] == [len(every_line)]:
         broken[len(rows) - 1] = "it does not end in a line break"
-    columns = np.array(rows, object).reshape(len(rows), len(header)).T
-    named, version = dict(zip(header, columns, strict=True)), (found.st_ino, found.st_mtime_ns)
-    continued = _continued(sorted(broken), widths, len(header))
-    return BidTable(named, broken, numbers, is_cut_short, has_end, version, continued, frozenset(swallowed))
+    for name in NUMBERS:
+        columns[name][list(broken)] = np.nan
+    bids, intervals = _bids_of(table.cells["device"], columns)
+    return BidTable(
+        bids, intervals, written, table, rows, broken, swallowing, matches_check, is_cut_short, has_end
+    )
 
 
-def _continued(broken: list[int], widths: list[int], whole: int) -> frozenset[int]:
-    """Broken rows that follow each other, and have together just the cells of one."""
-    continued: list[int] = []
-    run: list[int] = []
-    width = 0
-    for row in broken:
-        if run and row == run[-1] + 1 and width + widths[row] - 1 <= whole:
-            run.append(row)
-            width += widths[row] - 1
-        else:
-            run, width = [row], widths[row]
-        if width == whole:
-            continued += run[1:]
-            run = []
-    return frozenset(continued)
+def _is_two_rows(header: Header, broken_line: str) -> bool:
+    """Whether a broken line may be two, whose line break was lost or overwritten."""
+    return UNREADABLE in broken_line or broken_line.count(header.separator) >= 2 * (len(header.titles) - 1)
 
 
-def _worth_reading(header: list[str], lines: list[str]) -> Sequence[int]:
-    """Of a bid with too many rows, only enough to show that. The rest would use up everyone's time."""
-    leading = list(takewhile(("interval", "agent").__contains__, header))
-    if "agent" not in leading or ("interval" in header) != ("interval" in leading):
-        return range(len(lines))
-    seen: Counter[tuple[str, ...]] = Counter()
-    numbers = []
-    for number, line in enumerate(lines):
-        bid = tuple(line.split(",", len(leading))[: len(leading)])
+def _worth_reading(header: Header, lines: list[str], interval: int | None) -> Sequence[int]:
+    """Returns the rows to read. The rest would use up everyone's time.
+
+    Where checks show that an interval's rows are all there, the other intervals' are not needed. Of a bid
+    with too many rows, only enough are read to show that.
+    """
+    rows: Sequence[int] = range(len(lines))
+    places, separator = header.places, header.separator
+    if interval is None:
+        return rows
+    if CHECK in places and places["interval"] == 0:
+        own, firsts = str(interval), [line.partition(separator)[0] for line in lines]
+        others = {first for first in set(firsts) if first.isdigit() and first.lstrip("0") != own.lstrip("0")}
+        rows = [row for row in rows if firsts[row] not in others] if own in firsts else rows
+    leading = sorted(places[name] for name in ("interval", "agent") if name in places)
+    if leading != list(range(len(leading))):
+        return rows
+    bids = [separator.join(lines[row].split(separator, len(leading))[: len(leading)]) for row in rows]
+    if max(Counter(bids).values(), default=0) <= MAX_ROWS:
+        return rows
+    seen = Counter[str]()
+    worth = []
+    for row, bid in zip(rows, bids, strict=True):
         if seen[bid] <= MAX_ROWS:
             seen[bid] += 1
-            numbers.append(number)
-    return numbers
+            worth.append(row)
+    return worth
 
 
-def _cells(line: str) -> list[str]:
-    return next(csv.reader([line], skipinitialspace=True, strict=True))
+def _bids_of(devices: Sequence[str], columns: dict[str, Floats]) -> tuple[Bids, Index | None]:
+    names: dict[str, int] = {}
+    device = np.array([names.setdefault(name, len(names)) for name in devices], np.int32)
+    bids = Bids(tuple(names), _whole_numbers(columns["agent"]), device, *(columns[name] for name in NUMBERS))
+    return bids, _whole_numbers(columns["interval"]) if "interval" in columns else None
 
 
-def _read_parquet(path: Path) -> BidTable:
+def _whole_numbers(values: Floats) -> Index:
+    sound = (values >= 0) & (values < 2**31) & (values == np.floor(values))
+    return np.where(sound, values, NO_NUMBER).astype(np.int32)
+
+
+def _floats(cells: np.ndarray) -> Floats:
+    """Returns NaN for a cell that is not a number."""
+    try:
+        return cells.astype(np.float64)
+    except (TypeError, ValueError):
+        values = np.full(len(cells), np.nan)
+        for at, cell in enumerate(cells):
+            with suppress(TypeError, ValueError):
+                values[at] = float(cell)
+        return values
+
+
+def _read_parquet(data: bytes, written: os.stat_result) -> BidTable:
     try:  # it is large and slow to import, so only hosts that are given Parquet pay for it
         import pyarrow as pa
         import pyarrow.parquet as pq
@@ -164,14 +223,25 @@ def _read_parquet(path: Path) -> BidTable:
         return np.array([text.decode(errors="replace") for text in texts], object)
 
     try:
-        file = pq.ParquetFile(path, page_checksum_verification=True)
-        _check_columns(file.schema_arrow.names)
-        table = file.read(["interval", *_REQUIRED], use_threads=False)
-        columns = {name: cells(table[name]) for name in table.column_names}
-        if "device" in columns:
-            columns["device"] = np.where(
-                table["device"].is_null().to_numpy(), UNREADABLE, columns["device"].astype(object)
-            )
-        return BidTable(columns, {}, range(len(table)))
+        file = pq.ParquetFile(pa.BufferReader(data), page_checksum_verification=True)
+        titles = _parquet_titles(file.schema_arrow.names)
+        table = file.read(list(titles.values()), use_threads=False)
+        columns = {name: cells(table[title]) for name, title in titles.items()}
+        is_null = table[titles["device"]].is_null().to_numpy()
     except pa.ArrowException as error:
         raise ValueError(f"not a readable Parquet file: {error}") from error
+    devices = np.where(is_null, UNREADABLE, columns.pop("device").astype(object))
+    numbers = {name: _floats(column) for name, column in columns.items()}
+    return BidTable(*_bids_of(list(map(str, devices)), numbers), written)
+
+
+def _parquet_titles(titles: list[str]) -> dict[str, str]:
+    """Returns what the file calls each column that is read."""
+    _refuse_mistyped_interval(titles)
+    places = places_of(titles, CHECKED)
+    for name in CHECKED:
+        if len(places.get(name, ())) > 1:
+            raise ValueError(f"column {name} comes twice: keep only one")
+        if name in _REQUIRED and name not in places:
+            raise ValueError(f"column {name} is missing")
+    return {name: titles[found[0]] for name, found in places.items()}

@@ -5,12 +5,15 @@ bad row is passed on as an unsound one, so that the host leaves out just that ag
 missing. If the file can't be used at all, every agent gets an unsound row. In each case `problems.txt` says
 what to fix. It can quote the file, so what it says is kept out of the log.
 
-A refused row keeps its power wherever that can be read, since a held setpoint is cut to it.
+A `check` column shows whose rows are whole. Without it, any sign that a row may be lost spoils the whole
+file, since nothing says whose it was.
+
+A refused row keeps its power wherever that can be trusted, since a held setpoint is cut to it.
 """
 
 import contextlib
 import logging
-import re
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -20,7 +23,8 @@ from hushgrid.market.bids import MAX_ROWS, Bids
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import MAX_AGENT_KW, Flags, Floats, Index, Ints, among
-from hushgrid.services.host.bid_table import END, NUMBERS, UNREADABLE, BidTable, read_table
+from hushgrid.services.host.bid_check import CHECK
+from hushgrid.services.host.bid_table import END, NO_NUMBER, BidTable, read_table
 from hushgrid.services.host.last_rows import LastRows
 from hushgrid.services.host.setpoints_file import SetpointsFile
 from hushgrid.system.errors import BadInput
@@ -30,18 +34,17 @@ BID_FILES = ("bids.csv", "bids.parquet")
 PROBLEMS_FILE = "problems.txt"
 LAST_ROWS_FILE = ".last-rows"
 
+_STANDS_H = 26
+"""How long bids that name no interval stand. A gateway that writes daily has time for a change of clocks."""
 _MAX_PROBLEMS = 100
-_NO_NUMBER = -1
+_ALL_OUT = "so all agents are left out"
 _NO_ROWS = "it has no rows; to bid nothing, give it one of 0 kW"
-_SWALLOWED = "it may have swallowed another row"
-_CUT_SHORT = "it does not end in a line break, so it may have been cut short, and all agents are left out"
-_NO_END = (
-    f"its last line is not `{END}`, as the one before had, so it may have been cut short, and all agents are "
-    f"left out. To do without that line, delete {LAST_ROWS_FILE}"
+_MISMATCH = (
+    f"its rows do not match their {CHECK}, so one is damaged or missing, or they were not sealed again"
 )
 _CUT_OFF = (
     "the file lacks its rows that used to come last, so may have been cut short. If they are gone on "
-    f"purpose, write the file again, or give it a last line `{END}`"
+    "purpose, write the file again, or seal it"
 )
 
 log = logging.getLogger(__name__)
@@ -67,36 +70,35 @@ class FileGateway:
     def bids(self, interval: int, agents: Index) -> Bids:
         try:
             path = self._bid_file()
-            table = read_table(path)
+            table = read_table(path, interval)
         except BadInput as error:
             self._report(interval, [str(error)])
             return Bids.missing(agents)
-        found = _nearest_interval(table, interval)
-        rows = _rows_of(table, found)
-        bids = _bids_of(table, rows)
-        faults = _row_faults(table, rows, bids)
-        bids.price_lo[np.any(list(faults.values()), axis=0)] = np.nan
+        if table.matches_check is not None and table.matches_check.any():
+            self._last_rows.keep_sealed()
+        found, is_read = _nearest_interval(table, interval)
+        rows, bids = np.flatnonzero(is_read), table.bids.select(is_read)
+        faults = _faults(table, rows)
         ours, missing = np.isin(bids.agent, agents), agents[~among(agents, bids.agent)]
-        if table.is_cut_short:
-            problems, refused = [f"{path}: {_CUT_SHORT}"], agents
-        elif table.version and not table.has_end and self._last_rows.had_end:
-            problems, refused = [f"{path}: {_NO_END}"], agents
-        elif found != interval or not len(rows):
-            problems, refused = [f"{path}: it has no rows for interval {interval}"], agents
+        by_row = left_out(table, rows, bids, ours, faults, self._rating_of) + _ignored(
+            table, rows, bids, ours
+        )
+        problems = [f"{path} {table.say(row, what)}" for row, what in sorted(by_row)]
+        if found != interval or not len(rows):
+            problems, refused = [f"{path}: it has no rows for interval {interval}", *problems], agents
+        elif why := self._why_unusable(table, rows):
+            problems, refused = [f"{path}{why}", *problems], agents
         else:
-            stray, refused = _stray_rows(table, rows, bids, agents, self._last_rows)
-            by_row = _left_out(bids, ours, faults, self._rating_of) + _ignored(bids, ours) + stray
-            problems = [f"{path} row {table.numbers[rows[at]]}: {what}" for at, what in sorted(by_row)]
-            problems += [
-                f"{path}: agent {agent} is left out: {_NO_ROWS}" for agent in missing[:_MAX_PROBLEMS]
-            ]
-            cut_off = np.setdiff1d(self._cut_off(table, rows, bids, agents), missing)
-            problems += [
-                f"{path}: agent {agent} is left out: {_CUT_OFF}"
-                for agent in np.setdiff1d(cut_off, refused)[:_MAX_PROBLEMS]
-            ]
-            refused = np.union1d(refused, cut_off)
+            refused = np.setdiff1d(self._cut_off(table, rows, bids, agents), missing)
+            for what, some in (_NO_ROWS, missing), (_CUT_OFF, refused):
+                problems += [f"{path}: agent {agent} is left out: {what}" for agent in some[:_MAX_PROBLEMS]]
         self._report(interval, problems[:_MAX_PROBLEMS])
+        bids.price_lo[np.any(list(faults.values()), axis=0)] = np.nan
+        if _MISMATCH in faults:
+            damaged = np.isin(bids.agent, bids.agent[faults[_MISMATCH]])
+            bids.p_max_kw[damaged] = bids.p_min_kw[damaged] = np.nan
+        elif table.csv and self._last_rows.were_sealed:
+            bids.p_max_kw[:] = bids.p_min_kw[:] = np.nan
         return bids.select(ours).refusing(refused).joined(Bids.missing(missing))
 
     def act(self, setpoints: Setpoints) -> None:
@@ -105,17 +107,35 @@ class FileGateway:
     def told(self) -> Setpoints | None:
         return self._setpoints.read()
 
+    def _why_unusable(self, table: BidTable, rows: Ints) -> str | None:
+        """Returns why no bid of this file can be trusted, to follow its name, or None."""
+        if table.matches_check is not None:
+            return None
+        undo = f"To do without that, delete {LAST_ROWS_FILE}"
+        if table.csv and self._last_rows.were_sealed:
+            return f": it has no {CHECK} column, as an earlier one had, {_ALL_OUT}. Seal it. {undo}"
+        if table.csv and not table.has_end and self._last_rows.had_end:
+            return f": its last line is not `{END}`, as an earlier one's was, {_ALL_OUT}. {undo}"
+        age_h = (time.time() - table.written.st_mtime) / 3600
+        if table.intervals is None and age_h > _STANDS_H:
+            return (
+                f": it was written {age_h:,.0f} hours ago, {_ALL_OUT}. Bids that name no interval stand for "
+                f"{_STANDS_H} hours: see whether the gateway has stopped, or its clock is wrong"
+            )
+        return why_rows_may_be_lost(table, rows)
+
     def _cut_off(self, table: BidTable, rows: Ints, bids: Bids, agents: Index) -> Index:
-        """The agents that may have lost rows with the end of the file. If none has, its rows are kept."""
-        if table.version is None:
+        """Returns the agents that may have lost rows with the file's end. If none has, its rows are kept."""
+        if table.csv is None or table.matches_check is not None:
             return agents[:0]
         # Where intervals come one after another, only the last can lose rows.
         is_scattered = bool(rows[-1] - rows[0] + 1 > len(rows))
-        is_followed = rows[-1] + 1 < len(table.numbers) and not is_scattered
+        is_followed = rows[-1] + 1 < len(table.rows) and not is_scattered
         cut_off = agents[:0]
         if not table.has_end and (not is_followed or self._last_rows.were_scattered):
-            cut_off = np.intersect1d(self._last_rows.cut_off(bids, table.version), agents)
-        if not len(cut_off) and (bids.agent != _NO_NUMBER).all():
+            version = table.written.st_ino, table.written.st_mtime_ns
+            cut_off = np.intersect1d(self._last_rows.cut_off(bids, version), agents)
+        if not len(cut_off):
             self._last_rows.keep(bids, table.has_end, is_scattered)
         return cut_off
 
@@ -135,75 +155,57 @@ class FileGateway:
                 path.unlink(missing_ok=True)
 
 
-def _nearest_interval(table: BidTable, interval: int) -> int:
-    """That has rows: this one, or else the next, or else the last. Another's only tell the limits."""
-    if "interval" not in table.columns:
-        return interval
-    intervals = np.delete(_whole_numbers(table.columns["interval"]), list(table.broken))
+def _nearest_interval(table: BidTable, interval: int) -> tuple[int, Flags]:
+    """Returns this interval if it has rows, or else the next that has, or the last, and which may be its.
+
+    Another interval's rows only tell the limits.
+    """
+    if table.intervals is None:
+        return interval, np.ones(len(table.bids.agent), np.bool_)
+    intervals = table.intervals.copy()
+    intervals[list(table.broken)] = NO_NUMBER
     later = intervals[intervals >= interval]
-    return int(later.min() if len(later) else intervals.max(initial=_NO_NUMBER))
+    found = int(later.min() if len(later) else intervals.max(initial=NO_NUMBER))
+    if table.matches_check is not None:  # a check shows if a broken row was this interval's after all
+        intervals = table.intervals
+    return found, np.isin(intervals, (found, NO_NUMBER))
 
 
-def _rows_of(table: BidTable, interval: int) -> Ints:
-    """The numbers of the rows that are the interval's, or may be."""
-    if "interval" not in table.columns:
-        return np.arange(len(table.columns["agent"]))
-    intervals = _whole_numbers(table.columns["interval"])
-    intervals[list(table.broken)] = _NO_NUMBER
-    return np.flatnonzero(np.isin(intervals, (interval, _NO_NUMBER)))
-
-
-def _bids_of(table: BidTable, rows: Ints) -> Bids:
-    columns = table.columns
-    names: dict[str, int] = {}
-    device = np.array([names.setdefault(str(name), len(names)) for name in columns["device"][rows]], np.int32)
-    agent = _whole_numbers(columns["agent"][rows])
-    numbers = np.array([_floats(columns[name][rows]) for name in NUMBERS])
-    numbers[:, np.isin(rows, list(table.broken))] = np.nan
-    return Bids(tuple(names), agent, device, *numbers)
-
-
-def _whole_numbers(cells: np.ndarray) -> Index:
-    values = _floats(cells)
-    sound = (values >= 0) & (values < 2**31) & (values == np.floor(values))
-    return np.where(sound, values, _NO_NUMBER).astype(np.int32)
-
-
-def _floats(cells: np.ndarray) -> Floats:
-    """NaN for a cell that is not a number."""
-    try:
-        return cells.astype(np.float64)
-    except (TypeError, ValueError):
-        values = np.full(len(cells), np.nan)
-        for at, cell in enumerate(cells):
-            with contextlib.suppress(TypeError, ValueError):
-                values[at] = float(cell)
-        return values
-
-
-def _row_faults(table: BidTable, rows: Ints, bids: Bids) -> dict[str, Flags]:
-    """What can be wrong with a row by itself, and which of `bids` it is wrong with."""
-    faults = {f"{name} is not a finite number": ~np.isfinite(getattr(bids, name)) for name in NUMBERS}
-    faults["p_min_kw is above p_max_kw"] = bids.p_min_kw > bids.p_max_kw
-    faults["price_lo is above price_hi"] = bids.price_lo > bids.price_hi
-    unreadable = np.array([UNREADABLE in name for name in bids.names], np.bool_)
-    faults["device is not in UTF-8, or is null"] = unreadable[bids.device]
-    if "interval" in table.columns:
-        intervals = _whole_numbers(table.columns["interval"][rows])
-        faults["interval is not a whole number from 0 up"] = intervals == _NO_NUMBER
-    whole = ~np.isin(rows, list(table.broken))
-    faults = {what: bad & whole for what, bad in faults.items()}
-    for what in set(table.broken.values()):
-        faults[what] = np.isin(rows, [row for row, why in table.broken.items() if why == what])
+def _faults(table: BidTable, rows: Ints) -> dict[str, Flags]:
+    faults = table.faults(rows)
+    if table.matches_check is not None:
+        faults[_MISMATCH] = ~table.matches_check[rows]
     return faults
 
 
-def _left_out(
-    bids: Bids, ours: Flags, faults: dict[str, Flags], rating_of: Callable[[Index], Floats] | None
+def why_rows_may_be_lost(table: BidTable, rows: Ints) -> str | None:
+    """Returns a sign that some agent's row is lost, to follow the file's name, or None."""
+    if table.is_cut_short:
+        return f": it does not end in a line break, and may have been cut short, {_ALL_OUT}"
+    if table.swallowing:
+        return " " + table.say(table.swallowing[0], f"it may have swallowed another row, {_ALL_OUT}")
+    for row in rows[table.bids.agent[rows] == NO_NUMBER].tolist():
+        return " " + table.say(row, f"{_no_agent(table, row)}. It may be anyone's, {_ALL_OUT}")
+    return None
+
+
+def _no_agent(table: BidTable, row: int) -> str:
+    cell = f" {table.csv.cells['agent'][row][:40]!r}," if table.csv else ""
+    return f"agent is{cell} not a whole number from 0 up"
+
+
+def left_out(
+    table: BidTable,
+    rows: Ints,
+    bids: Bids,
+    ours: Flags,
+    faults: dict[str, Flags],
+    rating_of: Callable[[Index], Floats] | None,
 ) -> list[tuple[int, str]]:
+    """Returns the rows of the table for which an agent is left out, and why."""
     explained = bids.agent[np.any(list(faults.values()), axis=0)]
     too_large = np.isin(bids.agent, np.setdiff1d(bids.unsound_agents(rating_of), explained))
-    found = [(at, what) for what, bad in faults.items() for at in _first(bad & ours)]
+    found = [(at, table.explain(rows[at], what)) for what, bad in faults.items() for at in _first(bad & ours)]
     for at in _first(too_large & ours):
         if rating_of and (rating_kw := rating_of(bids.agent[at : at + 1])[0]) < MAX_AGENT_KW:
             found.append((at, f"its rows add up to over its rating of {rating_kw:g} kW"))
@@ -211,58 +213,17 @@ def _left_out(
             found.append((at, f"its rows add up to over {MAX_AGENT_KW:g} kW"))
     for agent in np.intersect1d(bids.agents_with_too_many_rows(), bids.agent[ours])[:_MAX_PROBLEMS]:
         found.append((int(np.argmax(bids.agent == agent)), f"it has over {MAX_ROWS:,} rows; merge some"))
-    return [(at, f"agent {bids.agent[at]} is left out: {what}") for at, what in found]
+    return [(int(rows[at]), f"agent {bids.agent[at]} is left out: {what}") for at, what in found]
 
 
-def _ignored(bids: Bids, ours: Flags) -> list[tuple[int, str]]:
-    others = _first(~ours & (bids.agent != _NO_NUMBER))
-    return [(at, f"agent {bids.agent[at]} is ignored: it is not on this host") for at in others]
-
-
-def _stray_rows(
-    table: BidTable, rows: Ints, bids: Bids, agents: Index, last_rows: LastRows
-) -> tuple[list[tuple[int, str]], Index]:
-    """What to say of the rows whose agent can't be told, and the agents that they may belong to.
-
-    Those must not bid their other rows as if they were all. The rest of a row that was split is of that row's
-    agent. Another is taken for that of the agent whose number is part of the cell. Failing that, it is of one
-    that lacks a row which it had for this device. Where each agent's rows are together, it is a neighbour's.
-    """
-    is_stray = bids.agent == _NO_NUMBER
-    if not is_stray.any():
-        return [], agents[:0]
-    told = np.flatnonzero(~is_stray)
-    owners, own = bids.agent[told], set(agents.tolist())
-    together = np.count_nonzero(np.diff(owners)) + 1 == len(np.unique(owners))
-    found: list[tuple[int, str]] = []
-    refused, everyone = set[int](), False
-    lacking = last_rows.lacking(bids)
-    if table.swallowed and (refused := last_rows.lacking_any(bids) & own):  # so they may only seem together
-        first = int(np.searchsorted(rows, min(table.swallowed)))
-        some = sorted(refused)[:_MAX_PROBLEMS]
-        found.append((first, f"{_SWALLOWED}, so agents {some}, which lack one, are left out"))
-    for at in np.flatnonzero(is_stray).tolist():
-        cell, place = str(table.columns["agent"][rows[at]])[:40], int(np.searchsorted(told, at))
-        neighbours = set(owners[max(0, place - 1) : place + 1].tolist())
-        named = set[int]()
-        if rows[at] not in table.broken:
-            named = own.intersection(map(int, re.findall("[0-9]+", cell)[:1]))
-            named = named or lacking[bids.device[at]] & own & (neighbours if together else own)
-        elif place and table.continued.issuperset(range(rows[told[place - 1]] + 1, rows[at] + 1)):
-            named = own & {int(owners[place - 1])}
-        if named or together:
-            suspects = named or neighbours & own
-            refused |= suspects
-            outcome = f"agents {sorted(suspects)} are left out, as the row may be theirs"
-        else:
-            everyone, outcome = True, "all are left out; keep each agent's rows together, to narrow that down"
-        if len(found) >= _MAX_PROBLEMS:
-            continue
-        if rows[at] not in table.swallowed:
-            found.append((at, f"agent is {cell!r}, not a whole number from 0 up, so {outcome}"))
-        elif not (is_stray[at - 1] and found[-1][1].endswith(outcome)):
-            found.append((at, f"{_SWALLOWED}, so {outcome}"))
-    return found, agents if everyone else np.array(sorted(refused), np.int32)
+def _ignored(table: BidTable, rows: Ints, bids: Bids, ours: Flags) -> list[tuple[int, str]]:
+    is_stray = bids.agent == NO_NUMBER
+    found = [
+        (at, f"agent {bids.agent[at]} is ignored: it is not on this host") for at in _first(~ours & ~is_stray)
+    ]
+    if table.matches_check is not None:
+        found += [(at, f"it is ignored: {_no_agent(table, rows[at])}") for at in _first(is_stray)]
+    return [(int(rows[at]), what) for at, what in found]
 
 
 def _first(flags: Flags) -> list[int]:

@@ -1,7 +1,8 @@
-"""Which rows a gateway's `bids.csv` had when it was last whole, to tell what a later one has lost.
+"""What a gateway's earlier `bids.csv` had, to tell what a later one has lost: checks, an end, or rows.
 
-A file that is cut at the end of a row looks sound. But it lacks the rows that used to come last. A gateway
-may also drop those on purpose, so they are given up once a second file lacks just the same.
+A file with neither checks nor an end that is cut at the end of a row looks sound. But it lacks the rows that
+used to come last. A gateway may also drop those on purpose, so they are given up once a second file lacks
+just the same.
 """
 
 import zlib
@@ -24,9 +25,10 @@ class _Kept(msgspec.Struct, frozen=True):
     has_end: bool = False
     lost: bytes = b""
     lost_by: tuple[int, int] = (0, 0)
-    """The `BidTable.version` of the file that lacked those."""
+    """The inode and the time of the file that lacked those."""
     is_scattered: bool = False
     """Rows of other intervals came between them."""
+    is_sealed: bool = False
 
 
 class LastRows:
@@ -36,6 +38,10 @@ class LastRows:
     @property
     def had_end(self) -> bool:
         return self._load().has_end
+
+    @property
+    def were_sealed(self) -> bool:
+        return self._load().is_sealed
 
     @property
     def were_scattered(self) -> bool:
@@ -52,20 +58,11 @@ class LastRows:
             lost = lost[:0]
         return np.unique(lost >> _AGENT_SHIFT).astype(np.int32)
 
-    def lacking(self, bids: Bids) -> list[set[int]]:
-        """For each of its device names, the agents that had more rows of it."""
-        before = np.frombuffer(self._load().keys, np.int64)
-        lacking: dict[int, set[int]] = {}
-        for key in before[~np.isin(before, _keys(bids))].tolist():
-            lacking.setdefault(key & _NAMES, set()).add(key >> _AGENT_SHIFT)
-        return [lacking.get(_code(name), set()) for name in bids.names]
-
-    def lacking_any(self, bids: Bids) -> set[int]:
-        before = np.frombuffer(self._load().keys, np.int64)
-        return set((before[~np.isin(before, _keys(bids))] >> _AGENT_SHIFT).tolist())
-
     def keep(self, bids: Bids, has_end: bool, is_scattered: bool) -> None:
         self._save(_Kept(_keys(bids).tobytes(), has_end, is_scattered=is_scattered))
+
+    def keep_sealed(self) -> None:
+        self._save(_Kept(is_sealed=True))
 
     def _load(self) -> _Kept:
         """From the folder, so that it outlasts a restart, and a gateway can clear it."""

@@ -1,6 +1,7 @@
-"""W15: bids that were missing or cut short were taken as zero. H8: one home's many rows dropped its host."""
+"""Bids with no `check` column: one that is missing, cut short or too long is left out, and is not zero."""
 
 import os
+import time
 from unittest import mock
 
 import numpy as np
@@ -69,7 +70,7 @@ def test_rows_that_are_dropped_on_purpose_cost_nothing_or_only_until_the_file_is
     assert read(tmp_path, file_of([*ROWS[:2], *ROWS[3:], CAR]))[0] == []
     assert read(tmp_path, file_of(ROWS))[0] == [9]
     assert FileGateway(tmp_path).bids(4, AGENTS).unsound_agents().tolist() == [9]
-    os.utime(tmp_path / "bids.csv", (1, 1))
+    os.utime(tmp_path / "bids.csv", (time.time() - 1,) * 2)
     assert FileGateway(tmp_path).bids(5, AGENTS).unsound_agents().tolist() == []
 
 
@@ -110,51 +111,25 @@ def test_a_read_for_a_newcomer_alone_does_not_hide_the_next_cut(tmp_path):
     assert read(tmp_path, file_of(ROWS))[0] == [4]
 
 
-@pytest.mark.xfail(strict=True, reason="W15: they are the very files of a gateway whose car has left")
-def test_a_file_with_no_end_line_shows_the_same_loss_a_second_time(tmp_path):
-    read(tmp_path, file_of([*ROWS, CAR]))
-    for written_at in (1, 2):
-        (tmp_path / "bids.csv").write_text(file_of(ROWS))
-        os.utime(tmp_path / "bids.csv", (written_at, written_at))
-        assert FileGateway(tmp_path).bids(3, AGENTS).unsound_agents().tolist() == [9]
-
-
-@pytest.mark.xfail(strict=True, reason="W15: it is the very file of a gateway whose home has no car")
-def test_a_file_with_no_end_line_shows_the_loss_of_rows_that_no_earlier_file_had(tmp_path):
-    read(tmp_path, file_of(ROWS))
-    assert read(tmp_path, file_of([*ROWS, CAR])[: -len(CAR) - 1])[0] == [9]
-
-
+@pytest.mark.parametrize("has_a_history", [False, True])
 @pytest.mark.parametrize(
-    ("rows", "expected"),
+    "rows",
     [
-        pytest.param([*ROWS[:2], "7x,battery,5,0,20,40", *ROWS[3:]], [7], id="its number shows"),
-        pytest.param([*ROWS[:2], ",car,7,0,20,40", *ROWS[2:]], [7], id="among its own"),
-        pytest.param([*ROWS[:2], ",battery,5,0,20,40", *ROWS[3:]], [7, 8], id="between two agents"),
-        pytest.param([*ROWS[:2], "7,bat\ntery,5,0,20,40", *ROWS[3:]], [7], id="a line break in a name"),
-        pytest.param([*ROWS, '7,"my\nnew\ncar",5,0,20,40'], [7], id="two, in no order"),
-        pytest.param([*ROWS[:2], "7,battery", "x,car,7,0", *ROWS[3:]], [7, 8], id="two rows that are short"),
-        pytest.param([*ROWS, ",battery,5,0,20,40"], [9], id="at the end"),
-        pytest.param([*ROWS, ",car,7,0,20,40", "4,car,7,0,20,40"], [4, 7, 8, 9], id="in no order"),
+        pytest.param([*ROWS[:2], "7x,battery,5,0,20,40", *ROWS[3:]], id="its number shows"),
+        pytest.param([*ROWS[:2], ",car,7,0,20,40", *ROWS[2:]], id="among those of one agent"),
+        pytest.param([*ROWS[:2], ",battery,5,0,20,40", *ROWS[3:]], id="between two agents"),
+        pytest.param([*ROWS[:2], "7,bat\ntery,5,0,20,40", *ROWS[3:]], id="a line break in a name"),
+        pytest.param([*ROWS, '7,"my\nnew\ncar",5,0,20,40'], id="two, in no order"),
+        pytest.param([*ROWS[:2], "7,battery", "x,car,7,0", *ROWS[3:]], id="two rows that are short"),
+        pytest.param([*ROWS, ",battery,5,0,20,40"], id="at the end"),
+        pytest.param([*ROWS, ",car,7,0,20,40", "4,car,7,0,20,40"], id="in no order"),
     ],
 )
-def test_no_agent_bids_on_without_a_row_that_may_be_its_own(tmp_path, rows, expected):
+def test_no_agent_bids_on_without_a_row_that_may_be_its_own(tmp_path, rows, has_a_history):
+    if has_a_history:
+        read(tmp_path, file_of(ROWS))
     left_out, said = read(tmp_path, file_of(rows))
-    assert left_out == expected and "not a whole number" in said
-
-
-@pytest.mark.parametrize("rows", [ROWS, [*ROWS, "4,car,7,0,20,40"]], ids=["by agent", "in no order"])
-def test_a_row_with_no_agent_is_that_of_the_agent_which_had_such_a_row(tmp_path, rows):
-    read(tmp_path, file_of(rows))
-    for _ in range(3):
-        assert read(tmp_path, file_of(rows).replace("7,battery", ",battery"))[0] == [7]
-
-
-@pytest.mark.xfail(
-    strict=True, reason="W15: in a first file, nothing says which neighbour the row belongs to"
-)
-def test_a_row_with_no_agent_costs_no_other_home_its_place(tmp_path):
-    assert read(tmp_path, file_of([*ROWS[:2], ",battery,5,0,20,400", *ROWS[3:]]))[0] == [7]
+    assert left_out == AGENTS.tolist() and "not a whole number" in said.splitlines()[0]
 
 
 def test_since_either_neighbours_file_gives_the_same_one_when_it_loses_that_cell(tmp_path):

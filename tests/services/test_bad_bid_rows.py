@@ -1,4 +1,4 @@
-"""S6: one row with an extra cell dropped the whole host, and one home that bid 50 MW was believed."""
+"""A bad row, or a bid beyond its rating, costs only its own agent, wherever that can be told."""
 
 import numpy as np
 import pyarrow as pa
@@ -16,7 +16,8 @@ def _assert_left_out(folder, left_out, said):
     bids = FileGateway(folder).bids(3, _AGENTS)
     assert bids.unsound_agents().tolist() == left_out
     assert bids.p_max_kw[bids.agent != 7].tolist() == [1, 3]
-    (problem,) = (folder / "problems.txt").read_text().splitlines()
+    problem, *more = (folder / "problems.txt").read_text().splitlines()
+    assert not more or len(left_out) > 1
     assert "row 1: " in problem and said in problem
 
 
@@ -32,7 +33,6 @@ def _assert_left_out(folder, left_out, said):
         (b"7,ev,1\xff,0,0,0,3", [7], "p_max_kw"),
         (b"7,ev,1,0,0,0,soon", [7], "interval"),
         (b"7," + b"e" * 200_000 + b",1,0,0,0,3", [7], "too long"),
-        (b"-7,ev,1,0,0,0,3", [7], "agent is '-7'"),
     ],
     ids=lambda value: repr(value)[:24],
 )
@@ -49,20 +49,23 @@ def test_a_bad_row_costs_only_its_own_agent(tmp_path, row, left_out, said):
     _assert_left_out(tmp_path, left_out, said)
 
 
-@pytest.mark.parametrize("row", [b"seven,ev,1,0,0,0,3", b"\x00\xff"])
-def test_so_does_a_row_with_no_agent_among_those_of_one(tmp_path, row):
+@pytest.mark.parametrize("row", [b"-7,ev,1,0,0,0,3", b"seven,ev,1,0,0,0,3", b"\x00\xff"])
+def test_with_no_checks_a_row_with_no_agent_may_be_anyones(tmp_path, row):
     rows = [b"7,base,2,2,0,0,3", row, b"7,pump,2,2,0,0,3", b"4,base,1,1,0,0,3", b"8,base,3,3,0,0,3", b""]
     (tmp_path / "bids.csv").write_bytes(b"\r\n".join([f"{BID_HEADER},interval".encode(), *rows]))
-    _assert_left_out(tmp_path, [7], "not a whole number from 0 up, so agents [7] are left out")
+    _assert_left_out(tmp_path, [4, 7, 8], "so all agents are left out")
 
 
-@pytest.mark.parametrize(("agent", "device", "said"), [(None, b"ev", "agent is"), (7, b"caf\xe9", "UTF-8")])
-def test_so_does_a_bad_row_of_parquet(tmp_path, agent, device, said):
+@pytest.mark.parametrize(
+    ("agent", "device", "left_out", "said"),
+    [(None, b"ev", [4, 7, 8], "agent is"), (7, b"caf\xe9", [7], "UTF-8")],
+)
+def test_it_is_the_same_in_parquet(tmp_path, agent, device, left_out, said):
     columns = {name: [2.0, 2.0, 2.0, 1.0, 3.0] for name in BID_HEADER.split(",")}
     devices = pa.array([b"base", device, b"pump", b"base", b"base"]).view(pa.string())
     columns |= {"agent": [7, agent, 7, 4, 8], "device": devices}
     pq.write_table(pa.table(columns), tmp_path / "bids.parquet")
-    _assert_left_out(tmp_path, [7], said)
+    _assert_left_out(tmp_path, left_out, said)
 
 
 def test_homes_that_bid_beyond_their_rating_are_left_out_and_told(tmp_path):
