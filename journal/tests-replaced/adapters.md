@@ -12,3 +12,4 @@
 | `test_a_right_clock_is_not_held_for_a_day_because_its_car_is_slow_to_stop`, which called a deleted method. 15 s was expected to fail | As its name says | The same name, on the profiles that are sent, for 6, 15 and 200 s |
 | The end of `test_a_session_counts_from_plugging_in_until_the_next_departure` wanted "nonsense" for a register that drops | A bad register costs the car no energy | The same test wants the count to stand, since "nonsense" freed a waiting car. Also `test_a_register_that_drops_takes_nothing_back_and_adds_nothing` |
 | `test_a_charge_for_part_of_an_interval_ends_on_time_and_is_not_begun_again`, `test_an_awkward_charger_is_started_steered_metered_and_handed_back` | As their names say | The same tests. They now expect `numberPhases`, and the transaction's own profile |
+| `test_a_setpoint_that_comes_late_is_not_followed_past_its_end` ran two templates as Python | As its name says | The same test and cases, on the whole blueprint, rendered by Jinja |
