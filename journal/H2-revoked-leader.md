@@ -16,7 +16,7 @@ acted. Even a coordinator that had stood down kept the key to etcd that all shar
   checks the list only as a connection is made. The thief's lease then ends, and an honest coordinator leads.
 - `init`, `chain` and `new-chain` refuse `--etcd-cert` and `--etcd-key` (`no_command_gives`, which failed before).
 
-**Test.** `tests/findings/test_h2_revoked_coordinator.py`. With a shared key, the first test failed before, as no other node got the
+**Test.** `tests/etcd/test_revoked_coordinators.py`. With a shared key, the first test failed before, as no other node got the
 directory. The others can't be set up on the older code. With the members' restart taken out, the test of an old connection fails.
 
 **Still open.** A key that is shared from an earlier release can't be revoked by the authority. One test is marked as expected to

@@ -11,7 +11,7 @@ Records were fresh, and nothing was reported. On etcd, the next reading copied o
 Damaged posts count as none, and raise `posts_damaged`. That is noted in what is posted next, so a reading does not end the alarm. New prices or a control do.
 On etcd a change reads as everything else does, and a copy that fails its checksum is passed over.
 
-**Test.** `tests/findings/test_n160_damaged_posts.py`. Three of its four tests failed before. The other reads an earlier release's posts.
+**Test.** `tests/console/test_damaged_posts.py`. Three of its four tests failed before. The other reads an earlier release's posts.
 
 **Cost.** A new format, 21 bytes longer, which earlier releases read as empty. So upgrade all coordinators together, and post the prices again after going back.
 An earlier release's posts have no checksum until the next post. A change on etcd may read twice. With one copy, damage loses the prices, and the config's stands in until they are posted again.

@@ -10,7 +10,7 @@ Three intervals on, the first console woke and made all three. The next record w
 **Fix.** The kernel knows both, however long the process stood still (`TCP_INFO`). A post is made only if its connection is open and it came within `POST_STANDS_S`.
 The check is inside the change, so a pause after it is safe too: on etcd a newer post fails the compare, and the check runs again. On SQLite the lock is held.
 
-**Test.** `tests/findings/test_n161_abandoned_posts.py`, which failed before: a stopped console with connections closed, one with connections left open, and a post held up on its way to the store.
+**Test.** `tests/console/test_abandoned_posts.py`, which failed before: a stopped console with connections closed, one with connections left open, and a post held up on its way to the store.
 
 **Cost.** A console or a store that is over 5 s late answers 424, where it used to succeed late. A client that closes its connection without waiting for the answer may have its post dropped.
 

@@ -11,7 +11,7 @@ Then 77 was posted. After the move back to SQLite they cleared at 55, with no wa
 So an old backup replaces no newer price. A target with more records than the backup takes nothing.
 After a loss the backup's prices may be superseded ones. So the console warns `prices_missing` if a record that the backup lacks was committed before the restore, until prices are posted again.
 
-**Test.** `tests/findings/test_n162_moved_posts.py`. Four of its five tests failed before. The other guards against the fix going too far.
+**Test.** `tests/console/test_restored_posts.py`. Four of its five tests failed before. The other guards against the fix going too far.
 
 **Cost.** Two more fields in what is posted, and one more table in a backup. After a lost store, the backup's prices stand in where the config's did.
 

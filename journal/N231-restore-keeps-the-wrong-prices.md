@@ -13,7 +13,7 @@ And an earlier release dated no prices, so the two tied, and the target's won.
 **Fix.** A restore ignores posts that are not for the target's `[timetable]` or, with none, for the ledger's first record.
 A backup's prices replace undated ones. Only this release's backups hold any, so those were still in use after the upgrade.
 
-**Test.** The last two in `tests/findings/test_n162_moved_posts.py`, which failed before.
+**Test.** The last two in `tests/console/test_restored_posts.py`, which failed before.
 
 **Cost.** None. A backup with no records that is restored into a bare file has nothing to be checked against.
 

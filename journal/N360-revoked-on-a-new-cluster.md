@@ -10,7 +10,7 @@ Its console posted a price of 9000, and every later record was cleared with that
 **Fix.** A member lets no coordinator in without `coordinators.crt`, so that file now lists the revoked keys too. The authority rewrites it when they change, and a member reads it before it starts etcd.
 A member also keeps its own list beside that file, so it outlasts `data_dir`. Members ask each other before they found a cluster, so one that knows is enough.
 
-**Test.** `tests/findings/test_n360_revoked_on_a_new_cluster.py`. The first two failed before. In the tester's cases the revoked key is refused, the restore goes through, and the price stays.
+**Test.** `tests/etcd/test_revocations_on_a_new_cluster.py`. The first two failed before. In the tester's cases the revoked key is refused, the restore goes through, and the price stays.
 H2's test of members that tell each other now deletes the second list along with the disk, so that it still shows that.
 
 **Not chosen.** A PEM revocation list in that file: an etcd of your own reads every block in it as a certificate. Posting the directory from `restore`: the time before it would stay open.

@@ -10,7 +10,7 @@ After a later loss that backup was restored, hosts supplied the newer records, a
 **Fix.** Every record, a stale one too, lists the orders that wait at its gate. So a restore notes for each order that it adds the last interval that may list it: the second that the backup lacks, since the first one's gate may have closed already.
 After that the order counts as lost. The note goes into later backups too.
 
-**Test.** `tests/findings/test_n366_a_lost_order_comes_back.py`. `stays_lost` and `a_later_backup` failed before. The first guards against going too far: a pending order still moves with the ledger.
+**Test.** `tests/console/test_restored_posts.py`. `stays_lost` and `a_later_backup` failed before. The first guards against going too far: a pending order still moves with the ledger.
 
 **Cost.** One more field in what is posted, which earlier releases ignore. An order that waited in a ledger which lacked its newest records is lost if that ledger is backed up and moved before it gets them. Consoles then raise `control_failed`.
 

@@ -10,7 +10,7 @@ The next record got a residual of −3,400 kW, and `meter_stale` false. Stale re
 **Fix.** A reading says when it came, unless its sender named the interval. The leader does not use one that came after its interval's deadline and period were both over, by the clocks of both the poster and the leader.
 The residual is then held, and the record says `meter_stale`.
 
-**Test.** `tests/findings/test_n54_reading_after_an_outage.py`, and `says_when_it_came` in `tests/services/test_meter.py`.
+**Test.** `tests/console/test_reading_after_an_outage.py`, and `says_when_it_came` in `tests/services/test_meter.py`.
 
 **Not chosen.** Dropping such readings as they come: one console with a fast clock would then lose them all.
 

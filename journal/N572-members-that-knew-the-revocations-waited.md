@@ -10,7 +10,7 @@ But each still held its own list, with the revoked key in it.
 
 **Fix.** A member that serves writes its own list beside that file every hour, even if it is empty. That list's date counts too, since the member then knows all that it would with its disk.
 
-**Test.** `n572` in `tests/findings/test_n360_revoked_on_a_new_cluster.py`. Both failed before. In the tester's cases the members now start by themselves, and refuse the revoked key.
+**Test.** `n572` in `tests/etcd/test_revocations_on_a_new_cluster.py`. Both failed before. In the tester's cases the members now start by themselves, and refuse the revoked key.
 
 **Cost.** One small write an hour. Members that have been down for a day, or can't write to that folder, still need a new file.
 

@@ -9,6 +9,6 @@ and took a generator out by an old order.
 
 **Fix.** They name their chain's first gate, and count in no other. By reading, the other files beside the ledger do no harm: an override counts only during one wait, and sealed totals only with the auditor's token.
 
-**Test.** `tests/findings/test_n77_posts_of_an_old_chain.py`, which failed before.
+**Test.** `tests/console/test_restored_posts.py`, which failed before.
 
 **Cost.** One more field. What an earlier release posted still counts, and is marked at the next post. A console with a wrong `first_gate_at` replaces what was posted with posts that the leader ignores.

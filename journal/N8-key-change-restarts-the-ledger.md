@@ -9,7 +9,7 @@ Status: fixed
 **Fix.** Members restart in the order of their numbers, each once those before it have done so and all that it can reach have a quorum. None waits over 15 s for each member, so no other can put it off for long.
 Each writes its list of revoked keys at once. etcd reads that for every new connection, so only connections that are already open last until the member's turn.
 
-**Tests.** `test_a_routine_change_of_a_coordinators_key_leaves_a_quorum_running` and `test_a_member_that_awaits_its_turn_refuses_new_connections`, in `tests/findings/test_h2_revoked_coordinator.py`,
+**Tests.** `test_a_routine_change_of_a_coordinators_key_leaves_a_quorum_running` and `test_a_member_that_awaits_its_turn_refuses_new_connections`, in `tests/etcd/test_revoked_coordinators.py`,
 and `one_at_a_time` in `tests/etcd/test_rules.py`.
 
 **Cost.** A revoked key's open connection can write for some seconds longer, and for 45 s at most. While one member is down, the restart of another still stops the ledger for a moment.

@@ -34,7 +34,12 @@ groups:
         expr: max by (job) (hushgrid_problem{code="posts_damaged"}) == 1
         labels: {severity: critical}
         annotations:
-          summary: The posted prices and pending controls were damaged, and have been dropped. Post them again.
+          summary: Posted prices or pending controls were damaged or forged, and are not used. Post them again.
+      - alert: HushgridPostsRevoked
+        expr: max by (job) (hushgrid_problem{code="posts_revoked"}) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: Posted prices or pending controls were signed with a revoked key, and are not used. Post them again.
       - alert: HushgridControlFailed
         expr: max by (job) (hushgrid_problem{code="control_failed"}) == 1
         labels: {severity: critical}

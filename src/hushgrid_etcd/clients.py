@@ -1,5 +1,6 @@
 """Whom a member's etcd lets in: the ledger's own clients, and coordinators whose keys are not revoked.
 
+This only keeps a thief from being a nuisance, since coordinators believe nothing that is not signed.
 Members learn of a revocation from `coordinators.crt`, from a directory that any coordinator posts, or from
 each other. They keep it beside that file as well as in `data_dir`, since no coordinator runs while a ledger
 is rebuilt. etcd checks a certificate only as a connection is made, so it must then be restarted.
@@ -26,10 +27,9 @@ from cryptography.hazmat.primitives.serialization import Encoding
 from hushgrid.fleet.authority import certificate_pem
 from hushgrid.fleet.directory import BadDirectory, NewerDirectory, open_directory
 from hushgrid.fleet.identity import public_key, read_certificate
-from hushgrid.fleet.ledger_access import COORDINATORS_FILE, DIRECTORIES, revoked_in, serials_for, written_at
+from hushgrid.fleet.ledger_access import COORDINATORS_FILE, DIRECTORIES, revoked_in, serials_for
 from hushgrid.ledger.gateway import Gateway, encoded
 from hushgrid.protocol.ledger import Unavailable
-from hushgrid.protocol.timeouts import COORDINATORS_FILE_STANDS_S, OWN_LIST_DATED_EVERY_S
 from hushgrid.system.files import replace_file
 from hushgrid_etcd.config import MemberConfig
 
@@ -58,8 +58,6 @@ class Clients:
         self.shut_out: frozenset[str] = frozenset()
         """Those that were revoked when etcd was started last."""
         self._listed: frozenset[str] = frozenset()
-        self._kept_at = 0.0
-        """The date of its own list. That is as good as the authority's of that date."""
         if self._ca_file and (path := self._ca_file.with_name(COORDINATORS_FILE)).exists():
             self._coordinators = read_certificate(path)
             self.learn(revoked_in(path.read_bytes()))
@@ -67,7 +65,6 @@ class Clients:
                 with suppress(OSError, ValueError):  # then the other members say
                     kept = x509.load_pem_x509_crl(copy.read_bytes())
                     self.learn(f"{each.serial_number:x}" for each in kept)
-                    self._kept_at = kept.last_update_utc.timestamp()
 
     @property
     def has_news(self) -> bool:
@@ -77,21 +74,6 @@ class Clients:
     def learn(self, serials: Iterable[str]) -> None:
         with self._lock:
             self.revoked = self.revoked.union(serials)
-
-    def require_a_recent_file(self) -> None:
-        """For an empty cluster. Nothing else may tell it of a revocation before a thief has written."""
-        if self._ca_file is None or self._coordinators is None:
-            return
-        path = self._ca_file.with_name(COORDINATORS_FILE)
-        listed = path.read_bytes()
-        self.learn(revoked_in(listed))
-        age_s = min(abs(time.time() - at) for at in (written_at(listed), self._kept_at))
-        if age_s > COORDINATORS_FILE_STANDS_S:
-            raise Unavailable(
-                f"every member's disk is empty, and {path} may lack a revocation, since by this machine's "
-                "clock it was not written within a day. Run `hushgrid enroll DIR list` at the authority, "
-                "and copy that file here again"
-            )
 
     def write_files(self) -> ClientFiles | None:
         """For an etcd that is about to start. None if it has only the ledger's own clients."""
@@ -106,11 +88,6 @@ class Clients:
         if self.revoked != self._listed:
             self._write_list()
 
-    def keep_list_recent(self) -> None:
-        """While it serves, it hears of every revocation. So the loss of `data_dir` needs no new file."""
-        if self._coordinators is not None and abs(time.time() - self._kept_at) > OWN_LIST_DATED_EVERY_S:
-            self._keep_list()
-
     def _write_list(self) -> None:
         assert self._coordinators is not None
         revoked = self.revoked
@@ -121,15 +98,11 @@ class Clients:
 
     def _keep_list(self) -> None:
         assert self._coordinators is not None and self._ca_file is not None
-        self._kept_at = time.time()
         listed = _revocation_list(self._coordinators, self.revoked)
         try:
             replace_file(self._ca_file.with_name(_REVOKED_FILE), listed)
         except OSError as error:  # the folder may be read-only
-            if self.revoked:
-                log.warning(
-                    "only `data_dir` holds the revocations: keep %s up to date (%s)", COORDINATORS_FILE, error
-                )
+            log.warning("only `data_dir` has the revocations: keep %s current (%s)", COORDINATORS_FILE, error)
 
     def watch(self, client: httpx.Client, own_url: Callable[[], str]) -> None:
         """A watch sees every directory that is posted, even if a thief deletes it at once."""

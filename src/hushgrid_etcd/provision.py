@@ -11,6 +11,7 @@ from pathlib import Path
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from hushgrid.fleet.authority import Authority, certificate_pem, key_pem
+from hushgrid.fleet.ledger_access import SHARED_CLIENT
 from hushgrid.ledger.location import LedgerConfig, LedgerFile
 from hushgrid.system.config import load_table, write_table
 from hushgrid.system.files import replace_file, write_key
@@ -42,7 +43,7 @@ def provision(folder: Path, members: Sequence[Address], data_dirs: Sequence[Path
     client = folder.absolute() / "client" / "ledger.toml"
     client.parent.mkdir(exist_ok=True)
     if tls:
-        _write_keys(client.parent, authority, "hushgrid ledger client", None)
+        _write_keys(client.parent, authority, SHARED_CLIENT, None)
     endpoints = tuple(configs[0].client_urls)
     ledger = LedgerConfig("etcd", endpoints=endpoints, ca_file=ca, cert_file=cert, key_file=key)
     write_table(client, LedgerFile(ledger))

@@ -165,7 +165,6 @@ class Supervisor:
 
     def _found(self, invitee: Status, life: Life | None, members: Sequence[Status]) -> Path:
         if life is None:
-            self._clients.require_a_recent_file()
             self._say("every member's disk is empty: starting a new ledger")
             folder, flags = self._disk.begin_life(keep=None), [f"--initial-cluster-token={self._status.wait}"]
         else:
@@ -242,7 +241,6 @@ class Supervisor:
         return is_overdue or rules.has_its_turn(self._told_status(), others)
 
     def _serve(self, folder: Path, scrub: Scrub) -> None:
-        self._clients.keep_list_recent()
         if self._status.state == "serving":
             scrub.step()
             return

@@ -1,6 +1,7 @@
 """A coordinator's folder without the coordinator: the test writes its ledger and its health file."""
 
 import asyncio
+import dataclasses
 import math
 import subprocess
 import sys
@@ -15,6 +16,7 @@ from unittest import mock
 import httpx
 import msgspec
 import numpy as np
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from hushgrid.cli.main import main
 from hushgrid.console.access import Keyring
@@ -22,20 +24,32 @@ from hushgrid.console.app import build_app
 from hushgrid.console.board import Board
 from hushgrid.console.diagnosis import Report
 from hushgrid.console.settings import HttpConfig, Role, mint_token
+from hushgrid.fleet.authority import Authority
+from hushgrid.fleet.directory import Directory, sign_directory
+from hushgrid.fleet.identity import KEY_FILE
+from hushgrid.fleet.key_files import write_keys
+from hushgrid.fleet.names import Peer
+from hushgrid.fleet.register import Register
 from hushgrid.ledger.location import LedgerConfig, open_ledger
+from hushgrid.ledger.signer import Signer
 from hushgrid.market.connection import GridBid, Terms
+from hushgrid.market.controls import AtGate, Posted
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.coordinator.health import CellHealth, Health
 from hushgrid.protocol.messages import HostHealth
 from hushgrid.protocol.record import Record, pack_agents
+from hushgrid.services.coordinator.checked_store import CheckedStore
 from hushgrid.services.coordinator.config import HEALTH_FILE, CoordinatorConfig, GridConfig
+from hushgrid.services.coordinator.coordinator import Coordinator
 from hushgrid.system.files import replace_file
-from hushgrid.transport.config import load_config, write_config
+from hushgrid.transport.config import DIRECTORY_FILE, load_config, write_config
 from tests.support import eventually, free_port
 
 HOMES, LEFT_OUT, GENERATORS = 5000, 100, 60
 BACK_TO_BACK = Timetable(period_s=None)
 GRID = GridConfig(target_kw=6000, limit_kw=8000, export_limit_kw=2000, meter_range_kw=1e5)
+AUTHORITY = Authority.create()
+_NO_FLEET = Register.create(-500.0, 3000.0, 1, 0.5).directory.fleet
 
 
 def answers(url: str, **options: Any) -> bool:
@@ -57,6 +71,23 @@ def importing(import_kw: float, terms: Terms = GRID.terms, meter_stale: bool = F
 
 def bearer(secret: str) -> dict[str, str]:
     return {"Authorization": f"Bearer {secret}"}
+
+
+def give_keys(folder: Path, coordinator: int = 0) -> None:
+    """A new key and certificate. Every site has the same authority, as if it were of one deployment."""
+    key = Ed25519PrivateKey.generate()
+    (folder / KEY_FILE).unlink(missing_ok=True)
+    certificate = AUTHORITY.issue(Peer("coordinator", coordinator), key.public_key())
+    write_keys(folder, AUTHORITY, certificate, key, durable=False)
+    if not (folder / DIRECTORY_FILE).exists():
+        give_directory(folder)
+
+
+def give_directory(folder: Path, *revoked: int) -> None:
+    """It revokes the certificates with those serial numbers."""
+    fleet = dataclasses.replace(_NO_FLEET, version=1 + len(revoked))
+    signed = sign_directory(Directory(fleet, (), (), (), frozenset(revoked)), AUTHORITY.key)
+    replace_file(folder / DIRECTORY_FILE, signed, durable=False)
 
 
 class _Direct(httpx.BaseTransport):
@@ -89,6 +120,7 @@ class Site:
         )
         write_config(self.config_file, config, durable=False)
         (folder / "data").mkdir()
+        give_keys(folder)
         self.ledger = open_ledger(LedgerConfig(path=self.ledger_file), 0)
         assert self.ledger.lead()
         self._writing = threading.Lock()
@@ -134,8 +166,31 @@ class Site:
             data = msgspec.json.encode(self._report | {"at": time.time() - self._age_s})
             replace_file(self.config_file.parent / "data" / HEALTH_FILE, data, durable=False)
 
+    @property
+    def config(self) -> CoordinatorConfig:
+        return load_config(self.config_file, CoordinatorConfig)
+
     def board(self) -> Board:
-        return Board(load_config(self.config_file, CoordinatorConfig))
+        return Board(self.config)
+
+    def store(self) -> CheckedStore:
+        """As its coordinator has it just after a start."""
+        return CheckedStore(self.config, self.ledger, Signer.from_files(self.config))
+
+    def posted(self) -> Posted:
+        return self.store().posts.read()
+
+    def at_gate(self, wall_s: float = 0.0) -> AtGate:
+        """What its coordinator would clear the next interval with."""
+        with mock.patch("hushgrid.services.coordinator.coordinator.CoordinatorMachine"):
+            given = mock.Mock(wall=lambda: wall_s), 0, mock.Mock(), self.timetable, self.ledger, mock.Mock()
+            leader = Coordinator(*given, grid=GRID, notices=self.store())
+        return leader._read_controls(self.ledger.head())
+
+    def lose_posts(self) -> None:
+        """Both the store's and the coordinator's copy."""
+        for path in (Path(f"{self.ledger_file}.grid"), self.config.data_dir / "posts.grid"):
+            path.unlink(missing_ok=True)
 
     def client(self, board: Board, role: str | None = "operator") -> httpx.Client:
         """In this process. Nothing polls but `refresh`."""

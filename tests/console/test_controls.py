@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from hushgrid.console.access import PAGE_HEADER
-from hushgrid.market.controls import MOST_CHANGES, AtGate, Controls, Posted
+from hushgrid.market.controls import MOST_CHANGES, AtGate, Controls
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.ledger import Unavailable
 from tests.console.support import GRID, HOMES, Site
@@ -18,7 +18,7 @@ JSON = {"Content-Type": "application/json"}
 
 
 def at_gate(site: Site, interval: int, recorded: Controls | None = None) -> AtGate:
-    posted = Posted.from_bytes(site.ledger.notice("grid"))
+    posted = site.posted()
     return posted.at_gate(interval, GRID.terms, GRID.wholesale_price, AtGate(None, recorded), 1000.0)
 
 
@@ -153,7 +153,7 @@ def test_while_the_ledger_is_away_a_control_is_refused_but_an_alarm_can_be_ackno
 
     board = site.board()
     monkeypatch.setattr(board.reader, "head", away)
-    monkeypatch.setattr(board.notices, "change", away)
+    monkeypatch.setattr(board._store, "change", away)
     client = site.client(board)
     assert client.post("/api/controls/terms", json={"target_kw": 1}).status_code == 424
     assert client.post("/api/alarms/ledger_unreachable/acknowledge").is_success

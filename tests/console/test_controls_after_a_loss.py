@@ -6,31 +6,8 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from hushgrid.market.controls import AtGate, Controls, Posted
+from tests.console.posting import BACK, FIRST, OUT, SECOND, alarms, gate, post
 from tests.console.support import GRID, HOMES, Site, importing
-
-OUT, BACK = {"out": True}, {"out": False}
-FIRST, SECOND = f"generators/{HOMES}", f"generators/{HOMES + 1}"
-
-
-def post(site: Site, *orders: tuple[str, dict]) -> None:
-    client = site.client(site.board())
-    for path, body in orders:
-        assert client.post(f"/api/controls/{path}", json=body).is_success
-
-
-def gate(site: Site) -> Controls:
-    """Commits the next record, as a leader would."""
-    head = site.ledger.head()
-    posted = Posted.from_bytes(site.ledger.notice("grid"))
-    found = posted.at_gate(head.interval + 1, GRID.terms, 100.0, AtGate(None, head.controls), 0.0)
-    return site.commit(controls=found.controls).controls
-
-
-def alarms(site: Site, board=None) -> dict[str, str]:
-    board = board or site.board()
-    site.refresh(board)
-    return {problem.code: problem.message for problem in board.health.problems}
 
 
 def restore(site: Site, source: Site) -> None:
@@ -108,7 +85,7 @@ def test_a_pending_change_that_is_wiped_raises_an_alarm_until_it_is_made_again(s
     board = site.board()
     client = site.client(board)
     assert client.post(f"/api/controls/{FIRST}", json=OUT).status_code == 202
-    site.ledger.post(b"", "grid")
+    site.lose_posts()
     post(site, (SECOND, OUT))
     gate(site)
     assert f"lost: generator {HOMES} out" in alarms(site, board)["control_failed"]

@@ -6,7 +6,7 @@ from pathlib import Path
 from selenium.webdriver import ActionChains
 from selenium.webdriver.common.by import By
 
-from hushgrid.market.controls import Controls, Posted
+from hushgrid.market.controls import Controls
 from hushgrid.market.outlook import SignedOutlook
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.messages import PriceChecks
@@ -16,7 +16,7 @@ from tests.support import eventually
 
 
 def posted_controls(site: Site) -> Controls:
-    return Posted.from_bytes(site.ledger.notice("grid")).controls_after(None, GRID.terms)
+    return site.posted().controls_after(None, GRID.terms)
 
 
 def test_an_operator_signs_in_and_watches_things_go_wrong(site: Site) -> None:

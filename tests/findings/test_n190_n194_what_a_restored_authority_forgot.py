@@ -15,6 +15,9 @@ from hushgrid.fleet.identity import Identity, read_certificate
 from hushgrid.fleet.invitations import draw_number
 from hushgrid.fleet.names import parse_peer
 from hushgrid.fleet.register import Register
+from hushgrid.ledger.signer import Signer
+from hushgrid.services.coordinator.config import CoordinatorConfig
+from hushgrid.transport.config import load_config
 from hushgrid.transport.peers import objection
 from tests.findings.enrolled import AUDITOR, COORDINATOR, Enrolled, hushgrid
 from tests.support import eventually, free_port
@@ -141,19 +144,23 @@ def test_and_stays_revoked_after_another_restore(enrolled):
     assert _objection(enrolled, AUDITOR, lost) == "revoked"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N190: brokers go by serial numbers alone")
-def test_so_is_its_token(enrolled):
-    lost = _forget_a_renewal(enrolled, CONCENTRATOR)
-    enrolled.enroll(f"revoke {CONCENTRATOR}")
-    serial = read_certificate(lost / "nodes" / CONCENTRATOR / "node.crt").serial_number
-    assert serial in Register.load(enrolled.grid / "authority").revoked_before_expiry(time.time())
+@pytest.mark.parametrize("options", ["", "--new-key"])
+def test_what_is_posted_under_it_is_void_too(enrolled, options):
+    """Etcd and the brokers go by serial numbers, so they may go on letting its holder in."""
+    folder = _forget_a_renewal(enrolled, COORDINATOR, options) / "nodes" / COORDINATOR
+    thief = Signer.from_files(load_config(folder / "node.toml", CoordinatorConfig))
+    post, leader = thief.sign("grid", 0.0, b"a price"), Signer.from_files(enrolled.config(COORDINATOR))
+    assert leader.judge("grid", post) == "genuine"
+    enrolled.enroll(f"revoke {COORDINATOR}")
+    enrolled.copy("directory.signed")
+    assert leader.judge("grid", post) == "revoked"
 
 
 def test_n242_each_version_of_the_directory_is_dated(enrolled):
     began_at = time.time()
     enrolled.enroll(f"revoke {COORDINATOR} --compromised-since 0")
     enrolled.copy("directory.signed")
-    assert began_at <= enrolled.membership(COORDINATOR).signed_at <= time.time()
+    assert began_at <= enrolled.membership(COORDINATOR).directory.signed_at <= time.time()
 
 
 def test_n384_every_file_counts_when_an_option_is_given_twice(enrolled):

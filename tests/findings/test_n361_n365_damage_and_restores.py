@@ -15,6 +15,7 @@ from hushgrid.ledger.export import jsonl_lines
 from hushgrid.ledger.location import LedgerConfig, open_ledger
 from hushgrid.ledger.source import posts_at
 from hushgrid.ledger.sqlite import SqliteLedger, write_database
+from hushgrid.ledger.stored_posts import Stored
 from hushgrid.market.controls import Posted, Span
 from hushgrid.protocol.ledger import Damaged
 from hushgrid.protocol.record import BadRecord, Record, parse_record
@@ -131,4 +132,4 @@ def test_a_backup_that_has_lost_its_posts_says_so(loss, posts):
     """N365: one flipped bit can do each of these."""
     back_up(RECORDS, Path("backup.db"), posts)
     alter("backup.db", loss)
-    assert Posted.from_bytes(posts_at(Path("backup.db"))).was_damaged == bool(posts)
+    assert Stored.from_bytes(posts_at(Path("backup.db"))).was_damaged == bool(posts)

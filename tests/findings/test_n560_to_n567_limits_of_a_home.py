@@ -236,7 +236,7 @@ def test_n567_nor_for_one_whose_gate_closes_while_the_post_is_stored(tmp_path):
     site = Site(tmp_path, Timetable(first_gate_at=int(time.time()) - 601))
     site.commit(3)
     board = site.board()
-    change, late_s = board.notices.change, []
+    change, late_s = board._store.change, []
 
     def slowly(name, edit):
         def then_the_gate_closes(data):
@@ -247,7 +247,7 @@ def test_n567_nor_for_one_whose_gate_closes_while_the_post_is_stored(tmp_path):
         return change(name, then_the_gate_closes)
 
     with (
-        mock.patch.object(board.notices, "change", slowly),
+        mock.patch.object(board._store, "change", slowly),
         mock.patch.object(
             board.records.clock, "now", lambda: site.timetable.first_gate_at + 601 + sum(late_s)
         ),

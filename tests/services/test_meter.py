@@ -9,7 +9,9 @@ import pytest
 
 from hushgrid.ledger.location import LedgerConfig
 from hushgrid.ledger.notices import FileNotices
-from hushgrid.market.controls import Posted
+from hushgrid.ledger.posts import Posts
+from hushgrid.ledger.signer import Signer
+from hushgrid.ledger.stored_posts import Stored, post_in
 from hushgrid.market.timetable import Timetable
 from hushgrid.services.coordinator.config import MeterMqtt
 from hushgrid.services.coordinator.meter import MqttMeter
@@ -30,7 +32,7 @@ class Store(FileNotices):
     def change(self, topic, change):
         def listed(data: bytes) -> bytes:
             if (changed := change(data)) != data:
-                reading = Posted.from_bytes(changed).reading
+                reading = post_in(Stored.from_bytes(changed).posts[-1]).reading
                 self.written.append((reading.interval, reading.import_kw))
             return changed
 
@@ -46,8 +48,11 @@ class Substation:
 
     def coordinator(self, period_s: float) -> Store:
         ledger = LedgerConfig(path=self.site.ledger_file)
-        meter = MqttMeter(MeterMqtt("meter", port=self._port), ledger, Timetable(period_s, time.time()))
-        meter._notices = store = Store(self.site.ledger_file)
+        config, store = self.site.config, Store(self.site.ledger_file)
+        posts = Posts(config, store, Signer.from_files(config))
+        meter = MqttMeter(
+            MeterMqtt("meter", port=self._port), ledger, Timetable(period_s, time.time()), posts
+        )
         self.meters.append(meter)
         meter.start()
         eventually(lambda: meter.problem is None)
@@ -58,7 +63,7 @@ class Substation:
 
     def await_posted(self, import_kw: float) -> None:
         def posted_kw() -> float | None:
-            reading = Posted.from_bytes(self.site.ledger.notice("grid")).reading
+            reading = self.site.posted().reading
             return reading and reading.import_kw
 
         eventually(lambda: posted_kw() == import_kw)
@@ -88,7 +93,7 @@ def test_a_reading_says_when_it_came(substation: Substation) -> None:
     sent_at = time.time()
     substation.send(100)
     substation.await_posted(100)
-    assert sent_at <= Posted.from_bytes(substation.site.ledger.notice("grid")).reading.came_at <= time.time()
+    assert sent_at <= substation.site.posted().reading.came_at <= time.time()
 
 
 def test_a_coordinator_that_was_held_up_never_posts_over_a_newer_reading(substation: Substation) -> None:

@@ -20,6 +20,8 @@ from benchmarks.closed_loop.week.homes import LEFT_OUT, LIMITS, Homes
 from hushgrid.fleet.names import peer_name
 from hushgrid.ledger.location import LedgerConfig, open_reader
 from hushgrid.ledger.notices import open_notices
+from hushgrid.ledger.posts import Posts
+from hushgrid.ledger.signer import Signer
 from hushgrid.market.bids import Bids
 from hushgrid.market.controls import Posted, Reading, Span
 from hushgrid.market.dispatch import Schedule, dispatch
@@ -35,6 +37,7 @@ from hushgrid.services.coordinator.service import serve
 from hushgrid.services.host.config import HostConfig
 from hushgrid.system.files import replace_file
 from hushgrid.transport.config import load_config
+from hushgrid_testbed.cluster.grid_meter import add_all
 from hushgrid_testbed.cluster.ports import Ports
 from hushgrid_testbed.cluster.provision import provision
 
@@ -99,7 +102,7 @@ def play_on_cluster(network, rules, days: int, folder: Path):
         ports = stack.enter_context(contextlib.closing(Ports()))
         nodes = [(f"127.0.0.1:{ports.reserve()}", config) for config in [*hosts, auditor, coordinator]]
         fleet = cluster.fleet_of(district.day, HOSTS, _RATING_KW)
-        provision(folder, replace(fleet, terms=(terms,)), nodes)
+        made = provision(folder, replace(fleet, terms=(terms,)), nodes)
         district.save(folder / _DISTRICT_FILE)
         running = [stack.enter_context(cluster.running(folder, config)) for config in [auditor, *hosts]]
         _wait_for([at / cluster.READY_FILE for at in host_folders], running)
@@ -107,10 +110,10 @@ def play_on_cluster(network, rules, days: int, folder: Path):
         _wait_for([ledger.path], running)
         reader = stack.enter_context(contextlib.closing(open_reader(ledger)))
         notices = stack.enter_context(contextlib.closing(open_notices(ledger)))
+        placed = load_config(made.config_path(coordinator.peer), CoordinatorConfig)
+        posts = Posts(placed, notices, Signer.from_files(placed))
         for interval in range(intervals):
-            _open_gate(
-                folder, notices, network.seed, interval, lines[-1].metered_import_kw if lines else None
-            )
+            _open_gate(folder, posts, network.seed, interval, lines[-1].metered_import_kw if lines else None)
             paths = [at / f"drawn-{interval}" for at in host_folders]
             _wait_for(paths, running)
             drawn_kw = {}
@@ -132,13 +135,13 @@ def _wait_for(paths: list[Path], running: list) -> None:
     cluster.wait(lambda: all(path.exists() for path in paths), running, _INTERVAL_S)
 
 
-def _open_gate(folder: Path, notices, seed: int, interval: int, metered_kw: float | None) -> None:
+def _open_gate(folder: Path, posts: Posts, seed: int, interval: int, metered_kw: float | None) -> None:
     if interval % HOUR == 0:
         rows = "".join(f"{first},{price}\n" for first, price in day_ahead_at(interval, seed).items())
         replace_file(folder / _DAY_AHEAD_FILE, f"interval,price\n{rows}".encode(), durable=False)
     reading = None if metered_kw is None else Reading(interval - 1, metered_kw)
     price = Span(interval, interval + 1, float(wholesale_prices(seed)[interval]))
-    notices.change("grid", lambda _: Posted(reading=reading, wholesale=(price,)).to_bytes())
+    add_all(posts, Posted(reading=reading, wholesale=(price,)))
     replace_file(folder / _METERED_FILE, str(interval).encode(), durable=False)
 
 

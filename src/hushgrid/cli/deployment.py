@@ -340,7 +340,7 @@ class Deployment:
         (authority / UNFINISHED_FILE).unlink()
 
     def write_for_members(self) -> None:
-        """Even if nothing has changed, since a new cluster goes by the date in it."""
+        """Even if nothing has changed, since an earlier release may have left it out."""
         if self.issues_ledger_keys:
             revoked_keys = self.register.directory.revoked_keys
             write_coordinators_file(self.folder / COORDINATORS_FILE, self.register.authority, revoked_keys)

@@ -385,7 +385,7 @@ def _revoke(deployment: Deployment, arguments: argparse.Namespace) -> str:
         lines += _ended(register.directory.record_keys[peer.number])
         if deployment.settings.etcd and not deployment.issues_ledger_keys:
             lines.append(
-                "It can still write the ledger, since the coordinators share one key to etcd, or need none. "
+                "It can still hold up the ledger, since coordinators share one key to etcd, or need none. "
                 "Give each its own: see docs/ledger.md, under 'Who may write'."
             )
     if peer.role != "auditor" and deployment.has_brokers:

@@ -7,6 +7,7 @@ import argparse
 import secrets
 import signal
 import sys
+import time
 from contextlib import closing
 from pathlib import Path
 
@@ -15,17 +16,22 @@ import msgspec
 from hushgrid.ledger.backup import back_up, restore
 from hushgrid.ledger.chain import BrokenChain
 from hushgrid.ledger.export import csv_lines, jsonl_lines, write_parquet
-from hushgrid.ledger.location import LedgerFile, open_ledger, open_reader
-from hushgrid.ledger.notices import open_notices
+from hushgrid.ledger.location import open_ledger, open_reader
+from hushgrid.ledger.notices import Notices, open_notices
+from hushgrid.ledger.signed_notices import SignedNotices
+from hushgrid.ledger.signer import Signer
 from hushgrid.ledger.source import locate, posts_at, records_at
+from hushgrid.ledger.stored_posts import Stored, is_unsigned
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.ledger import Conflict, Override, Unavailable
 from hushgrid.protocol.record import Record
+from hushgrid.services.coordinator.config import CoordinatorConfig
 from hushgrid.system.addresses import parse_address
 from hushgrid.system.config import load_table
 from hushgrid.system.errors import BadInput
 from hushgrid.system.files import new_file
 from hushgrid.system.logs import log_to_stderr
+from hushgrid.transport.config import load_config
 from hushgrid_etcd.config import Address, MemberConfig
 from hushgrid_etcd.supervisor import Supervisor
 
@@ -62,7 +68,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     command.add_argument("source", type=Path, help=_SOURCE)
     command.add_argument("--into", type=Path, required=True, help="a config (.toml), or a SQLite ledger")
     command = action("override", _override, "make a leader that waits for witnesses go on without them")
-    command.add_argument("config", type=Path, help="a config with a [ledger] table (.toml)")
+    command.add_argument("config", type=Path, help="a coordinator's config, whose key signs the order")
     command.add_argument(
         "--give-up-from",
         type=int,
@@ -139,21 +145,37 @@ def _restore(arguments: argparse.Namespace) -> None:
     timetable = load_table(arguments.into, _TimetableFile).timetable if is_config else None
     with closing(open_ledger(into, _NOT_A_COORDINATOR)) as ledger, closing(open_notices(into)) as notices:
         try:
-            added = restore(lambda: records_at(source), posts_at(source), ledger, notices, timetable)
+            posts = _posts_to_restore(source, arguments.into, notices)
+            added = restore(lambda: records_at(source), posts, ledger, notices, timetable)
         except Unavailable as error:
             raise Unavailable(f"{error}. What was restored stays: run this again to carry on") from error
         print(f"Added {added} records. The ledger now holds {_summary(ledger.head())}")
 
 
+def _posts_to_restore(source: Path, into: Path, notices: Notices) -> Stored:
+    """Those of a release that signed none are signed now, by the coordinator whose config is `into`."""
+    if not is_unsigned(posts := posts_at(source)):
+        return Stored.from_bytes(posts)
+    if is_unsigned(notices.notice("grid")):
+        print("The ledger keeps its own prices and controls, which the first coordinator to start will sign.")
+        return Stored()
+    try:
+        config = load_config(into, CoordinatorConfig)
+        return Stored.adopted(posts, Signer.from_files(config), config.timetable, time.time())
+    except (BadInput, Unavailable):
+        print("Its prices and controls are unsigned. To add them, restore it --into a coordinator's config.")
+        return Stored()
+
+
 def _override(arguments: argparse.Namespace) -> None:
-    config, first = load_table(arguments.config, LedgerFile).ledger, arguments.give_up_from
-    with closing(open_reader(config)) as reader:
+    config, first = load_config(arguments.config, CoordinatorConfig), arguments.give_up_from
+    with closing(open_reader(config.ledger)) as reader:
         head = reader.head()
     if first != (next_interval := head.interval + 1 if head else 0):
         raise Conflict(f"the ledger's next interval is {next_interval}, not {first}; nothing was changed")
-    with closing(open_notices(config)) as notices:
+    with closing(open_notices(config.ledger)) as notices:
         order = msgspec.json.encode(Override(first, secrets.token_hex(8)))
-        notices.change("override", lambda _: order)
+        SignedNotices(notices, Signer.from_files(config)).change("override", lambda _: order)
     print(f"A leader that is waiting now will go on from interval {first}. One that starts later will not.")
 
 

@@ -14,13 +14,17 @@ import msgspec
 
 from hushgrid.console.alarms import Alarms, acknowledgements
 from hushgrid.console.damage import Damage
-from hushgrid.console.diagnosis import Report, diagnose, overdue
+from hushgrid.console.diagnosis import SHARED_KEY, Report, diagnose, overdue
 from hushgrid.console.market_problems import control_problems, price_problems
 from hushgrid.console.orders import Orders
 from hushgrid.console.records import RECENT_RECORDS, Records
 from hushgrid.console.views import ClusterHealth
+from hushgrid.fleet.ledger_access import is_shared_key
 from hushgrid.ledger.location import open_reader
 from hushgrid.ledger.notices import open_notices
+from hushgrid.ledger.posts import Posts
+from hushgrid.ledger.signed_notices import SignedNotices
+from hushgrid.ledger.signer import Signer
 from hushgrid.market.controls import Posted
 from hushgrid.protocol.ledger import Unavailable
 from hushgrid.services.coordinator.config import HEALTH_FILE, CoordinatorConfig
@@ -33,7 +37,9 @@ _log = logging.getLogger(__name__)
 class Board:
     def __init__(self, config: CoordinatorConfig) -> None:
         self.reader = open_reader(config.ledger)
-        self.notices = open_notices(config.ledger)
+        self._store, signer = open_notices(config.ledger), Signer.from_files(config)
+        self.posts = Posts(config, self._store, signer)
+        self.notices = SignedNotices(self._store, signer)
         self.timetable = config.timetable
         self.grid = config.grid
         self.names: dict[str, str] = {}
@@ -45,6 +51,7 @@ class Board:
         """For the recent intervals that this coordinator led."""
         self._report_file = config.data_dir / HEALTH_FILE
         self._report: Report | None = None
+        self._shares_a_key = config.ledger.cert_file is not None and is_shared_key(config.ledger.cert_file)
         self._started_at = time.time()
         self.alarms = Alarms(self._started_at)
         self._health = self._diagnose(self._started_at)
@@ -68,12 +75,12 @@ class Board:
 
     def close(self) -> None:
         self.reader.close()
-        self.notices.close()
+        self._store.close()
 
     def poll_notices(self) -> None:
         with suppress(Unavailable):  # `records` reports that
             self.orders.expect_the_accepted()
-            self.posted = posted = Posted.for_chain(self.notices.notice("grid"), self.timetable)
+            self.posted = posted = self.posts.read()
             if (recent := self.records.recent).error is None:
                 self.orders.follow(posted, recent.records)
             self.alarms.shared = acknowledgements(self.notices.notice("acknowledged"))
@@ -94,6 +101,8 @@ class Board:
         recent, report = self.records.recent, self._report
         health = diagnose(recent, self.damage, report, self.timetable, self.names, now, self._started_at)
         health.problems.extend(control_problems(recent.head, self.posted, self.orders.lost))
+        if self._shares_a_key:
+            health.problems.append(SHARED_KEY)
         if self.grid and not self.grid.island:
             health.problems.extend(price_problems(recent.records, self.posted, self.grid.wholesale_price))
         health.problems.sort(key=lambda problem: problem.severity != "critical")

@@ -8,7 +8,6 @@ only while it is young and its client still waits. That is checked within the st
 """
 
 import asyncio
-import logging
 import math
 import time
 from collections.abc import Callable
@@ -35,6 +34,7 @@ from hushgrid.console.views import (
     without_names_of_homes,
 )
 from hushgrid.market.controls import REFUSED, Controls, Order, Posted, Reading, Span, terms_in_force
+from hushgrid.market.posts import Post
 from hushgrid.market.price_lists import factor_to_mwh, first_interval_priced, look_per_kwh
 from hushgrid.market.timetable import NOMINAL_PERIOD_S, Timetable
 from hushgrid.market.units import MAX_PRICE
@@ -50,11 +50,9 @@ _LONGEST_STEP_S = 86_400
 _LAST_INTERVAL = 2**40
 _CHANGES_SHOWN = 100
 
-_log = logging.getLogger(__name__)
-
 Number = Annotated[float, Field(strict=True)]
-Edit = Callable[[Posted, Record | None], Posted]
-"""From what is posted, and the newest record. It may be called several times."""
+Edit = Callable[[Posted, Record | None], Post]
+"""The post to make, from what is in force and the newest record. It may be called several times."""
 
 
 class Body(BaseModel):
@@ -139,14 +137,14 @@ class _Writer:
     async def order(self, request: Request, order: Order) -> ControlsState:
         """Even one that seems to alter nothing is posted, since this ledger may lack its newest records."""
 
-        def edit(posted: Posted, head: Record | None) -> Posted:
+        def edit(posted: Posted, head: Record | None) -> Post:
             recorded, interval = controls_and_next_interval(head)
             last_interval = _last_to_list(order, interval, self._board.timetable)
             posted = posted.with_order(order, recorded, interval, last_interval)
             controls = _controls(self._board, posted, head)
             if controls and (what := controls.changes[-1].what).startswith(REFUSED):
                 raise HTTPException(400, f"{what}.")
-            return posted
+            return Post(order=posted.orders[-1], last_interval=last_interval)
 
         posted = await self.post(request, edit)
         self._board.orders.accept(posted.orders[-1])
@@ -165,13 +163,11 @@ class _Writer:
         board = self._board
         head = board.reader.head()
 
-        def change(data: bytes) -> bytes:
+        def make(posted: Posted) -> Post:
             wait.check()
-            if not Posted.is_intact(data):  # this post may end the alarm before it is raised
-                _log.warning("what was posted beside the ledger is damaged, and this post replaces it")
-            return edit(Posted.for_chain(data, board.timetable), head).to_bytes()
+            return edit(posted, head)
 
-        board.posted = posted = Posted.from_bytes(board.notices.change("grid", change))
+        board.posted = posted = board.posts.add(make, board.records.clock.now)
         return posted
 
 
@@ -192,14 +188,14 @@ def _add_inputs(router: APIRouter, board: Board, writer: _Writer) -> None:
         filed = []
         came_at = board.records.clock.now() if body.interval is None else None
 
-        def edit(posted: Posted, head: Record | None) -> Posted:
+        def edit(posted: Posted, head: Record | None) -> Post:
             newest = head.interval if head else -1
             interval = newest if body.interval is None else body.interval
             if interval > newest:
                 raise HTTPException(400, f"interval: {interval} has no record yet. The newest is {newest}.")
             terms = terms_in_force(grid.terms, _controls(board, posted, head))
             filed.append(FiledReading(interval=interval, plausible=terms.is_plausible(body.import_kw)))
-            return posted.with_reading(Reading(interval, body.import_kw, came_at=came_at))
+            return Post(reading=Reading(interval, body.import_kw, came_at=came_at))
 
         await writer.post(request, edit)
         return filed[-1]
@@ -215,7 +211,7 @@ def _add_inputs(router: APIRouter, board: Board, writer: _Writer) -> None:
             present = board.timetable.interval_at(board.records.clock.now())
             return 0 if present is None else present + 1
 
-        def edit(posted: Posted, head: Record | None) -> Posted:
+        def edit(posted: Posted, head: Record | None) -> Post:
             next_interval = head.interval + 1 if head else 0
             if spans[-1].end <= (first := max(next_interval, next_gate())):
                 raise HTTPException(400, f"These prices all end before the next interval, {first}.")
@@ -225,7 +221,8 @@ def _add_inputs(router: APIRouter, board: Board, writer: _Writer) -> None:
                 raise HTTPException(
                     400, f"These prices end over {_MOST_PRICES} days ahead. Check their start."
                 )
-            return posted.with_prices(spans, next_interval, board.records.clock.now())
+            posted.with_prices(spans, next_interval)  # it may overflow
+            return Post(prices=tuple(spans), next_interval=next_interval)
 
         await writer.post(request, edit)
         if (first := max(spans[0].first, next_gate())) >= spans[-1].end:

@@ -65,6 +65,14 @@ _CONTRADICTIONS = {
     "wrong_sums": "its schedule does not add up to its totals",
     "wrong_generator": "its setpoint for one of their generators is not the one that its bid gives",
 }
+SHARED_KEY = Problem(
+    code="ledger_key_shared",
+    severity="warning",
+    message=(
+        "The coordinators share one key to etcd, which can't be revoked. So one that is revoked can still "
+        "hold up the ledger. Give each its own: see docs/ledger.md, under 'Who may write'."
+    ),
+)
 
 
 class Report(msgspec.Struct, frozen=True):

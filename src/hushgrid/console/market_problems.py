@@ -38,10 +38,18 @@ def grid_problems(head: Record, meter_problem: str | None) -> Iterator[Problem]:
 def control_problems(head: Record | None, posted: Posted, lost: list[Order]) -> Iterator[Problem]:
     if posted.was_damaged:
         message = (
-            "What was posted beside the ledger was damaged, and has been dropped. "
-            "Post the wholesale prices again, and any control that no record lists."
+            "Something that was posted beside the ledger was damaged or forged, and is not used. What the "
+            "coordinators had copies of still stands. Check who can write to the store, and post the "
+            "wholesale prices again, and any control that no record lists."
         )
         yield Problem(code="posts_damaged", severity="critical", message=message)
+    if posted.revoked:
+        void = [f"{kind} from coordinator {signer}" for kind, signer in posted.revoked.items()]
+        message = (
+            f"Posts that were signed with a revoked key are not used: {' and '.join(void)}. Make the true "
+            "ones again at another console, and check the controls that records already list."
+        )
+        yield Problem(code="posts_revoked", severity="critical", message=message, about=void)
     changes = head.controls.changes if head and head.controls else ()
     failed = [f"lost: {order.describe()}" for order in lost]
     failed += [change.what for change in changes if change.what.startswith(REFUSED)]

@@ -56,11 +56,11 @@ class Identity:
 
     def vouched_for(self, certificate: bytes, peer: Peer) -> tuple[Credential, Ed25519PublicKey] | None:
         """Another node's credential and key, if this node's authority issued it that DER certificate."""
-        return _vouched_for(self._issuer, certificate, peer)
+        return vouched_for(self._issuer, certificate, peer)
 
 
 @lru_cache(maxsize=256)  # nodes that share a process all check the same concentrators and reader
-def _vouched_for(issuer: bytes, certificate: bytes, peer: Peer) -> tuple[Credential, Ed25519PublicKey] | None:
+def vouched_for(issuer: bytes, certificate: bytes, peer: Peer) -> tuple[Credential, Ed25519PublicKey] | None:
     try:
         issued = x509.load_der_x509_certificate(certificate)
         if not _is_issued(certificate, issuer) or holder_of(issued) != peer_name(peer):

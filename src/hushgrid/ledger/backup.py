@@ -14,7 +14,8 @@ from pathlib import Path
 from hushgrid.ledger.chain import BrokenChain, last, linked, walk
 from hushgrid.ledger.notices import Notices
 from hushgrid.ledger.sqlite import SqliteReader, write_database
-from hushgrid.market.controls import Posted, Restored
+from hushgrid.ledger.stored_posts import Stored
+from hushgrid.market.controls import Restored
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.ledger import Conflict, Ledger
 from hushgrid.protocol.record import Record
@@ -34,7 +35,7 @@ def back_up(records: Iterable[Record], path: Path, posts: bytes = b"") -> Record
 
 def restore(
     source: Callable[[], Iterable[Record]],
-    posts: bytes,
+    posts: Stored,
     ledger: Ledger,
     notices: Notices,
     timetable: Timetable | None = None,
@@ -70,21 +71,10 @@ def restore(
             _take_lead(ledger)  # reading past what is there already may have outlasted the lease
         ledger.append(record)
         added += 1
-    backup, restored = Posted.from_bytes(posts), Restored(time.time(), end)
-    # A ledger that has gone further has left them behind.
-    if posts and held <= end and not _is_for_an_old_chain(backup, ledger, timetable):
-        notices.change("grid", lambda data: Posted.from_bytes(data).with_backup(backup, restored).to_bytes())
+    if posts != Stored():
+        restored = Restored(time.time(), end)
+        notices.change("grid", lambda data: Stored.from_bytes(data).with_backup(posts, restored).to_bytes())
     return added
-
-
-def _is_for_an_old_chain(posted: Posted, ledger: Ledger, timetable: Timetable | None) -> bool:
-    """Such posts stay beside a ledger until the new chain's first, so a backup can hold them."""
-    if posted.first_gate_at is None:
-        return False
-    if timetable:
-        return not timetable.has_gate(0, posted.first_gate_at)
-    its_own = Timetable(first_gate_at=posted.first_gate_at)
-    return any(not its_own.has_gate(0, first.gate_closed_at) for first in ledger.read(0, 1))
 
 
 def _take_lead(ledger: Ledger) -> None:

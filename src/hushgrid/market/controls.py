@@ -9,7 +9,7 @@ order that was made after that record's newest change, and the next record lists
 """
 
 import zlib
-from typing import Annotated, Any, Self
+from typing import Annotated, Any, Literal, Self
 
 import msgspec
 
@@ -18,12 +18,14 @@ from hushgrid.market.connection import GridBid, Terms, next_bid
 from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import Limits
 
+Kind = Literal["prices", "controls", "reading"]
+
 MOST_CHANGES = 100
 """Between two gates."""
 REFUSED = "refused: "
 """Begins the `what` of a change that could not be made."""
 _MOST_SPANS = 2000
-_BETWEEN_POSTS_S = 0.001
+BETWEEN_POSTS_S = 0.001
 _MARK = b"HGP1"
 """Then come a checksum and a msgpack map. Earlier releases wrote the map alone. No flipped bit makes the mark
 begin a map, so it can't hide the checksum."""
@@ -142,6 +144,8 @@ class Restored(msgspec.Struct, frozen=True):
 
 
 class Posted(msgspec.Struct, frozen=True):
+    """What all the posts come to."""
+
     orders: Annotated[tuple[Order, ...], msgspec.Meta(max_length=MOST_CHANGES)] = ()
     """The newest, oldest first, whether or not a record has listed them."""
     reading: Reading | None = None
@@ -150,9 +154,11 @@ class Posted(msgspec.Struct, frozen=True):
     first_gate_at: float | None = None
     """Of the chain that all this is for. None if gates have no period, or if an earlier release posted it."""
     was_damaged: bool = False
-    """So all before was dropped. It outlasts new readings, and stands until the next prices or order."""
+    """So some was dropped. It outlasts new readings, and stands until the next prices or order."""
+    revoked: dict[Kind, int] = {}
+    """A coordinator whose posts of that kind went with its key. It stands until the next of that kind."""
     priced_at: float = 0.0
-    """When prices were last posted. A restore goes by it."""
+    """When an earlier release last posted prices."""
     restored: Restored | None = None
     """Until prices are next posted."""
     last_intervals: dict[float, int] = {}
@@ -189,7 +195,7 @@ class Posted(msgspec.Struct, frozen=True):
         came_at = self.reading.came_at if self.reading else None
         return msgspec.structs.replace(self, reading=None) if came_at and came_at > wall_s else self
 
-    def with_prices(self, spans: list[Span], interval: int, now: float = 0.0) -> Self:
+    def with_prices(self, spans: list[Span], interval: int) -> Self:
         """`spans` have no gaps. Forgets what they cover, and what ended before `interval`. May overflow."""
         first, end = spans[0].first, spans[-1].end
         before = (Span(old.first, min(old.end, first), old.price) for old in self.wholesale)
@@ -197,34 +203,7 @@ class Posted(msgspec.Struct, frozen=True):
         kept = [old for old in (*before, *after) if old.end > max(old.first, interval)]
         if len(kept) + len(spans) > _MOST_SPANS:
             raise OverflowError(f"At most {_MOST_SPANS} prices can wait for their gates")
-        at = max(now, self.priced_at + _BETWEEN_POSTS_S)
-        return msgspec.structs.replace(
-            self, wholesale=(*kept, *spans), was_damaged=False, priced_at=at, restored=None
-        )
-
-    def with_backup(self, backup: Self, restored: Restored) -> Self:
-        """The orders of both, the later reading, and the prices of whichever had prices posted last."""
-        is_one_chain = len({self.first_gate_at, backup.first_gate_at} - {None}) < 2
-        own = self if is_one_chain else type(self)()
-        # An earlier release dated no prices. Its backups held none, so a backup's outlasted the upgrade.
-        if backup.priced_at > own.priced_at or (backup.wholesale and not own.priced_at):
-            own = msgspec.structs.replace(
-                own, wholesale=backup.wholesale, priced_at=backup.priced_at, restored=restored
-            )
-        orders = {order.at: order for order in (*backup.orders, *own.orders)}
-        kept = sorted(orders)[-MOST_CHANGES:]
-        # The gate of the first interval that the backup lacks may have closed before an order was made.
-        taken, last = orders.keys() - {order.at for order in own.orders}, restored.interval + 1
-        ends = {at: min(backup.last_intervals.get(at, last), last) for at in taken} | own.last_intervals
-        readings = filter(None, (own.reading, backup.reading))
-        return msgspec.structs.replace(
-            own,
-            orders=tuple(orders[at] for at in kept),
-            last_intervals={at: ends[at] for at in kept if at in ends},
-            reading=max(readings, key=lambda each: (each.interval, each.came_at or 0.0), default=None),
-            first_gate_at=own.first_gate_at if backup.first_gate_at is None else backup.first_gate_at,
-            was_damaged=own.was_damaged or backup.was_damaged,
-        )
+        return msgspec.structs.replace(self, wholesale=(*kept, *spans))
 
     def wholesale_price(self, interval: int) -> float | None:
         covering = (span.price for span in reversed(self.wholesale) if span.first <= interval < span.end)
@@ -242,11 +221,11 @@ class Posted(msgspec.Struct, frozen=True):
         if len(self.waiting(recorded, interval)) >= MOST_CHANGES:
             raise OverflowError(f"{MOST_CHANGES} changes are waiting for the next gate")
         earlier: list[Order | Change] = [*self.orders, *(recorded.changes if recorded else ())]
-        at = max([order.at, *(each.at + _BETWEEN_POSTS_S for each in earlier)])
+        at = max([order.at, *(each.at + BETWEEN_POSTS_S for each in earlier)])
         orders = (*self.orders, msgspec.structs.replace(order, at=at))[-MOST_CHANGES:]
         ends = self.last_intervals | ({} if last_interval is None else {at: last_interval})
         ends = {each.at: ends[each.at] for each in orders if each.at in ends}
-        return msgspec.structs.replace(self, orders=orders, last_intervals=ends, was_damaged=False)
+        return msgspec.structs.replace(self, orders=orders, last_intervals=ends)
 
     def controls_after(
         self, recorded: Controls | None, configured: Terms | None, interval: int = 0

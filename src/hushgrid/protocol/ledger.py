@@ -59,18 +59,20 @@ class ReportingReader(LedgerReader, Protocol):
         """What the store wants an operator to see, such as a damaged copy that it has set aside."""
 
 
-class Ledger(LedgerReader, Protocol):
-    def lead(self) -> bool:
-        """Take or keep the lead, if nobody else has it. Called a few times a second."""
-
-    def resign(self) -> None:
-        """Let another have the lead, if the caller has it. Never raises."""
-
+class NoticeStore(Protocol):
     def post(self, notice: bytes, topic: Topic = "notice") -> bool:
         """Replace the one notice on a topic. It is no record, and may fail: then False. Never raises."""
 
     def notice(self, topic: Topic = "notice") -> bytes:
         """The last that was posted. Empty if there is none."""
+
+
+class Ledger(LedgerReader, NoticeStore, Protocol):
+    def lead(self) -> bool:
+        """Take or keep the lead, if nobody else has it. Called a few times a second."""
+
+    def resign(self) -> None:
+        """Let another have the lead, if the caller has it. Never raises."""
 
     def append(self, record: Record) -> None:
         """Durably add the next record, if the caller still leads: one atomic compare-and-swap.

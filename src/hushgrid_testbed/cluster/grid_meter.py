@@ -7,9 +7,16 @@ import threading
 from contextlib import closing, suppress
 from pathlib import Path
 
-from hushgrid.ledger.location import LedgerConfig, open_reader
+from msgspec.structs import replace
+
+from hushgrid.ledger.location import open_reader
 from hushgrid.ledger.notices import open_notices
+from hushgrid.ledger.posts import Posts
+from hushgrid.ledger.signer import Signer
+from hushgrid.market.controls import Posted
+from hushgrid.market.posts import posts_in
 from hushgrid.protocol.ledger import Unavailable
+from hushgrid.services.coordinator.config import CoordinatorConfig
 from hushgrid.system.files import replace_file
 from hushgrid_testbed.scenario.grid import Meter
 
@@ -17,12 +24,12 @@ _POLL_S = 0.02
 
 
 class GridMeter:
-    def __init__(self, meter: Meter, intervals: int, ledger: LedgerConfig, metered: Path) -> None:
-        """`metered` is kept at the newest interval that has its reading."""
+    def __init__(self, meter: Meter, intervals: int, coordinator: CoordinatorConfig, metered: Path) -> None:
+        """`coordinator` signs the posts. `metered` is kept at the newest interval that has its reading."""
         self.failure: Exception | None = None
         self._meter = meter
         self._intervals = intervals
-        self._ledger = ledger
+        self._config = coordinator
         self._metered = metered
         self._stop = threading.Event()
         self._thread = threading.Thread(target=self._run, daemon=True)
@@ -42,13 +49,21 @@ class GridMeter:
             self.failure = error
 
     def _follow_the_ledger(self) -> None:
-        meter, posted = self._meter, None
-        with closing(open_reader(self._ledger)) as reader, closing(open_notices(self._ledger)) as notices:
+        meter, posted, ledger = self._meter, None, self._config.ledger
+        with closing(open_reader(ledger)) as reader, closing(open_notices(ledger)) as notices:
+            posts = Posts(self._config, notices, Signer.from_files(self._config))
             while meter.interval < self._intervals and not self._stop.wait(_POLL_S):
                 with suppress(Unavailable):
                     if posted != meter.interval or not notices.notice("grid"):  # its disk may have been wiped
-                        notices.change("grid", meter.post)
+                        add_all(posts, Posted.from_bytes(meter.post(b"")))
                         posted = meter.interval
                         replace_file(self._metered, str(posted).encode(), durable=False)
                     for record in reader.read(meter.interval, 1):
                         meter.follow(record)
+
+
+def add_all(posts: Posts, new: Posted) -> None:
+    """Posts the prices and the reading of one interval, and lets earlier prices be forgotten."""
+    for post in posts_in(new):
+        dated = replace(post, next_interval=post.prices[0].first) if post.prices else post
+        posts.add(lambda _: dated)  # noqa: B023

@@ -26,6 +26,7 @@ from hushgrid.ledger.location import LedgerConfig, LedgerFile, open_reader
 from hushgrid.protocol.ledger import Unavailable
 from hushgrid.protocol.record import Record
 from hushgrid.services.auditor.config import AuditorConfig
+from hushgrid.services.coordinator.config import CoordinatorConfig
 from hushgrid.system.config import load_table
 from hushgrid.system.process import allow_open_files
 from hushgrid.transport.config import load_config
@@ -106,7 +107,8 @@ class Launcher:
         self._grid_meter: GridMeter | None = None
         if scenario.grid:
             meter = Meter(scenario.grid, self.prepared.provisioned.directory.fleet, scenario.each_interval())
-            self._grid_meter = GridMeter(meter, scenario.settings.intervals, self.ledger, self.run.metered)
+            first = load_config(self.run.config("coordinator-0"), CoordinatorConfig)
+            self._grid_meter = GridMeter(meter, scenario.settings.intervals, first, self.run.metered)
 
     @property
     def stores_serve(self) -> bool:

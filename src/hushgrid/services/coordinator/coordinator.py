@@ -9,7 +9,7 @@ from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.coordinator import jobs
 from hushgrid.protocol.coordinator.coordinator import CoordinatorMachine
 from hushgrid.protocol.coordinator.tuning import Tuning
-from hushgrid.protocol.ledger import Conflict, Damaged, Ledger
+from hushgrid.protocol.ledger import Conflict, Damaged, Ledger, NoticeStore
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.step import Job
 from hushgrid.protocol.world import Membership, World
@@ -29,8 +29,13 @@ class Coordinator(CellsDriver):
         may_close_gate: Callable[[int], bool] = lambda _: True,
         grid: GridConfig | None = None,
         check_head: Callable[[Record], None] = lambda _: None,
+        notices: NoticeStore | None = None,
     ) -> None:
-        """`check_head` is shown the ledger's newest record before each term as leader, and may raise."""
+        """`check_head` is shown the ledger's newest record before each term as leader, and may raise.
+
+        `notices` takes the place of the ledger's own, to sign and check them.
+        """
+        self._notices = notices or ledger
         self._check_head = check_head
         self._grid = grid
         self._timetable = timetable
@@ -53,14 +58,14 @@ class Coordinator(CellsDriver):
             case jobs.ReadPage(first, limit):
                 return self._read_page(first, limit)
             case jobs.Campaign(leading, free_if):
-                notice = self._ledger.notice()
+                notice = self._notices.notice()
                 return (leading or notice == free_if) and self._ledger.lead(), notice
             case jobs.Post(topic, data):
-                return self._ledger.post(data, topic)
+                return self._notices.post(data, topic)
             case jobs.ReadSealedTotals():
-                return self._ledger.notice("sealed_totals")
+                return self._notices.notice("sealed_totals")
             case jobs.ReadOverride():
-                return self._ledger.notice("override")
+                return self._notices.notice("override")
             case jobs.Resign():
                 return self._ledger.resign()
         raise AssertionError(f"{job} is not a coordinator's job")
@@ -81,7 +86,7 @@ class Coordinator(CellsDriver):
         return head, records
 
     def _read_controls(self, previous: Record | None) -> AtGate:
-        posted = Posted.for_chain(self._ledger.notice("grid"), self._timetable)
+        posted = Posted.for_chain(self._notices.notice("grid"), self._timetable)
         terms, tariff = (self._grid.terms, self._grid.wholesale_price) if self._grid else (None, 0.0)
         if previous is None:
             return posted.at_gate(0, terms, tariff, AtGate(), 0.0)

@@ -20,8 +20,9 @@ import aiomqtt
 import msgspec
 
 from hushgrid.ledger.location import LedgerConfig, open_reader
-from hushgrid.ledger.notices import Notices, open_notices
-from hushgrid.market.controls import Posted, Reading
+from hushgrid.ledger.posts import Posts
+from hushgrid.market.controls import Reading
+from hushgrid.market.posts import Post
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.ledger import LedgerReader, Unavailable
 from hushgrid.services.coordinator.config import MeterMqtt
@@ -46,17 +47,10 @@ def interval_in_force(reader: LedgerReader) -> int:
     return head.interval if head else -1
 
 
-def replace_reading(notices: Notices, timetable: Timetable, seen: Reading | None, reading: Reading) -> bool:
+def replace_reading(posts: Posts, seen: Reading | None, reading: Reading) -> bool:
     """False if what is posted is no longer `seen`."""
-    number = seen.number + 1 if seen else 1
-
-    def change(data: bytes) -> bytes:
-        if not _same(Posted.from_bytes(data).reading, seen):
-            return data
-        return Posted.for_chain(data, timetable).with_reading(numbered).to_bytes()
-
-    numbered = msgspec.structs.replace(reading, number=number)
-    now_posted = Posted.from_bytes(notices.change("grid", change)).reading
+    numbered = msgspec.structs.replace(reading, number=seen.number + 1 if seen else 1)
+    now_posted = posts.add(lambda old: Post(reading=numbered) if _same(old.reading, seen) else None).reading
     return now_posted is not None and (_same(now_posted, numbered) or now_posted.interval > reading.interval)
 
 
@@ -77,12 +71,12 @@ def reading_kw(payload: bytes, config: MeterMqtt) -> float:
 
 
 class MqttMeter:
-    def __init__(self, config: MeterMqtt, ledger: LedgerConfig, timetable: Timetable) -> None:
+    def __init__(self, config: MeterMqtt, ledger: LedgerConfig, timetable: Timetable, posts: Posts) -> None:
         self.problem: str | None = "not connected yet"
         self._config = config
         self._tls = _tls(config.ca_file)
         self._reader = open_reader(ledger)
-        self._notices = open_notices(ledger)
+        self._posts = posts
         self._timetable = timetable
         self._gap_s = (timetable.period_s or 0.0) / _POSTS_A_PERIOD
         self._posted: tuple[int, float] | None = None
@@ -160,9 +154,9 @@ class MqttMeter:
     async def _post_if_due(self, client: aiomqtt.Client) -> None:
         if (reading := self._newest()) is None or not self._is_due(reading):
             return
-        seen = Posted.from_bytes(self._notices.notice("grid")).reading
+        seen = self._posts.read().reading
         await client.subscribe(self._config.topic)  # the round trip
-        if (reading := self._newest()) and replace_reading(self._notices, self._timetable, seen, reading):
+        if (reading := self._newest()) and replace_reading(self._posts, seen, reading):
             self._posted = reading.interval, time.monotonic()
             self._filed = None
 

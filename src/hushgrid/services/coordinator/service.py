@@ -10,10 +10,13 @@ import msgspec
 import numpy as np
 
 from hushgrid.ledger.location import open_ledger
+from hushgrid.ledger.posts import note_an_upgrade
+from hushgrid.ledger.signer import Signer
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.world import Node, World
 from hushgrid.services.console_process import console_beside
+from hushgrid.services.coordinator.checked_store import CheckedStore
 from hushgrid.services.coordinator.config import HEALTH_FILE, CoordinatorConfig
 from hushgrid.services.coordinator.coordinator import Coordinator
 from hushgrid.services.coordinator.meter import MqttMeter
@@ -35,15 +38,18 @@ def serve(
     may_close_gate: Callable[[int], bool] = lambda _: True,
 ) -> None:
     """Run until SIGTERM or SIGINT. `wrap(world, build)` may put another node around the coordinator."""
+    note_an_upgrade(config)
     with contextlib.ExitStack() as stack:
         runtime = stack.enter_context(Runtime(config))
         ledger = open_ledger(config.ledger, config.number)
         stack.callback(runtime.submit, ledger.close)  # on the thread that uses it, after its last call
         stack.enter_context(posting_revocations(config.ledger, config.number, runtime.membership))
+        store = CheckedStore(config, ledger, Signer.of_node(config, runtime.membership))
+        stack.enter_context(store.keeping_posts())
 
         meter = None
         if config.grid and config.grid.mqtt:
-            meter = MqttMeter(config.grid.mqtt, config.ledger, config.timetable)
+            meter = MqttMeter(config.grid.mqtt, config.ledger, config.timetable, store.posts)
             meter.start()
             stack.callback(meter.stop)
 
@@ -58,6 +64,7 @@ def serve(
                 may_close_gate,
                 config.grid,
                 functools.partial(_check_head, config.timetable),
+                store,
             )
             every_s = max(_HEALTH_EVERY_S, _HEALTH_EVERY_S_A_HOST * runtime.membership.fleet.cell(0).hosts)
             every_s = min(every_s, _HEALTH_AT_LEAST_EVERY_S)

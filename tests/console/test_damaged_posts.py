@@ -1,4 +1,4 @@
-"""N160: one flipped bit in what is posted beside the ledger was served as a fresh price, and spread."""
+"""Damage to what is posted beside the ledger is never served as a price, and does not spread."""
 
 import json
 import re
@@ -16,7 +16,6 @@ from hushgrid.ledger.sqlite import SqliteLedger
 from hushgrid.market.controls import Order, Posted, Reading, Span
 from hushgrid.protocol.ledger import Unavailable
 from tests.console.support import GRID, Site, command
-from tests.findings.test_n77_posts_of_an_old_chain import first_gate
 from tests.findings.test_w4_damaged_replica import database, held_by
 from tests.ledger.support import ALL, Cluster, chain, eventually, fill
 
@@ -51,7 +50,7 @@ def test_what_an_earlier_release_posted_is_read() -> None:
 
 def test_damage_is_not_served_and_is_reported_until_the_operator_posts_again(tmp_path, capsys) -> None:
     site = Site(tmp_path)
-    untouched, client = first_gate(site), site.client(site.board())
+    untouched, client = site.at_gate(), site.client(site.board())
 
     def problems() -> list[str]:
         site.report()
@@ -60,8 +59,12 @@ def test_damage_is_not_served_and_is_reported_until_the_operator_posts_again(tmp
 
     prices = {"first_interval": 0, "prices": [60.5]}
     assert client.post("/api/prices", json=prices).is_success
-    flip_a_bit_of_the_price(tmp_path / "ledger.db.grid")
-    assert first_gate(site) == untouched
+    priced, stored = site.at_gate(), tmp_path / "ledger.db.grid"
+    stored.write_bytes((int.from_bytes(data := stored.read_bytes()) ^ 1 << 100).to_bytes(len(data)))
+    assert site.at_gate() == priced != untouched  # from the coordinator's copy
+    (tmp_path / "data/posts.grid").unlink()
+    client = site.client(site.board())
+    assert site.at_gate() == untouched
     assert problems() == ["posts_damaged"]
     assert client.post("/api/meter", json={"import_kw": 20}).is_success
     assert client.get("/api/controls").json()["wholesale_price"] == GRID.wholesale_price

@@ -1,24 +1,19 @@
-"""N54: after an outage, the newest reading was set against a schedule that devices had long since left."""
+"""After an outage, no reading is set against a schedule that devices have long since left."""
 
 import time
 from pathlib import Path
-from unittest import mock
 
 import pytest
 
 from hushgrid.market.timetable import Timetable
-from hushgrid.services.coordinator.coordinator import Coordinator
-from tests.console.support import GRID, Site, importing
+from tests.console.support import Site, importing
 
 SCHEDULED_KW = 5000.0
 TOTALS = {"total_lo_kw": SCHEDULED_KW, "total_hi_kw": SCHEDULED_KW, "fill": 0.0}
 
 
 def residual_at_the_next_gate(site: Site, wall_s: float) -> tuple[float, bool]:
-    world = mock.Mock(wall=lambda: wall_s)
-    with mock.patch("hushgrid.services.coordinator.coordinator.CoordinatorMachine"):
-        leader = Coordinator(world, 0, mock.Mock(), site.timetable, site.ledger, mock.Mock(), grid=GRID)
-    bid = leader._read_controls(site.ledger.head()).bid
+    bid = site.at_gate(wall_s).bid
     return bid.residual_kw, bid.meter_stale
 
 

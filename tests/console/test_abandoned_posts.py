@@ -1,4 +1,4 @@
-"""N161: a console that woke from a pause made posts that had been given up, over newer confirmed ones."""
+"""A console that wakes from a pause makes no post that has been given up, over newer confirmed ones."""
 
 import http.client
 import json
@@ -45,10 +45,10 @@ def send(site: Site, path: str) -> http.client.HTTPConnection:
     return link
 
 
-def post_to_another_console(site: Site) -> bytes:
+def post_to_another_console(site: Site) -> Posted:
     other = site.client(site.board())
     assert all(other.post(path, json=body).is_success for path, body in NEW.items())
-    return site.ledger.notice("grid")
+    return site.posted()
 
 
 @pytest.mark.parametrize("is_closed", [True, False])
@@ -70,13 +70,13 @@ def test_what_waited_through_a_pause_is_not_posted(site, is_closed):
             assert [link.getresponse().status for link in links] == [424] * len(links)
         later = {"first_interval": 500, "prices": [7]}
         eventually(lambda: client.post("/api/prices", json=later).is_success)
-    before, after = Posted.from_bytes(confirmed), Posted.from_bytes(site.ledger.notice("grid"))
+    before, after = confirmed, site.posted()
     assert (after.orders, after.reading, after.wholesale_price(1)) == (before.orders, before.reading, 60)
 
 
 def test_what_was_held_up_on_its_way_to_the_store_is_not_posted(site, monkeypatch):
     board, confirmed = site.board(), []
-    change = board.notices.change
+    change = board._store.change
 
     def held_up(topic, edit):
         other = threading.Thread(target=lambda: confirmed.append(post_to_another_console(site)))
@@ -85,6 +85,6 @@ def test_what_was_held_up_on_its_way_to_the_store_is_not_posted(site, monkeypatc
         monkeypatch.setattr(controls, "POST_STANDS_S", 0.0, raising=False)
         return change(topic, edit)
 
-    monkeypatch.setattr(board.notices, "change", held_up)
+    monkeypatch.setattr(board._store, "change", held_up)
     assert site.client(board).post(ORDER, json=OLD[ORDER]).status_code == 424
-    assert [site.ledger.notice("grid")] == confirmed
+    assert [site.posted()] == confirmed

@@ -1,4 +1,4 @@
-"""H2: a revoked leader led on unless it took the new directory itself, and could write the ledger."""
+"""A revoked coordinator loses the lead and its way into etcd. If it keeps that, it still sets no price."""
 
 import os
 import shutil
@@ -6,7 +6,6 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
-from unittest import mock
 
 import httpx
 import psutil
@@ -14,69 +13,34 @@ import pytest
 from cryptography import x509
 from msgspec.structs import replace
 
-from hushgrid.cli.etcd_options import LEDGER_ETCD
 from hushgrid.fleet.identity import read_certificate
 from hushgrid.fleet.ledger_access import DIRECTORIES
 from hushgrid.ledger.etcd_store import connect
 from hushgrid.ledger.gateway import Gateway, encoded
+from hushgrid.ledger.notices import open_notices
+from hushgrid.ledger.posts import Posts
+from hushgrid.ledger.signer import Signer
+from hushgrid.ledger.stored_posts import Stored, post_in
+from hushgrid.market.controls import Posted, Span
+from hushgrid.market.posts import Post
 from hushgrid.system.config import load_table
+from hushgrid.transport.config import write_config
 from hushgrid.transport.membership import KEPT_FILE
 from hushgrid_etcd import supervisor
 from hushgrid_etcd.clients import Clients
 from hushgrid_etcd.config import MemberConfig
 from hushgrid_etcd.provision import provision
 from hushgrid_etcd.rules import Status
-from tests.findings.enrolled import AUDITOR, COORDINATOR, Enrolled, hushgrid
-from tests.findings.test_f3_f4_f5_the_chain import edit
+from tests.etcd.support import HONEST, HOSTS, STOLEN, can_write, deployment, let_in_by, log
+from tests.findings.enrolled import AUDITOR, Enrolled, hushgrid
 from tests.ledger.support import ALL, Cluster, chain, contents, fill
-from tests.support import eventually, free_port
-
-STOLEN, HONEST = COORDINATOR, "coordinator-1"
-HOSTS = "host-0", "host-1"
+from tests.support import eventually
 
 
 @pytest.fixture
 def cluster(tmp_path):
     with closing(Cluster(tmp_path / "etcd")) as cluster:
         yield cluster
-
-
-def deployment(tmp_path, cluster, shares_a_key=False, broker=False):
-    """As the walkthrough makes it, or as an earlier release did."""
-    etcd = [f"--etcd={url}" for url in cluster.ledger.endpoints] + [f"--etcd-ca={cluster.ledger.ca_file}"]
-    options = "--period-s", 3, "--ledger=etcd", *etcd, f"--coordinator=127.0.0.1:{free_port()}"
-    with mock.patch("hushgrid.cli.init.LEDGER_ETCD", LEDGER_ETCD._replace(takes_a_key=shares_a_key)):
-        enrolled = Enrolled(
-            tmp_path, len(HOSTS), *options, *shared_key(cluster) * shares_a_key, broker=broker
-        )
-    for name in (AUDITOR, STOLEN, HONEST, *HOSTS):
-        enrolled.copy("directory.signed", name)
-    for file in cluster.etcd.member_files:
-        for certificate in enrolled.grid.glob("coordinators.crt"):
-            shutil.copy(certificate, file.parent)
-    cluster.heal()
-    return enrolled
-
-
-def shared_key(cluster):
-    return f"--etcd-cert={cluster.ledger.cert_file}", f"--etcd-key={cluster.ledger.key_file}"
-
-
-def log(enrolled, name):
-    return (enrolled.machine(name) / "log").read_text()
-
-
-def can_write(client, url):
-    request = {"key": encoded("thief"), "value": encoded("was here")}
-    try:
-        return client.post(f"{url}/v3/kv/put", json=request, timeout=60).is_success
-    except (httpx.HTTPError, OSError):
-        return False
-
-
-def let_in_by(cluster, ledger):
-    with connect(ledger) as client:
-        return [number for number in ALL if can_write(client, cluster.ledger.endpoints[number])]
 
 
 @pytest.mark.parametrize("shares_a_key", [False, True], ids=["own keys", "shared key"])
@@ -160,15 +124,40 @@ def test_a_member_sees_a_revocation_although_a_thief_has_posted_more_than_it_can
     assert member.revoked
 
 
-@pytest.mark.xfail(strict=True, reason="H2: an earlier release's shared key to etcd can't be revoked")
-def test_a_revoked_coordinator_that_shares_its_key_to_etcd_cant_write(tmp_path, cluster):
-    with deployment(tmp_path, cluster, shares_a_key=True) as enrolled:
+def test_a_thief_that_etcd_lets_in_sets_no_price_and_what_it_deletes_comes_back(tmp_path, cluster):
+    """Nothing can take a shared key from it, and it has a revoked coordinator's own key as well."""
+    with deployment(tmp_path, cluster, shares_a_key=True, island=False) as enrolled:
+        stolen, honest = enrolled.config(STOLEN), enrolled.config(HONEST)
         enrolled.enroll(f"revoke {STOLEN}")
         enrolled.copy("directory.signed", HONEST)
         enrolled.start(AUDITOR, HONEST, *HOSTS)
-        eventually(lambda: enrolled.generator().get("stale_for") == "0")
-        enrolled.await_fresh(20)
-        assert not let_in_by(cluster, enrolled.config(STOLEN).ledger)
+        thiefs_store, store = open_notices(stolen.ledger), open_notices(honest.ledger)
+        thief = Posts(stolen, thiefs_store, Signer.from_files(stolen))
+        posts = Posts(honest, store, Signer.from_files(honest))
+        eventually(lambda: posts.add(lambda _: Post(prices=(Span(0, 9999, 60.0),))))
+
+        def prices_from(interval):
+            return [record.wholesale_price for record in contents(honest.ledger)[interval:]]
+
+        def stored():
+            return [post_in(each).prices for each in Stored.from_bytes(store.notice("grid")).posts]
+
+        eventually(lambda: 60.0 in prices_from(0))
+        first, true, false = prices_from(0).index(60.0), stored(), (Span(0, 9999, 900.0),)
+        delete = {"key": encoded(f"{stolen.ledger.prefix}grid")}
+        with closing(thiefs_store), closing(store), connect(stolen.ledger) as client:
+            for harm in (
+                lambda: thief.add(lambda _: Post(prices=false)),
+                lambda: thiefs_store.change("grid", lambda _: Posted(wholesale=false).to_bytes()),
+                lambda: Gateway(client, stolen.ledger.endpoints).call("kv/deleterange", delete),
+            ):
+                records = len(prices_from(0))
+                eventually(
+                    lambda records=records: len(prices_from(records)) >= 2,
+                    meanwhile=lambda harm=harm: (harm(), time.sleep(0.1)),
+                )
+                eventually(lambda: stored() == true)
+        assert set(prices_from(first)) == {60.0}
 
 
 @pytest.mark.parametrize(
@@ -185,6 +174,8 @@ def test_no_command_gives_coordinators_a_key_to_share(tmp_path, command):
 def test_the_pages_steps_end_an_earlier_releases_shared_key_and_keep_the_ledger(tmp_path, cluster):
     with deployment(tmp_path, cluster, shares_a_key=True) as enrolled:
         fill(cluster.ledger, records := chain(2))
+        status = "status", enrolled.machine(HONEST) / "node.toml"
+        assert "share one key to etcd" in hushgrid(*status)[1]
         enrolled.enroll(f"revoke {STOLEN}")
         members = load_table(cluster.etcd.member_files[0], MemberConfig).members
         new = provision(tmp_path / "new", members, cluster.disks, tls=True)
@@ -198,11 +189,12 @@ def test_the_pages_steps_end_an_earlier_releases_shared_key_and_keep_the_ledger(
         cluster.start(*ALL)
         for file in ("directory.signed", "node.crt", "ledger-client.pem"):
             enrolled.copy(file, HONEST)
-        own = dict.fromkeys(("cert_file", "key_file"), "ledger-client.pem")
-        edit(enrolled, HONEST, "ledger", ca_file=str(new.ledger.ca_file), **own)
+        config, own = enrolled.config(HONEST), enrolled.machine(HONEST) / "ledger-client.pem"
+        ledger = replace(config.ledger, ca_file=new.ledger.ca_file, cert_file=own, key_file=own)
+        write_config(config.source, replace(config, ledger=ledger))
         honest = enrolled.config(HONEST).ledger
         eventually(lambda: let_in_by(cluster, honest) == [*ALL], 90)
-        assert contents(honest) == records
+        assert contents(honest) == records and "share one key" not in hushgrid(*status)[1]
         assert not let_in_by(cluster, replace(enrolled.config(STOLEN).ledger, ca_file=honest.ca_file))
 
 
