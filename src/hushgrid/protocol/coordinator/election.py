@@ -147,7 +147,9 @@ class Election:
         """It must stay so for as long as a ping takes, since peers come back to each at another moment."""
         has_just_led = self._context.now() - self._handed_over_at < timeouts.HANDED_OVER_FOR_S
         margin = _FAR_MORE if has_just_led else CLEARLY_MORE
-        if (notice := self._notice()) is None or self._reach_with_the_ledger() <= margin * notice.agents:
+        notice = self._notice()
+        leaders_reach = notice.agents if notice else 0  # a revoked leader's notice can't be read
+        if not self._posted or self._reach_with_the_ledger() <= margin * leaders_reach:
             self._better_since = None
         elif self._better_since is None:
             self._better_since = self._context.now()
