@@ -56,6 +56,7 @@ def test_a_bad_row_is_named_until_it_is_fixed(tmp_path, row, left_out, said):
         ("other.csv", "", "it must hold either"),
         ("bids.csv", "", "column agent is missing"),
         ("bids.csv", f"interval,{HEADER}\n0,4,base,1,1,0,0\n", "no rows for interval 1"),
+        ("bids.csv", f"{HEADER} (EUR/kWh)\n4,base,1,1,0,0\n", "column price_hi is in EUR/kWh"),
         ("bids.parquet", "not parquet", "not a readable Parquet file"),
     ],
 )

@@ -64,6 +64,7 @@ def test_it_reads_as_the_clean_file(tmp_path, how):
     ("text", "said"),
     [
         ("", "the file is empty"),
+        (CLEAN.replace("import_kw", "import_kw (W)"), "line 1: column import_kw is in W"),
         (CLEAN.encode("utf-16"), "Save it as CSV in UTF-8"),
         (CLEAN.replace("a\n", "é\n").encode("latin-1"), "line 2: name is not UTF-8"),
         ("Title\n" + GERMAN.replace("import_kw", "kw"), "line 2: column import_kw is missing"),

@@ -2,7 +2,8 @@
 
 The header is the first line that names the columns which the caller needs, so a title above it does no harm.
 It also shows the separator. Case, spaces and punctuation in a name don't count, and nor does a note in
-brackets after it. Empty rows are skipped. The text is UTF-8, and any other byte becomes `UNREADABLE`.
+brackets after it, unless that names another unit. Empty rows are skipped. The text is UTF-8, and any other
+byte becomes `UNREADABLE`.
 """
 
 import csv
@@ -28,6 +29,7 @@ HEADER_WITHIN_LINES = 1000
 
 _SEPARATORS = ",;\t|"
 _NOTE = re.compile(r"[(\[](.*)[)\]]\s*$")
+_OTHER_UNIT = re.compile(r"\b([MG]?W|watts?|k?Wh)\b", re.IGNORECASE)
 _ONLY_DECIMAL = r"(?m)^[+-]?(?![1-9]\d{0,2}[.,]\d{3}$)\d*[%s]\d+$"
 _DECIMAL_OR_THOUSANDS = re.compile(r"[+-]?[1-9]\d{0,2}([.,])\d{3}")
 _THOUSANDS = re.compile(r"([+-]?[1-9]\d{0,2}([.,' \xa0\u202f])\d{3}(?:\2\d{3})*)((?!\2)[.,]\d+)?")
@@ -114,13 +116,18 @@ class CsvTable:
         return marks[0] if len(marks) == 1 else ""
 
 
-def read_csv(path: Path, required: Sequence[str], optional: Sequence[str] = ()) -> CsvTable:
-    """Reads a file whose rows must all be sound. A quoted cell may have line breaks."""
+def read_csv(
+    path: Path, required: Sequence[str], optional: Sequence[str] = (), *, converts: str = ""
+) -> CsvTable:
+    """Reads a file whose rows must all be sound. A quoted cell may have line breaks.
+
+    `converts` is a column that may be in any unit, since the caller reads that from its note.
+    """
     try:
         lines = lines_of(path.read_bytes())
     except OSError as error:
         raise BadInput(f"{path}: can't be read: {error.strerror}") from error
-    header = find_header(path, lines, required, optional)
+    header = find_header(path, lines, required, optional, converts)
     _join_quoted_breaks(path, header, lines)
     table = split_rows(path, header, lines, header.rows_in(lines))
     for row, why in table.broken.items():
@@ -137,7 +144,9 @@ def lines_of(data: bytes) -> list[str]:
     return io.TextIOWrapper(io.BytesIO(data), "utf-8-sig", errors="replace").read().split("\n")
 
 
-def find_header(path: Path, lines: list[str], required: Sequence[str], optional: Sequence[str]) -> Header:
+def find_header(
+    path: Path, lines: list[str], required: Sequence[str], optional: Sequence[str], converts: str = ""
+) -> Header:
     nearest = Header(0, ",", [], {})
     for number, line in enumerate(islice(lines, HEADER_WITHIN_LINES), 1):
         for separator in _SEPARATORS:
@@ -145,8 +154,8 @@ def find_header(path: Path, lines: list[str], required: Sequence[str], optional:
             places = places_of(titles, (*required, *optional)) if len(titles) > 1 else {}
             header = Header(number, separator, titles, {name: found[0] for name, found in places.items()})
             if places.keys() >= set(required):
-                for name in (name for name, found in places.items() if len(found) > 1):
-                    raise BadInput(f"{path} line {number}: column {name} comes twice: keep only one")
+                if why := fault_of_titles(titles, places, converts):
+                    raise BadInput(f"{path} line {number}: {why}")
                 return header
             nearest = max(nearest, header, key=lambda each: len(each.places))
     missing = next(name for name in required if name not in nearest.places)
@@ -167,6 +176,16 @@ def places_of(titles: Sequence[str], names: Sequence[str]) -> dict[str, list[int
         if name := by_letters.get(_letters(title)) or by_letters.get(_letters(_NOTE.sub("", title))):
             places.setdefault(name, []).append(place)
     return places
+
+
+def fault_of_titles(titles: Sequence[str], places: dict[str, list[int]], converts: str = "") -> str | None:
+    """Returns why the columns at those places can't be read as they are, or None."""
+    for name, (place, *more) in places.items():
+        if more:
+            return f"column {name} comes twice: keep only one"
+        if name != converts and (note := _NOTE.search(titles[place])) and _OTHER_UNIT.search(note[1]):
+            return f"column {name} is in {note[1]}: give powers in kW, and prices per MWh"
+    return None
 
 
 def split_line(line: str, separator: str) -> tuple[list[str], str | None]:

@@ -48,7 +48,7 @@ class DayAheadFile:
         return self._prices
 
     def _read(self, path: Path) -> DayAhead:
-        table = read_csv(path, ["price"], ["starts_at", "interval", "unit"])
+        table = read_csv(path, ["price"], ["starts_at", "interval", "unit"], converts="price")
         period_s = self._timetable.period_s
         if "starts_at" in table.cells and period_s:
             starts = [

@@ -21,6 +21,7 @@ from hushgrid.system.csv_table import (
     UNREADABLE,
     CsvTable,
     Header,
+    fault_of_titles,
     find_header,
     lines_of,
     places_of,
@@ -239,9 +240,9 @@ def _parquet_titles(titles: list[str]) -> dict[str, str]:
     """Returns what the file calls each column that is read."""
     _refuse_mistyped_interval(titles)
     places = places_of(titles, CHECKED)
-    for name in CHECKED:
-        if len(places.get(name, ())) > 1:
-            raise ValueError(f"column {name} comes twice: keep only one")
-        if name in _REQUIRED and name not in places:
+    if why := fault_of_titles(titles, places):
+        raise ValueError(why)
+    for name in _REQUIRED:
+        if name not in places:
             raise ValueError(f"column {name} is missing")
     return {name: titles[found[0]] for name, found in places.items()}
