@@ -1,6 +1,8 @@
 # N350: a damaged line in `bids.csv` swallowed the next agent's row, and that agent cleared without it
 
-Status: partly fixed
+Status: fixed
+
+The guesses below have given way to [a check for each bid](design/a-check-for-each-bid.md), which also says what no reader can tell.
 
 **How it showed.** An independent tester found it on real processes. One line break was missing. The first agent was left out, but the second took part without its 5 kW `base`, and was told fresh setpoints.
 The price was 86.79 where the true bids gave 87.6. A block of zero bytes inside the file did the same.

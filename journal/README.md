@@ -22,7 +22,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [W12](W12-holds-beyond-limits.md) | a held setpoint ignored limits that its host knew | fixed |
 | [W13](W13-old-setpoints-called-fresh.md) | an old setpoint stayed marked fresh | fixed |
 | [W14](W14-new-car-held-at-zero.md) | a newly plugged-in car was held at 0 A | fixed |
-| [W15](W15-missing-bids-taken-as-zero.md) | bids that were missing were taken as zero | partly fixed |
+| [W15](W15-missing-bids-taken-as-zero.md) | bids that were missing were taken as zero | fixed |
 | [W16](W16-old-and-lost-disks.md) | an old disk sent a generator back, and a lost one took its setpoint away | partly fixed |
 | [W17](W17-slow-charger-clock.md) | a charger whose clock was wrong ran flat out | partly fixed |
 | [W18](W18-old-readings-after-a-pause.md) | after a pause, old readings were dated as new | fixed |
@@ -205,7 +205,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N342](N342-left-out-after-a-suspension.md) | after a suspension, a host or a whole cell seemed to have a wrong clock | fixed |
 | [N343](N343-a-suspended-console.md) | a console that had been suspended kept the old time for two records | fixed |
 | [N344](N344-resumed-with-the-old-time.md) | a machine that resumes with its wall clock behind takes an old record as fresh | open |
-| [N350](N350-a-line-swallows-a-row.md) | a damaged line in `bids.csv` swallowed the next agent's row | partly fixed |
+| [N350](N350-a-line-swallows-a-row.md) | a damaged line in `bids.csv` swallowed the next agent's row | fixed |
 | [N351](N351-nulls-in-parquet.md) | a null in a dictionary column of `bids.parquet` was read as another row's value | fixed |
 | [N352](N352-told-in-other-types.md) | equipment whose `told` used other types of number kept its host from starting | fixed |
 | [N360](N360-revoked-on-a-new-cluster.md) | a new or rebuilt etcd cluster let a revoked coordinator back in | partly fixed |

@@ -1,6 +1,8 @@
 # W15: bids that were missing were taken as zero
 
-Status: partly fixed
+Status: fixed
+
+The guesses below have given way to [a check for each bid](design/a-check-for-each-bid.md), which also says what no reader can tell.
 
 **How it showed.** A file with only a header was bid as homes that draw nothing. A row whose agent could not be told was dropped, and its home bid the rest. A file that was cut short within its last number was believed.
 
