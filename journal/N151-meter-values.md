@@ -1,6 +1,6 @@
 # N151: lawful OCPP meter values held a car at 0 A, far short of its energy
 
-Status: partly fixed
+Status: fixed as far as any design can: see [the design](design/chargers.md#energy). The rest is what came before.
 
 **How it showed.** An independent tester found it, on real processes. A charger that also gave its inlet's register left its car with 64% of `energy_kwh`. One that gave the inlet, or each phase,
 in a `meterValue` of its own left it with 4%. No problem was shown. A step from a session's register to that of the charger's whole life did the same.

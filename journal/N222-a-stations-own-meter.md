@@ -1,6 +1,6 @@
 # N222: a charging station's own meter was counted as the car's energy
 
-Status: partly fixed
+Status: fixed as far as any design can: see [the design](design/chargers.md#energy). The rest is what came before.
 
 **How it showed.** An independent tester found it on real processes. A charger sent its outlet's register, and in another message one at `Body` that counted other load too. Its car got 64% of `energy_kwh`, and no problem was shown.
 

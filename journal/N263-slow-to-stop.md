@@ -1,6 +1,6 @@
 # N263: a charger that was slow to stop was held at zero for a day
 
-Status: partly fixed
+Status: fixed, by [steering only a charger that has told its time](design/chargers.md#the-clock). The rest is what came before.
 
 **How it showed.** An independent tester found it on real processes. A charger had a right clock, had just booted, and told no time. Its car took 5 s to stop. Its agent then died for good, and its last profile held it at 0 A for a day.
 One that stopped in 1 s was let go on time.

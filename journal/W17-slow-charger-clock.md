@@ -1,6 +1,6 @@
 # W17: a charger whose clock was wrong ran flat out
 
-Status: partly fixed
+Status: fixed, by [steering only a charger that has told its time](design/chargers.md#the-clock). The rest is what came before.
 
 **How it showed.** At a setpoint of 0 kW, a charger whose clock was 2 s slow drew 32 A for 45% of each 4 s interval. One that is fast did so at the interval's end.
 

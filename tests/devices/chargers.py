@@ -75,6 +75,7 @@ class Box:
         """By action: what it answers, if that is not just "Accepted"."""
         self.takes = lambda profile: True
         self.answers_profiles_after_s = 0
+        self.hangs_up_on = ()
         self.cleared = []
         self.heard = []
         self.profiles = []
@@ -141,7 +142,9 @@ class Box:
                     continue
                 is_ignored = frame[2] in self.ignored
                 self.heard.append(frame[2])
-                if not is_ignored:
+                if frame[2] in self.hangs_up_on:
+                    link.close()
+                elif not is_ignored:
                     self._answer(link, *frame[1:])
 
     def _answer(self, link, key, action, payload):

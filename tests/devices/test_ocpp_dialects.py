@@ -169,6 +169,24 @@ def test_an_older_one_is_not_left_to_outrank_the_default(box, device):
     eventually(lambda: box.cleared == [TRANSACTION_ID])
 
 
+def test_a_setting_that_is_right_already_is_not_written(box):
+    box.answers = configuration(MeterValueSampleInterval=30)
+    box.boot()
+    eventually(lambda: box.cleared)
+    assert box.heard.count("ChangeConfiguration") == 1
+
+
+def test_a_charger_that_hangs_up_on_what_it_does_not_know_is_steered_when_it_dials_again(box, device):
+    device.port.command = command(0.0)
+    box.hangs_up_on = "TriggerMessage", "GetCompositeSchedule"
+    for action in box.hangs_up_on:
+        box.boot()
+        eventually(lambda action=action: action in box.heard)
+        box.reconnect()
+    box.boot()
+    eventually(lambda: box.profiles)
+
+
 def test_a_charger_with_no_meter_is_taken_to_draw_what_it_may(box, device):
     charging(box)
     for setpoint_kw, power_kw in (None, 11.04), (6.9, 6.9), (0.0, 11.04):

@@ -308,8 +308,33 @@ def test_a_batterys_size_is_its_nameplates_and_its_rates_are_shares_of_wchamax()
 
 def test_an_inverter_whose_battery_has_yet_to_be_fitted_is_solar():
     with SimulatedHybrid() as hybrid:
+        hybrid.soc_percent = 0
         hybrid._put(124, 2, "H", 0)  # WChaMax
         assert [table["kind"] for table in described(hybrid.port)] == ["solar", "base"]
+
+
+@pytest.mark.parametrize("unused", [701, 713, 802])
+def test_a_model_that_is_listed_and_holds_only_zeros_hides_no_reading(unused):
+    battery = SimulatedBattery(soc_percent=61.5, series=100, more_models=(unused,))
+    with battery, connected(battery.port) as device:
+        device.port.command = command(2.5)
+        reads(device, "power_kw", 2.5)
+        assert reading(device)["soc_percent"] == pytest.approx(61.5, abs=1)
+
+
+def test_a_timeout_that_reads_as_it_counts_down_is_a_timeout():
+    with SimulatedBattery() as battery:
+        measure = battery._measure
+
+        def count_down():
+            if battery.timeout_s > 100:
+                battery._put(*battery._timeout_at(), 100)
+            measure()
+
+        battery._measure = count_down
+        with connected(battery.port) as device:
+            device.port.command = command(2.5)
+            reads(device, "power_kw", 2.5)
 
 
 def test_an_inverter_that_follows_the_sun_is_not_written_to():

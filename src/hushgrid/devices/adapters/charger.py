@@ -33,7 +33,15 @@ from hushgrid.devices.adapters.charging_session import (
     STATUSES,
     ChargingSession,
 )
-from hushgrid.devices.adapters.ocpp_fields import Fields, number, samples_by_stamp, text, whole_number, word
+from hushgrid.devices.adapters.ocpp_fields import (
+    Fields,
+    configuration,
+    number,
+    samples_by_stamp,
+    text,
+    whole_number,
+    word,
+)
 from hushgrid.devices.adapters.ocpp_link import Link
 from hushgrid.devices.adapters.port import POLL_S, Command, Port, uptime
 from hushgrid.devices.adapters.settings import ChargerConfig
@@ -177,20 +185,32 @@ class Charger:
         return None
 
     async def _set_up(self) -> None:
-        """It can be steered without any of these answers."""
         self._needs_setting_up = False
         connector = self._config.connector
-        with suppress(TimeoutError):
-            for message in "StatusNotification", "MeterValues":
-                asked = {"requestedMessage": message, "connectorId": connector}
-                await self._link.call_briefly("TriggerMessage", asked)
-        self._forms = self._forms_to_try = forms(await self._try("GetConfiguration", key=CONFIGURATION_KEYS))
-        with suppress(TimeoutError):
-            for key, value in _METERING.items():
-                await self._link.call_briefly("ChangeConfiguration", {"key": key, "value": value})
-        schedule = await self._try("GetCompositeSchedule", connectorId=connector, duration=1)
+        for message in "StatusNotification", "MeterValues":
+            await self._ask_for_setting_up("TriggerMessage", requestedMessage=message, connectorId=connector)
+        answer = await self._ask_for_setting_up("GetConfiguration", key=[*CONFIGURATION_KEYS, *_METERING])
+        settings = configuration(answer)
+        self._forms = self._forms_to_try = forms(settings)
+        for key, value in _METERING.items():
+            if settings.get(key.lower()) != value.lower():
+                await self._ask_for_setting_up("ChangeConfiguration", key=key, value=value)
+        schedule = await self._ask_for_setting_up("GetCompositeSchedule", connectorId=connector, duration=1)
         self._clock.read(text(schedule, "scheduleStart"))  # which is the charger's present time
+        self._session.unanswered.clear()
         await self._follow(self._order())
+
+    async def _ask_for_setting_up(self, action: str, **payload: object) -> Fields:
+        """It can be steered without the answer. So what it has ignored, or hung up on, is left out."""
+        unanswered = self._session.unanswered
+        if action in unanswered:
+            return {}
+        unanswered.add(action)
+        with suppress(TimeoutError):
+            answer = await self._link.call_briefly(action, payload)
+            unanswered.discard(action)
+            return answer
+        return {}
 
     def _order(self) -> _Order | None:
         command = self._port.command

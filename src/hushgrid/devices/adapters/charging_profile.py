@@ -7,7 +7,7 @@ import math
 from typing import NamedTuple
 
 from hushgrid.devices.adapters.charger_clock import MOST_ERROR_S, Dial
-from hushgrid.devices.adapters.ocpp_fields import Fields, tables, whole_number, word
+from hushgrid.devices.adapters.ocpp_fields import Fields, whole_number
 from hushgrid.devices.models.car import Car
 
 DEFAULT_ID, TRANSACTION_ID = 4847, 4848
@@ -32,15 +32,13 @@ class Form(NamedTuple):
     """In whole amps, and with no number of phases."""
 
 
-def forms(configuration: Fields) -> list[Form]:
-    """In the order to try them, given the answer to `GetConfiguration`, which may be empty or wrong.
+def forms(configuration: dict[str, str]) -> list[Form]:
+    """In the order to try them, given the charger's configuration, which may be empty or wrong.
 
     The highest level outranks what another system has left behind, and keeps the owner's own profile beneath.
     """
-    keys = {word(each, "key"): each for each in tables(configuration, "configurationKey")}
-    allowed = word(keys.get(_UNITS_KEY.lower(), {}), "value")
-    units = "WA" if allowed in ("power", "w") else "AW"
-    top = whole_number(keys.get(_LEVEL_KEY.lower(), {}), "value")
+    units = "WA" if configuration.get(_UNITS_KEY.lower()) in ("power", "w") else "AW"
+    top = whole_number(configuration, _LEVEL_KEY.lower())
     levels = sorted({1, 0} if top is None or top < 0 else {top, min(top, 1), 0}, reverse=True)
     return [Form(unit, level, is_plain) for unit in units for is_plain in (False, True) for level in levels]
 

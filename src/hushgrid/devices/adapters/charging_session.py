@@ -65,6 +65,8 @@ class ChargingSession:
         self._status_since = math.inf
         self.time_share = TimeShare()
         self.clock = ChargerClock()
+        self.unanswered: set[str] = set()
+        """The actions that the charger has not answered, since it was last set up to the end."""
         assert isinstance(port.model, Car)
         self._config, self._port, self._car = config, port, port.model
         self._has_car = self._is_unplugged = self._is_at_zero = False

@@ -55,6 +55,14 @@ def tables(fields: Fields, key: str) -> list[Fields]:
     return [each for each in (value if isinstance(value, list) else [value]) if isinstance(each, dict)]
 
 
+def configuration(answer: Fields) -> dict[str, str]:
+    """The keys and values in the answer to `GetConfiguration`, in lower case."""
+    return {
+        word(each, "key"): str(each.get("value")).strip().lower()
+        for each in tables(answer, "configurationKey")
+    }
+
+
 def samples_by_stamp(meter_values: Fields) -> dict[str, list[Fields]]:
     """Those with one timestamp are one reading: each phase may come apart."""
     by_stamp: dict[str, list[Fields]] = {}

@@ -98,7 +98,7 @@ class Control:
         timeout = self._points.timeout
         timeout_s = min(max(1, math.ceil(for_s)), _MAX_REVERT_S)  # 0 would mean never
         self._models.write(self._points.model, settings | {timeout: timeout_s}, even_if_same=[timeout])
-        if self._read(timeout) != timeout_s:
+        if not 0 < self._read(timeout) <= timeout_s:  # some count it down
             raise self._keeps_no_timeout()
 
     def _keeps_no_timeout(self) -> DeviceProblem:

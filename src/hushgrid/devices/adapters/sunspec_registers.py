@@ -19,7 +19,9 @@ _AC_OUTPUT = [(model, "W") for model in (701, 101, 102, 103, 111, 112, 113)]
 _METERED = [(model, "W") for model in (201, 202, 203, 204, 211, 212, 213, 214)]
 _SLEEPING = {"InvSt": 1, "St": 2}
 """The state of an inverter that has too little light to run: in model 701, and in the older ones."""
-_CHARGE = [(713, "SoC"), (124, "ChaState"), (802, "SoC")]
+_STORAGE = {713: ("SoC", "WHRtg"), 124: ("ChaState", "WChaMax"), 802: ("SoC", "WHRtg")}
+"""The models of a battery: the point that holds its charge, and one that holds a rating."""
+_CHARGE = [(model, charge) for model, (charge, _) in _STORAGE.items()]
 _CAPACITY = [(713, "WHRtg"), (802, "WHRtg"), (120, "WHRtg")]
 _MOST_OUTPUT = [(702, "WMax"), (702, "WMaxRtg"), (121, "WMax"), (120, "WRtg")]
 _FULL_RATE = [(124, "WChaMax")]
@@ -41,8 +43,7 @@ class Registers:
         self.models = models
 
     def has_battery(self) -> bool:
-        """An inverter that could take a battery, and has none, says that it may charge at 0 W."""
-        return not all(map(math.isnan, self._each(_CHARGE))) and 0 not in self._each(_FULL_RATE)
+        return any(map(self._describes_a_battery, _STORAGE))
 
     def has_inverter(self) -> bool:
         return bool(list(self._each(_AC_OUTPUT)))
@@ -67,12 +68,12 @@ class Registers:
         return min(self._ratings(_FULL_RATE + _BATTERY_RATINGS + _MOST_OUTPUT)) / 1000
 
     def soc_percent(self) -> float:
-        return next((each for each in self._present(_CHARGE) if not math.isnan(each)), math.nan)
+        return _first_reading(self._present(_CHARGE))
 
     def battery_kw(self) -> float:
         """As it is measured at the battery. If it is not, it is the output that the panels don't explain."""
         for watts in self._each([(802, "W")]):
-            if not math.isnan(watts):
+            if not math.isnan(watts) and (watts or self._describes_a_battery(802)):
                 return -watts / 1000
         battery_w, panels_w = self._inputs_w()
         return (-sum(battery_w) if battery_w else sum(panels_w) - self._output_w()) / 1000
@@ -84,7 +85,7 @@ class Registers:
 
     def metered_kw(self) -> float:
         """With the meter's own sign."""
-        return next((each for each in self._present(_METERED) if not math.isnan(each)), math.nan) / 1000
+        return _first_reading(self._present(_METERED)) / 1000
 
     def meter_sign(self) -> int:
         """SolarEdge counts export as positive, and other makers count import."""
@@ -97,7 +98,12 @@ class Registers:
 
     def _output_w(self) -> float:
         """An inverter that is shut down for the night marks its output as not implemented."""
-        return next((watts for watts in self._present(_AC_OUTPUT) if abs(watts) > 0), 0.0)
+        watts = _first_reading(self._present(_AC_OUTPUT))
+        return 0.0 if math.isnan(watts) else watts
+
+    def _describes_a_battery(self, model: int) -> bool:
+        """An inverter that could take a battery, and has none, fills that model with zeros."""
+        return any(value > 0 for value in self.models.read(model, *_STORAGE[model]).values())
 
     def _inputs_w(self) -> tuple[list[float], list[float]]:
         """What each DC input gives to the inverter: those of the battery, and those of the panels."""
@@ -121,6 +127,11 @@ class Registers:
     def _each(self, points: list[Point]) -> Iterator[float]:
         for model, name in points:
             yield from self.models.read(model, name).values()
+
+
+def _first_reading(values: list[float]) -> float:
+    """A model that a device lists and does not use holds zeros, so any other number comes before those."""
+    return min(values, key=lambda value: (math.isnan(value), value == 0))
 
 
 def _labelled_input(label: str, watts: float) -> tuple[int, float]:
