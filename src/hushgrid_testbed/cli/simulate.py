@@ -14,6 +14,7 @@ from multiprocessing import get_context
 from hushgrid_testbed.simulator.campaign import play
 from hushgrid_testbed.simulator.cluster import Cluster
 from hushgrid_testbed.simulator.planted import BUGS
+from hushgrid_testbed.simulator.restores import play_restores
 
 _Story = Callable[[int], tuple[Cluster, list[str], list[str]]]
 
@@ -32,6 +33,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--ratings", action="store_true", help="rate the agents, so that passes are inspected"
     )
+    parser.add_argument(
+        "--restores",
+        choices=("ledger", "log"),
+        help="instead, stories of restores and copied stores; with `log`, the auditor's is harmed too",
+    )
     parser.add_argument("--plant", choices=BUGS, help="plant this bug, to see it caught")
 
 
@@ -42,9 +48,11 @@ def main(arguments: argparse.Namespace) -> int:
 
 
 def _simulate(arguments: argparse.Namespace) -> int:
-    story = partial(
+    story: _Story = partial(
         play, homes=arguments.homes, cells=arguments.cells, grid=arguments.grid, ratings=arguments.ratings
     )
+    if arguments.restores:
+        story = partial(play_restores, harms_the_log=arguments.restores == "log")
     if arguments.seeds == 1:
         return _tell(story, arguments.seed)
     seeds, failed, tally = range(arguments.seed, arguments.seed + arguments.seeds), 0, Counter[str]()

@@ -74,6 +74,8 @@ class Setup:
 class Cluster:
     def __init__(self, setup: Setup, seed: int) -> None:
         self.setup, self.network, self.ledger = setup, Network(seed), SharedLedger()
+        self.other_stores: dict[Peer, SharedLedger] = {}
+        """By coordinator, for those that start on another store than `ledger`."""
         self.bids_of = lru_cache(maxsize=4)(setup.bids_of)
         self.hosts = [Peer("host", number) for number in np.flatnonzero(setup.fleet.host_sizes).tolist()]
         self.coordinators = [Peer("coordinator", number) for number in range(setup.coordinators)]
@@ -117,6 +119,10 @@ class Cluster:
             if power_loss and peer in self.disks:
                 self.disks[peer].become(self.disks[peer].synced)
             self.network.after(down_s, partial(self._start, peer))
+
+    def lose_notes(self) -> None:
+        """The auditors' machines have booted, also those that are down."""
+        self._notes_of.clear()
 
     def setpoints(self, interval: int) -> list[Setpoints]:
         entries = (disk.read("setpoints", interval) for disk in self.disks.values())
@@ -166,8 +172,9 @@ class Cluster:
 
     def _coordinator(self, process: Process, world: World) -> Node:
         setup, number, moment = self.setup, process.peer.number, partial(self._moment, process)
+        store = self.other_stores.get(process.peer, self.ledger)
         ledger = VirtualLedger(
-            self.ledger, process.true_now, partial(self.network.is_cut, process.peer, LEDGER), moment
+            store, process.true_now, partial(self.network.is_cut, process.peer, LEDGER), moment
         )
         grid = GridConfig.of(setup.grid.terms if setup.grid else None)
         membership = FixedMembership(
