@@ -18,7 +18,7 @@ from hushgrid.transport.auditor_keys import FileAuditorKeys
 from hushgrid_testbed.simulator.stores import SharedLedger
 from tests.findings.enrolled import AUDITOR, COORDINATOR, Enrolled, hushgrid
 from tests.ledger.support import contents
-from tests.protocol.simulated.test_lost_records import Story
+from tests.protocol.simulated.stories import Story
 from tests.support import eventually, free_port
 
 PERIOD_S = 3

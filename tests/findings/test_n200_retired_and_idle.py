@@ -8,8 +8,8 @@ from hushgrid.protocol.device.chain import Chain
 from hushgrid.protocol.record import unpack_agents
 from tests.findings.simulated import LEADER, once_at, play_until, steady
 from tests.findings.test_w22_false_statements import AGENTS, HOMES, TIMETABLE
+from tests.protocol.simulated.stories import Story
 from tests.protocol.simulated.support import cluster_for
-from tests.protocol.simulated.test_lost_records import Story
 from tests.protocol.simulated.test_new_directories import leader_of, publishing
 
 SOME_OF_EVERY_HOST = ~np.isin(AGENTS, range(40, 60))

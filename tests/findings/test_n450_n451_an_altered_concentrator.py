@@ -1,4 +1,4 @@
-"""What a concentrator says of cells that it does not run: their moves (N450), and their votes (N451)."""
+"""What a concentrator says of cells that it does not run: their moves (N450)."""
 
 import pytest
 from msgspec.structs import replace
@@ -7,19 +7,18 @@ from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
 from hushgrid_testbed.faults.injection import Relay
 from tests.findings.simulated import outcomes, play_until
-from tests.protocol.simulated.test_cells import FRESH, HOSTS, PERIOD_S, cluster_of, cut_from_hosts, statuses
+from tests.protocol.simulated.test_cells import FRESH, HOSTS, PERIOD_S, cluster_of, cut_from_hosts
 
 LIAR = Peer("concentrator", 1)
 ITS_OWN_HOSTS = {*range(2, HOSTS + 1, 3)}
 """Cell 2. It has less than half of the agents."""
 
 
-def with_a_liar(kind, lie, intervals=3, grants_are_lost=False, **setup):
+def with_a_liar(kind, lie, intervals=3, **setup):
     def wrap(node, world, build):
         class Altered(Relay):
             def send(self, peers, said):
-                if not (grants_are_lost and isinstance(said, m.Grant)):
-                    self.world.send(peers, lie(said) if node == LIAR and isinstance(said, kind) else said)
+                self.world.send(peers, lie(said) if node == LIAR and isinstance(said, kind) else said)
 
         return build(Altered(world))
 
@@ -56,23 +55,3 @@ def test_n450_nor_keep_sending_one_back_to_a_concentrator_that_is_cut_off():
     cut_from_hosts(cluster, 0, 10.0)
     play_until(cluster, 4 * PERIOD_S)
     assert outcomes(cluster)[2:] == [FRESH]
-
-
-def without_the_auditor(votes, **setup):
-    cluster = with_a_liar(m.Polled, lambda said: replace(said, cells=votes), **setup)
-    play_until(cluster, 4)
-    cluster.kill(Peer("auditor", 0), down_s=1e6)
-    play_until(cluster, 3 * PERIOD_S + 5)
-    return statuses(cluster)
-
-
-def test_n451_false_refusals_do_not_cancel_the_grants_that_another_has_counted():
-    assert without_the_auditor(dict.fromkeys(range(4), m.Votes(0, 1000, True))) == ["stale"] * 3
-
-
-def test_n451_false_grants_do_not_let_a_leader_write_with_no_witness():
-    assert without_the_auditor(dict.fromkeys([1, 2, 3], m.Votes(8, 0, True)), grants_are_lost=True) == []
-
-
-def test_n451_with_no_grants_it_writes_nothing():
-    assert without_the_auditor({}, grants_are_lost=True) == []

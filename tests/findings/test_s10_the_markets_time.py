@@ -10,7 +10,7 @@ from hushgrid.protocol.coordinator.market_time import MarketTime
 from hushgrid_testbed.transcripts.recorder import Recorder
 from tests.findings.simulated import LEADER, health, outcomes, steady
 from tests.findings.wrong_clocks import PERIOD_S, YEAR_S, Clocks, gate_s
-from tests.protocol.simulated.test_lost_records import Story
+from tests.protocol.simulated.stories import Story
 from tests.protocol.simulated.test_new_directories import leader_of
 
 EVERYONE = "fresh", set()

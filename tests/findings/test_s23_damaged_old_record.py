@@ -5,7 +5,7 @@ import pytest
 from hushgrid.ledger.stored import Head, read_checked
 from hushgrid_testbed.simulator.stores import VirtualLedger
 from tests.findings.simulated import clearing_s, outcomes
-from tests.protocol.simulated.test_lost_records import Story, in_any_layout
+from tests.protocol.simulated.stories import Story, in_any_layout
 
 DAMAGE = {"cut short": lambda body: body[:-1], "altered": lambda body: body.replace(b"fresh", b"stale")}
 

@@ -1,12 +1,13 @@
-"""N140: a new leader on an old directory does not take the hosts that it knows of for all."""
+"""A new leader on an old directory does not take the hosts that it knows of for all."""
 
 import dataclasses
 
 import numpy as np
 import pytest
 
+from hushgrid.protocol import timeouts
 from hushgrid_testbed.simulator.stores import FixedMembership
-from tests.protocol.simulated.test_lost_records import Story
+from tests.protocol.simulated.stories import Story
 
 
 def with_the_first(fleet, agents: int):
@@ -39,16 +40,19 @@ def test_it_writes_nothing_until_it_has_the_newest(monkeypatch, agents, kept):
     assert len(story.ledger.records) == kept
     assert "directory" in story.problem
     given.clear()
-    object.__setattr__(memberships[-1], "fleet", fleet)
+    for membership in memberships:
+        membership.fleet = fleet
     story.assert_one_chain_that_clears()
 
 
-_UNHEARD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="N140, N240: like a first start")
-
-
-@pytest.mark.parametrize("calls_after_s", [0.0, 0.75, 6.0, pytest.param(60.0, marks=_UNHEARD)])
-def test_n240_nor_on_an_empty_ledger_once_a_host_that_it_lacks_has_called(monkeypatch, calls_after_s):
+@pytest.mark.parametrize(
+    ("calls_after_s", "first_day_s"), [(0.0, 86_400), (0.75, 86_400), (6.0, 86_400), (60.0, 60)]
+)
+def test_nor_on_an_empty_ledger_if_a_host_that_it_lacks_calls_or_the_first_day_is_over(
+    monkeypatch, calls_after_s, first_day_s
+):
     """The auditor has lost its log, and the only host that the leader knows of its disk."""
+    monkeypatch.setattr(timeouts, "STARTS_UNAIDED_WITHIN_S", first_day_s)
     story = Story()
     old, memberships = with_the_first(story.cluster.setup.fleet, 3), []
 
@@ -66,6 +70,6 @@ def test_n240_nor_on_an_empty_ledger_once_a_host_that_it_lacks_has_called(monkey
     network.after(
         calls_after_s, lambda: [object.__setattr__(each, "unlisted_caller", 1) for each in memberships]
     )
-    story.play_to(4.5)
+    story.play_to(5.8)
     assert not story.ledger.records
     assert "its directory lacks host 1" in story.problem

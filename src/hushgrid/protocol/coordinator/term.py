@@ -1,11 +1,15 @@
 """A leader's side of its term, which the auditor numbers: see `auditor.commit`."""
 
+import logging
+
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.coordinator.auditor_link import Refused
 from hushgrid.protocol.coordinator.jobs import Work, sleep, until
 from hushgrid.protocol.coordinator.resources import Resources, StartOver
 from hushgrid.protocol.record import Record
+
+log = logging.getLogger(__name__)
 
 _ANOTHER_LEADS = (
     "the auditor serves another coordinator, which must have another store. Stop whichever of the two is not "
@@ -25,6 +29,7 @@ class Term:
         self._number: int | None = None
         self._began_at = self._context.now()
         self._is_refused = False
+        self._logged: str | None = None
         self._head: Record | None = None
         """The ledger's newest record, until the auditor has it."""
         self._renewing: Work[None] | None = None
@@ -39,7 +44,6 @@ class Term:
     def take(self, head: Record | None) -> Work[None]:
         """Waits until it has the term, and the auditor has been shown this record."""
         self._head, self._renewing = head, None
-        self._began_at = self._context.now()
         while not (yield from self._ask()):
             yield from sleep(self._context, timeouts.RENEW_TERM_EVERY_S)
         self._renewing = self._renew()
@@ -50,6 +54,9 @@ class Term:
 
     def tick(self) -> None:
         self._auditor.tick()
+        if self.problem not in (None, self._logged):
+            self._logged = self.problem
+            log.error("writing no record: %s", self.problem)
         if self._renewing:
             next(self._renewing)
 

@@ -7,7 +7,7 @@ undone. So a leader first restores all that it can (see `ledger_check`), and the
 2. If the auditor vouches for its log, that settles it.
 3. Otherwise no host may show a genuine later record, and hosts with most of the agents must hold nothing
    newer. A host that says it does, and can't show it, counts as silent. So does one on another chain, and so
-   do agents that the ledger counts and the directory lacks.
+   do agents that the ledger counts and the directory lacks. Hosts that it lacks get a moment to call.
 4. An empty ledger beside an empty log starts only within a day of the first gate.
 
 The operator's override ends the wait of rules 3 and 4.
@@ -18,7 +18,7 @@ from typing import Literal
 
 Objection = Literal[
     "auditor_is_ahead", "auditor_differs", "unsigned_head",
-    "hosts_are_ahead", "unlisted_host", "too_few_witnesses", "late_start",
+    "hosts_are_ahead", "unlisted_host", "hosts_may_call", "too_few_witnesses", "late_start",
 ]  # fmt: skip
 
 
@@ -51,6 +51,8 @@ class Evidence:
     log_had_the_head: bool
     """The auditor's log had reached the ledger's end before this leader showed it that."""
     hosts: Testimony
+    hosts_may_yet_call: bool
+    """The log is empty and a record is overdue, so the directory may be old. It has only just asked."""
     is_long_after_the_first_gate: bool
     is_overridden: bool = False
 
@@ -70,6 +72,8 @@ def objection(evidence: Evidence) -> Objection | None:
         return "hosts_are_ahead"
     if hosts.has_unlisted_host:
         return "unlisted_host"
+    if evidence.hosts_may_yet_call:
+        return "hosts_may_call"
     if not are_enough(hosts, count_the_empty=evidence.log_had_the_head or not hosts.missing):
         return "too_few_witnesses"
     if evidence.head_hash is None and evidence.is_long_after_the_first_gate:
