@@ -222,6 +222,18 @@ def test_only_an_order_that_is_given_during_the_wait_and_names_the_interval_ends
     assert story.problem is None
 
 
+def test_an_order_gives_up_nothing_that_the_few_hosts_in_reach_can_give_back():
+    story = Story()
+    story.play_to(3.5)
+    story.stop(story.hosts[2:], until=5.5)
+    story.put_back(2, auditor_too=True)
+    story.play_to(4.2)
+    story.override(2, "meant")
+    story.play_to(4.5)
+    assert story.ledger.records == story.ledger.confirmed[:4]
+    story.assert_one_chain_that_clears()
+
+
 def test_an_order_also_gives_up_records_that_hosts_hold_beyond_a_gap():
     story = Story()
     story.play_to(3.5)
