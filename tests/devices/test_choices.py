@@ -189,7 +189,8 @@ def test_costs_add_the_fee_to_imports_only_and_start_afresh_each_day_and_month(t
 @pytest.mark.parametrize(
     ("tables", "envelope_kw", "fuse_kw", "base_kw", "must_kw"),
     [
-        ({"car": {"phases": 3}}, 2.5, math.inf, 1, {"car": 2.5}),  # its least current is 4.14 kW
+        ({"car": {"phases": 3}}, 2.5, math.inf, 1, {"car": 0}),  # its least current is 4.14 kW
+        ({"car": {"phases": 3}}, 4.5, math.inf, 1, {"car": 4.5}),
         ({"car": {}, "van": {"kind": "car"}}, math.inf, 11, 1, {"car": 6.6, "van": 0}),
         ({"car": {}, "van": {"kind": "car"}}, 9, math.inf, 1, {"car": 7.36, "van": 1.64}),
         ({"car": {}}, math.inf, 11, 8, {"car": 3}),

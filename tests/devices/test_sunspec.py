@@ -1,6 +1,7 @@
 """The SunSpec adapter, against simulated devices that share no code with it."""
 
 import contextlib
+import math
 import socket
 import subprocess
 import sys
@@ -131,11 +132,11 @@ def test_solar_is_limited_only_when_it_is_curtailed_and_remembers_its_sun(series
             device.port.command = command(setpoint_kw)
             reads(device, "power_kw", setpoint_kw)
             reads(device, "available_kw", 4)
-        device.port.command = command(-4)
+        device.port.spare_kw, device.port.command = math.inf, command(-4)
         reads(device, "power_kw", -4)
         inverter.sun_kw = 5.5
         reads(device, "available_kw", 5.5)
-        device.port.command = command(-3)
+        device.port.spare_kw, device.port.command = 0.0, command(-3)
         reads(device, "power_kw", -3)
         inverter.sun_kw = 1
         reads(device, "available_kw", 1)
@@ -342,7 +343,7 @@ def test_an_inverter_that_follows_the_sun_is_not_written_to():
         reads(device, "available_kw", 4)
         writes = inverter.writes
         for _ in range(3):
-            device.port.command = command(-4.0)
+            device.port.spare_kw, device.port.command = math.inf, command(-4.0)
             after_more_readings(device)
         assert inverter.writes == writes
 
@@ -370,3 +371,15 @@ def test_a_device_that_does_not_keep_what_is_written_is_tried_ever_more_seldom(m
         for now_s in range(0, 86_400, 300):  # noqa: B007
             assert "does not keep the timeout" in steering.follow(registers, sunspec_steering.HANDED_BACK)
         assert 24 <= battery.writes < 40
+
+
+@each_series
+@pytest.mark.parametrize("sun_kw", [0, 5])
+def test_an_inverter_that_is_held_at_zero_offers_its_sun_until_it_sleeps(series, sun_kw):
+    with SimulatedInverter(sun_kw=5, series=series) as inverter, connected(inverter.port) as device:
+        reads(device, "available_kw", 5)
+        device.port.command = command(0.0)
+        reads(device, "power_kw", 0)
+        inverter.sun_kw = sun_kw
+        after_more_readings(device)
+        assert (device.port.latest("available_kw"), inverter.setpoint_kw) == (sun_kw, 0)

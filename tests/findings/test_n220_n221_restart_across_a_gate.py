@@ -5,15 +5,14 @@ from dataclasses import replace
 
 import pytest
 
-from hushgrid.devices.adapters import adapters, sun, sunspec
-from hushgrid.devices.household import Household
+from hushgrid.devices.adapters import adapters
 from hushgrid.market.outlook import FIRST_OUTLOOK
 from hushgrid.market.terms import NO_TERMS
 from hushgrid.market.timetable import Timetable
-from hushgrid.services.host.frozen import Frozen
-from tests.devices.test_sunspec import connected, hurry, reads  # noqa: F401
-from tests.findings.test_n130_to_n133_taking_up_a_setpoint import AGENT, SOLAR, Agent, SlowInverter, fresh
-from tests.support import eventually
+from hushgrid_testbed.sunspec import SimulatedInverter
+from tests.devices.homes import AGENT, Agent, fresh
+from tests.devices.test_sunspec import hurry  # noqa: F401
+from tests.findings.test_n130_to_n133_taking_up_a_setpoint import SOLAR
 
 GENERATOR = "[devices.generator]\nmax_kw = 800\nramp_kw_per_min = 100\ncost = { a = 1.0, b = 20.0 }\n"
 
@@ -23,34 +22,6 @@ def restarted(folder, devices, gates_later):
     first_gate_at = agent.home._timetable.first_gate_at - 300 * gates_later
     agent.home._timetable = Timetable(first_gate_at=first_gate_at, period_s=300)
     return agent
-
-
-def test_an_inverter_that_has_yet_to_rise_is_bid_as_before_and_stays_curtailed(monkeypatch):
-    monkeypatch.setattr(sun, "_RISES_WITHIN_S", 3600, raising=False)
-    inverter = SlowInverter(sun_kw=5)
-    inverter.is_slow = True
-    with inverter, connected(inverter.port) as device:
-        device.port.offered_before_kw = 5
-        reads(device, "available_kw", 5)
-        reads(device, "power_kw", 0)
-        household = Household({"solar": device.port}, 300)
-        assert household.bids(0, AGENT).p_min_kw.sum() == -5
-        household.act(fresh(solar=0))
-        eventually(lambda: inverter.setpoint_kw == 0)
-
-
-def test_so_does_one_that_takes_longer_to_rise_than_is_allowed(monkeypatch):
-    monkeypatch.setattr(sun, "_RISES_WITHIN_S", 0)
-    inverter = SlowInverter(sun_kw=5)
-    inverter.is_slow = True
-    with inverter, connected(inverter.port) as device:
-        device.port.offered_before_kw = 5
-        reads(device, "power_kw", 0)
-        eventually(lambda: device.port.latest("available_kw") is not None)
-        household = Household({"solar": device.port}, 300)
-        household.bids(0, AGENT)
-        household.act(replace(fresh(solar=0), price=-200.0))
-        eventually(lambda: inverter.setpoint_kw == 0)
 
 
 @pytest.mark.parametrize(("price", "fee"), [(80.0, 0.0), (0.0, 0.0)])
@@ -75,7 +46,7 @@ def test_at_a_price_that_only_the_fee_makes_up_for_it_may_cover_the_house_and_no
 
 def test_a_bid_just_after_a_start_waits_for_the_inverters_first_reading(tmp_path, monkeypatch):
     monkeypatch.setattr(adapters, "_FIRST_READING_S", 120, raising=False)
-    with SlowInverter(sun_kw=5) as inverter:
+    with SimulatedInverter(sun_kw=5) as inverter:
         agent = Agent(tmp_path, f'{SOLAR}sunspec = {{ host = "127.0.0.1", port = {inverter.port} }}\n')
         agent.home.adapters._bridge = None
         agent.home.adapters._tick = bytes
@@ -84,29 +55,6 @@ def test_a_bid_just_after_a_start_waits_for_the_inverters_first_reading(tmp_path
             assert agent.home.bids(0, AGENT).p_min_kw.sum() == -5
         finally:
             agent.home.close()
-
-
-@pytest.mark.parametrize("says_that_it_sleeps", [False, True])
-def test_one_that_never_rises_is_believed_after_a_while(says_that_it_sleeps, monkeypatch):
-    monkeypatch.setattr(sun, "_RISES_WITHIN_S", 3600, raising=False)
-    if not says_that_it_sleeps:
-        monkeypatch.setattr(sunspec.Registers, "is_asleep", lambda _: False)
-    with SlowInverter(sun_kw=0) as inverter, connected(inverter.port) as device:
-        device.port.offered_before_kw = 5
-        reads(device, "available_kw", 5)
-        monkeypatch.setattr(sun, "_RISES_WITHIN_S", 0)
-        reads(device, "available_kw", 0)
-
-
-@pytest.mark.parametrize(("gates_later", "offered_kw"), [(0, 5), (1, 5), (2, 0)])
-def test_only_a_recent_offer_is_recalled(tmp_path, gates_later, offered_kw):
-    before = Agent(tmp_path, SOLAR)
-    before.report("solar", power_kw=-5, available_kw=5)
-    before.journal.prepare()
-    before.journal.save("bids", 0, Frozen.of(0, before.home.bids(0, AGENT), 1, None, 0).to_bytes())
-    after = restarted(tmp_path, SOLAR, gates_later)
-    after.home.recall_offers()
-    assert after.ports["solar"].offered_before_kw == offered_kw
 
 
 @pytest.mark.parametrize(("switched_off", "command"), [((0,), (0, True)), ((1,), None)])

@@ -12,9 +12,10 @@ import pytest
 
 from hushgrid.protocol.device.jobs import Hold
 from hushgrid.services.host.store import Store
+from tests.devices.homes import AGENT, fresh
 from tests.findings.one_street import GENERATOR, HOME, UNIT, Street, gate_s
 from tests.findings.simulated import LEADER
-from tests.findings.test_n130_to_n133_taking_up_a_setpoint import AGENT, ENVELOPE, SOLAR, fresh
+from tests.findings.test_n130_to_n133_taking_up_a_setpoint import ENVELOPE, SOLAR
 from tests.findings.test_n170_n171_a_hold_goes_on import AS_AT_FIRST, CUT
 from tests.findings.test_n220_n221_restart_across_a_gate import restarted
 from tests.findings.test_w16_old_and_lost_disks import restart_with

@@ -6,7 +6,8 @@ import pytest
 
 from hushgrid.devices.adapters.settings import parse_device
 from hushgrid.devices.household import Household
-from tests.findings.test_n130_to_n133_taking_up_a_setpoint import AGENT, PLUGGED_IN, fresh
+from tests.devices.homes import AGENT, fresh
+from tests.findings.test_n130_to_n133_taking_up_a_setpoint import PLUGGED_IN
 
 TABLES = {"base": {}, "solar": {"peak_kw": 6}, "car": {}, "battery": {"capacity_kwh": 10, "max_kw": 5}}
 SCHEDULED_KW = {"base": 0.5, "solar": -5.0, "car": 0.0, "battery": -5.0}
@@ -52,7 +53,7 @@ def test_a_late_record_is_followed_as_if_it_had_been_on_time():
     assert home.ports["car"].command.setpoint_kw > 0
     assert home.follow() == {name: (power_kw, False) for name, power_kw in SCHEDULED_KW.items()}
     status = home.household.status()
-    assert status.stale_for == 0 and home.ports["solar"].offered_kw == 5
+    assert status.stale_for == 0 and sum(segment[1] for segment in status.devices["solar"].bid) == -5
     assert {name: device.bid for name, device in status.devices.items()} == at_the_gate
 
 

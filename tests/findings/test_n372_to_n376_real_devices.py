@@ -17,10 +17,10 @@ from hushgrid.devices.adapters.time_share import TimeShare
 from hushgrid.market.terms import NO_TERMS
 from hushgrid_testbed.sunspec import SimulatedInverter
 from tests.devices.chargers import Garage
+from tests.devices.homes import AGENT, Agent, fresh
 from tests.devices.test_adapters import command
 from tests.devices.test_sg_ready import pump
 from tests.devices.test_sunspec import connected, hurry, reads  # noqa: F401
-from tests.findings.test_n130_to_n133_taking_up_a_setpoint import AGENT, Agent, fresh
 from tests.support import eventually
 
 

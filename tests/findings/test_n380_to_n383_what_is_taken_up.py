@@ -9,9 +9,10 @@ from hushgrid.protocol.device.jobs import Hold
 from hushgrid.services.host.file_gateway import FileGateway
 from hushgrid.services.host.frozen import Frozen
 from hushgrid.services.host.store import Store
+from tests.devices.homes import AGENT, Agent, fresh
 from tests.findings.one_street import GENERATOR, UNIT, Street
 from tests.findings.simulated import LEADER
-from tests.findings.test_n130_to_n133_taking_up_a_setpoint import AGENT, SOLAR, Agent, fresh
+from tests.findings.test_n130_to_n133_taking_up_a_setpoint import SOLAR
 from tests.findings.test_n220_n221_restart_across_a_gate import restarted
 from tests.findings.test_n290_n291_a_restart_while_no_records_come import store_of
 from tests.findings.test_n350_to_n352_other_peoples_data import AGENTS, ORDERS, file_of

@@ -1,23 +1,18 @@
-"""A car unplugged at a limit of zero (N420), a clock over a day slow (N421), sunset (N422), a hang (N423)."""
+"""A car unplugged at a limit of zero (N420), a clock over a day slow (N421), a hang (N423)."""
 
 import datetime
-import math
 import threading
 from unittest import mock
 
 import pytest
 
 from hushgrid.devices.adapters.settings import parse_device
-from hushgrid.devices.adapters.sun import Sun
 from hushgrid.devices.household import Household
 from hushgrid.devices.models.battery import Battery
 from hushgrid.market.outlook import FIRST_OUTLOOK
 from hushgrid.market.terms import NO_TERMS
-from hushgrid_testbed.sunspec import SimulatedInverter
 from tests.devices.chargers import Garage
-from tests.devices.test_adapters import command
-from tests.devices.test_sunspec import after_more_readings, connected, hurry, reads  # noqa: F401
-from tests.findings.test_n130_to_n133_taking_up_a_setpoint import AGENT, fresh
+from tests.devices.homes import AGENT, fresh
 from tests.support import eventually
 
 
@@ -52,27 +47,6 @@ def test_n421_a_charge_by_a_clock_that_is_over_a_day_slow_is_reported(garage):
 
 def test_n421_an_old_message_from_its_queue_does_not_free_a_car_that_waits(garage):
     assert fault_after(garage, "SuspendedEVSE", hours_ago=25) is None
-
-
-@pytest.mark.parametrize("series", [700, 100])
-@pytest.mark.parametrize("sun_kw", [0, 5])
-def test_n422_an_inverter_that_is_held_at_zero_offers_its_sun_until_it_sleeps(series, sun_kw):
-    with SimulatedInverter(sun_kw=5, series=series) as inverter, connected(inverter.port) as device:
-        reads(device, "available_kw", 5)
-        device.port.offered_kw, device.port.command = 5, command(0.0)
-        reads(device, "power_kw", 0)
-        inverter.sun_kw = sun_kw
-        after_more_readings(device)
-        assert device.port.latest("available_kw") == sun_kw
-        assert inverter.setpoint_kw == 0
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N422: at zero, no reading shows the sun")
-def test_n422_an_inverter_that_was_held_at_zero_through_sunset_offers_nothing():
-    device = parse_device("solar", {"peak_kw": 6}, "test")
-    sun = Sun(device.port)
-    sun.available_kw(-5.0, -math.inf, is_asleep=False)  # it gives no state
-    assert sun.available_kw(0.0, sun.limit_kw(command(0.0)), is_asleep=False) == 0
 
 
 class Hangs(Battery):

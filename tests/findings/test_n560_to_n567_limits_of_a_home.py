@@ -7,67 +7,22 @@ from dataclasses import replace
 from unittest import mock
 
 import msgspec
-import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
 from hushgrid.devices.adapters.port import Command
-from hushgrid.devices.adapters.settings import parse_device
-from hushgrid.devices.adapters.sun import Sun
-from hushgrid.devices.household import Household
 from hushgrid.market.outlook import FIRST_OUTLOOK
-from hushgrid.market.rewriting import under_terms
 from hushgrid.market.terms import NO_TERMS
 from hushgrid.market.timetable import Timetable
 from hushgrid.services.host.bid_table import read_table
 from hushgrid.system.errors import BadInput
 from tests.console.support import Site
 from tests.devices.chargers import Garage
-from tests.findings.test_n130_to_n133_taking_up_a_setpoint import AGENT, Agent, fresh
+from tests.devices.homes import AGENT, Agent, Home, base, battery, car, envelope, fresh, solar
 
-LIMITS = -1000, 17_500
 AFTER_A_SPIKE = FIRST_OUTLOOK._replace(spread=15_000.0)
 UNPLUGGED = "EV side disconnected"
-
-
-def base(power_kw):
-    return {"kind": "base"}, {"power_kw": power_kw}
-
-
-def solar(sun_kw, **more):
-    return {"kind": "solar", "peak_kw": 15, **more}, {"power_kw": -sun_kw, "available_kw": sun_kw}
-
-
-def battery(soc_percent):
-    return {"kind": "battery", "capacity_kwh": 13, "max_kw": 5}, {"power_kw": 0, "soc_percent": soc_percent}
-
-
-def car(needed_kwh=20, **more):
-    table = {"kind": "car", "max_amps": 16, "phases": 3, **more}
-    return table, {"power_kw": 0, "needed_kwh": needed_kwh, "leaves_in_h": 10}
-
-
-class Home:
-    def __init__(self, fuse_kw=math.inf, limits=LIMITS, outlook=FIRST_OUTLOOK, terms=NO_TERMS, **devices):
-        self.devices = {name: parse_device(name, table, "test") for name, (table, _) in devices.items()}
-        ports = {name: device.port for name, device in self.devices.items()}
-        for name, (_, readings) in devices.items():
-            for reading, value in readings.items():
-                ports[name].report(reading, value)
-        self.household = Household(ports, 300, main_fuse_kw=fuse_kw, limits=limits)
-        self.household.take_outlook(outlook, terms)
-        self._limits, self._terms = limits, terms
-
-    def power_kw(self, price, device=None):
-        """At a gate, as the market sees it."""
-        bids = under_terms(self.household.bids(0, AGENT), self._terms, AGENT[:0], self._limits)
-        row_kw = bids.power_kw(price, self._limits)
-        return (row_kw[bids.device == bids.names.index(device)] if device else row_kw).sum()
-
-
-def envelope(limit_kw):
-    return NO_TERMS.with_envelopes(np.full(1, limit_kw), np.full(1, limit_kw))
 
 
 @pytest.mark.parametrize("device", [solar(10), battery(95)], ids=["solar", "battery"])
@@ -97,8 +52,7 @@ def test_n561_a_solar_plant_that_is_out_stays_at_zero_when_the_sun_comes():
     home = Home(solar=solar(0))
     home.power_kw(80)
     home.household.act(replace(fresh(solar=0), switched_off=(0,)))
-    device = home.devices["solar"]
-    assert Sun(device.port).limit_kw(device.port.command) == 0
+    assert home.devices["solar"].port.most_given_kw == 0
 
 
 def limit_amps(garage):
@@ -174,7 +128,6 @@ def test_n600_also_for_the_last_of_its_charge_if_a_battery_may_fill_the_fuse(bas
     assert home.power_kw(-500, "car") == pytest.approx(car_kw)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N563: these are kept only on average")
 @pytest.mark.parametrize("limit", ["an envelope", "the fuse, with charge now"])
 def test_n563_no_car_is_run_past_a_limit_for_part_of_the_interval(limit):
     if limit == "an envelope":
@@ -255,11 +208,3 @@ def test_n567_nor_for_one_whose_gate_closes_while_the_post_is_stored(tmp_path):
         post = {"first_interval": 3, "step_s": 300, "prices": [900]}
         filed = site.client(board, "meter").post("/api/prices", json=post)
     assert filed.status_code == 400
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N422: with no room, it never sees its sun")
-def test_n422_an_inverter_sees_the_sun_rise_though_a_battery_fills_the_envelope():
-    home = Home(terms=envelope(5.0), solar=solar(0), battery=battery(90))
-    home.household.act(replace(fresh(solar=0, battery=home.power_kw(400, "battery")), price=400.0))
-    port = home.devices["solar"].port
-    assert Sun(port).limit_kw(port.command) < 0

@@ -1,9 +1,6 @@
-"""One agent's real devices, as the equipment of a host.
+"""One agent's real devices, as the equipment of a host: when they bid, and for how long a setpoint holds.
 
-Rules:
-- A device with a problem is bid as fixed load, left to its own default, and reported. It spoils no other bid.
-  That load goes under another name, so that no journal can hand our guess back as the device's setpoint.
-- So is every device while its owner has paused the home. The home still takes part, so nobody can tell.
+`bidding` makes the bid, and `guard` cuts each setpoint to the limits. The rules here are:
 - Unless its meter, or with none some device, has reported its power within the hour, the home takes no part.
   Its bid would be known to anyone, and yet would count as one of the homes that hide each other in a total.
 - A home that takes no part, for that reason or another, runs on its own defaults from the next record.
@@ -11,10 +8,9 @@ Rules:
   when a gate fails to come, the held setpoint is cut to the device's present limits and renewed.
 - A fresh setpoint turns stale when its period ends. If the next gate has closed on time, it first runs on
   into its grace for a moment, since its successor is probably about to come.
-- Bids and held setpoints alike are clipped to the main fuse and to the home's envelope. Only a duty passes
-  those, and no price makes one: what a device may do without, it gives up by the market's floor or cap.
-- After two shortages running, or two surpluses, generators narrow the limits that they hold within, and never
-  their offers: see `generator`. Those count once the next record says the same, even with nothing to hold.
+- A command that is not the record's setpoint is marked stale, as when it is cut to keep the fuse.
+- While setpoints are only held, the owner's choices count at once, since the market has balanced nothing.
+- A generator's narrowed limits count once a record shows the same imbalance, even with nothing to hold.
 - A generator that the operator has taken out is commanded zero, whatever its limits and its readings.
 - After a restart, a setpoint is taken up under the terms of its interval. It is stale while it has to be cut.
 - A hold reads a second bid. A record that comes after it goes back to the first, or is taken up likewise.
@@ -27,26 +23,26 @@ import math
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
-from dataclasses import dataclass, field, replace
+from dataclasses import replace
 from functools import partial
 
-import msgspec
 import numpy as np
 
 from hushgrid.devices.adapters.port import PAUSED_S, Command, DeviceProblem, Port, SetBack, uptime
-from hushgrid.devices.models.base_load import BaseLoad
+from hushgrid.devices.appliance import Appliance
+from hushgrid.devices.bidding import Bidder
+from hushgrid.devices.guard import Guard, Steering
+from hushgrid.devices.limits import SAME_KW, Room
 from hushgrid.devices.models.car import Car
-from hushgrid.devices.models.generator import Generator
-from hushgrid.devices.models.heat_pump import SwitchedHeatPump
-from hushgrid.devices.models.model import Outlook, Segment, fixed, limits_kw, to_bids
+from hushgrid.devices.models.model import Outlook, Segment, fixed, limits_kw, power_at, to_bids
 from hushgrid.devices.models.solar import Solar
 from hushgrid.devices.plans import plan_kw
-from hushgrid.devices.timed_model import TimedCalls
-from hushgrid.market.bids import NO_LIMITS, Bids
+from hushgrid.devices.reports import CUT, HouseholdStatus, late_cars, status_of
+from hushgrid.market.bids import Bids
 from hushgrid.market.outlook import FIRST_OUTLOOK, SignedOutlook
-from hushgrid.market.rewriting import ON_OR_OFF, clipped, held_within, is_base
+from hushgrid.market.rewriting import held_within
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.terms import NO_TERMS, HomeTerms
 from hushgrid.market.units import MAX_PRICE, Index, Limits
@@ -55,59 +51,14 @@ GRACE_S = 20.0
 _GATE_JITTER_S = 0.5
 _GATE_OVERDUE_S = 5.0
 _PROMPT_CLEARING_S = GRACE_S / 2
-_MAX_SEGMENTS = 64
 _MAX_BIDS_KEPT = 8
-_SAME_KW = 0.001
 _FUSE_SHARE_TO_PLAN_ON = 0.6
 """The rest is for the load that nobody steers."""
+_HURRIED = "hurried"
+"""Kept by a car's port while the setpoint that it holds came from "charge now"."""
 _NO_READINGS = "no device has reported its power lately, or the meter has not; it joins once that has"
 
 log = logging.getLogger(__name__)
-
-
-class DeviceStatus(msgspec.Struct, frozen=True):
-    bid: list[tuple[float, float, float, float]]
-    """Segments: p_max_kw, p_min_kw, price_lo, price_hi."""
-    setpoint_kw: float | None
-    """None while it runs on its own default."""
-    problem: str | None
-    paused: bool = False
-    """When it last bid."""
-
-
-class HouseholdStatus(msgspec.Struct, frozen=True):
-    interval: int | None
-    record_hash: str | None
-    price: float | None
-    stale_for: int
-    devices: dict[str, DeviceStatus]
-
-
-@dataclass
-class _Device:
-    port: Port
-    bid: list[Segment] = field(default_factory=list)
-    problem: str | None = None
-    held_kw: float | None = None
-    is_resumed: bool = False
-    """Its setpoint was taken up late, as after a restart, so `bid` is not the one that it came from."""
-    paused: bool = False
-    narrowed: list[Segment] | None = None
-    """The part of a generator's bid that it may hold within, while a shortage or a surplus lasts."""
-    must_reach_kw: float | None = None
-    """Of a generator whose limits are narrowed, or has left its power behind, in a shortage or a surplus."""
-    bidding: TimedCalls = field(default_factory=TimedCalls)
-    planning: TimedCalls = field(default_factory=TimedCalls)
-    """Apart, so that a late plan costs no bid."""
-
-    @property
-    def bid_or_guess(self) -> list[Segment]:
-        """After a restart it has no bid until it is taken up, but it counts towards its home's limits."""
-        return self.bid or [fixed(self.port.fixed_kw())]
-
-    @property
-    def is_unsteered(self) -> bool:
-        return self.paused or self.problem is not None
 
 
 class Household:
@@ -123,10 +74,16 @@ class Household:
         since_gate_s: Callable[[int], float] = lambda _: 0.0,
         hosts_time: Callable[[], float] | None = None,
         pays_fee: Callable[[Index], bool] = lambda _: True,
+        includes: Mapping[str, Sequence[str]] = {},
     ) -> None:
-        """`objection` says why the host will leave out those bids, if it will."""
+        """`objection` says why the host will leave out those bids, if it will.
+
+        `includes` names the devices that each meter also measures, where the home's file says so.
+        """
         self._objection, self._pays_fee = objection, pays_fee
-        self._devices = {name: _Device(port) for name, port in ports.items()}
+        self._bidder = Bidder(ports, period_s, main_fuse_kw, limits, includes)
+        self._guard = Guard(self._bidder, period_s)
+        self._devices = self._bidder.devices
         self._period_s, self._wall = period_s, wall
         self._slept_s = 0.0
         self._now: Callable[[], float] = lambda: now() + self._slept_s
@@ -136,15 +93,13 @@ class Household:
         self._since_gate_s = since_gate_s
         """Of that interval, or a later one that is under way. A bid lasts from then, even a late one."""
         self._outlook, self._terms = FIRST_OUTLOOK, NO_TERMS
-        self._main_fuse_kw, self._limits = main_fuse_kw, limits
-        self._agent: Index = np.full(1, -1, np.int32)
         self._interval = 0
-        self._bid_room_kw = math.inf, math.inf
-        """Of the latest bid: see `_room_kw`."""
         self._bids_made: deque[tuple[float, list[list[Segment]]]] = deque(maxlen=_MAX_BIDS_KEPT)
         """For this interval: when each lapses, and every device's part."""
+        self._models = self._present_models()
+        """Of the latest bid. An owner's choice replaces one."""
         self._lock = threading.Lock()
-        self._bid_at = self._acted_at = -math.inf
+        self._bid_at = self._acted_at = self._judged_at = -math.inf
         self._latest: Setpoints | None = None
         self._imbalance_before_kw = 0.0
         """Of the interval before theirs."""
@@ -157,6 +112,10 @@ class Household:
         """Since they came."""
         self._resuming_kw: dict[str, float] | None = None
         """Between a restart and the next bid: the setpoints of the devices that have yet to be heard from."""
+        self._wanted_kw: dict[Appliance, float] = {}
+        """Each commanded device's power, before the guard."""
+        self._steerings: dict[Appliance, Steering] = {}
+        self._late: dict[Appliance, str] = {}
         self.bid_problem: str | None = None
         """Why the latest bid takes no part."""
         self.awaits_fresh = False
@@ -165,7 +124,7 @@ class Household:
     @property
     def has_a_problem(self) -> bool:
         """With any device, at the latest bid."""
-        return any(device.problem for device in self._devices.values())
+        return any(device.problem for device in self._devices)
 
     def take_terms(self, terms: HomeTerms) -> None:
         """For a household that takes no outlook, and so no fee. It still has its envelope."""
@@ -180,17 +139,18 @@ class Household:
             self._count_sleep(anew=True)
             if self._is_fresh() and self._bid_at <= self._acted_at:
                 self._fresh_until = self._now() + min(_PROMPT_CLEARING_S, self._period_s / 10)
-            has_readings = self._has_readings()
+            has_readings = self._bidder.has_readings()
             if interval != self._interval:
                 self._bids_made.clear()
             self._interval = interval
-            self._agent = agents[:1] if len(agents) else self._agent
+            if len(agents):
+                self._bidder.agent = agents[:1]
             self._rebid()
             self._bids_made.append((self._bid_at + self._period_s, self._present_bids()))
             self._command()
             bids = self._rows() if len(agents) else to_bids([])
-            if len(agents) and any(device.narrowed for device in self._devices.values()):
-                bids = replace(bids, physical_kw=self._rows(narrowed=True).physical_limits_kw)
+            if len(agents) and any(device.narrowed for device in self._devices):
+                bids = replace(bids, physical_kw=self._bidder.rows(narrowed=True).physical_limits_kw)
             problems = None if has_readings else _NO_READINGS, self._objection(bids)
             self.bid_problem = "; and ".join(filter(None, problems)) or None
             if has_readings:
@@ -202,57 +162,56 @@ class Household:
         """`left_s` of their interval, if known. After a late gate that is less than the bid is good for."""
         with self._lock:
             self._count_sleep(anew=True)
-            lacked_envelope = self._agent[0] < 0
+            lacked_envelope = self._bidder.agent[0] < 0
             self._learn_agent(setpoints)
             self.awaits_fresh |= bool(self.bid_problem) and setpoints.hash is not None
             given_kw = self._to_follow_kw(setpoints)
             if lacked_envelope or self._resuming_kw is not None or self._bid_left_s() < 0:
                 self._rebid()
             self._accept(setpoints, self._bid_left_s() if left_s is None else min(left_s, self._bid_left_s()))
-            for name, device in self._devices.items():
+            for device, model in zip(self._devices, self._models, strict=True):
                 device.is_resumed = False
                 otherwise_kw = device.must_reach_kw if self._lasting_imbalance_kw() else None
-                device.held_kw = given_kw.get(_label(name, device), otherwise_kw)
-                if device.is_unsteered:
-                    device.held_kw = None
+                device.held_kw = None if device.is_let_go else given_kw.get(device.bid_label, otherwise_kw)
+                if isinstance(model, Car) and (model.charge_now or _are_fresh(setpoints)):
+                    device.port.kept[_HURRIED] = float(model.charge_now)
             if _are_fresh(setpoints) and setpoints.interval == self._interval and self._cuts_a_setpoint():
                 self._go_back_to_their_bid()
             self._command()
 
-    def resume(self, setpoints: Setpoints, left_s: float, bids: Bids | None = None) -> None:
-        """After a restart: take up setpoints with so long to run, as each device's limits become known.
-
-        `bids` are those of their interval, if the journal has them.
-        """
+    def resume(self, setpoints: Setpoints, left_s: float) -> None:
+        """After a restart: take up setpoints with so long to run, as each device's limits become known."""
         with self._lock:
             self._interval = setpoints.interval
             self._learn_agent(setpoints)
             self._accept(setpoints, left_s)
             self._bid_at = self._now() + left_s - self._period_s
             self._resuming_kw = self._to_follow_kw(setpoints)
-            for name, device in self._devices.items():
+            for device in self._devices:
                 device.held_kw = None
-                device.port.offered_kw = _offered_kw(bids, _label(name, device))
             self._take_up(self._resuming_kw)
             self._command()
 
-    def recall_offers(self, bids: Bids) -> None:
-        """After a restart: the latest bids of the life before."""
-        with self._lock:
-            for name, device in self._devices.items():
-                device.port.offered_before_kw = _offered_kw(bids, _label(name, device))
-
     def tick(self) -> None:
-        """Call often, to stand in for a gate that does not come."""
+        """Call often, to keep the limits between gates, and to stand in for a gate that does not come."""
         with self._lock:
             self._count_sleep(anew=self._hosts_offset_s == math.inf)
+            for meter in self._bidder.meters.values():
+                meter.watch()
+            is_held = not self._is_fresh()
             if self._bid_left_s() < -_GATE_OVERDUE_S:
                 self._rebid()
                 self._command()
-            elif not self._is_fresh() and any(map(_is_commanded_afresh, self._devices.values())):
+            elif is_held and self._resuming_kw is None and self._models != self._present_models():
+                self._make_bids(is_new_interval=False)
+                self._command()
+            elif is_held and any(map(_is_commanded_afresh, self._devices)):
                 self._command()
             elif self._resuming_kw:
                 self._take_up(self._resuming_kw)
+            if self._guard.measure(self._wanted_kw, self._envelope(), self._now()) | self._probe_the_sun():
+                self._steer(renews=False)
+            self._warn_of_late_cars()
 
     def release(self) -> None:
         """Hand every device back to its own default, until the next setpoint."""
@@ -262,53 +221,45 @@ class Household:
 
     def status(self) -> HouseholdStatus:
         with self._lock:
-            devices = {name: _status_of(device) for name, device in self._devices.items()}
+            devices = {device.name: status_of(device, *self._notes(device)) for device in self._devices}
             if (latest := self._latest) is None:
                 return HouseholdStatus(None, None, None, 0, devices)
-            is_fresh = self._is_fresh() and not any(map(_is_commanded_stale, self._devices.values()))
+            is_fresh = self._is_fresh() and not any(map(self._was_cut_when_taken_up, self._devices))
             stale_for = int(latest.stale_for.max(initial=0 if is_fresh else 1))
             return HouseholdStatus(latest.interval, latest.hash, latest.price, stale_for, devices)
+
+    def net_kw(self) -> float:
+        """What the whole house draws now, by the readings that it has."""
+        with self._lock:
+            heard = [device for device in self._devices if device.port.latest("power_kw") is not None]
+            meters = self._bidder.meters
+            return sum(meters[each].rest_kw() if each.is_meter else each.port.fixed_kw() for each in heard)
 
     def plans(self) -> tuple[Outlook, dict[str, list[float]]]:
         """The outlook of the latest bid, and each device's power in the hours of its forecast."""
         with self._lock:
             outlook = self._outlook_over(self._period_s)
-        plans: dict[str, list[float]] = {name: [] for name in self._devices}
-        for name, device in self._devices.items():
+        plans: dict[str, list[float]] = {device.name: [] for device in self._devices}
+        for device in self._devices:
             with suppress(Exception):  # a missing reading, or anyone's model, costs only its own plan
                 if not device.port.paused:
                     model, reading = device.port.model, device.port.reading()
-                    plans[name] = device.planning.run(model, partial(plan_kw, model, reading, outlook))
+                    plans[device.name] = device.planning.run(model, partial(plan_kw, model, reading, outlook))
         return outlook, plans
 
     def _count_sleep(self, anew: bool) -> None:
         """The order of the readings is such that being held up between two never counts."""
         if (slept_s := self._hosts_time() - self._now() - self._hosts_offset_s) > PAUSED_S:
             self._slept_s += slept_s
-            for device in self._devices.values():
+            for device in self._devices:
                 device.port.slept_s = self._slept_s
         if anew:
             self._hosts_offset_s = -self._now() + self._hosts_time()
 
-    def _has_readings(self) -> bool:
-        """An idle battery or inverter reports a zero that anyone could guess, so a meter has to be heard.
-
-        So do panels at night. Of several meters `base` is the house's, and with none of that name any may be.
-        """
-        ports = [device.port for device in self._devices.values()]
-        meters = {name: each.port for name, each in self._devices.items() if _is_a_meter(each)}
-        if all(isinstance(port.model, Generator) for port in ports):  # it is public, and hides nobody
-            return any(port.has_reported_power for port in ports)
-        if "base" in meters:
-            return meters["base"].knows_power
-        if meters:
-            return all(port.knows_power for port in meters.values())
-        return any(port.knows_power for port in ports)
-
     def _learn_agent(self, setpoints: Setpoints) -> None:
         """Its envelope goes by its number."""
-        if self._agent[0] < 0 and len(setpoints.agent):  # it has not bid since a restart
-            self._agent = setpoints.agent[:1]
+        if self._bidder.agent[0] < 0 and len(setpoints.agent):  # it has not bid since a restart
+            self._bidder.agent = setpoints.agent[:1]
 
     def _to_follow_kw(self, setpoints: Setpoints) -> dict[str, float]:
         self.awaits_fresh &= not _are_fresh(setpoints)
@@ -321,27 +272,29 @@ class Household:
         self._period_ends_at, self._period_over_at = self._wall() + left_s, self._now() + left_s
         self._set_back = SetBack(self._now, self._wall)
         self._fresh_until = self._now() + left_s + _GATE_JITTER_S if _are_fresh(setpoints) else -math.inf
+        self._guard.ease()
 
     def _take_up(self, resuming_kw: dict[str, float]) -> None:
         """Limits are for the rest of the interval, since some of its energy has been spent."""
         awaited = len(resuming_kw)
-        self._bid_room_kw = self._room_kw()
+        self._bidder.room = self._bidder.present_room(self._envelope())
         outlook = self._outlook_over(max(1.0, self._bid_left_s()))._replace(room_kw=0.0)
-        for name, device in self._devices.items():
-            if (label := _label(name, device)) not in resuming_kw:
+        for device in self._devices:
+            if device.label not in resuming_kw:
                 continue
             with suppress(DeviceProblem):
-                device.bid = self._bid_of(device, outlook)
-                device.held_kw, device.problem = resuming_kw.pop(label), None
+                device.bid = self._bidder.bid_of(device, outlook)
+                device.held_kw, device.problem = resuming_kw.pop(device.label), None
                 self._mark_resumed(device)
         if len(resuming_kw) < awaited:
+            self._guard.ease()
             self._command()
 
-    def _mark_resumed(self, device: _Device) -> None:
-        if device.held_kw is None:
+    def _mark_resumed(self, device: Appliance) -> None:
+        if device.held_kw is None or device.is_unsteered:
             return
         device.is_resumed = True
-        if isinstance(device.port.model, BaseLoad):  # a reading is no limit
+        if device.is_meter:  # a reading is no limit
             device.bid = [fixed(device.held_kw)]
         elif isinstance(device.port.model, Car | Solar) and self._is_fresh():
             device.bid = _reaching(device.bid, device.held_kw)
@@ -355,134 +308,79 @@ class Household:
                 if not self._cuts_a_setpoint():
                     return
         self._put_back(present)
-        for device in self._devices.values():
+        for device in self._devices:
             self._mark_resumed(device)
 
     def _present_bids(self) -> list[list[Segment]]:
-        return [device.bid_or_guess for device in self._devices.values()]
+        return [device.bid_or_guess for device in self._devices]
+
+    def _present_models(self) -> list[object]:
+        return [device.port.model for device in self._devices]
 
     def _put_back(self, bids: list[list[Segment]]) -> None:
-        for device, bid in zip(self._devices.values(), bids, strict=True):
+        for device, bid in zip(self._devices, bids, strict=True):
             if not device.is_unsteered:
-                device.bid, device.port.offered_kw = bid, -float(limits_kw(bid)[0])
+                device.bid, device.may_hold_kw = bid, 0.0
 
     def _cuts_a_setpoint(self) -> bool:
-        return any(map(_is_cut, self._devices.values(), self._powers_kw()))
+        return any(_is_cut(device, kw) for device, kw in self._held_kw().items() if not device.is_unsteered)
 
-    def _powers_kw(self) -> list[float]:
+    def _was_cut_when_taken_up(self, device: Appliance) -> bool:
+        return device.is_resumed and device in self._wanted_kw and _is_cut(device, self._wanted_kw[device])
+
+    def _held_kw(self) -> dict[Appliance, float]:
+        """Each setpoint that is held, cut to the latest bid."""
         rows = self._rows()
-        held_kw = np.array([device.held_kw or 0.0 for device in self._devices.values()])
-        return list(map(float, held_within(rows, rows.device, held_kw)))
+        powers_kw = held_within(rows, rows.device, np.array([self._aim_kw(each) for each in self._devices]))
+        pairs = zip(self._devices, powers_kw.tolist(), strict=True)
+        return {device: power_kw for device, power_kw in pairs if device.held_kw is not None}
+
+    def _aim_kw(self, device: Appliance) -> float:
+        """A car stops holding what it took for "charge now", once that is turned off."""
+        model, held_kw = device.port.model, device.held_kw or 0.0
+        was_hurried = isinstance(model, Car) and not model.charge_now and device.port.kept.get(_HURRIED)
+        return (
+            min(held_kw, self._at_the_price_kw(device)) if was_hurried and not self._is_fresh() else held_kw
+        )
+
+    def _at_the_price_kw(self, device: Appliance) -> float:
+        """What its model would have it do at the latest price. With none, that is as little as it may."""
+        if self._latest is None or self._latest.price is None:
+            return float(np.clip(0.0, *limits_kw(device.own_bid)))
+        return power_at(device.own_bid, self._latest.price + self._fee())
 
     def _rebid(self) -> None:
         self._resuming_kw = None
         self._bid_at = self._now() - self._since_gate_s(self._interval)
-        self._bid_room_kw = self._room_kw()
-        outlook = self._outlook_over(self._period_s)._replace(room_kw=0.0)
-        for name, device in self._devices.items():
-            try:
-                device.bid, device.problem = self._bid_of(device, outlook), None
-            except DeviceProblem as problem:
-                if device.problem is None:
-                    log.warning("%s is bid as fixed load: %s", name, problem)
-                device.problem = str(problem)
-            device.paused = device.port.paused and not isinstance(device.port.model, BaseLoad)
-            if device.is_unsteered:
-                device.bid, device.held_kw = [fixed(device.port.fixed_kw())], None
-            device.port.offered_kw = -float(limits_kw(device.bid)[0])
-            device.narrowed = device.must_reach_kw = None
-        if imbalance_kw := self._lasting_imbalance_kw():
-            self._move_generators(outlook, is_short=imbalance_kw > 0)
-        self._give_cars_the_room(outlook)
-        self._keep_cars_within_the_fuse()
+        if is_new_interval := self._bid_at > self._judged_at + self._period_s / 2:
+            self._judged_at = self._bid_at
+        self._make_bids(is_new_interval)
 
-    def _bid_of(self, device: _Device, outlook: Outlook) -> list[Segment]:
-        """A generator's prices are its owner's. The others' follow the outlook, which a spike widens."""
-        bid = _checked_bid(device, outlook)
-        if isinstance(device.port.model, Generator):
-            return bid
-        floor, cap = self._limits
-        return [_given_up_by(segment, floor, cap + outlook.fee) for segment in bid]
+    def _make_bids(self, is_new_interval: bool) -> None:
+        self._models = self._present_models()
+        self._guard.ease()
+        outlook = self._outlook_over(self._period_s)
+        self._bidder.rebid(outlook, self._envelope(), self._lasting_imbalance_kw(), is_new_interval)
+
+    def _rows(self) -> Bids:
+        return self._bidder.rows()
 
     def _lasting_imbalance_kw(self) -> float:
         """That of the latest setpoints, if the interval before theirs had one of the same kind."""
         imbalance_kw = (self._latest.imbalance_kw or 0.0) if self._latest else 0.0
         return imbalance_kw if imbalance_kw * self._imbalance_before_kw > 0 else 0.0
 
-    def _move_generators(self, outlook: Outlook, is_short: bool) -> None:
-        """Only into the room that fuse and envelope leave."""
-        floor, cap = self._limits
-        outlook = outlook._replace(shortage_at=cap) if is_short else outlook._replace(surplus_at=floor)
-        import_kw, export_kw = self._bid_room_kw
-        for device in self._devices.values():
-            if not isinstance(device.port.model, Generator) or device.is_unsteered:
-                continue
-            rows = self._rows(narrowed=True)
-            duty_kw = rows.power_kw(-np.inf if is_short else np.inf, self._limits)[~is_base(rows)].sum()
-            room_kw = max(0.0, export_kw + duty_kw if is_short else import_kw - duty_kw)
-            with suppress(DeviceProblem):  # it fell silent a moment ago
-                narrowed = self._bid_of(device, outlook._replace(room_kw=room_kw))
-                device.narrowed = None if narrowed == device.bid else narrowed
-            power_kw = min(0.0, device.port.fixed_kw())
-            nearest_kw = float(np.clip(power_kw, *limits_kw(device.narrowed or device.bid)))
-            if device.narrowed or not math.isclose(nearest_kw, power_kw):
-                device.must_reach_kw = nearest_kw
-
-    def _give_cars_the_room(self, outlook: Outlook) -> None:
-        """For "charge now", which is no duty. Every car bids again, or timing would show who chose it."""
-        counted = [device for device in self._devices.values() if not isinstance(device.port.model, BaseLoad)]
-        for device in counted:
-            if isinstance(device.port.model, Car) and not device.is_unsteered:
-                taken_kw = sum(max(0.0, float(limits_kw(each.bid)[0])) for each in counted)
-                room_kw = max(0.0, min(self._bid_room_kw[0], float(outlook.import_kw)) - taken_kw)
-                with suppress(DeviceProblem):  # it fell silent a moment ago
-                    device.bid = self._bid_of(device, outlook._replace(room_kw=room_kw))
-
-    def _keep_cars_within_the_fuse(self) -> None:
-        """Any power at all means a car's least current for a while, and a fuse goes by no average.
-
-        One car waits at a time, since its room then goes to the next.
-        """
-        devices = list(self._devices.values())
-        least_kw = np.array([_least_kw_if_it_can_wait(device) for device in devices])
-        for _ in range(np.count_nonzero(least_kw)):
-            rows = self._rows()
-            most_kw = np.bincount(rows.device, rows.p_max_kw, len(devices))
-            beyond_kw = np.where((least_kw > 0) & (most_kw > _SAME_KW), np.maximum(least_kw - most_kw, 0), 0)
-            if beyond_kw.sum() > max(0.0, self._main_fuse_kw - most_kw.sum()) + _SAME_KW:
-                device = devices[beyond_kw.argmax()]
-                device.bid = [segment._replace(p_max_kw=segment.p_min_kw) for segment in device.bid]
-
     def _outlook_over(self, seconds: float) -> Outlook:
         outlook = Outlook.of(self._outlook, self._interval, self._period_s / 3600)
         outlook = outlook._replace(starts_at=self._bid_at + self._period_s - seconds)
-        import_kw = min(self._envelope_kw()[0], _FUSE_SHARE_TO_PLAN_ON * self._main_fuse_kw)
+        import_kw = min(self._envelope().import_kw, _FUSE_SHARE_TO_PLAN_ON * self._bidder.main_fuse_kw)
         return outlook._replace(interval_h=seconds / 3600, fee=self._fee(), import_kw=import_kw)
 
     def _fee(self) -> float:
-        return self._terms.fee if self._terms.fee and self._pays_fee(self._agent) else 0.0
+        return self._terms.fee if self._terms.fee and self._pays_fee(self._bidder.agent) else 0.0
 
-    def _envelope_kw(self) -> list[float]:
-        return [limit_kw.item() for limit_kw in self._terms.envelopes_of(self._agent)]
-
-    def _room_kw(self) -> tuple[float, float]:
-        """The most that the devices other than `base` may draw together, and the most that they may give."""
-        ports = (device.port for device in self._devices.values())
-        base_kw = sum(port.fixed_kw() for port in ports if isinstance(port.model, BaseLoad))
-        import_kw, export_kw = self._envelope_kw()
-        return min(import_kw, self._main_fuse_kw - base_kw), min(export_kw, self._main_fuse_kw + base_kw)
-
-    def _rows(self, narrowed: bool = False) -> Bids:
-        bids = to_bids(
-            (
-                _label(name, device) + " (unsteered)" * device.is_unsteered,
-                self._agent,
-                device.narrowed if narrowed and device.narrowed else device.bid_or_guess,
-            )
-            for name, device in self._devices.items()
-        )
-        import_kw, export_kw = (np.full(len(bids.agent), room_kw) for room_kw in self._bid_room_kw)
-        return clipped(bids, import_kw, export_kw, NO_LIMITS)
+    def _envelope(self) -> Room:
+        return Room(*(limit_kw.item() for limit_kw in self._terms.envelopes_of(self._bidder.agent)))
 
     def _bid_left_s(self) -> float:
         return self._bid_at + self._period_s - self._now()
@@ -491,78 +389,90 @@ class Household:
         return self._now() <= self._fresh_until
 
     def _is_switched_off(self) -> bool:
-        return self._latest is not None and self._agent[0] in self._latest.switched_off
+        return self._latest is not None and self._bidder.agent[0] in self._latest.switched_off
 
     def _command(self) -> None:
-        host_is_silent = self._now() - self._acted_at > 2 * self._period_s + GRACE_S
-        stale = not self._is_fresh()
-        period_ends_at = self._period_ends_at - self._set_back.seconds()
-        ends_at = self._wall() + self._bid_left_s() if stale else period_ends_at
-        is_out = self._is_switched_off()
-        powers_kw = self._powers_kw()
-        left_s = self._bid_left_s() if stale else self._period_over_at - self._now()
-        for device, power_kw in zip(self._devices.values(), powers_kw, strict=True):
-            if is_out and not host_is_silent:
-                device.port.spare_kw = 0.0
-                device.port.give(Command(0.0, stale, ends_at, ends_at + GRACE_S), left_s)
-            elif device.held_kw is None or host_is_silent:
-                device.port.command = None
-            else:
-                device.port.spare_kw = self._spare_kw(device, powers_kw)
-                is_stale = stale or (device.is_resumed and _is_cut(device, power_kw))
-                device.port.give(Command(power_kw, is_stale, ends_at, ends_at + GRACE_S), left_s)
+        """Works out what each device should do, and gives it that anew."""
+        if self._now() - self._acted_at > 2 * self._period_s + GRACE_S:  # the host is silent
+            self._wanted_kw = {}
+        elif self._is_switched_off():
+            self._wanted_kw = dict.fromkeys(self._devices, 0.0)
+        else:
+            self._wanted_kw = {
+                device: self._at_the_price_kw(device) if device.response.strays else power_kw
+                for device, power_kw in self._held_kw().items()
+            }
+        self._steer(renews=True)
 
-    def _spare_kw(self, device: _Device, powers_kw: list[float]) -> float:
-        """A solar device's share of what the home could give beyond those powers, if the sun grows.
-
-        At a price that it would not take, that is nothing, even if it bid nothing. Exports earn no fee.
-        """
-        model, price = device.port.model, self._latest.price if self._latest else None
-        devices, room_kw = self._devices.values(), self._bid_room_kw[1]
-        if isinstance(model, Solar) and price is not None and price < model.curtail_below_price:
-            if price + self._fee() < model.curtail_below_price:
-                return 0.0
-            room_kw = min(room_kw, sum(each.port.fixed_kw() for each in devices if _is_a_meter(each)))
-        net_kw = sum(kw for each, kw in zip(devices, powers_kw, strict=True) if not _is_a_meter(each))
-        return max(0.0, room_kw + net_kw) / max(
-            1, sum(isinstance(each.port.model, Solar) for each in devices)
+    def _steer(self, renews: bool) -> None:
+        """Unless it `renews` them all, only a device whose command changes hears of it."""
+        stale, before = not self._is_fresh(), self._steerings
+        ends_at = (
+            self._wall() + self._bid_left_s() if stale else self._period_ends_at - self._set_back.seconds()
         )
+        left_s = self._bid_left_s() if stale else self._period_over_at - self._now()
+        if self._is_switched_off():
+            self._steerings = dict.fromkeys(self._wanted_kw, Steering(0.0, 0.0, False))
+        else:
+            self._steerings = self._guard.steer(
+                self._wanted_kw, self._envelope(), self._now(), self._sun_room_kw
+            )
+        for device in self._devices:
+            if (steering := self._steerings.get(device)) is None:
+                device.let_go(self._now())
+                continue
+            device.port.spare_kw = steering.spare_kw
+            if renews or device not in before or before[device].power_kw != steering.power_kw:
+                is_stale = stale or steering.is_cut or self._was_cut_when_taken_up(device)
+                is_stale |= device.response.strays and not self._is_switched_off()
+                command = Command(device.to_tell_kw(steering.power_kw), is_stale, ends_at, ends_at + GRACE_S)
+                device.port.give(command, left_s)
+            device.note_command(steering.power_kw, self._now(), left_s + GRACE_S)
+
+    def _sun_room_kw(self, device: Appliance, model: Solar) -> float:
+        """The most that the home may come to give as that device's sun grows, within its limits.
+
+        At a price that the device would not take, its sun may not grow at all. Exports earn no fee.
+        """
+        price = self._latest.price if self._latest else None
+        if device.is_on_trial:
+            return -math.inf
+        if price is None:
+            return (
+                math.inf
+                if self._wanted_kw[device] <= float(limits_kw(device.bid)[0]) + SAME_KW
+                else -math.inf
+            )
+        if price >= model.curtail_below_price:
+            return math.inf
+        return self._bidder.rest_kw() if price + self._fee() >= model.curtail_below_price else -math.inf
+
+    def _probe_the_sun(self) -> bool:
+        """Returns whether a probe has begun or ended."""
+        now, left_s, is_on = self._now(), self._bid_left_s(), not self._is_switched_off()
+        suns = [(sun, is_on and each in self._steerings) for each in self._devices if (sun := each.port.sun)]
+        return sum(sun.tick(now, left_s, self._period_s, may_probe) for sun, may_probe in suns) > 0
+
+    def _warn_of_late_cars(self) -> None:
+        envelope = self._envelope()
+        room_kw = self._bidder.present_room(envelope).import_kw
+        limit = "the envelope" if room_kw == envelope.import_kw else "the main fuse"
+        late = late_cars(self._bidder.counted, room_kw, limit)
+        for device in late.keys() - self._late.keys():
+            log.warning("%s: %s", device.name, late[device])
+        self._late = late
+
+    def _notes(self, device: Appliance) -> list[str | None]:
+        steering, meter = self._steerings.get(device), self._bidder.meters.get(device)
+        return [
+            self._late.get(device),
+            CUT if steering and steering.is_cut else None,
+            meter.finding if meter else None,
+        ]
 
 
-def _given_up_by(segment: Segment, floor: float, cap: float) -> Segment:
-    """So that it gives nothing at the floor, and takes nothing at the cap, but what it must."""
-    most_kw, least_kw, low, high = map(float, segment)
-    if least_kw < min(most_kw, 0.0):
-        low, high = max(low, floor), max(high, floor)
-    if most_kw > max(least_kw, 0.0):
-        low, high = min(low, cap), min(high, cap)
-    return Segment(most_kw, least_kw, low, high)
-
-
-def _label(name: str, device: _Device) -> str:
-    """Its name in a bid, which tells the host what an envelope does not count, and what it can't cut."""
-    if isinstance(device.port.model, SwitchedHeatPump):
-        return name + ON_OR_OFF
-    return f"base ({name})" if isinstance(device.port.model, BaseLoad) and name != "base" else name
-
-
-def _least_kw_if_it_can_wait(device: _Device) -> float:
-    """Of a car that has no duty. Zero for any other device."""
-    if not isinstance(car := device.port.model, Car) or device.is_unsteered or limits_kw(device.bid)[0]:
-        return 0.0
-    return float(car.min_amps * car.kw_per_amp)
-
-
-def _is_a_meter(device: _Device) -> bool:
-    return isinstance(device.port.model, BaseLoad)
-
-
-def _is_commanded_afresh(device: _Device) -> bool:
+def _is_commanded_afresh(device: Appliance) -> bool:
     return device.port.command is not None and not device.port.command.stale
-
-
-def _is_commanded_stale(device: _Device) -> bool:
-    return device.port.command is not None and device.port.command.stale
 
 
 def _reaching(bid: list[Segment], setpoint_kw: float) -> list[Segment]:
@@ -572,14 +482,8 @@ def _reaching(bid: list[Segment], setpoint_kw: float) -> list[Segment]:
     return [*bid, Segment(more_kw, less_kw, *bid[-1][2:])] if more_kw or less_kw else bid
 
 
-def _is_cut(device: _Device, power_kw: float) -> bool:
-    return device.held_kw is not None and abs(power_kw - device.held_kw) > _SAME_KW
-
-
-def _offered_kw(bids: Bids | None, label: str) -> float:
-    if bids is None or label not in bids.names:
-        return 0.0
-    return -float(bids.physical_limits_kw[bids.device == bids.names.index(label), 0].sum())
+def _is_cut(device: Appliance, power_kw: float) -> bool:
+    return device.held_kw is not None and abs(power_kw - device.held_kw) > SAME_KW
 
 
 def _are_fresh(setpoints: Setpoints) -> bool:
@@ -590,28 +494,3 @@ def _given_kw(setpoints: Setpoints) -> dict[str, float]:
     usable = ~setpoints.expired & ~np.isnan(setpoints.acted_at)
     rows = zip(setpoints.device[usable], setpoints.setpoint_kw[usable].tolist(), strict=True)
     return {setpoints.names[device]: power_kw for device, power_kw in rows}
-
-
-def _checked_bid(device: _Device, outlook: Outlook) -> list[Segment]:
-    outlook = outlook._replace(read_at=device.port.read_at())
-    model, reading = device.port.model, device.port.reading()
-
-    def segments() -> list[Segment]:
-        return [Segment(*map(float, segment)) for segment in model.bid(reading, outlook)]
-
-    try:
-        bid = device.bidding.run(model, segments)
-    except DeviceProblem:
-        raise
-    except Exception as error:  # models can be anyone's code, and one must not take the home down
-        raise DeviceProblem(f"its model failed: {error!r}") from error
-    rows = to_bids([("device", np.zeros(1, np.int32), bid)])
-    if not 0 < len(bid) <= _MAX_SEGMENTS or len(rows.unsound_agents()):
-        raise DeviceProblem("its model made a bid that is empty, reversed, too large or not a number")
-    return bid
-
-
-def _status_of(device: _Device) -> DeviceStatus:
-    bid = [(float(high), float(low), float(start), float(end)) for high, low, start, end in device.bid]
-    command = device.port.command
-    return DeviceStatus(bid, None if command is None else command.setpoint_kw, device.problem, device.paused)

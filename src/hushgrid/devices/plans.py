@@ -10,7 +10,7 @@ from functools import partial
 from hushgrid.devices.models.battery import Battery
 from hushgrid.devices.models.car import Car
 from hushgrid.devices.models.heat_pump import HeatPump
-from hushgrid.devices.models.model import Model, Outlook, Reading, Segment
+from hushgrid.devices.models.model import Model, Outlook, Reading, power_at
 
 
 def plan_kw(model: Model, reading: Reading, outlook: Outlook) -> list[float]:
@@ -23,19 +23,12 @@ def plan_kw(model: Model, reading: Reading, outlook: Outlook) -> list[float]:
     for place, hour in enumerate(outlook.forecast):
         ahead = (each._replace(starts_in_h=each.starts_in_h - hour.starts_in_h) for each in outlook.forecast)
         bid = bid_from(reading, outlook._replace(interval_h=hour.lasts_h, forecast=tuple(ahead)[place:]))
-        power_kw = sum(_power_kw(segment, hour.price + outlook.fee) for segment in bid)
+        power_kw = power_at(bid, hour.price + outlook.fee)
         if isinstance(model, Car):  # it may be done within the hour
             power_kw = min(power_kw, float(reading["needed_kwh"]) / hour.lasts_h)
         plan.append(round(power_kw, 2))
         reading = {**reading, **_after(model, reading, power_kw, hour.lasts_h)}
     return plan
-
-
-def _power_kw(segment: Segment, price: float) -> float:
-    most_kw, least_kw, low, high = map(float, segment)
-    if price <= low or price >= high:
-        return most_kw if price <= low else least_kw
-    return most_kw + (least_kw - most_kw) * (price - low) / (high - low)
 
 
 def _after(model: Battery | Car | HeatPump, reading: Reading, power_kw: float, hours: float) -> Reading:

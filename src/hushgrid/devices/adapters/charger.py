@@ -236,7 +236,7 @@ class Charger:
 
     def _limit(self, order: _Order) -> Limit:
         command, wall_s = order.command, time.time()
-        amps, share = map(float, self._car.current(command.setpoint_kw))
+        amps, share = map(float, self._car.current(command.setpoint_kw, self._port.spare_kw))
         share = 1.0 if order.must_be_left_on else share
         on_s = self._session.time_share.follow(share, uptime(), command.ends_at - wall_s)
         return Limit(amps, wall_s, on_s, command.valid_until)

@@ -9,7 +9,10 @@ import time
 from collections.abc import Callable
 from typing import NamedTuple
 
+from hushgrid.devices.adapters.sunlight import Sunlight
 from hushgrid.devices.models.model import Model
+from hushgrid.devices.models.solar import Solar
+from hushgrid.devices.trace import Sample, Trace
 
 POLL_S = 0.1
 """How often adapters look for a new command."""
@@ -17,6 +20,8 @@ PAUSED_S = 2.0
 """An adapter that has not run for this long may have old readings waiting in its socket."""
 _LAST_POWER_KEPT_S = 3600.0
 _CLOCK_NOISE_S = 0.1
+_AT_REST_KW = 0.05
+"""The meter of a device that only draws may show this much below zero."""
 
 
 def uptime() -> float:
@@ -69,11 +74,6 @@ class _Given(NamedTuple):
     """From then until its `ends_at`."""
 
 
-class _Sample(NamedTuple):
-    value: float
-    at: float
-
-
 class Port:
     def __init__(
         self,
@@ -88,12 +88,12 @@ class Port:
         self.fault: str | None = None
         """Set by an adapter while the device won't do as it is told."""
         self.paused = False
-        self.spare_kw = math.inf
-        """Set before each command: how much more solar may give, within its home's envelope and fuse."""
-        self.offered_kw = 0.0
-        """The most that its latest bid said it could give."""
-        self.offered_before_kw = 0.0
-        """The same, of its last bid before a restart, if that is recent."""
+        self.spare_kw = 0.0 if isinstance(model, Solar) else math.inf
+        """How far it may pass its setpoint, within its home's limits: solar by giving, others by drawing."""
+        self.sun: Sunlight | None = None
+        """Works out `available_kw` for an inverter that does not report it."""
+        self.powers = Trace()
+        """Its believable readings of power."""
         self.given: dict[str, float] = {}
         """Readings that its owner's choices stand in for."""
         self.kept: dict[str, float] = {}
@@ -102,8 +102,7 @@ class Port:
         """Set by the household: how much `now` has missed, while a virtual machine was suspended."""
         self._silent_after_s, self._fallback_kw = silent_after_s, fallback_kw
         self._now: Callable[[], float] = lambda: now() + self.slept_s
-        self._samples: dict[str, _Sample] = {}
-        self._last_power: _Sample | None = None
+        self._samples: dict[str, Sample] = {}
 
     @property
     def command(self) -> Command | None:
@@ -131,23 +130,38 @@ class Port:
 
     @property
     def has_reported_power(self) -> bool:
-        return self._last_power is not None
+        return self.powers.last is not None
 
     @property
     def knows_power(self) -> bool:
         """Or else `fixed_kw` is the figure in the home's file."""
         kept_s = max(_LAST_POWER_KEPT_S, self._silent_after_s)
-        return self._last_power is not None and self._now() - self._last_power.at <= kept_s
+        return (last := self.powers.last) is not None and self._now() - last.at <= kept_s
 
     def believe_at_most(self, most_kw: float) -> None:
-        low, high = self.ranges["power_kw"]
-        self.ranges["power_kw"] = max(low, -most_kw), min(high, most_kw)
+        """For a meter, either way."""
+        self.ranges["power_kw"] = -most_kw, most_kw
 
     def report(self, name: str, value: float, age_s: float = 0.0) -> None:
         """Take a reading that may be as old as that. NaN stands for one that was not a number."""
-        self._samples[name] = sample = _Sample(value, self._now() - age_s)
+        if name == "power_kw" and self.ranges[name][0] == 0 and -_AT_REST_KW <= value < 0:
+            value = 0.0
+        self._samples[name] = sample = Sample(value, self._now() - age_s)
         if name == "power_kw" and self.ranges[name][0] <= value <= self.ranges[name][1]:
-            self._last_power = sample
+            self.powers.add(sample)
+            if self.sun:
+                self.report(
+                    "available_kw", self.sun.hear(max(0.0, -value), self.most_given_kw, sample.at), age_s
+                )
+
+    @property
+    def most_given_kw(self) -> float:
+        """The limit that an inverter is to keep. Infinite if it may give all that it can."""
+        command = self.command
+        if command is None or time.time() >= command.valid_until:
+            return math.inf
+        most_kw = self.spare_kw - command.setpoint_kw
+        return most_kw if most_kw < -self.ranges["power_kw"][0] else math.inf
 
     def reading(self) -> dict[str, float]:
         """Every reading that the model needs. Raises `DeviceProblem` if one is missing, old or nonsense."""
@@ -181,4 +195,4 @@ class Port:
 
     def fixed_kw(self) -> float:
         """The best guess at what a device with a problem is drawing."""
-        return self._last_power.value if self._last_power and self.knows_power else self._fallback_kw
+        return last.value if (last := self.powers.last) and self.knows_power else self._fallback_kw

@@ -11,6 +11,7 @@ import msgspec
 
 from hushgrid.devices.adapters.port import Port
 from hushgrid.devices.adapters.sources import PRESETS, Source, Topic
+from hushgrid.devices.adapters.sunlight import Sunlight
 from hushgrid.devices.models.base_load import BaseLoad
 from hushgrid.devices.models.battery import Battery
 from hushgrid.devices.models.car import Car
@@ -113,6 +114,8 @@ class Wiring(msgspec.Struct, frozen=True):
     ocpp: ChargerConfig | None = None
     sunspec: SunSpecConfig | None = None
     sg_ready: SgReadyConfig | None = None
+    includes: tuple[Name, ...] | None = None
+    """Of a meter: the listed devices that it also measures. With None, the agent finds that out."""
 
     @property
     def steered_over_mqtt(self) -> bool:
@@ -157,7 +160,12 @@ def parse_device(name: str, table: dict[str, Any], where: str) -> Device:
     sources = _sources(wiring, where)
     if name == "base" and not isinstance(model, BaseLoad):
         raise BadInput(f"{where}: give it another name, since `base` is for load that is only metered")
-    return Device(name, wiring, Port(model, wiring.silent_after_s, wiring.fallback_kw), sources)
+    if wiring.includes is not None and not isinstance(model, BaseLoad):
+        raise BadInput(f'{where}: only a meter, of kind = "base", can have includes')
+    port = Port(model, wiring.silent_after_s, wiring.fallback_kw)
+    if isinstance(model, Solar) and wiring.sunspec and "available_kw" not in wiring.topics:
+        port.sun = Sunlight()
+    return Device(name, wiring, port, sources)
 
 
 def _check_kind(wiring: Wiring, where: str) -> None:

@@ -18,7 +18,6 @@ import msgspec
 
 from hushgrid.devices.adapters.port import POLL_S, DeviceProblem, uptime
 from hushgrid.devices.adapters.settings import Device, SunSpecConfig
-from hushgrid.devices.adapters.sun import Sun
 from hushgrid.devices.adapters.sunspec_models import Modbus, Models, in_short
 from hushgrid.devices.adapters.sunspec_registers import Registers
 from hushgrid.devices.adapters.sunspec_steering import HANDED_BACK, Setting, Steering
@@ -76,7 +75,6 @@ class SunSpecLink:
         self._config, self._modbus = config, modbus
         self._name, self._kind, self._port = device.name, device.wiring.kind, device.port
         self._over_mqtt = {reading for reading, _ in device.sources}
-        self._sun = Sun(device.port)
         self._steering = Steering(is_battery=self._kind == "battery")
         self._scanned: _Scanned | None = None
         self._failures = 0
@@ -137,15 +135,15 @@ class SunSpecLink:
             if "soc_percent" not in self._over_mqtt:
                 report("soc_percent", registers.soc_percent())
         else:
-            power_kw, limit_kw = registers.panels_kw(scanned.is_hybrid), self._steering.written.power_kw
-            report("power_kw", power_kw)
-            report("available_kw", self._sun.available_kw(power_kw, limit_kw, registers.is_asleep()))
+            if self._port.sun and registers.is_asleep():
+                self._port.sun.sleeps()
+            report("power_kw", registers.panels_kw(scanned.is_hybrid))
 
     def _wanted(self) -> Setting:
         command = self._port.command
         if self._kind == "base" or command is None or (left_s := command.valid_until - time.time()) <= 0:
             return HANDED_BACK
-        power_kw = command.setpoint_kw if self._kind == "battery" else self._sun.limit_kw(command)
+        power_kw = command.setpoint_kw if self._kind == "battery" else -self._port.most_given_kw
         return Setting(power_kw, uptime() + left_s) if math.isfinite(power_kw) else HANDED_BACK
 
     def _complain(self, problem: str | None) -> None:

@@ -2,12 +2,13 @@
 
 The part of the bid that is needed to finish in time is fixed, at any price. The rest is worth more as the
 slack shrinks, and as the hours that are left are forecast to be dearer. A car counts on no more of its
-charger than its home's envelope allows, so it starts earlier and seldom has to pass that.
+charger than its home's envelope allows, so it starts earlier. Its household cuts what would still pass that.
 
 A charger can't run between zero and its least current. That gap is bid as a step, so that only a car on the
 margin lands in it; such a car charges at the least current for part of the interval (see `current`).
 """
 
+import math
 from typing import Annotated
 
 import msgspec
@@ -60,8 +61,8 @@ class Car(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         later_kw = np.minimum(np.maximum(outlook.import_kw, needed_kwh / left_h), full_kw)
         must_kw = (needed_kwh - later_kw * (left_h - now_h)) / now_h
         must_kw = np.where(must_kw > 0, np.clip(must_kw, lowest_on_kw, most_kw), 0.0)
-        wished_kw = np.minimum(np.minimum(later_kw, most_kw), must_kw + outlook.room_kw)
-        must_kw = np.maximum(must_kw, self.charge_now * wished_kw)
+        wished_kw = np.clip(must_kw + outlook.room_kw, lowest_on_kw, most_kw)
+        must_kw = np.where(self.charge_now & (outlook.room_kw > 0), wished_kw, must_kw)
         step_kw = np.maximum(must_kw, lowest_on_kw)
         worth = self._worth(needed_kwh, later_kw, left_h, outlook)
         return [
@@ -82,11 +83,14 @@ class Car(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
         return planned_worth(outlook, 1 - urgency, course, must_end_full=True)
 
-    def current(self, power_kw: Numbers) -> tuple[Numbers, Numbers]:
+    def current(self, power_kw: Numbers, spare_kw: float = math.inf) -> tuple[Numbers, Numbers]:
         """Amps, and the share of the interval to draw them for, that average at least `power_kw`.
 
         Rounded up to the tenth of an amp that chargers take, so that rounding never makes a car late.
+        It is rounded down if that would take more than `spare_kw`, which is what the home's limits leave.
         """
         wanted_amps = np.maximum(power_kw / self.kw_per_amp, 0.0)
-        amps = np.clip(np.ceil(np.round(wanted_amps * 10, 6)) / 10, self.min_amps, self.max_amps)
+        allowed_amps = wanted_amps + min(spare_kw, 1.0) / self.kw_per_amp
+        tenths = np.minimum(np.ceil(np.round(wanted_amps * 10, 6)), np.floor(np.round(allowed_amps * 10, 6)))
+        amps = np.clip(tenths / 10, self.min_amps, self.max_amps)
         return amps, np.minimum(wanted_amps / self.min_amps, 1.0)

@@ -15,7 +15,7 @@ from typing import TYPE_CHECKING, Annotated, NamedTuple, Protocol
 import msgspec
 import numpy as np
 
-from hushgrid.market.bids import Bids
+from hushgrid.market.bids import Bids, share_given_up
 from hushgrid.market.outlook import HOUR, SignedOutlook
 from hushgrid.market.units import MAX_AGENT_KW, MAX_PRICE, Floats, Index
 
@@ -125,6 +125,12 @@ def fixed(power_kw: Numbers) -> Segment:
 def limits_kw(bid: list[Segment]) -> tuple[Numbers, Numbers]:
     """The least and the most that a bid can be set to."""
     return sum(segment.p_min_kw for segment in bid), sum(segment.p_max_kw for segment in bid)
+
+
+def power_at(bid: list[Segment], price: float) -> float:
+    """The power of one home's device at that price."""
+    most_kw, least_kw, low, high = np.array(bid, np.float64).T
+    return float((most_kw - share_given_up(np.asarray(price), low, high) * (most_kw - least_kw)).sum())
 
 
 def to_bids(devices: Iterable[tuple[str, Index, list[Segment]]]) -> Bids:

@@ -9,12 +9,14 @@ import msgspec
 
 from hushgrid.devices.adapters.settings import Device, MqttConfig, OcppConfig, parse_device
 from hushgrid.devices.models.base_load import BaseLoad
-from hushgrid.devices.models.model import METER_SLACK
 from hushgrid.services.host.config import HostConfig
 from hushgrid.system.addresses import parse_address
 from hushgrid.system.config import load_table
 from hushgrid.system.errors import BadInput
 from hushgrid.transport.config import load_config
+
+_OVERLOAD = 2.0
+"""A meter is believed up to this many times the fuse, since that is when it matters most."""
 
 
 class PageConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -51,6 +53,11 @@ class HomeConfig:
     main_fuse_kw: float
     page: PageConfig | None
 
+    @property
+    def includes(self) -> dict[str, tuple[str, ...]]:
+        """By meter, where the file says: the devices that it also measures."""
+        return {each.name: names for each in self.devices if (names := each.wiring.includes) is not None}
+
 
 def load_home(path: Path) -> HomeConfig:
     file = load_table(path, _HomeFile)
@@ -71,6 +78,32 @@ def load_home(path: Path) -> HomeConfig:
                 raise BadInput(f"{where}: another device of its kind has that sunspec address")
             addresses.add(part)
         if isinstance(device.port.model, BaseLoad):
-            device.port.believe_at_most(METER_SLACK * file.main_fuse_kw)
+            is_by_the_fuse = "max_kw" not in file.devices[device.name] and file.main_fuse_kw < math.inf
+            most_kw = math.inf if is_by_the_fuse else device.port.ranges["power_kw"][1]
+            device.port.believe_at_most(min(most_kw, _OVERLOAD * file.main_fuse_kw))
+    _check_includes(devices, path)
     host = load_config(file.host, HostConfig)
     return HomeConfig(path, host, devices, file.mqtt, file.ocpp, file.main_fuse_kw, file.page)
+
+
+def _check_includes(devices: list[Device], path: Path) -> None:
+    """Each device comes off one meter at most, or it would be taken off the home's total twice."""
+    names = [device.name for device in devices]
+    meter_of: dict[str, str] = {}
+    for device in devices:
+        where = f"{path}: [devices.{device.name}]: includes"
+        for name in device.wiring.includes or ():
+            if name not in names:
+                raise BadInput(
+                    f"{where} names {name}, but there is no [devices.{name}]. Describe it, or remove it"
+                )
+            if name in meter_of:
+                raise BadInput(
+                    f"{where} names {name}, as {meter_of[name]} does. List it only under the nearest meter"
+                )
+            outer: str | None = device.name
+            while outer is not None and outer != name:
+                outer = meter_of.get(outer)
+            if outer == name:
+                raise BadInput(f"{where} names {name}, which would then include itself")
+            meter_of[name] = device.name

@@ -9,8 +9,9 @@ import numpy as np
 
 from hushgrid.devices.adapters.adapters import Adapters
 from hushgrid.devices.choices import Choices
-from hushgrid.devices.household import Household, HouseholdStatus
+from hushgrid.devices.household import Household
 from hushgrid.devices.models.generator import Generator
+from hushgrid.devices.reports import HouseholdStatus
 from hushgrid.fleet.identity import date_problem
 from hushgrid.market.bids import Bids
 from hushgrid.market.outlook import FIRST_OUTLOOK
@@ -68,7 +69,6 @@ def run_home(config: HomeConfig, show: Callable[[str], None]) -> bool:
             home.take_outlook,
             LastTold(note_for(folder, host.timetable)),
         )
-        home.recall_offers()
         home.start()
         homes.append(home)
         return home.host
@@ -115,6 +115,7 @@ class _Home:
             since_gate_s=self._since_gate_s,
             hosts_time=lambda: self.host.device.clock.latest_own(),
             pays_fee=lambda agent: not np.isin(agent, membership.fleet.generator_numbers).any(),
+            includes=config.includes,
         )
         self._let_go = config.host.data_dir / "let-go"
         """This file is there while the household awaits a fresh setpoint, so that no restart ends that."""
@@ -159,14 +160,15 @@ class _Home:
         self.world.close_interval()
         self.adapters.catch_up()
         left_s = self._left_s(setpoints.interval)
-        bids = None if self._has_bid else self._recall_gate(setpoints.interval)
+        if not self._has_bid:
+            self._recall_gate(setpoints.interval)
         lasts_s = left_s
         if left_s is None and setpoints.stale_for.all() and not self._is_paused:  # that counts from a gate
             lasts_s = self._until_next_gate_s()
         if self._has_bid or lasts_s is None:
             self._household.act(setpoints, left_s)
         else:  # it bid in an earlier life, and its devices may not have reported yet
-            self._household.resume(setpoints, lasts_s, bids)
+            self._household.resume(setpoints, lasts_s)
         if left_s is not None:
             self._fresh_until.note(setpoints.interval, left_s)
         with contextlib.suppress(OSError):  # it is tried again with the next setpoints
@@ -183,13 +185,8 @@ class _Home:
         if self._is_paused and setpoints.hash is None:  # the pause may be from before the gate
             setpoints = replace(setpoints, expired=np.ones_like(setpoints.expired))
         lasts_s = self._until_next_gate_s() or _USUAL_PERIOD_S
-        self._household.resume(setpoints, lasts_s, self._recall_gate(setpoints.interval))
-
-    def recall_offers(self) -> None:
-        """After a restart, an inverter may still be held to a setpoint of this interval or the last."""
-        interval = self._timetable.interval_at(self.world.wall()) or 0
-        if saved := self._saved_bids(interval) or self._saved_bids(interval - 1):
-            self._household.recall_offers(saved.whole)
+        self._recall_gate(setpoints.interval)
+        self._household.resume(setpoints, lasts_s)
 
     def close(self) -> None:
         self._household.release()
@@ -200,15 +197,14 @@ class _Home:
     def _is_paused(self) -> bool:
         return any(port.paused for port in self._ports.values())
 
-    def _recall_gate(self, interval: int) -> Bids | None:
-        """Gives the household the outlook and terms that it had before a restart. Returns what it bid."""
+    def _recall_gate(self, interval: int) -> None:
+        """Gives the household the outlook and terms that it had before a restart."""
         saved = self._saved_bids(interval) or self._saved_bids(interval - 1)
         terms = self._membership.fleet.terms_at(interval)
         if self.take_outlook:
             self.take_outlook(saved.outlook if saved and saved.outlook else FIRST_OUTLOOK, terms)
         else:
             self._household.take_terms(terms)
-        return saved.whole if saved else None
 
     def _left_s(self, interval: int) -> float | None:
         """None unless our clock, which may be wrong, says that this interval is under way."""
@@ -282,8 +278,7 @@ class _Home:
     def _summing_up(self, status: HomeStatus) -> HomeStatus:
         """Plans and costs are worked out anew only after a setpoint or a choice, to spare each pass."""
         wall_s = self.world.wall()
-        net_kw = sum(port.latest("power_kw") or 0.0 for port in self._ports.values())
-        self._costs.count(wall_s, net_kw, status.household.price, status.fee)
+        self._costs.count(wall_s, self._household.net_kw(), status.household.price, status.fee)
         if self._summed_up == (cause := (status.household.interval, status.choices)):
             return status
         self._summed_up = cause

@@ -5,7 +5,7 @@ from collections.abc import Callable
 import msgspec
 
 from hushgrid.devices.choices import Value
-from hushgrid.devices.household import DeviceStatus, HouseholdStatus
+from hushgrid.devices.reports import DeviceStatus, HouseholdStatus
 from hushgrid.market.bids import ROUNDING_KW, Bids
 from hushgrid.market.outlook import HOUR
 from hushgrid.market.units import Floats, Index
@@ -86,6 +86,7 @@ def describe(status: HomeStatus) -> str:
         lines.append(f"  {name:<12} {setpoint:>12}   bid: {describe_bid(device)}")
         if device.problem:
             lines.append(f"  {'':<12} PROBLEM: {device.problem}")
+        lines += [f"  {'':<12} NOTE: {note}" for note in device.notes]
     lines += [f"  PROBLEM: {warning}" for warning in warnings(status)]
     sent = status.traffic.last
     lines.append(f"Left the house: {sent.messages} messages, {sent.bytes / 1000:.1f} kB")

@@ -98,8 +98,7 @@ def _device(status: HomeStatus, name: str, port: Port, controls: Sequence[Contro
         parts.append(f"<p><strong>{device.setpoint_kw:+.2f} kW</strong> setpoint</p>")
     known = ((text, port.latest(reading)) for reading, text in _READINGS.items() if reading in port.ranges)
     parts.append(f"<p>{' · '.join(text.format(value) for text, value in known if value is not None)}</p>")
-    if device.problem:
-        parts.append(_problem(device.problem))
+    parts += [_problem(text) for text in filter(None, [device.problem, *device.notes])]
     parts.append(f"<p class=faint>Bid: {describe_bid(device)}</p>")
     if plan := status.plans.get(name):
         parts.append(_chart(f"Plan: {min(plan):+.1f} to {max(plan):+.1f} kW", status.forecast, plan))

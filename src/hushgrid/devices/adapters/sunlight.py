@@ -1,0 +1,87 @@
+"""How much sun an inverter has, where no register says so. No I/O.
+
+Only measured sun counts. While no limit binds, that is the inverter's output. While one does, the limit is
+lifted for a few seconds, at a random moment in the second half of each interval: a *probe*. Until the next,
+the panels are taken to have the most that they gave in it. The moment is random so that a fleet's probes
+don't add up.
+"""
+
+import math
+import random
+from typing import NamedTuple
+
+_NEARLY = 0.95
+"""An inverter runs a little under its limit."""
+_NOISE_KW = 0.05
+_RISES_WITHIN_S = 10.0
+_LEAST_PROBE_S = 2.0
+_LONGEST_PROBE_S = 15.0
+_LEAST_GAP_S = 20.0
+
+
+class _Probe(NamedTuple):
+    since: float
+    most_kw: float = 0.0
+    has_levelled: bool = False
+
+
+class Sunlight:
+    """Readings and ticks both come from the adapters' threads. Each field is replaced whole."""
+
+    def __init__(self) -> None:
+        self._measured_kw = 0.0
+        self._limit_kw = self._limit_before_kw = math.inf
+        self._lifted_at = -math.inf
+        self._is_held = False
+        self._probe_at: float | None = None
+        self._probe: _Probe | None = None
+
+    @property
+    def is_probed(self) -> bool:
+        return self._probe is not None
+
+    def hear(self, output_kw: float, limit_kw: float, at: float) -> float:
+        """Takes a reading, and the most that the inverter is told to give. Returns what it could give."""
+        if limit_kw > self._limit_kw:
+            self._limit_before_kw, self._lifted_at = self._binding_kw(at), at
+        self._limit_kw = limit_kw
+        self._is_held = _is_at(output_kw, limit_kw) and _is_at(limit_kw, output_kw)
+        if (probe := self._probe) and at > probe.since:
+            has_levelled = at >= probe.since + _LEAST_PROBE_S and output_kw <= probe.most_kw + _NOISE_KW
+            self._probe = _Probe(probe.since, max(probe.most_kw, output_kw), has_levelled)
+        may_have_more = _is_at(output_kw, self._binding_kw(at))
+        self._measured_kw = max(output_kw, self._measured_kw if may_have_more else 0.0)
+        return self._measured_kw
+
+    def sleeps(self) -> None:
+        """The inverter says that it has no sun."""
+        self._measured_kw = 0.0
+
+    def tick(self, now: float, left_s: float, period_s: float, may_probe: bool) -> bool:
+        """Call often, with the time to the next gate. Returns whether a probe has begun or ended."""
+        was_probed = self.is_probed
+        if not may_probe:
+            self._probe = self._probe_at = None
+        elif probe := self._probe:
+            if probe.has_levelled or now > probe.since + _LONGEST_PROBE_S:
+                self._probe, self._measured_kw, self._lifted_at = None, probe.most_kw, -math.inf
+        elif self._probe_at is None:
+            self._probe_at = _moment_before(now + left_s, period_s)
+        elif now >= self._probe_at:
+            self._probe = _Probe(now) if self._is_held else None
+            rest_s = _LEAST_GAP_S if self._is_held else 0.0
+            self._probe_at = max(now + rest_s, _moment_before(now + left_s + period_s, period_s))
+        return self.is_probed != was_probed
+
+    def _binding_kw(self, at: float) -> float:
+        """An inverter's output takes a while to rise after its limit."""
+        is_rising = at < self._lifted_at + _RISES_WITHIN_S
+        return min(self._limit_kw, self._limit_before_kw) if is_rising else self._limit_kw
+
+
+def _moment_before(gate_at: float, period_s: float) -> float:
+    return gate_at - random.uniform(0.1, 0.5) * period_s
+
+
+def _is_at(output_kw: float, limit_kw: float) -> bool:
+    return output_kw >= _NEARLY * limit_kw - _NOISE_KW

@@ -1,0 +1,231 @@
+"""What a household knows of one of its devices: its bid, what it was told, and how well it follows."""
+
+import logging
+import math
+from collections import deque
+from dataclasses import dataclass, field
+from itertools import takewhile
+from statistics import fmean
+from typing import NamedTuple
+
+import numpy as np
+
+from hushgrid.devices.adapters.port import DeviceProblem, Port
+from hushgrid.devices.following import Response, Seen, is_near, judged
+from hushgrid.devices.limits import SAME_KW, Claim, Rank
+from hushgrid.devices.models.base_load import BaseLoad
+from hushgrid.devices.models.battery import Battery
+from hushgrid.devices.models.car import Car
+from hushgrid.devices.models.generator import Generator
+from hushgrid.devices.models.heat_pump import SwitchedHeatPump
+from hushgrid.devices.models.model import Outlook, Segment, fixed, limits_kw, to_bids
+from hushgrid.devices.models.solar import Solar
+from hushgrid.devices.timed_model import TimedCalls
+from hushgrid.devices.trace import Sample
+from hushgrid.market.rewriting import ON_OR_OFF
+
+_MAX_SEGMENTS = 64
+_COMMANDS_KEPT = 256
+
+log = logging.getLogger(__name__)
+
+
+class Told(NamedTuple):
+    """A command, and the powers between which a device that follows it stays."""
+
+    at: float
+    until: float
+    kw: float
+    low_kw: float
+    high_kw: float
+
+
+@dataclass(eq=False)
+class Appliance:
+    name: str
+    port: Port
+    own_bid: list[Segment] = field(default_factory=list)
+    """Its model's, before it is cut to what the device has shown that it does, and to its home's limits."""
+    bid: list[Segment] = field(default_factory=list)
+    problem: str | None = None
+    """Why its model could not bid."""
+    paused: bool = False
+    held_kw: float | None = None
+    is_resumed: bool = False
+    """Its setpoint was taken up late, as after a restart, so `bid` is not the one that it came from."""
+    narrowed: list[Segment] | None = None
+    """The part of a generator's bid that it may hold within, while a shortage or a surplus lasts."""
+    must_reach_kw: float | None = None
+    """Of a generator whose limits are narrowed, or has left its power behind, in a shortage or a surplus."""
+    may_hold_kw: float = 0.0
+    """Of a car that bids nothing, since others would leave it too little. It may still hold this much."""
+    is_on_trial: bool = False
+    """It is bid at half its power, to see whether the house's meter follows."""
+    response: Response = field(default_factory=Response)
+    told: deque[Told] = field(default_factory=lambda: deque(maxlen=_COMMANDS_KEPT))
+    judged_through: float = -math.inf
+    """The time of the last reading that was held against a command."""
+    bidding: TimedCalls = field(default_factory=TimedCalls)
+    planning: TimedCalls = field(default_factory=TimedCalls)
+    """Apart, so that a late plan costs no bid."""
+
+    @property
+    def is_meter(self) -> bool:
+        return isinstance(self.port.model, BaseLoad)
+
+    @property
+    def is_let_go(self) -> bool:
+        """It is left to its own default."""
+        return self.paused or self.problem is not None
+
+    @property
+    def is_unsteered(self) -> bool:
+        """It is bid as fixed load."""
+        return self.is_let_go or self.response.strays
+
+    @property
+    def label(self) -> str:
+        """Its name in a bid, which tells the host what an envelope does not count, and what it can't cut."""
+        if isinstance(self.port.model, SwitchedHeatPump):
+            return self.name + ON_OR_OFF
+        return f"base ({self.name})" if self.is_meter and self.name != "base" else self.name
+
+    @property
+    def bid_label(self) -> str:
+        """Fixed load goes under another name, so that no journal can hand our guess back as a setpoint."""
+        return self.label + " (unsteered)" * self.is_unsteered
+
+    @property
+    def bid_or_guess(self) -> list[Segment]:
+        """After a restart it has no bid until it is taken up, but it counts towards its home's limits."""
+        return self.bid or [fixed(self.port.fixed_kw())]
+
+    @property
+    def least_on_kw(self) -> float:
+        model = self.port.model
+        if isinstance(model, Car):
+            return float(model.min_amps * model.kw_per_amp) * self.response.draws.share
+        if isinstance(model, SwitchedHeatPump):
+            return self.response.limits_kw(0.0, float(model.max_kw))[1]
+        return 0.0
+
+    @property
+    def claim(self) -> Claim:
+        least_kw, most_kw = map(float, limits_kw(self.bid_or_guess))
+        if self.is_unsteered or not self.bid:
+            return Claim(least_kw, most_kw, Rank.PHYSICAL)
+        return Claim(least_kw, most_kw, self._rank, self.least_on_kw)
+
+    @property
+    def _rank(self) -> Rank:
+        match self.port.model:
+            case Solar():
+                return Rank.SOLAR
+            case Battery():
+                return Rank.BATTERY
+            case Car(charge_now=charge_now):
+                return Rank.CAR_ON_CHARGE_NOW if charge_now else Rank.CAR
+            case Generator():
+                return Rank.PHYSICAL
+        return Rank.OTHER
+
+    def model_bid(self, outlook: Outlook) -> list[Segment]:
+        """Raises `DeviceProblem`."""
+        outlook = outlook._replace(read_at=self.port.read_at())
+        model, reading = self.port.model, self.port.reading()
+
+        def segments() -> list[Segment]:
+            return [Segment(*map(float, segment)) for segment in model.bid(reading, outlook)]
+
+        try:
+            bid = self.bidding.run(model, segments)
+        except DeviceProblem:
+            raise
+        except Exception as error:  # models can be anyone's code, and one must not take the home down
+            raise DeviceProblem(f"its model failed: {error!r}") from error
+        rows = to_bids([("device", np.zeros(1, np.int32), bid)])
+        if not 0 < len(bid) <= _MAX_SEGMENTS or len(rows.unsound_agents()):
+            raise DeviceProblem("its model made a bid that is empty, reversed, too large or not a number")
+        return bid
+
+    def to_tell_kw(self, power_kw: float) -> float:
+        """The command at which it draws that power."""
+        model = self.port.model
+        if isinstance(model, SwitchedHeatPump) and 0 < self.least_on_kw <= power_kw + SAME_KW:
+            return float(model.max_kw)
+        return power_kw / self.response.reach(power_kw).share
+
+    def let_go(self, now: float) -> None:
+        self.port.command = None
+        self._end_command(now)
+
+    def _end_command(self, now: float) -> None:
+        if self.told and self.told[-1].until > now:
+            self.told[-1] = self.told[-1]._replace(until=now)
+
+    def note_command(self, power_kw: float, now: float, lasts_s: float) -> None:
+        """Call with each command that its port is given, and the power that should come of it."""
+        self._end_command(now)
+        low_kw = high_kw = power_kw
+        if SAME_KW < power_kw < self.least_on_kw - SAME_KW:
+            low_kw, high_kw = 0.0, self.least_on_kw * isinstance(self.port.model, Car)
+        elif isinstance(self.port.model, Solar):
+            low_kw = max(power_kw - self.port.spare_kw, self.port.ranges["power_kw"][0])
+        told = Told(now, now + lasts_s, self.to_tell_kw(power_kw), low_kw, high_kw)
+        if self.told and self.told[-1].until == now and self.told[-1][2:] == told[2:]:
+            told = told._replace(at=self.told.pop().at)
+        self.told.append(told)
+
+    def commands(self, start: float, end: float) -> list[Told]:
+        """Those that were in force at some time between the two."""
+        return [told for told in self.told if told.at <= end and told.until > start]
+
+    def expected(self, sample: Sample, settle_s: float) -> Seen | None:
+        """What that reading should be. None if the device was on its own, up to `settle_s` before."""
+        commands = self.commands(sample.at - settle_s, sample.at)
+        ends = [sample.at - settle_s, *(told.until for told in commands)]
+        if ends[-1] < sample.at or any(told.at > end for told, end in zip(commands, ends, strict=False)):
+            return None
+        powers_kw = [kw for told in commands for kw in (told.low_kw, told.high_kw)]
+        if isinstance(model := self.port.model, Generator):  # it need only be on its way, at half its ramp
+            first = commands[0]
+            from_kw = self.port.powers.around(first.at, first.at)[0].value
+            moved_kw = float(model.ramp_kw_per_min) / 120 * (sample.at - settle_s - first.at)
+            powers_kw.append(min(max(first.low_kw, from_kw - moved_kw), from_kw + moved_kw))
+        return Seen(commands[-1].kw, min(powers_kw), max(powers_kw), sample.value)
+
+    def judge(self, settle_s: float) -> None:
+        """Call once an interval, with `own_bid` up to date."""
+        before, model = self.response, self.port.model
+        if (
+            isinstance(model, Car)
+            and self.port.latest("needed_kwh") == 0
+            and is_near(self.port.fixed_kw(), 0)
+        ):
+            self.response = Response()  # the next car may be another
+        else:
+            self.response = judged(before, self._seen(settle_s), isinstance(model, Battery))
+        if self.response.problem and not before.problem:
+            log.warning("%s %s", self.name, self.response.problem)
+
+    def _seen(self, settle_s: float) -> Seen | None:
+        """Its newest reading, unless those since the last gate are right on average.
+
+        A device may stop short at its own limits, as a car does when it is full.
+        """
+        samples = self.port.powers.after(self.judged_through)
+        if not samples or self.is_let_go or self.is_meter:
+            return None
+        self.judged_through = samples[-1].at
+        if (seen := self.expected(samples[-1], settle_s)) is None:
+            return None
+        least_kw, most_kw = map(float, limits_kw(self.own_bid))
+        seen = seen._replace(low_kw=min(seen.low_kw, most_kw), high_kw=max(seen.high_kw, least_kw))
+        alike = takewhile(
+            lambda told: told.kw == seen.told_kw, reversed(self.commands(-math.inf, samples[-1].at))
+        )
+        settled_at = min(told.at for told in alike) + settle_s
+        mean_kw = fmean([sample.value for sample in samples if sample.at >= settled_at] or [seen.did_kw])
+        if seen.is_a_miss and not seen._replace(did_kw=mean_kw).is_a_miss:
+            return None
+        return seen

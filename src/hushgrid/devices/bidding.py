@@ -1,0 +1,239 @@
+"""How a home's bid is made from its devices' models, what they have been seen to do, and its limits.
+
+Rules:
+- A device with a problem is bid as fixed load, left to its own default, and reported. It spoils no other bid.
+- So is every device while its owner has paused the home. The home still takes part, so nobody can tell.
+- A device is bid at no more than it has shown that it does (`following`), and a meter at what is left of its
+  reading after the devices that it includes (`metering`).
+- At any price the devices keep the main fuse and the envelope, at every instant (`limits`).
+- No price makes a duty: what a device may do without, it gives up by the market's floor or cap.
+- After two shortages running, or two surpluses, generators narrow the limits that they hold within, and never
+  their offers: see `generator`.
+"""
+
+import logging
+import math
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+from dataclasses import replace
+
+import numpy as np
+
+from hushgrid.devices.adapters.port import DeviceProblem, Port
+from hushgrid.devices.appliance import Appliance
+from hushgrid.devices.limits import SAME_KW, Rank, Room, capped, granted_duties_kw
+from hushgrid.devices.metering import meters_of
+from hushgrid.devices.models.car import Car
+from hushgrid.devices.models.generator import Generator
+from hushgrid.devices.models.heat_pump import SwitchedHeatPump
+from hushgrid.devices.models.model import Outlook, Segment, fixed, limits_kw, to_bids
+from hushgrid.market.bids import NO_LIMITS, Bids
+from hushgrid.market.rewriting import clipped, is_base
+from hushgrid.market.units import Index, Limits
+
+_LEAST_SETTLE_S = 1.5
+_LONGEST_LAG_S = 10.0
+
+log = logging.getLogger(__name__)
+
+
+class Bidder:
+    def __init__(
+        self,
+        ports: Mapping[str, Port],
+        period_s: float,
+        main_fuse_kw: float,
+        limits: Limits,
+        includes: Mapping[str, Sequence[str]],
+    ) -> None:
+        self.devices = [Appliance(name, port) for name, port in ports.items()]
+        self.settle_s = max(_LEAST_SETTLE_S, period_s / 4)
+        """How long a device may take to follow a command."""
+        self.lag_s = min(_LONGEST_LAG_S, period_s / 4)
+        """How long a reading may take to show a change."""
+        self.meters = meters_of(self.devices, includes, self.lag_s)
+        self.counted = [device for device in self.devices if not device.is_meter]
+        """The devices that share the room."""
+        self.main_fuse_kw, self._limits = main_fuse_kw, limits
+        self.agent: Index = np.full(1, -1, np.int32)
+        self.room = Room()
+        """Of the latest bid."""
+
+    def rest_kw(self) -> float:
+        """What the house draws now, besides the devices that share the room."""
+        return sum(meter.rest_kw() for meter in self.meters.values())
+
+    def present_room(self, envelope: Room) -> Room:
+        rest_kw, fuse_kw = self.rest_kw(), self.main_fuse_kw
+        return Room(min(envelope.import_kw, fuse_kw - rest_kw), min(envelope.export_kw, fuse_kw + rest_kw))
+
+    def has_readings(self) -> bool:
+        """An idle battery or inverter reports a zero that anyone could guess, so a meter has to be heard.
+
+        So do panels at night. Of several meters `base` is the house's, and with none of that name any may be.
+        """
+        ports = [device.port for device in self.devices]
+        meters = {meter.name: meter.port for meter in self.meters}
+        if all(isinstance(port.model, Generator) for port in ports):  # it is public, and hides nobody
+            return any(port.has_reported_power for port in ports)
+        if "base" in meters:
+            return meters["base"].knows_power
+        if meters:
+            return all(port.knows_power for port in meters.values())
+        return any(port.knows_power for port in ports)
+
+    def rebid(self, outlook: Outlook, envelope: Room, imbalance_kw: float, is_new_interval: bool) -> None:
+        """`imbalance_kw` is that of a shortage or a surplus that lasts."""
+        for meter in self.meters.values():
+            meter.watch()
+        self.room = self.present_room(envelope)
+        outlook = outlook._replace(room_kw=0.0)
+        for device in self.devices:
+            self._rebid_one(device, outlook, is_new_interval)
+        if imbalance_kw:
+            self._move_generators(outlook, is_short=imbalance_kw > 0)
+        self._give_cars_the_room(outlook)
+        for meter in self.meters.values():
+            if is_new_interval and (tried := meter.on_trial()):
+                _halve(tried)
+        self._cut_duties()
+        self._hold_back_cars()
+
+    def bid_of(self, device: Appliance, outlook: Outlook) -> list[Segment]:
+        """Raises `DeviceProblem`. It also renews the device's `own_bid`."""
+        device.own_bid = self._own_bid(device, outlook)
+        return self._as_measured(device, device.own_bid)
+
+    def rows(self, narrowed: bool = False) -> Bids:
+        """A car's duty that is below its least current keeps the others out of the room that it peaks in."""
+        bids = to_bids(
+            (each.bid_label, self.agent, each.narrowed if narrowed and each.narrowed else each.bid_or_guess)
+            for each in self.devices
+        )
+        if any(may_hold_kw := [device.may_hold_kw for device in self.devices]):
+            physical_kw = bids.physical_limits_kw
+            physical_kw[np.unique(bids.device, return_index=True)[1], 1] += may_hold_kw
+            bids = replace(bids, physical_kw=physical_kw)
+        limits = self._room_for_means_kw(), self.room.export_kw
+        import_kw, export_kw = (np.full(len(bids.agent), limit_kw) for limit_kw in limits)
+        return clipped(bids, import_kw, export_kw, NO_LIMITS)
+
+    def _room_for_means_kw(self) -> float:
+        claims = (device.claim for device in self.counted)
+        return self.room.import_kw - sum(claim.peak_kw(claim.least_kw) - claim.least_kw for claim in claims)
+
+    def _rebid_one(self, device: Appliance, outlook: Outlook, is_new_interval: bool) -> None:
+        try:
+            device.own_bid, device.problem = self._own_bid(device, outlook), None
+        except DeviceProblem as problem:
+            if device.problem is None:
+                log.warning("%s is bid as fixed load: %s", device.name, problem)
+            device.problem = str(problem)
+        device.paused = device.port.paused and not device.is_meter
+        if is_new_interval:
+            device.judge(self.settle_s)
+        device.bid = self._as_measured(device, device.own_bid)
+        if device.is_let_go:
+            device.held_kw = None
+        device.narrowed = device.must_reach_kw = None
+        device.may_hold_kw, device.is_on_trial = 0.0, False
+
+    def _as_measured(self, device: Appliance, bid: list[Segment]) -> list[Segment]:
+        if (meter := self.meters.get(device)) and (meter.included or device.is_unsteered):
+            return [fixed(meter.rest_kw())]
+        if device.is_unsteered:
+            return [fixed(device.port.fixed_kw())]
+        return capped(bid, *device.response.limits_kw(*map(float, limits_kw(bid))))
+
+    def _own_bid(self, device: Appliance, outlook: Outlook) -> list[Segment]:
+        """A generator's prices are its owner's. The others' follow the outlook, which a spike widens."""
+        if isinstance(device.port.model, Car):
+            outlook = outlook._replace(import_kw=self._to_plan_on_kw(device, float(outlook.import_kw)))
+        bid = device.model_bid(outlook)
+        if isinstance(device.port.model, Generator):
+            return bid
+        floor, cap = self._limits
+        return [_given_up_by(segment, floor, cap + outlook.fee) for segment in bid]
+
+    def _to_plan_on_kw(self, car: Appliance, import_kw: float) -> float:
+        """Since no duty passes a limit, a car must start in time for the room that it will really get."""
+        cars = [device for device in self.counted if isinstance(device.port.model, Car)]
+        needs_kwh = {device: device.port.latest("needed_kwh") or 0.0 for device in cars}
+        share = needs_kwh[car] / sum(needs_kwh.values()) if needs_kwh[car] else 1.0
+        return min(share * max(0.0, min(import_kw, self.room.import_kw)), car.response.draws.most_kw)
+
+    def _move_generators(self, outlook: Outlook, is_short: bool) -> None:
+        """Only into the room that fuse and envelope leave."""
+        floor, cap = self._limits
+        outlook = outlook._replace(shortage_at=cap) if is_short else outlook._replace(surplus_at=floor)
+        for device in self.counted:
+            if not isinstance(device.port.model, Generator) or device.is_unsteered:
+                continue
+            rows = self.rows(narrowed=True)
+            duty_kw = rows.power_kw(-np.inf if is_short else np.inf, self._limits)[~is_base(rows)].sum()
+            room_kw = max(0.0, self.room.export_kw + duty_kw if is_short else self.room.import_kw - duty_kw)
+            with suppress(DeviceProblem):  # it fell silent a moment ago
+                narrowed = self._as_measured(device, self._own_bid(device, outlook._replace(room_kw=room_kw)))
+                device.narrowed = None if narrowed == device.bid else narrowed
+            power_kw = min(0.0, device.port.fixed_kw())
+            nearest_kw = float(np.clip(power_kw, *limits_kw(device.narrowed or device.bid)))
+            if device.narrowed or not math.isclose(nearest_kw, power_kw):
+                device.must_reach_kw = nearest_kw
+
+    def _give_cars_the_room(self, outlook: Outlook) -> None:
+        """For "charge now", which is no duty. Every car bids again, or timing would show who chose it."""
+        for device in self.counted:
+            if isinstance(device.port.model, Car) and not device.is_let_go:
+                claims = (each.claim for each in self.counted if not (each is device and each.is_unsteered))
+                taken_kw = sum(max(0.0, claim.least_kw) for claim in claims)
+                room_kw = max(0.0, min(self.room.import_kw, float(outlook.import_kw)) - taken_kw)
+                with suppress(DeviceProblem):  # it fell silent a moment ago
+                    device.bid = self.bid_of(device, outlook._replace(room_kw=room_kw))
+
+    def _cut_duties(self) -> None:
+        claims = [device.claim for device in self.counted]
+        for k, power_kw in granted_duties_kw(claims, self.room.import_kw).items():
+            self.counted[k].bid = [fixed(power_kw)]
+        for k, given_kw in granted_duties_kw(
+            [claim.mirrored for claim in claims], self.room.export_kw
+        ).items():
+            self.counted[k].bid = [fixed(0.0 - given_kw)]
+
+    def _hold_back_cars(self) -> None:
+        """A car that could wait does, if it would get less than its least current and that would not fit.
+
+        One car waits at a time, since its room then goes to the next.
+        """
+        claims = [device.claim for device in self.devices]
+        may_wait = [
+            claim.rank in (Rank.CAR, Rank.CAR_ON_CHARGE_NOW) and not claim.least_kw for claim in claims
+        ]
+        least_kw = np.where(may_wait, [claim.least_on_kw for claim in claims], 0.0)
+        for _ in range(sum(may_wait)):
+            rows = self.rows()
+            most_kw = np.bincount(rows.device, rows.p_max_kw * ~is_base(rows), len(claims))
+            beyond_kw = np.where(most_kw > SAME_KW, np.maximum(least_kw - most_kw, 0), 0) * may_wait
+            if beyond_kw.sum() > max(0.0, self._room_for_means_kw() - most_kw.sum()) + SAME_KW:
+                device = self.devices[beyond_kw.argmax()]
+                device.may_hold_kw = device.claim.within(device.claim.most_kw, max(0.0, self.room.import_kw))
+                device.bid = [segment._replace(p_max_kw=segment.p_min_kw) for segment in device.bid]
+
+
+def _halve(device: Appliance) -> None:
+    """Caps its bid at half of its power, or at zero if it can't run at that. A duty comes first."""
+    claim, half_kw, device.is_on_trial = device.claim, device.port.fixed_kw() / 2, True
+    if half_kw < 0:
+        device.bid = capped(device.bid, min(half_kw, claim.most_kw), math.inf)
+    else:
+        cannot_run = half_kw < claim.least_on_kw or isinstance(device.port.model, SwitchedHeatPump)
+        device.bid = capped(device.bid, -math.inf, max(0.0 if cannot_run else half_kw, claim.least_kw))
+
+
+def _given_up_by(segment: Segment, floor: float, cap: float) -> Segment:
+    """So that it gives nothing at the floor, and takes nothing at the cap, but what it must."""
+    most_kw, least_kw, low, high = map(float, segment)
+    if least_kw < min(most_kw, 0.0):
+        low, high = max(low, floor), max(high, floor)
+    if most_kw > max(least_kw, 0.0):
+        low, high = min(low, cap), min(high, cap)
+    return Segment(most_kw, least_kw, low, high)

@@ -1,0 +1,118 @@
+"""How a home's devices share what its main fuse and its envelope allow. No I/O.
+
+Limits go by the instant, and never by an average. A car can't run below its least current, so any power at
+all takes that much room. Limits win against duties: a car may be late, and a room may cool.
+
+Each rule is written for power that is drawn. For power that is given, it is applied to `Claim.mirrored`.
+"""
+
+import math
+from collections.abc import Sequence
+from enum import IntEnum
+from typing import NamedTuple
+
+import numpy as np
+
+from hushgrid.devices.models.model import Segment, fixed, limits_kw, to_bids
+from hushgrid.market.bids import NO_LIMITS
+from hushgrid.market.rewriting import clipped
+
+SAME_KW = 0.001
+
+
+class Room(NamedTuple):
+    """The most that the devices other than meters may draw together, and the most that they may give."""
+
+    import_kw: float = math.inf
+    export_kw: float = math.inf
+
+
+class Rank(IntEnum):
+    """The order in which devices give way."""
+
+    SOLAR = 0
+    BATTERY = 1
+    CAR_ON_CHARGE_NOW = 2
+    CAR = 3
+    OTHER = 4
+    PHYSICAL = 5
+    """Its bid says what it can do, and not what it should: a generator, or a device that is not steered."""
+
+
+class Claim(NamedTuple):
+    """One device's need of room."""
+
+    least_kw: float
+    most_kw: float
+    """The ends of its bid. If it must draw some power, that is its *duty*."""
+    rank: Rank
+    least_on_kw: float = 0.0
+    """It draws at least this whenever it draws at all."""
+
+    def peak_kw(self, power_kw: float) -> float:
+        """The most that it draws at any instant, at that mean power."""
+        return max(power_kw, self.least_on_kw) if power_kw > SAME_KW else power_kw
+
+    def within(self, power_kw: float, room_kw: float) -> float:
+        """That power, cut so that its peak fits the room."""
+        if self.peak_kw(power_kw) <= room_kw + SAME_KW:
+            return power_kw
+        return 0.0 if 0 < room_kw < self.least_on_kw else room_kw
+
+    @property
+    def mirrored(self) -> "Claim":
+        return Claim(-self.most_kw, -self.least_kw, self.rank)
+
+
+def granted_duties_kw(claims: Sequence[Claim], room_kw: float) -> dict[int, float]:
+    """What is left of each duty that does not fit, by its place. Of equal ranks, the first comes first."""
+    duties = [k for k, claim in enumerate(claims) if claim.least_kw > 0 and claim.rank != Rank.PHYSICAL]
+    room_kw -= sum(claim.least_kw for k, claim in enumerate(claims) if k not in duties)
+    granted = {}
+    for k in sorted(duties, key=lambda k: -claims[k].rank):
+        claim = claims[k]
+        power_kw = claim.within(claim.least_kw, max(0.0, room_kw))
+        room_kw -= claim.peak_kw(power_kw)
+        if power_kw != claim.least_kw:
+            granted[k] = power_kw
+    return granted
+
+
+def cut_kw(claims: Sequence[Claim], powers_kw: Sequence[float], room_kw: float) -> list[float]:
+    """The powers, cut until their peaks fit the room, as far as they can be.
+
+    Devices first give up what they could do without, and then their duties. Last, batteries supply the rest.
+    """
+    powers_kw = list(powers_kw)
+    order = sorted(range(len(claims)), key=lambda k: (claims[k].rank, -k))
+    steps = [(k, max(0.0, claims[k].least_kw)) for k in order]
+    steps += [(k, 0.0) for k in order if claims[k].rank != Rank.PHYSICAL]
+    steps += [(k, claims[k].least_kw) for k in order if claims[k].rank == Rank.BATTERY]
+    for k, floor_kw in steps:
+        own_room_kw = room_kw - peak_kw(claims, powers_kw) + claims[k].peak_kw(powers_kw[k])
+        powers_kw[k] = min(powers_kw[k], max(floor_kw, claims[k].within(powers_kw[k], own_room_kw)))
+    return powers_kw
+
+
+def within_room_kw(claims: Sequence[Claim], powers_kw: Sequence[float], room: Room) -> list[float]:
+    """Cut in both directions."""
+    powers_kw = cut_kw(claims, powers_kw, room.import_kw)
+    given_kw = cut_kw([claim.mirrored for claim in claims], [-kw for kw in powers_kw], room.export_kw)
+    return [0.0 - kw for kw in given_kw]
+
+
+def peak_kw(claims: Sequence[Claim], powers_kw: Sequence[float]) -> float:
+    return sum(map(Claim.peak_kw, claims, powers_kw))
+
+
+def capped(bid: list[Segment], least_kw: float, most_kw: float) -> list[Segment]:
+    """The same curve between those powers, and level beyond them."""
+    low_kw, high_kw = map(float, limits_kw(bid))
+    if least_kw <= low_kw and high_kw <= most_kw:
+        return bid
+    if low_kw >= most_kw or high_kw <= least_kw:
+        return [fixed(most_kw if low_kw >= most_kw else least_kw)]
+    rows = to_bids([("device", np.zeros(1, np.int32), bid)])
+    rows = clipped(rows, np.full(len(bid), most_kw), np.full(len(bid), -least_kw), NO_LIMITS)
+    columns = np.column_stack([rows.p_max_kw, rows.p_min_kw, rows.price_lo, rows.price_hi])
+    return [Segment(*row) for row in columns.tolist()]

@@ -1,0 +1,188 @@
+"""A meter that also measures some of the home's listed devices, so that each is counted once. No I/O.
+
+The meter is bid at the *rest*: its reading, less those devices' powers. Their readings come at other times
+than its own, so a device that has just moved may be anywhere in a span. The rest is then the value that fits
+that span and is nearest to the rest at the last *steady moment*, when no device was moving.
+
+If the home's file does not say which devices the meter includes, steady moments are compared. A device that
+has moved between two is included if the meter has moved with it, and is not if the meter has stood still.
+"""
+
+import logging
+import math
+from collections.abc import Mapping, Sequence
+from itertools import combinations
+from typing import NamedTuple
+
+from hushgrid.devices.appliance import Appliance
+from hushgrid.devices.models.battery import Battery
+from hushgrid.devices.trace import Sample
+
+_STEADY_KW = 0.2
+_LEAST_STEP_KW = 0.5
+_NOISE_KW = 0.15
+_USUAL_ERROR = 0.03
+_MOST_ERROR = 0.1
+"""Between two meters, as a share of a step."""
+_LONGEST_STEP_S = 600.0
+_MOST_MOVED = 8
+_SUREST = 3.0
+"""Votes are counted up to this, so that a finding outlasts a coincidence, and not a rewiring."""
+_VOTES = "on the meter"
+_FIRST_TRIAL = 3
+_TRIAL_EVERY = 24
+"""In intervals."""
+
+log = logging.getLogger(__name__)
+
+
+class _Moment(NamedTuple):
+    at: float
+    meter_kw: float
+    devices_kw: dict[Appliance, float]
+
+
+class Meter:
+    def __init__(self, own: Appliance, devices: Sequence[Appliance], finds_out: bool, lag_s: float) -> None:
+        """It includes all `devices`, unless it `finds_out` which. A reading may lag by `lag_s`."""
+        self._own, self._devices, self._finds_out, self._lag_s = own, devices, finds_out, lag_s
+        self._steady: _Moment | None = None
+        self._watched_through = -math.inf
+        self._intervals = 0
+
+    @property
+    def included(self) -> list[Appliance]:
+        return [each for each in self._devices if not self._finds_out or each.port.kept.get(_VOTES, 0) > 0]
+
+    @property
+    def finding(self) -> str | None:
+        """For its owner."""
+        if not (self._finds_out and (names := [device.name for device in self.included])):
+            return None
+        listed = ", ".join(f'"{name}"' for name in names)
+        return (
+            f"this meter moves with {' and '.join(names)}, so that is taken off it, and counted once. "
+            f"If that is right, write includes = [{listed}] under [devices.{self._own.name}]"
+        )
+
+    def rest_kw(self) -> float:
+        """A device on which there is no vote yet may have moved the meter since the last steady moment."""
+        port, included = self._own.port, self.included
+        if (sample := port.powers.last) is None or not port.knows_power:
+            return port.fixed_kw()
+        spans_kw = [self._span_kw(device, sample.at) for device in included]
+        likely_kw = sample.value - sum(device.port.fixed_kw() for device in included)
+        if (steady := self._steady) and all(device in steady.devices_kw for device in included):
+            likely_kw = steady.meter_kw - sum(steady.devices_kw[device] for device in included)
+            for device, steady_kw in steady.devices_kw.items():
+                if self._finds_out and not device.port.kept.get(_VOTES):
+                    low_kw, high_kw = self._span_kw(device, sample.at)
+                    spans_kw.append((min(0.0, low_kw - steady_kw), max(0.0, high_kw - steady_kw)))
+        least_kw = sample.value - sum(high_kw for _, high_kw in spans_kw)
+        return min(max(likely_kw, least_kw), sample.value - sum(low_kw for low_kw, _ in spans_kw))
+
+    def watch(self) -> None:
+        """Call often. It looks at each of the meter's readings, once the devices have reported after it."""
+        devices = [device for device in self._devices if device.port.latest("power_kw") is not None]
+        if not (heard := [last.at for device in devices if (last := device.port.powers.last)]):
+            return
+        for sample in self._own.port.powers.after(self._watched_through):
+            if sample.at + self._lag_s > min(heard):
+                break
+            self._watched_through = sample.at
+            if moment := self._moment(sample, devices):
+                if self._finds_out and self._steady and moment.at - self._steady.at < _LONGEST_STEP_S:
+                    self._compare(self._steady, moment)
+                self._steady = moment
+
+    def on_trial(self) -> Appliance | None:
+        """Call once an interval. A device that is to be bid at half its power, to see if the meter follows.
+
+        That is one that has never moved, though the meter's reading looks as if it held the device's.
+        """
+        meter_kw = self._own.port.latest("power_kw")
+        if not self._finds_out or meter_kw is None:
+            return None
+        doubted = [device for device in self._devices if _may_be_hidden(device, self.rest_kw())]
+        self._intervals += bool(doubted)
+        turn, place = divmod(self._intervals - _FIRST_TRIAL, _TRIAL_EVERY)
+        return doubted[turn % len(doubted)] if doubted and place == 0 else None
+
+    def _span_kw(self, device: Appliance, at: float) -> tuple[float, float]:
+        """Between which the device's power was at that time, by its readings and any newer commands."""
+        samples = device.port.powers.around(at - self._lag_s, at + self._lag_s)
+        if not samples or not device.port.knows_power:
+            return device.port.fixed_kw(), device.port.fixed_kw()
+        powers_kw = [sample.value for sample in samples]
+        for told in device.commands(samples[0].at, at):
+            if told.at > samples[-1].at - self._lag_s or 0 == told.low_kw < told.high_kw:
+                powers_kw += [told.low_kw, told.high_kw]
+        return min(powers_kw), max(powers_kw)
+
+    def _moment(self, sample: Sample, devices: Sequence[Appliance]) -> _Moment | None:
+        devices_kw = {}
+        for device in devices:
+            samples = device.port.powers.around(sample.at - self._lag_s, sample.at + self._lag_s)
+            powers_kw = [each.value for each in samples]
+            if samples[0].at > sample.at or max(powers_kw) - min(powers_kw) > _STEADY_KW:
+                return None
+            devices_kw[device] = (min(powers_kw) + max(powers_kw)) / 2
+        return _Moment(sample.at, sample.value, devices_kw)
+
+    def _compare(self, before: _Moment, after: _Moment) -> None:
+        """A battery on its own may cover the house, and so hold still a meter that includes it."""
+        finding = self.finding
+        both = [device for device in after.devices_kw if device in before.devices_kw]
+        steps_kw = {device: after.devices_kw[device] - before.devices_kw[device] for device in both}
+        for device, is_included in _votes(after.meter_kw - before.meter_kw, steps_kw).items():
+            may_cover = isinstance(device.port.model, Battery) and not device.commands(before.at, after.at)
+            if is_included or not may_cover:
+                votes = device.port.kept.get(_VOTES, 0.0) + (1 if is_included else -1)
+                device.port.kept[_VOTES] = min(max(votes, -_SUREST), _SUREST)
+        if self.finding != finding:
+            log.warning(
+                "%s: %s", self._own.name, self.finding or "this meter includes no listed device after all"
+            )
+
+
+def meters_of(
+    devices: Sequence[Appliance], includes: Mapping[str, Sequence[str]], lag_s: float
+) -> dict[Appliance, Meter]:
+    """`includes` is what the home's file says. Only `base`, or else the first meter, finds out."""
+    by_name = {device.name: device for device in devices}
+    owns = sorted((device for device in devices if device.is_meter), key=lambda own: own.name != "base")
+    meters = {
+        own: Meter(own, [by_name[name] for name in includes.get(own.name, ())], False, lag_s) for own in owns
+    }
+    if owns and owns[0].name not in includes:
+        taken = {owns[0].name, *(name for names in includes.values() for name in names)}
+        meters[owns[0]] = Meter(owns[0], [each for each in devices if each.name not in taken], True, lag_s)
+    return meters
+
+
+def _votes(meter_step_kw: float, steps_kw: Mapping[Appliance, float]) -> dict[Appliance, bool]:
+    """Whether the meter has each device on which the sets of steps that best add up to its own agree."""
+    moved = sorted(steps_kw, key=lambda device: -abs(steps_kw[device]))[:_MOST_MOVED]
+    stepped = [device for device in moved if abs(steps_kw[device]) >= _LEAST_STEP_KW]
+    if not stepped:
+        return {}
+    largest_kw = abs(steps_kw[moved[0]])
+    sets = (chosen for size in range(len(moved) + 1) for chosen in combinations(moved, size))
+    errors_kw = {chosen: abs(meter_step_kw - sum(steps_kw[each] for each in chosen)) for chosen in sets}
+    most_kw = _NOISE_KW + min(_MOST_ERROR * largest_kw, min(errors_kw.values()) + _USUAL_ERROR * largest_kw)
+    fits = [chosen for chosen, error_kw in errors_kw.items() if error_kw <= most_kw]
+    answers = {device: {device in chosen for chosen in fits} for device in stepped}
+    return {device: answer.pop() for device, answer in answers.items() if len(answer) == 1}
+
+
+def _may_be_hidden(device: Appliance, rest_kw: float) -> bool:
+    """The rest of a house draws some power. So one that includes a car shows at least as much as the car."""
+    power_kw = device.port.latest("power_kw") or 0.0
+    if (
+        device.port.kept.get(_VOTES)
+        or device.is_unsteered
+        or device.is_meter
+        or abs(power_kw) < 2 * _LEAST_STEP_KW
+    ):
+        return False
+    return rest_kw >= power_kw - _NOISE_KW and (power_kw > 0 or rest_kw < 0)

@@ -1,0 +1,70 @@
+"""What a household tells its owner about each device."""
+
+from collections.abc import Sequence
+
+import msgspec
+
+from hushgrid.devices.appliance import Appliance
+from hushgrid.devices.limits import SAME_KW, Rank
+from hushgrid.devices.models.car import Car
+
+CUT = "it is held back for now, to keep the main fuse or the envelope"
+_SHORT_KWH = 0.05
+
+
+class DeviceStatus(msgspec.Struct, frozen=True):
+    bid: list[tuple[float, float, float, float]]
+    """Segments: p_max_kw, p_min_kw, price_lo, price_hi."""
+    setpoint_kw: float | None
+    """None while it runs on its own default."""
+    problem: str | None
+    paused: bool = False
+    """When it last bid."""
+    notes: list[str] = []
+    """What its owner should know, though nothing is broken."""
+
+
+class HouseholdStatus(msgspec.Struct, frozen=True):
+    interval: int | None
+    record_hash: str | None
+    price: float | None
+    stale_for: int
+    devices: dict[str, DeviceStatus]
+
+
+def status_of(device: Appliance, *notes: str | None) -> DeviceStatus:
+    bid = [(float(high), float(low), float(start), float(end)) for high, low, start, end in device.bid]
+    setpoint_kw = None if (command := device.port.command) is None else command.setpoint_kw
+    problem = device.problem or device.response.problem
+    return DeviceStatus(bid, setpoint_kw, problem, device.paused, [note for note in notes if note])
+
+
+def late_cars(devices: Sequence[Appliance], room_kw: float, limit: str) -> dict[Appliance, str]:
+    """A warning for each car that can't be ready, if the others' duties and that room stay as they are.
+
+    `limit` names what sets the room. Cars that leave sooner are taken to have it first.
+    """
+    cars = [(device, model) for device in devices if isinstance(model := device.port.model, Car)]
+    others = (device.claim for device in devices if not isinstance(device.port.model, Car))
+    room_kw -= sum(max(0.0, claim.least_kw) for claim in others if claim.rank != Rank.BATTERY)
+    warnings, taken_kwh = {}, 0.0
+    for device, car in sorted(cars, key=lambda each: each[0].port.latest("leaves_in_h") or 0.0):
+        needed_kwh, left_h = device.port.latest("needed_kwh"), device.port.latest("leaves_in_h")
+        if not needed_kwh or left_h is None or device.port.paused:
+            continue
+        left_h = max(0.0, left_h)
+        full_kw = device.response.limits_kw(0.0, float(car.max_amps * car.kw_per_amp))[1]
+        fits = room_kw >= device.least_on_kw - SAME_KW
+        shared_kwh = max(0.0, room_kw * left_h - taken_kwh) if fits and left_h else 0.0
+        gets_kwh = min(needed_kwh, full_kw * left_h, shared_kwh)
+        taken_kwh += gets_kwh
+        if needed_kwh - gets_kwh > _SHORT_KWH:
+            cause = f"it charges at {full_kw:.1f} kW at most"
+            if shared_kwh < full_kw * left_h:
+                cause = f"{limit} leaves {max(0.0, room_kw):.1f} kW for charging"
+                cause += "" if fits else ", which is less than its least current"
+            warnings[device] = (
+                f"it will be late, about {needed_kwh - gets_kwh:.1f} kWh short: "
+                f"it needs {needed_kwh:.1f} kWh in {left_h:.1f} h, and {cause}"
+            )
+    return warnings

@@ -1,0 +1,213 @@
+"""The market counts what a home really draws, though its devices misbehave or its meter includes them."""
+
+import random
+from functools import partial
+
+import pytest
+
+from hushgrid.devices.adapters.sunlight import Sunlight
+from tests.devices.homes import envelope
+from tests.devices.simulated_home import (
+    CHEAP,
+    DEAR,
+    NEGATIVE,
+    Device,
+    SimulatedHome,
+    battery,
+    charger,
+    heat_pump,
+    inverter,
+)
+
+GENERATOR = {"kind": "generator", "max_kw": 9, "ramp_kw_per_min": 30, "cost": {"a": 1, "b": 50}}
+MISBEHAVING = {
+    "a car on one phase of three": (CHEAP, lambda: charger(does=lambda kw: kw / 3)),
+    "a car with a smaller charger of its own": (CHEAP, lambda: charger(does=lambda kw: min(kw, 7))),
+    "a charger that ignores its limit": (DEAR, lambda: charger(does=lambda _: 11.04)),
+    "a charger that never goes below 6 A": (DEAR, lambda: charger(does=lambda kw: max(kw, 4.14))),
+    "a car that waits for its own timer": (CHEAP, lambda: charger(does=lambda _: 0.0)),
+    "a battery that takes 500 W": (CHEAP, lambda: battery(does=lambda kw: min(kw, 0.5))),
+    "a battery that will not charge": (CHEAP, lambda: battery(does=lambda kw: min(kw, 0.0))),
+    "a battery that gives half": (DEAR, lambda: battery(does=lambda kw: kw / 2)),
+    "a battery that goes its own way": (CHEAP, lambda: battery(does=lambda _: -2.0)),
+    "a battery that is wired backwards": (CHEAP, lambda: battery(does=lambda kw: -kw)),
+    "a pump on its own thermostat": (DEAR, lambda: heat_pump(does=lambda _: 1.8)),
+    "a pump that modulates": (CHEAP, lambda: heat_pump(does=lambda kw: min(kw, 1.1))),
+    "an inverter that ignores its limit": (NEGATIVE, lambda: inverter(4, does=lambda _: 6.0)),
+    "a generator that has tripped": (DEAR, lambda: Device(GENERATOR, does=lambda _: 0.0)),
+    "a generator that is derated": (DEAR, lambda: Device(GENERATOR, does=lambda kw: max(kw, -6.0))),
+}
+each_misbehaving = pytest.mark.parametrize(("price", "make"), MISBEHAVING.values(), ids=MISBEHAVING)
+
+
+def worst_kw(intervals):
+    return max(interval.error_kw for interval in intervals)
+
+
+@each_misbehaving
+def test_a_device_that_does_not_follow_is_bid_at_what_it_does_by_the_third_interval(price, make, caplog):
+    home = SimulatedHome(it=make())
+    first, _, *later = home.run(price, 8)
+    assert first.error_kw > 1 and worst_kw(later) < 0.05
+    assert "does not follow its setpoint" in home.shown("it")
+    assert caplog.text.count("it does not follow its setpoint") == 1
+
+
+@each_misbehaving
+def test_it_is_tried_again_and_is_steered_in_full_once_it_is_mended(price, make):
+    home, sound = SimulatedHome(it=make()), SimulatedHome(it=make())
+    sound.devices["it"].does = lambda kw: kw
+    home.run(price, 4)
+    home.devices["it"].does = lambda kw: kw
+    last = home.run(price, 15)[-1]
+    assert last.error_kw < 0.3 and not home.shown("it")
+    assert last.counted_kw == pytest.approx(sound.run(price, 2)[-1].counted_kw, abs=0.05)
+
+
+def test_trying_again_costs_ever_fewer_intervals():
+    home = SimulatedHome(it=battery(does=lambda kw: min(kw, 0.0)))
+    wrong = [k for k, interval in enumerate(home.run(CHEAP, 45)) if interval.error_kw > 0.05]
+    assert wrong == [0, 1, 14, 39]
+
+
+@pytest.mark.parametrize("name", ["a car on one phase of three", "a battery that will not charge"])
+def test_one_that_only_falls_short_still_answers_the_price(name):
+    home = SimulatedHome(it=MISBEHAVING[name][1]())
+    home.run(CHEAP, 3)
+    dear, cheap = home.run(DEAR) + home.run(CHEAP)
+    assert worst_kw([dear, cheap]) < 0.05 and cheap.counted_kw - dear.counted_kw > 3
+
+
+def test_a_charger_that_always_runs_is_noticed_though_every_other_setpoint_asks_for_that():
+    home = SimulatedHome(it=charger(does=lambda _: 11.04))
+    intervals = [interval for price in [DEAR, CHEAP] * 4 for interval in home.run(price)]
+    assert worst_kw(intervals[3:]) < 0.05
+
+
+@pytest.mark.parametrize("volts", [216, 250])
+def test_another_voltage_is_allowed_for_and_is_no_problem(volts):
+    home = SimulatedHome(it=charger(does=lambda kw: kw * volts / 230))
+    assert worst_kw(home.run(CHEAP, 5)[2:]) < 0.1 and not home.shown("it")
+
+
+@pytest.mark.parametrize("every_s", [1, 25, 70])
+def test_devices_that_follow_are_never_blamed_however_seldom_they_report(every_s):
+    how, draw = {"reports_every_s": every_s}, random.Random(every_s)
+    devices = {
+        "battery": battery(**how),
+        "pump": heat_pump(**how),
+        "car": charger(1, **how),
+        "solar": inverter(3),
+    }
+    home = SimulatedHome(**devices)
+    for _ in range(20):
+        home.run(draw.choice([NEGATIVE, CHEAP, 60, 80, 100, 140, DEAR]))
+        assert not any(map(home.shown, ["base", *devices]))
+
+
+def test_nor_is_one_that_cycles_to_the_right_mean():
+    home = SimulatedHome(it=battery())
+    home.devices["it"].does = lambda kw: kw + (0.9 if home.now % 4 < 2 else -0.9)
+    home.run(CHEAP, 5)
+    assert not home.shown("it")
+
+
+def test_one_that_cannot_be_steered_is_bid_at_each_new_reading():
+    home = SimulatedHome(it=battery())
+    home.ports["it"].fault = "it refuses"
+    for home.devices["it"].own_kw in (2, -3):
+        assert home.run(CHEAP, 2)[1].error_kw < 0.01
+
+
+LAYOUTS = [(), ("car",), ("battery",), ("car", "battery", "solar")]
+
+
+@pytest.mark.parametrize("behind_meter", LAYOUTS, ids="+".join)
+@pytest.mark.parametrize("is_said", [True, False], ids=["said", "found out"])
+@pytest.mark.parametrize(("meter_every_s", "car_every_s"), [(1, 1), (10, 1), (1, 15)])
+def test_a_device_behind_the_meter_is_counted_once(behind_meter, is_said, meter_every_s, car_every_s):
+    devices = {"car": charger(60, reports_every_s=car_every_s), "battery": battery(), "solar": inverter(3.4)}
+    home = SimulatedHome(behind_meter=behind_meter, includes=behind_meter if is_said else None, **devices)
+    home.meter_every_s = meter_every_s
+    for price in () if is_said else (CHEAP, DEAR, NEGATIVE, DEAR):
+        home.run(price)
+    assert worst_kw(home.run(DEAR) + home.run(CHEAP, 2) + home.run(DEAR)) < 0.05
+    assert home.household.net_kw() == pytest.approx(0.5 - 3.4 - 5)
+    said = home.shown("base")
+    assert [name for name in devices if f'"{name}"' in said] == ([] if is_said else list(behind_meter))
+
+
+@pytest.mark.parametrize("includes", [("car",), None])
+@pytest.mark.parametrize("car_every_s", [1, 30])
+def test_such_a_car_does_not_keep_stopping_to_spare_the_fuse(includes, car_every_s):
+    home = SimulatedHome(
+        0.5, 14, behind_meter=["car"], includes=includes, car=charger(reports_every_s=car_every_s)
+    )
+    home.run(DEAR)
+    later = home.run(CHEAP, 7)[0 if includes else 3 :]
+    assert min(min(interval.devices_kw) for interval in later) == pytest.approx(11.04)
+
+
+@pytest.mark.parametrize("make", [partial(charger, phases=1), partial(inverter, 4)], ids=["car", "solar"])
+def test_one_that_never_moves_is_turned_down_for_an_interval_to_find_out(make):
+    home = SimulatedHome(behind_meter=["it"], it=make())
+    intervals = home.run(CHEAP, 7)
+    assert intervals[0].error_kw > 3 and worst_kw(intervals[3:]) < 0.05
+    assert 'includes = ["it"]' in home.shown("base")
+    home.restart()
+    assert worst_kw(home.run(CHEAP)) < 0.05
+
+
+def test_a_house_that_only_looks_so_is_tried_once():
+    home = SimulatedHome(5, it=charger(phases=1))
+    intervals = home.run(CHEAP, 30)
+    assert worst_kw(intervals) < 0.05 and sum(each.counted_kw < 8.6 for each in intervals) == 1
+
+
+def test_a_kettle_that_once_starts_with_the_car_misleads_only_until_the_car_stops():
+    home = SimulatedHome(it=charger(phases=1))
+    home.run(DEAR)
+    for _ in range(2):
+        home.run(
+            CHEAP, at={0: partial(setattr, home, "load_kw", 4.2), 30: partial(setattr, home, "load_kw", 0.5)}
+        )
+        home.run(DEAR)
+        assert not home.shown("base")
+
+
+@pytest.mark.parametrize("rise_kw", [9, 0.6], ids=["quick", "slow"])
+@pytest.mark.parametrize(
+    ("before_kw", "after_kw"), [(5, 0), (5, 2), (0, 5)], ids=["sunset", "cloud", "sunrise"]
+)
+def test_panels_that_were_held_at_zero_deliver_what_they_are_then_scheduled(rise_kw, before_kw, after_kw):
+    home = SimulatedHome(solar=inverter(before_kw))
+    home.devices["solar"].rise_kw = rise_kw
+    home.run(CHEAP)
+    home.run(NEGATIVE)
+    home.devices["solar"].own_kw = after_kw
+    held = home.run(NEGATIVE, 2)
+    assert all(sum(map(bool, interval.devices_kw)) <= 15 for interval in held)
+    (interval,) = home.run(CHEAP)
+    assert (interval.counted_kw, interval.house_kw[-1]) == pytest.approx((0.5 - after_kw,) * 2, abs=0.05)
+
+
+def test_panels_see_the_sun_rise_though_a_battery_fills_the_envelope():
+    home = SimulatedHome(terms=envelope(5.0), solar=inverter(0), battery=battery())
+    home.run(DEAR)
+    home.devices["solar"].own_kw = 4
+    intervals = home.run(DEAR, 3)
+    assert min(min(interval.devices_kw) for interval in intervals) >= -5.002
+    assert [device.power_kw for device in home.devices.values()] == pytest.approx([-4, -1])
+
+
+@pytest.mark.parametrize("rise_kw", [9, 0.6], ids=["quick", "slow"])
+def test_a_restart_frees_no_inverter_that_is_held_and_its_sun_is_measured_again(rise_kw):
+    home = SimulatedHome(solar=inverter(5))
+    home.run(NEGATIVE)
+    home.devices["solar"].rise_kw = rise_kw
+    home.ports["solar"].sun = Sunlight()
+    home.restart()
+    (interval,) = home.run(NEGATIVE, at={10: home.restart_and_take_up})
+    assert not any(interval.devices_kw[:30])
+    home.run(NEGATIVE)
+    assert home.run(CHEAP)[0].counted_kw == pytest.approx(0.5 - 5)
