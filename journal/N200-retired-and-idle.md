@@ -1,6 +1,6 @@
 # N200: `not_acted` omitted a participant that had just been retired
 
-Status: partly fixed
+Status: fixed, by [a record that lists who was enrolled](design/record-lists.md). What follows is from before that.
 
 **How it showed.** The outside check found it on real processes, in `storm_changes` and then in `retired_idle`. A host did not act on its record, and one of its homes was retired before the next.
 That record named the host's other homes, but not this one. W22's fix had added the exception to `docs/ledger.md`, which made the promise weaker. It is gone again.
@@ -10,7 +10,7 @@ That record named the host's other homes, but not this one. W22's fix had added 
 **Fix.** The leader goes by the participants of the pass, and by the generators of its record. A host says of all the agents that it has ever had whether they acted, so a retired one that did is not named.
 The auditor's copy of a claim has all the participants again, for a successor that lacks the sealed totals.
 
-**Test.** `tests/findings/test_n200_retired_and_idle.py`, four cases of which failed before. The lane `retired_idle` was `BROKEN` before, and is `kept`.
+**Test.** `tests/protocol/simulated/test_who_acted.py`, four cases of which failed before. The lane `retired_idle` was `BROKEN` before, and is `kept`.
 
 **A second round.** If the leader, the sealed totals and the auditor's log were all lost in that same interval, retired homes were omitted. Now the hosts that the leader runs itself keep the whole list with their grant, and one of them is enough.
 That case of the test failed before. Their claim is larger by at most a bit for each agent. The hosts of a concentrator get no list: at up to 50 kB, 400,000 of them would take 20 GB an interval.

@@ -8,7 +8,7 @@ Status: fixed
 
 **Fix.** (`services/host/store.py`) If the host joined the record's pass, such an agent counts as having acted, as it did before the restart. It does not if the host's other agents all held.
 
-**Test.** `test_n515_*` in `tests/findings/test_n200_retired_and_idle.py`, which failed before.
+**Test.** `test_n515_*` in `tests/protocol/simulated/test_who_acted.py`, which failed before.
 
 **Cost.** None seen.
 

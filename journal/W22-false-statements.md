@@ -1,6 +1,6 @@
 # W22: a change of directory put false statements in the ledger
 
-Status: partly fixed
+Status: fixed, by [a record that lists who was enrolled](design/record-lists.md). What follows is from before that.
 
 **How it showed.** Homes that had just been enrolled stood in `not_acted`, for an interval in which they did not exist. A successor that finished a pass under an older directory wrote a `homes_enrolled` that
 was not `homes` plus those left out. The members' log showed "countersigned at" a price for an interval whose record came too late, and ended stale. `hushgrid check` read neither count, nor `not_acted`.
@@ -14,7 +14,7 @@ was not `homes` plus those left out. The members' log showed "countersigned at" 
 - The judge now fails a wrong `homes`, `homes_enrolled`, `lists_root` or `fill`, a `not_acted` that names a bystander or omits a participant that held, a schedule that omits a generator,
   an answer with no pass, and a stale record that names a pass or a consensus that it did not have.
 
-**Test.** `tests/findings/test_w22_false_statements.py`.
+**Test.** `tests/protocol/simulated/test_who_acted.py`.
 
 **Cost.** The JSON lines of the auditor's log have lost `price`. The sealed totals have one more field, and a new leader reads them once as it takes over.
 The auditor keeps the participants too, with the record's [claim](F3-another-ledger.md). So does each host that granted that claim, and a leader that lacks them asks for it as it takes over. Its hellos are then a record larger.

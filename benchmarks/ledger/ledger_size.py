@@ -21,8 +21,9 @@ from hushgrid.ledger.backup import back_up
 from hushgrid.ledger.chain import last, walk
 from hushgrid.ledger.location import LedgerConfig, open_ledger, open_reader
 from hushgrid.protocol.ledger import Conflict, Unavailable
-from hushgrid.protocol.record import Record, pack_agents
-from tests.ledger.support import ALL, Cluster, chain, commit
+from hushgrid.protocol.record import Record
+from tests.ledger.support import ALL, Cluster, commit
+from tests.records import with_lists
 
 HOMES, HOSTS, YEAR = 400_000, 32, 105_120
 DRAW = np.random.default_rng(1)
@@ -36,8 +37,9 @@ def sample(host_share: str) -> Record:
         out[: HOMES // HOSTS] = True
     generators = {HOMES + number: -1e4 * DRAW.random() for number in range(60)}
     numbers = {"price_lo": 40.1, "price_hi": 40.2, "fill": 0.3, "pass_id": 1 << 40, "homes": HOMES}
-    packed = pack_agents(np.flatnonzero(out).astype(np.int32))
-    return replace(chain(2)[1], generators=generators, packed_left_out=packed, **numbers)
+    record = Record(interval=0, status="fresh", gate_closed_at=1.7e9, committed_at=1.7e9, prev_hash=None)
+    record = replace(record, generators=generators, **numbers)
+    return with_lists(record, np.flatnonzero(out), enrolled=np.arange(HOMES + len(generators)))
 
 
 @contextmanager

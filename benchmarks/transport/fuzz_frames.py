@@ -25,6 +25,7 @@ from hushgrid.market.connection import Terms
 from hushgrid.protocol import messages
 from hushgrid.protocol.record import FIELDS, BadRecord, Record, pack_agents, parse_record
 from hushgrid.transport import framing
+from tests.records import with_lists
 
 HANG_S = 60
 FRAME_LIMIT_BYTES = 1 << 20
@@ -40,12 +41,20 @@ ODD_BYTES = [
 ]  # fmt: skip
 
 
+def listing(record, left_out):
+    if record.version < 6:
+        return msgspec.structs.replace(record, packed_left_out=pack_agents(left_out))
+    return with_lists(record, left_out)
+
+
 def example(kind, rng):
     """A valid value of a `msgspec.inspect` type, so that new messages are covered by themselves."""
     match kind:
         case inspect.StructType() if kind.cls is Record:
             fields = {field.name: example(field.type, rng) for field in kind.fields}
-            return Record(**fields | {"version": rng.choice([*FIELDS]), "packed_not_acted": b""})
+            no_lists = dict.fromkeys(["packed_left_out", "packed_not_acted", "packed_leaves"], b"")
+            whole = {"version": rng.choice([*FIELDS]), "lists_root": None, "is_short": False, "excerpt": None}
+            return Record(**fields | no_lists | whole)
         case inspect.StructType() if kind.cls is Terms:
             rising_numbers = sorted(rng.random() for _ in range(6))
             return rng.choice([Terms(*rising_numbers), Terms(island=True)])
@@ -78,12 +87,7 @@ def valid_frames(rng):
     kinds = [inspect.type_info(kind) for kind in typing.get_args(messages.Message)]
     sent = [messages.encode(example(kind, rng)) for kind in kinds for _ in range(5)]
     agents = np.arange(40, dtype=np.int32)
-    records = [
-        msgspec.structs.replace(
-            example(inspect.type_info(Record), rng), packed_left_out=pack_agents(agents[::n])
-        ).body
-        for n in range(1, 9)
-    ]
+    records = [listing(example(inspect.type_info(Record), rng), agents[::n]).body for n in range(1, 9)]
     directories = []
     for links in (None, np.array([[0, 1], [1, 0]], np.int32)):
         fleet = Fleet(1, b"seed", -1.0, 9.0, 1, 2, agents % 2, agents > 37, agents != 3, agents // 9, links)

@@ -37,12 +37,13 @@ from hushgrid.market.controls import AtGate, Posted
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.coordinator.health import CellHealth, Health
 from hushgrid.protocol.messages import HostHealth
-from hushgrid.protocol.record import Record, pack_agents
+from hushgrid.protocol.record import Record
 from hushgrid.services.coordinator.checked_store import CheckedStore
 from hushgrid.services.coordinator.config import HEALTH_FILE, CoordinatorConfig, GridConfig
 from hushgrid.services.coordinator.coordinator import Coordinator
 from hushgrid.system.files import replace_file
 from hushgrid.transport.config import DIRECTORY_FILE, load_config, write_config
+from tests.records import with_lists
 from tests.support import eventually, free_port
 
 HOMES, LEFT_OUT, GENERATORS = 5000, 100, 60
@@ -230,9 +231,11 @@ class Site:
         gate_at = self.timetable.gate_at(interval) or time.time() - 2
         made: dict[str, Any] = {"gate_closed_at": gate_at, "committed_at": gate_at + 2}
         made |= {"interval": interval, "prev_hash": head and head.hash, "homes_enrolled": HOMES}
+        lists = {name: fields.pop(name) for name in ("left_out", "not_acted") if name in fields}
+        lists["enrolled"] = np.arange(HOMES + GENERATORS)
         if "reason" in fields:
             held = {name: getattr(head, name) for name in ("price", "homes_kw", "generators") if head}
-            return Record(status="stale", **made | held | fields)
+            return with_lists(Record(status="stale", **made | held | fields), **lists)
         homes_kw = 4900 + 2000 * math.sin(interval / 40)
         shares = np.linspace(0, 2 / GENERATORS, GENERATORS).tolist()
         made |= {
@@ -240,6 +243,6 @@ class Site:
             "homes": HOMES - LEFT_OUT,
             "homes_kw": homes_kw,
             "generators": {HOMES + number: -homes_kw * share for number, share in enumerate(shares)},
-            "packed_left_out": pack_agents(np.arange(LEFT_OUT, dtype=np.int32)),
         }
-        return Record(status="fresh", passes=2, rounds=90, **made | fields)
+        record = Record(status="fresh", passes=2, rounds=90, **made | fields)
+        return with_lists(record, **{"left_out": range(LEFT_OUT)} | lists)

@@ -2,12 +2,10 @@
 
 import re
 
-import numpy as np
 import pytest
 
 from hushgrid.console import access
 from hushgrid.protocol.messages import HostHealth, PriceChecks
-from hushgrid.protocol.record import pack_agents
 from tests.console.support import HOMES, Site, bearer
 
 PEOPLE = {"operator", "viewer"}
@@ -87,8 +85,8 @@ def test_only_its_roles_can_make_a_change(site: Site, template: str) -> None:
 
 
 def test_a_viewer_is_not_told_which_homes_are_away(site: Site) -> None:
-    away = pack_agents(np.arange(4321, 4700, dtype=np.int32))
-    site.commit(packed_left_out=away, packed_not_acted=away)
+    away = range(4321, 4700)
+    site.commit(left_out=away, not_acted=away)
     listed = [HostHealth(4321, 1, "gone", "nonsense", damaged=1), HostHealth(43210, 1, "slow", "silent")]
     checks = PriceChecks(0, holding={4321: "wrong_price"})
     site.report(listed=listed, guilty=[4321], cut_off={4321: "flood"}, price_checks=checks)

@@ -15,7 +15,6 @@ from hushgrid.market.connection import Terms
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.coordinator.health import AuditorHealth, CellHealth
 from hushgrid.protocol.messages import Complaint, Contradiction, HostHealth, PriceChecks
-from hushgrid.protocol.record import pack_agents
 from tests.console.support import Site, importing
 
 
@@ -149,7 +148,7 @@ def test_a_generator_that_did_not_act_raises_an_alarm_and_the_next_record_keeps_
     site.report(next_interval=1, idle_generators=[generator])
     assert problems(site, board) == ["generators_not_acting"]
     assert board.health.problems[0].severity == "critical"
-    site.commit(packed_not_acted=pack_agents(np.array([generator])))
+    site.commit(not_acted=np.array([generator]))
     site.report(leading=False, phase="following")
     assert problems(site, board) == ["generators_not_acting"]
     assert f"interval 0: {generator}." in board.health.problems[0].message
@@ -169,9 +168,9 @@ def test_a_record_whose_own_totals_do_not_balance_raises_an_alarm(site: Site) ->
 def test_many_homes_that_did_not_act_are_a_warning(site: Site) -> None:
     homes = site.commit().homes_enrolled
     board = site.board()
-    site.commit(packed_not_acted=pack_agents(np.arange(homes // 50)))
+    site.commit(not_acted=np.arange(homes // 50))
     assert "homes_not_acting" not in problems(site, board)
-    site.commit(packed_not_acted=pack_agents(np.arange(homes // 10)))
+    site.commit(not_acted=np.arange(homes // 10))
     assert "homes_not_acting" in problems(site, board)
 
 

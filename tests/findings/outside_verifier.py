@@ -6,6 +6,7 @@ It prints the last hash, or exits 1 and says what is wrong. It writes MessagePac
 depend on the choices of the library that hushgrid writes it with.
 """
 
+import bisect
 import hashlib
 import json
 import struct
@@ -104,14 +105,46 @@ def bitmap(agents):
     return zlib.compress(bits, 6)
 
 
-def tree_root(record):
-    def hashed(first_byte, data):
-        return hashlib.sha256(first_byte + data).digest() if data.strip(b"\0") else bytes(32)
-
+def bitmap_leaves(record):
     leaves = [bytearray(1024) for _ in range(8192)]
     for start, name in zip((0, 512), _LISTS, strict=True):
         for agent in record[name]:
             leaves[agent // 4096][start + agent % 4096 // 8] |= 0x80 >> agent % 8
+    return leaves
+
+
+def leaves_of_runs(record):
+    pieces = sorted((first, last, leaf) for leaf, own in enumerate(record["leaves"]) for first, last in own)
+    if [first for first, _, _ in pieces] + [1 << 25] != [0] + [last + 1 for _, last, _ in pieces]:
+        raise Altered("its leaves do not share out the agents' numbers")
+
+    def by_leaf(runs):
+        steps, ends = [[] for _ in record["leaves"]], [0] * len(record["leaves"])
+        for first, last in runs:
+            while first <= last:
+                _, piece_last, leaf = pieces[bisect.bisect(pieces, first, key=lambda piece: piece[0]) - 1]
+                if not ends[leaf] <= first <= piece_last:
+                    raise Altered("a list of agents does not rise, or names one that can't exist")
+                length = min(last, piece_last) + 1 - first
+                if steps[leaf] and first == ends[leaf]:
+                    steps[leaf][-1] += length
+                else:
+                    steps[leaf] += [first - ends[leaf], length]
+                first = ends[leaf] = first + length
+        return steps
+
+    lists = [by_leaf([[0, (1 << 25) - 1]]), by_leaf(record["enrolled"])]
+    for agents in (record[name] for name in _LISTS):
+        unknown = [None] * len(record["leaves"])
+        lists.append(unknown if agents is None else by_leaf([agent, agent] for agent in agents))
+    return [pack(list(leaf)) for leaf in zip(*lists, strict=True)] + [b""] * (8192 - len(record["leaves"]))
+
+
+def tree_root(record):
+    def hashed(first_byte, data):
+        return hashlib.sha256(first_byte + data).digest() if data.strip(b"\0") else bytes(32)
+
+    leaves = leaves_of_runs(record) if record["version"] >= 6 else bitmap_leaves(record)
     level = [hashed(b"\0", leaf) for leaf in leaves]
     while len(level) > 1:
         level = [hashed(b"\1", left + right) for left, right in zip(level[::2], level[1::2], strict=True)]
@@ -123,9 +156,15 @@ def has_tree(record):
 
 
 def hashed_bytes(record):
+    record = {"version": 1} | record
     names = [name for row in _ROWS_OF_VERSION[record["version"]] for name in row]
     lists = {name: b"" if has_tree(record) else bitmap(record[name]) for name in _LISTS if name in names}
-    return pack([(record | lists)[name] for name in names])
+    fields = record | lists
+    if record["version"] == 2:
+        short = pack([fields[name] for name in names[:-2]])
+        if hashlib.sha256(short).hexdigest() == record["hash"]:
+            return short
+    return pack([fields[name] for name in names])
 
 
 def is_signed(key, signature, data):

@@ -9,13 +9,13 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import msgspec
-import numpy as np
 import pytest
 
-from hushgrid.protocol.record import Record, pack_agents
+from hushgrid.protocol.record import Record
 from hushgrid_testbed.check.records import Entry, hash_of
 from tests.findings import outside_verifier as outside
 from tests.findings.enrolled import AUDITOR, COORDINATOR, Enrolled, hushgrid
+from tests.records import with_lists
 from tests.support import eventually
 
 _FIELDS = [name for row in outside.ROWS for name in row]
@@ -96,21 +96,14 @@ def test_a_real_ledger_is_accepted_where_hushgrid_cant_be_imported(ledger):
 
 
 def test_a_ledger_of_version_1_is_accepted():
-    lines = (Path(__file__).parent / "data/first-version.jsonl").read_text().splitlines()
+    lines = (Path(__file__).parents[1] / "ledger/earlier/fec1eb0.jsonl").read_text().splitlines()
     assert outside.verify(lines, []) == json.loads(lines[-1])["hash"]
 
 
 @pytest.mark.parametrize("left_out", [[], [0], [4095, 4096, 70_000, 2**25 - 1]])
 def test_lists_under_a_hash_tree_are_accepted_unless_they_are_altered(left_out):
-    record = Record(
-        interval=0,
-        status="stale",
-        gate_closed_at=0.0,
-        committed_at=0.0,
-        prev_hash=None,
-        packed_left_out=pack_agents(np.array(left_out, np.int32)),
-        packed_not_acted=pack_agents(np.array(left_out[1:2], np.int32)),
-    ).with_lists_root()
+    record = Record(interval=0, status="stale", gate_closed_at=0.0, committed_at=0.0, prev_hash=None)
+    record = with_lists(record, left_out, left_out[1:2], enrolled=[*range(1, 200), *left_out])
     line = json.loads(json.dumps(record.to_json()))
     assert _verify([line], []) == record.hash == hash_of(msgspec.convert(line, Entry))
     for name in ("left_out", "not_acted", "lists_root"):

@@ -21,12 +21,16 @@ from hushgrid.protocol.ledger import Damaged
 from hushgrid.protocol.record import BadRecord, Record, parse_record
 from tests.findings.enrolled import hushgrid
 from tests.ledger.support import chain, commit, contents, fill
+from tests.records import with_lists
 
 
 def in_cells(count: int) -> list[Record]:
     records: list[Record] = []
     for _ in range(count):
-        records.append(chain(1, records[-1] if records else None)[0].with_lists_root())
+        (record,) = chain(1, records[-1] if records else None)
+        records.append(
+            with_lists(replace(record, lists_root=None, packed_leaves=b""), record.left_out, (), range(5000))
+        )
     return records
 
 
@@ -53,7 +57,7 @@ def store(path: str, interval: int, body: bytes) -> None:
 def test_an_excerpt_does_not_pass_for_a_record(source):
     """N361."""
     lines = [json.loads(line) for line in jsonl_lines(RECORDS)]
-    lines[2] |= {"left_out": [], "excerpt": json.loads(msgspec.json.encode(EMPTIED.excerpt))}
+    lines[2] = json.loads(json.dumps(EMPTIED.to_json() | {"excerpt": msgspec.to_builtins(EMPTIED.excerpt)}))
     Path("forged.jsonl").write_text("".join(json.dumps(line) + "\n" for line in lines))
     write_database(Path("forged.db"), [*RECORDS[:2], EMPTIED, RECORDS[3]], b"")
     commands = (
@@ -63,7 +67,7 @@ def test_an_excerpt_does_not_pass_for_a_record(source):
     )
     for action, *options in commands:
         code, said = hushgrid("ledger", action, source, *options)
-        assert code == 1 and "excerpt" in said
+        assert code == 1 and ("excerpt" if source.endswith("db") else "line 3 is not a record") in said
 
 
 @pytest.mark.parametrize("kind", ["sqlite", "etcd"])

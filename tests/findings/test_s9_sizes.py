@@ -4,15 +4,15 @@ import tracemalloc
 from collections.abc import Iterator
 
 import msgspec
-import numpy as np
 import pytest
 from msgspec import inspect
 
 from hushgrid.protocol import messages as m
-from hushgrid.protocol.record import Record, pack_agents
+from hushgrid.protocol.record import Record
 from hushgrid.protocol.signing import open_record, sign_record
 from hushgrid.system.errors import Rejected
 from hushgrid.transport.membership import FileMembership
+from tests.records import with_lists
 from tests.transport.support import COORDINATOR, config_of, provision_small
 
 RECORD = Record(interval=0, status="stale", gate_closed_at=1.0, committed_at=2.0, prev_hash=None)
@@ -36,12 +36,10 @@ def test_a_forged_record_is_not_unpacked(leader: FileMembership) -> None:
     assert peak_bytes < len(forged.body)
 
 
-@pytest.mark.parametrize("field", ["packed_left_out", "packed_not_acted"])
+@pytest.mark.parametrize("field", ["left_out", "not_acted", "enrolled"])
 def test_a_signed_record_may_name_newcomers_but_not_millions(leader: FileMembership, field: str) -> None:
     def naming(agents: int) -> m.SignedRecord:
-        return sign_record(
-            msgspec.structs.replace(RECORD, **{field: pack_agents(np.arange(agents))}), 0, leader
-        )
+        return sign_record(with_lists(RECORD, **{field: [agents]}), 0, leader)
 
     open_record(naming(400_000), leader)
     with pytest.raises(Rejected, match="malformed_record"):

@@ -28,6 +28,7 @@ from tests.findings.one_street import (
 )
 from tests.findings.simulated import LEADER, sending_through
 from tests.protocol.device.test_records import countersigned
+from tests.records import with_lists
 
 CHARGING, IDLE = {"base": 1, "car": 7, "battery": -5}, {"base": 1, "car": 0, "battery": 0}
 BAD_METER = BASE._replace(p_max_kw=math.nan, p_min_kw=math.nan)
@@ -122,7 +123,7 @@ def test_a_home_with_no_sound_bid_takes_no_fresh_setpoint_although_the_record_co
             record = parse_record(message.records[-1].body)
             if record.interval == 1:
                 assert record.left_out.tolist() == [HOME]
-                forged = countersigned(replace(record, packed_left_out=b""))
+                forged = countersigned(with_lists(record, left_out=[]))
                 signed = sign_record(forged, 0, FixedMembership(street.cluster.setup.fleet, 0))
                 message = replace(message, records=[signed])
         world.send([peer], message)

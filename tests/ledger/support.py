@@ -9,15 +9,14 @@ from collections.abc import Callable
 from contextlib import closing
 from pathlib import Path
 
-import numpy as np
-
 from hushgrid.ledger.chain import walk
 from hushgrid.ledger.gateway import Gateway, client_context, http_client
 from hushgrid.ledger.location import LedgerConfig, open_ledger, open_reader
 from hushgrid.protocol.ledger import Conflict, Ledger, Unavailable
-from hushgrid.protocol.record import Record, pack_agents
+from hushgrid.protocol.record import Record
 from hushgrid_etcd.disk import Disk
 from hushgrid_testbed.cluster.etcd import MEMBERS, provision_etcd
+from tests.records import with_lists
 from tests.support import free_port
 
 ALL = tuple(range(MEMBERS))
@@ -33,11 +32,11 @@ def chain(count: int, after: Record | None = None, price: float = 40.0) -> list[
             price=price + interval / 7,
             homes_kw=1234.5,
             generators={901: -1000.25, 1000: -234.25},
-            packed_left_out=pack_agents(np.arange(interval % 4, dtype=np.int32) * 37),
             gate_closed_at=1.7e9 + 300 * interval,
             committed_at=1.7e9 + 300 * interval + 1 / 3,
             prev_hash=after.hash if after else None,
         )
+        after = with_lists(after, [37 * each for each in range(interval % 4)])
         records.append(after)
     return records
 

@@ -44,8 +44,7 @@ def test_every_format_holds_every_field(run, tmp_path):
         assert run(f"export source.db --out out.{kind}")[0] == 0
     rows = [record.to_json() for record in RECORDS]
     lines = [json.loads(line) for line in (tmp_path / "out.jsonl").read_text().splitlines()]
-    packed = [{"packed_left_out": each.packed_left_out.hex(), "packed_not_acted": ""} for each in RECORDS]
-    assert lines == json.loads(json.dumps([row | more for row, more in zip(rows, packed, strict=True)]))
+    assert lines == json.loads(json.dumps(rows))
     table = pq.read_table(tmp_path / "out.parquet").to_pylist()
     assert [row | {"generators": dict(row["generators"])} for row in table] == rows
     cells = list(csv.DictReader((tmp_path / "out.csv").read_text().splitlines()))[3]
@@ -153,4 +152,5 @@ def test_an_export_is_verified_and_restored_where_zlib_packs_differently(run, tm
     monkeypatch.setattr(zlib, "compress", lambda data, _level, compress=zlib.compress: compress(data, 0))
     assert run(f"verify out.jsonl --expect {RECORDS[-1].hash}")[0] == 0
     assert run("restore out.jsonl --into restored.db")[0] == 0
-    assert contents(LedgerConfig(path=tmp_path / "restored.db")) == RECORDS
+    restored = contents(LedgerConfig(path=tmp_path / "restored.db"))
+    assert [each.to_json() for each in restored] == [each.to_json() for each in RECORDS]

@@ -9,11 +9,12 @@ import pytest
 from hushgrid.fleet.graph import draw_edges, most_edges_between, most_edges_of
 from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
-from hushgrid.protocol.record import Record, pack_flags
+from hushgrid.protocol.record import Record
 from hushgrid.services.host.journal import FileJournal
 from hushgrid.services.host.store import Store
 from hushgrid.transport.sizes import largest_frame_bytes
 from hushgrid_testbed.simulator.cluster import make_fleet
+from tests.records import with_lists
 from tests.transport.support import COORDINATOR, HOST_0, HOST_1
 
 HOME = Peer("host", 32)
@@ -58,14 +59,12 @@ def test_no_graph_has_more_edges_than_the_limits_allow_for(seed, imposed):
 
 def test_a_home_shows_no_more_records_at_once_than_fit(tmp_path):
     fleet = one_home_among_large_hosts()
-    half = pack_flags(np.random.default_rng(0).random(fleet.agents) < 0.5)
+    half, others = (np.flatnonzero(each < 0.5) for each in np.random.default_rng(0).random((2, fleet.agents)))
     journal = FileJournal(tmp_path, None)
     for interval in range(10):
         times = {"gate_closed_at": 0.0, "committed_at": 0.0, "prev_hash": None}
-        record = Record(
-            interval=interval, status="fresh", packed_left_out=half, packed_not_acted=half, **times
-        )
+        record = with_lists(Record(interval=interval, status="fresh", **times), half, others)
         journal.save("record", interval, msgspec.msgpack.encode(m.SignedRecord(record.body, 0, bytes(64))))
     store = Store(journal, mock.Mock(), mock.Mock(now=float, wall=float), mock.Mock(fleet=fleet), 12)
     shown = msgspec.msgpack.encode(store.account(0).records)
-    assert 2 * len(half) < len(shown) < largest_frame_bytes(fleet, 0, HOME, COORDINATOR)
+    assert len(record.body) < len(shown) < largest_frame_bytes(fleet, 0, HOME, COORDINATOR)

@@ -831,7 +831,9 @@ class Judge:
                 i, t, self.gate(n + 1), "nodes_lost_power"
             )
             if len(idle) and self.hosts[i]["feed"] != "mqtt" and n + 1 < len(self.ledger) and not overtaken:
-                named = set(idle[:, 0].astype(int).tolist()) <= set(self.ledger[n + 1]["not_acted"])
+                after = self.ledger[n + 1]
+                is_unknown = after["not_acted"] is None and self.ledger[n]["version"] < 6
+                named = is_unknown or set(idle[:, 0].astype(int).tolist()) <= set(after["not_acted"] or ())
                 self.hold("D20", named, "not_acted names those that did not act", t, f"h{i} interval {n}")
         self.hold(
             "B1", abs(net) <= 0.001 * demand, "balance", t, f"interval {n}: {net:.1f} kW of {demand:.0f}"

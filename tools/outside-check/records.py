@@ -1,6 +1,7 @@
 """A record's hash and countersignature, written from docs/ledger.md alone."""
 
 import hashlib
+import itertools
 import struct
 import zlib
 
@@ -65,16 +66,39 @@ def record_hash(record):
     return hashlib.sha256(hashed_bytes(record)).hexdigest()
 
 
+def numbers(runs):
+    return [agent for first, last in runs for agent in range(first, last + 1)]
+
+
+def leaf(record, own):
+    def steps(runs):
+        bounds = [0, *(bound for first, last in runs for bound in (first, last + 1))]
+        return [after - before for before, after in itertools.pairwise(bounds)]
+
+    def listed(agents):
+        runs = []
+        for agent in (agent for agent in agents if any(first <= agent <= last for first, last in own)):
+            runs.append([runs.pop()[0] if runs and runs[-1][1] == agent - 1 else agent, agent])
+        return steps(runs)
+
+    idle = None if record["not_acted"] is None else listed(record["not_acted"])
+    return pack([steps(own), listed(numbers(record["enrolled"])), listed(record["left_out"]), idle])
+
+
 def lists_root(record):
-    """Only the first leaf has anybody in it, in a fleet of up to 4,096."""
+    """Before version 6, only the first leaf has anybody in it, in a fleet of up to 4,096."""
 
     def digest(kind, data):
         return hashlib.sha256(kind + data).digest() if any(data) else bytes(32)
 
-    root = digest(b"\0", bitmap(record["left_out"], 512) + bitmap(record["not_acted"], 512))
+    if record["version"] >= 6:
+        level = [digest(b"\0", leaf(record, own)) for own in record["leaves"]]
+    else:
+        level = [digest(b"\0", bitmap(record["left_out"], 512) + bitmap(record["not_acted"], 512))]
     for _ in range(13):
-        root = digest(b"\1", root + bytes(32))
-    return root.hex()
+        pairs = itertools.zip_longest(level[::2], level[1::2], fillvalue=bytes(32))
+        level = [digest(b"\1", left + right) for left, right in pairs]
+    return level[0].hex()
 
 
 def is_countersigned(record, directory):

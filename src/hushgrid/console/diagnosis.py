@@ -323,16 +323,17 @@ def _schedule_problems(recent: Recent, health: Health | None, names: dict[str, s
             f"{power_text(off_kw)}. The coordinator's software is faulty."
         )
         yield Problem(code="out_of_balance", severity="critical", message=message)
+    idle_agents = [] if (not_acted := head.not_acted) is None else not_acted.tolist()
     if health and health.next_interval == recent.end and health.idle_generators:
         yield _not_acting(head, health.idle_generators, names, "critical")
     elif len(recent.records) > 1:
         before = recent.records[-2]
-        if idle := sorted(before.generators.keys() & set(head.not_acted.tolist())):
+        if idle := sorted(before.generators.keys() & set(idle_agents)):
             yield _not_acting(before, idle, names, "warning")
-    if len(idle_agents := head.not_acted) > _MANY_IDLE * head.homes_enrolled:
+    if len(idle_agents) > _MANY_IDLE * head.homes_enrolled:
         message = (
             f"{len(idle_agents):,} participants did not confirm acting in interval {head.interval - 1}: "
-            f"{_some(idle_agents.tolist())}. Look at their hosts' logs."
+            f"{_some(idle_agents)}. Look at their hosts' logs."
         )
         yield Problem(code="homes_not_acting", severity="warning", message=message)
 

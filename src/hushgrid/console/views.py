@@ -172,7 +172,10 @@ class Schedule(Summary):
     left_out: list[int] | None
     """Null for a viewer, like the next, since it shows when each home was away."""
     not_acted: list[int] | None
-    """Participants of the interval before this one that had not said that they acted on its record."""
+    """Participants of the interval before this one that had not said that they acted on its record.
+
+    It is also null just after an upgrade, if that record does not say who took part.
+    """
     warnings: list[ProblemCode]
     """On the current schedule: reasons to doubt that it is still the one in force."""
 
@@ -180,12 +183,13 @@ class Schedule(Summary):
     def in_full(
         cls, record: Record, clearing_s: float | None, warnings: list[ProblemCode], with_agents: bool
     ) -> Self:
+        not_acted = record.not_acted if with_agents else None
         return cls(
             **dict(Summary.of(record, clearing_s)),
             generators=record.generators,
             generators_out=list(record.controls.generators_out) if record.controls else [],
             left_out=record.left_out.tolist() if with_agents else None,
-            not_acted=record.not_acted.tolist() if with_agents else None,
+            not_acted=None if not_acted is None else not_acted.tolist(),
             warnings=warnings,
         )
 

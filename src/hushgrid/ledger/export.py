@@ -14,9 +14,12 @@ from typing import Annotated, Any, BinaryIO
 import msgspec
 import numpy as np
 
+from hushgrid.fleet.directory import MAX_AGENTS
 from hushgrid.ledger.chain import BrokenChain
 from hushgrid.ledger.stored import parse_whole
 from hushgrid.market.connection import Terms
+from hushgrid.protocol.agent_lists import AgentLists, Division, runs_of_numbers, runs_of_pairs
+from hushgrid.protocol.merkle import MAX_LEAVES
 from hushgrid.protocol.record import BadRecord, Record, pack_agents
 
 _COLUMNS = {
@@ -54,11 +57,13 @@ _COLUMNS = {
     "meter_stale": "bool",
     "grid_terms": "terms",
     "controls": "controls",
-    "coordinator": "int64",
-    "signature": "string",
     "version": "int64",
     "prev_hash": "string",
     "hash": "string",
+    "coordinator": "int64",
+    "signature": "string",
+    "enrolled": "runs",
+    "leaves": "leaves",
 }
 _OUTLOOK_FIELDS = {
     "first_interval": "int64",
@@ -66,20 +71,24 @@ _OUTLOOK_FIELDS = {
     "spread": "double",
     "signature": "string",
 }
-_NESTED_KINDS = ("map", "list", "numbers", "outlooks", "terms", "controls")
+_NESTED_KINDS = ("map", "list", "runs", "leaves", "numbers", "outlooks", "terms", "controls")
 _NESTED = [name for name, kind in _COLUMNS.items() if kind in _NESTED_KINDS]
 _PACKED = ("packed_left_out", "packed_not_acted")
 _ROW_GROUP_RECORDS = 96
 
-_Agents = list[Annotated[int, msgspec.Meta(ge=0, lt=1 << 25)]]
+_Agents = list[Annotated[int, msgspec.Meta(ge=0, lt=MAX_AGENTS)]]
+_Pairs = list[Annotated[_Agents, msgspec.Meta(min_length=2, max_length=2)]]
 
 
 class _Derived(msgspec.Struct):
-    """What a line has beyond the record's own fields."""
+    """What a line has that is worked out from the record's stored bytes."""
 
     hash: str
     left_out: _Agents
-    not_acted: _Agents = []
+    not_acted: _Agents | None = []
+    lists_root: str | None = None
+    enrolled: _Pairs | None = None
+    leaves: Annotated[list[_Pairs], msgspec.Meta(min_length=1, max_length=MAX_LEAVES)] | None = None
 
 
 def jsonl_lines(records: Iterable[Record]) -> Iterator[bytes]:
@@ -108,6 +117,8 @@ def write_parquet(records: Iterable[Record], out: Path | BinaryIO) -> None:
         "controls": pa.struct([*controls.items(), ("terms", terms)]),
         "map": pa.map_(pa.int32(), pa.float64()),
         "list": pa.list_(pa.int32()),
+        "runs": pa.list_(pa.list_(pa.int32())),
+        "leaves": pa.list_(pa.list_(pa.list_(pa.int32()))),
         "numbers": pa.list_(pa.int64()),
         "outlooks": pa.list_(pa.struct([*_OUTLOOK_FIELDS.items(), ("forecast", pa.list_(pa.int32()))])),
     }
@@ -124,16 +135,29 @@ def from_jsonl(lines: Iterable[bytes]) -> Iterator[Record]:
         try:
             fields = {"version": 1} | msgspec.json.decode(line, type=dict[str, Any])
             derived = msgspec.convert(fields, _Derived)
-            for name, agents in zip(_PACKED, (derived.left_out, derived.not_acted), strict=True):
-                fields[name] = _packed(fields.get(name), agents)
-            claimed = msgspec.convert(fields, Record, str_keys=True)
+            claimed = _claimed(fields, derived)
             record = parse_whole(claimed.body)  # without any fields that its version does not hash
         except (msgspec.DecodeError, ValueError, RecursionError, BadRecord) as error:
             raise BrokenChain(f"line {number} is not a record: {error}") from error
-        rebuilt = _Derived(record.hash, record.left_out.tolist(), record.not_acted.tolist())
-        if record != claimed or rebuilt != derived:
+        if record != claimed or msgspec.convert(record.to_json(), _Derived) != derived:
             raise BrokenChain(f"line {number}: record {record.interval} does not match its hash")
         yield record
+
+
+def _claimed(fields: dict[str, Any], derived: _Derived) -> Record:
+    if derived.leaves is None or derived.enrolled is None:
+        lists = derived.left_out, derived.not_acted or []
+        packed = {name: _packed(fields.get(name), each) for name, each in zip(_PACKED, lists, strict=True)}
+        record = msgspec.convert(fields | packed, Record, str_keys=True)
+        return msgspec.structs.replace(record, is_short=record.version == 2 and record.hash != derived.hash)
+    left_out, not_acted = (
+        runs_of_numbers(np.unique(np.array(agents or [], np.int64)))
+        for agents in (derived.left_out, derived.not_acted)
+    )
+    division, enrolled = Division.from_pairs(derived.leaves), runs_of_pairs(derived.enrolled)
+    record = msgspec.convert(fields, Record, str_keys=True)
+    is_known = derived.not_acted is not None
+    return record.with_lists(AgentLists(division, enrolled, left_out, not_acted if is_known else None))
 
 
 def _packed(given: object, agents: list[int]) -> bytes:

@@ -9,7 +9,15 @@ from contextlib import suppress
 from typing import NamedTuple
 
 from hushgrid.protocol.ledger import Damaged, NeedsUpgrade
-from hushgrid.protocol.record import BadRecord, NewerRecord, Record, header_of, parse_header, parse_record
+from hushgrid.protocol.record import (
+    BadRecord,
+    NewerRecord,
+    Record,
+    header_of,
+    parse_header,
+    parse_record,
+    parse_stored,
+)
 
 Fetch = Callable[[int, int], list[bytes]]
 """The bodies from one interval up to another, as they were when the head was read."""
@@ -40,9 +48,9 @@ class Head(NamedTuple):
 EMPTY = Head(-1, None)
 
 
-def parse_whole(body: bytes) -> Record:
+def parse_whole(body: bytes, parse: Callable[[bytes], Record] = parse_record) -> Record:
     """An excerpt has its record's hash but not all of its lists, so no ledger, backup or export holds one."""
-    record = parse_record(body)
+    record = parse(body)
     if record.excerpt is not None:
         raise BadRecord("it is only an excerpt, which lacks part of its lists of agents")
     return record
@@ -76,7 +84,7 @@ def read_newest(head: Head, fetch: Fetch) -> Record | None:
 
 def _parse(interval: int, body: bytes, head: Head, fetch: Fetch) -> Record:
     try:
-        return parse_whole(body)
+        return parse_whole(body, parse_stored)
     except BadRecord as error:
         if isinstance(error, NewerRecord) and _newest_is_newer(head, fetch):
             raise NeedsUpgrade(f"record {interval} is from a later release: upgrade hushgrid") from error

@@ -161,7 +161,7 @@ class _Trial:
     def _judge_not_acted(self, entry: Entry, holding: Ints, up: Flags, blame: Blame) -> None:
         """One that crashed may have acted, and said so, and then have lost the row that showed it."""
         held = self._held.get(entry.interval - 1, holding[:0])
-        if len(unnamed := np.setdiff1d(held[up[held]], entry.not_acted)):
+        if len(unnamed := np.setdiff1d(held[up[held]], entry.not_acted or [])):
             blame.say(3, f"not_acted lacks agent {unnamed[0]}, which ignored its setpoint before")
         self._held = {entry.interval: holding[up[holding]]}
 

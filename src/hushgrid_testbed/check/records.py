@@ -1,8 +1,8 @@
 """What the ledger must show by itself: a chained record an interval, and nothing new in stale ones."""
 
+import bisect
 import hashlib
 import math
-import zlib
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Literal
 
@@ -11,6 +11,7 @@ import numpy as np
 
 from hushgrid.market.connection import Terms as GridTerms
 from hushgrid.market.controls import Controls
+from hushgrid.market.units import Ints
 from hushgrid_testbed.check.evidence import Number, Terms
 from hushgrid_testbed.check.verdict import Findings
 
@@ -19,7 +20,7 @@ _GATE_ROUNDING_S = 0.001
 
 
 class Entry(msgspec.Struct, frozen=True):
-    """A line of `ledger.jsonl`. The fields up to `hash` are hashed, in this order."""
+    """A line of `ledger.jsonl`. The fields before `hash` are hashed, in this order."""
 
     version: int
     interval: int
@@ -44,7 +45,7 @@ class Entry(msgspec.Struct, frozen=True):
     total_lo_kw: float | None
     total_hi_kw: float | None
     bound_kw: float | None
-    not_acted: list[Number]
+    not_acted: list[Number] | None
     consensus: Literal["tree", "gossip", "sum"] | None
     ratio_terms: list[int]
     countersignature: str | None
@@ -60,15 +61,16 @@ class Entry(msgspec.Struct, frozen=True):
     coordinator: int | None
     signature: str | None
     hash: str
+    enrolled: list[tuple[Number, Number]]
+    leaves: list[list[tuple[Number, Number]]]
 
 
 def hash_of(entry: Entry) -> str:
-    """SHA-256 of the fields as a MessagePack array, with lists of agents as zlib-compressed bitmaps."""
+    """SHA-256 of the fields as a MessagePack array. The lists of agents count only through their root."""
     fields = msgspec.structs.asdict(entry)
-    del fields["hash"]
-    fields |= {"left_out": _packed(entry.left_out), "not_acted": _packed(entry.not_acted)}
-    if entry.lists_root and entry.lists_root == _lists_root(entry).hex():
-        fields |= {"left_out": b"", "not_acted": b""}
+    del fields["hash"], fields["enrolled"], fields["leaves"]
+    root = _lists_root(entry).hex()
+    fields |= {"left_out": b"", "not_acted": b"", "lists_root": root if root == entry.lists_root else None}
     return hashlib.sha256(msgspec.msgpack.encode(list(fields.values()))).hexdigest()
 
 
@@ -78,24 +80,37 @@ def _lists_root(entry: Entry) -> bytes:
     def hashed(kind: bytes, data: bytes) -> bytes:
         return hashlib.sha256(kind + data).digest() if any(data) else bytes(32)
 
-    bits = np.zeros((max([0, *entry.left_out, *entry.not_acted]) // 4096 + 1, 2, 4096), np.bool_)
-    for place, agents in enumerate((entry.left_out, entry.not_acted)):
-        leaves, within = np.divmod(np.array(agents, np.int64), 4096)
-        bits[leaves, place, within] = True
-    level = [hashed(b"\0", np.packbits(leaf).tobytes()) for leaf in bits]
+    left_out, not_acted = (
+        _runs(np.array(each or [], np.int64)) for each in (entry.left_out, entry.not_acted)
+    )
+    level = []
+    for own in entry.leaves:
+        known = [_steps(runs, own) for runs in (own, entry.enrolled, left_out)]
+        idle = None if entry.not_acted is None else _steps(not_acted, own)
+        level.append(hashed(b"\0", msgspec.msgpack.encode([*known, idle])))
     for _ in range(13):
         level = [
             hashed(b"\1", b"".join(level[at : at + 2]).ljust(64, b"\0")) for at in range(0, len(level), 2)
         ]
-    return level[0]
+    return b"".join(level)
 
 
-def _packed(agents: list[int]) -> bytes:
-    if not agents:
-        return b""
-    bitmap = np.zeros(max(agents) + 1, np.bool_)
-    bitmap[agents] = True
-    return zlib.compress(np.packbits(bitmap).tobytes(), 6)
+def _runs(agents: Ints) -> list[tuple[int, int]]:
+    """The first and the last of each run of consecutive numbers."""
+    firsts, lasts = np.diff(agents, prepend=-2) != 1, np.diff(agents, append=-2) != 1
+    return list(zip(agents[firsts].tolist(), agents[lasts].tolist(), strict=True))
+
+
+def _steps(runs: list[tuple[int, int]], own: list[tuple[int, int]]) -> list[int]:
+    """The gap before each run and its length, for those parts of the runs that are a leaf's own."""
+    steps, end = [], 0
+    for low, high in own:
+        begin = bisect.bisect_left(runs, low, key=lambda run: run[1])
+        for first, last in runs[begin : bisect.bisect_right(runs, high, key=lambda run: run[0])]:
+            start = max(first, low)
+            steps += [start - end, min(last, high) + 1 - start]
+            end = min(last, high) + 1
+    return steps
 
 
 def judge_ledger(terms: Terms, lines: Iterable[Mapping[str, object]], found: Findings) -> dict[int, Entry]:
@@ -132,7 +147,7 @@ def _parse(line: Mapping[str, object], agents: int) -> Entry:
         raise ValueError("it holds a number that is not finite")
     if max(entry.left_out, default=-1) >= agents:
         raise ValueError(f"it leaves out agent {max(entry.left_out)}, which does not exist")
-    if max(entry.not_acted, default=-1) >= agents:
+    if entry.not_acted and max(entry.not_acted) >= agents:
         raise ValueError(f"it says that agent {max(entry.not_acted)} did not act, which does not exist")
     return entry
 
@@ -164,16 +179,20 @@ def _false_statements(terms: Terms, entry: Entry, previous: Entry | None) -> Ite
         yield f"homes is {entry.homes}, and {taking_part} took part"
     if entry.homes_enrolled != homes.sum():
         yield f"homes_enrolled is {entry.homes_enrolled}, and {homes.sum()} were enrolled"
+    if entry.enrolled != _runs(np.flatnonzero(enrolled)):
+        yield "enrolled does not list just the agents that were enrolled"
     if not enrolled[entry.left_out].all():
         yield "left_out names an agent that was not enrolled"
     scheduled = np.zeros_like(homes)
     if previous and previous.status == "fresh":
         scheduled = terms.enrolled_in(previous.interval)
         scheduled[previous.left_out] = False
-    if blameless := [agent for agent in entry.not_acted if not scheduled[agent]]:
+    if entry.not_acted is None:
+        yield "not_acted is unknown, though the record before it says who took part"
+    if blameless := [agent for agent in entry.not_acted or () if not scheduled[agent]]:
         yield f"not_acted names agent {blameless[0]}, which had no setpoint in the interval before"
-    if entry.lists_root is not None and entry.lists_root != _lists_root(entry).hex():
-        yield "lists_root is not that of left_out and not_acted"
+    if entry.lists_root != _lists_root(entry).hex():
+        yield "lists_root is not that of the record's lists"
     if was_opened and entry.passes < 1:
         yield "the record has an answer, but says that no pass was run"
     if entry.consensus and not was_opened:

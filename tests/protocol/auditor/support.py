@@ -20,6 +20,7 @@ from hushgrid.protocol.record import Record, pack_flags
 from hushgrid.protocol.step import Done, Received
 from hushgrid_testbed.attack.active.game import take_any_totals
 from hushgrid_testbed.simulator.stores import FixedAuditorKeys, SharedAuditLog
+from tests.records import with_lists
 
 LIMITS = -500.0, 3000.0
 GRID = price_grid(LIMITS).tolist()
@@ -152,7 +153,7 @@ def without(participants, *agents: int):
 
 def record_of(fleet: Fleet, announce: m.Announce, participants, columns=(0, 1)) -> Record:
     low, high = (announce.probes[column] for column in columns)
-    return Record(
+    record = Record(
         interval=announce.interval,
         status="fresh",
         price=low,
@@ -160,11 +161,13 @@ def record_of(fleet: Fleet, announce: m.Announce, participants, columns=(0, 1)) 
         price_hi=high,
         pass_id=announce.pass_id,
         homes=int((participants & fleet.homes).sum()),
-        packed_left_out=pack_flags(fleet.active & ~participants),
+        homes_enrolled=fleet.home_count,
         gate_closed_at=0.0,
         committed_at=0.0,
         prev_hash=None,
     )
+    left_out = np.flatnonzero(fleet.active & ~participants)
+    return with_lists(record, left_out, enrolled=np.flatnonzero(fleet.active))
 
 
 def refused(reply) -> str | None:

@@ -9,7 +9,7 @@ from hushgrid.market.outlook import HOUR, outlook_from
 from hushgrid.market.units import UNITS_PER_KW
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.auditor import rules
-from hushgrid.protocol.record import pack_flags, parse_record
+from hushgrid.protocol.record import parse_record
 from hushgrid_testbed.simulator.stores import FixedAuditorKeys
 from tests.protocol.auditor.support import (
     GRID,
@@ -21,6 +21,7 @@ from tests.protocol.auditor.support import (
     seals_of,
     without,
 )
+from tests.records import with_lists
 
 FLEET = fleet_of(200)
 EVERYONE = FLEET.active
@@ -273,8 +274,7 @@ def test_nothing_new_is_opened_after_the_record():
     [
         ({"status": "stale"}, "not_the_exact_pass"),
         ({"pass_id": 101}, "not_the_exact_pass"),
-        ({"packed_left_out": b""}, "not_the_exact_set"),
-        ({"packed_left_out": pack_flags(~without(EVERYONE, 8))}, "not_the_exact_set"),
+        ({"homes_enrolled": 201}, "not_the_exact_set"),
         ({"homes": 200}, "not_the_exact_set"),
         ({"price_lo": LADDER[0]}, "prices_not_opened"),
         ({"price_hi": LADDER[3]}, "prices_not_opened"),
@@ -284,13 +284,32 @@ def test_nothing_new_is_opened_after_the_record():
         ({"price": float("nan")}, "prices_not_opened"),
         ({"price": LADDER[0]}, "prices_not_opened"),
         ({"price": LADDER[3]}, "prices_not_opened"),
-        ({"version": 2}, "malformed"),
+        ({"version": 2, "lists_root": None, "packed_leaves": b""}, "malformed"),
+        ({"lists_root": None, "packed_leaves": b""}, "malformed"),
     ],
 )
 def test_the_record_names_the_exact_set_and_lies_between_prices_opened_exactly(change, reason):
     auditor, _, record = ready_to_countersign()
     assert refused(auditor.countersign(replace(record, **change))) == reason
     assert not refused(auditor.countersign(record))
+
+
+@pytest.mark.parametrize(
+    "lists",
+    [
+        pytest.param(lambda out, enrolled: ([], enrolled), id="nobody left out"),
+        pytest.param(lambda out, enrolled: ([8], enrolled), id="another left out"),
+        pytest.param(lambda out, enrolled: ([], enrolled - out), id="the absent not enrolled"),
+        pytest.param(lambda out, enrolled: (out, enrolled - {8}), id="a participant not enrolled"),
+        pytest.param(lambda out, enrolled: (out, enrolled | {5000}), id="a stranger enrolled"),
+    ],
+)
+def test_the_records_lists_are_those_of_the_exact_set_and_its_directory(lists):
+    auditor, _, record = ready_to_countersign()
+    left_out, enrolled = lists({*record.left_out}, {*record.left_out, *record.scheduled})
+    other = with_lists(record, [*left_out], enrolled=[*enrolled])
+    assert refused(auditor.countersign(other)) == "not_the_exact_set"
+    assert not refused(auditor.countersign(with_lists(record, record.left_out, not_acted=None)))
 
 
 def test_no_record_is_countersigned_before_an_exact_opening():

@@ -9,9 +9,10 @@ from msgspec.structs import replace
 from benchmarks.privacy.needless_openings import as_logged, honest_day
 from hushgrid.protocol.auditor.log import IntervalLog
 from hushgrid.protocol.auditor.warnings import WINDOW, Lookout
-from hushgrid.protocol.record import pack_flags, parse_record
+from hushgrid.protocol.record import parse_record
 from hushgrid_testbed.scenario.recipe import Recipe
 from tests.protocol.auditor.support import GENERATORS, GRID, fleet_of, log_of, without
+from tests.records import with_lists
 
 HOMES = 3000
 EVERYONE = np.ones(HOMES, bool)
@@ -145,7 +146,7 @@ def test_a_home_that_did_not_act_on_half_of_an_hours_records_is_named(every, nam
     def logged(interval):
         *entries, last = log_of(interval, EVERYONE, bracket=GRID[:2]).entries
         idle = ~LESS_VICTIM if interval % every == 0 else ~without(EVERYONE, 100 + interval)
-        record = replace(parse_record(last.record), packed_not_acted=pack_flags(idle))
+        record = with_lists(parse_record(last.record), not_acted=np.flatnonzero(idle))
         return IntervalLog((*entries, replace(last, record=record.body)))
 
     found = {(warning.code, *warning.agents) for warning in warnings_of(map(logged, range(36)))}

@@ -5,18 +5,18 @@ from collections.abc import Callable
 from unittest import mock
 
 import msgspec
-import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
-from hushgrid.protocol.record import Record, pack_agents, parse_record
+from hushgrid.protocol.record import Record, parse_record
 from hushgrid.protocol.signing import sign_record
 from hushgrid.services.host import store
 from hushgrid.services.host.journal_entry import wrap
 from hushgrid_testbed.simulator.stores import FixedAuditorKeys, FixedMembership
 from tests.protocol.device.support import HOST, LEADER, Stopped, Withhold
+from tests.records import with_lists
 
 
 def awaiting_its_second_record() -> tuple[Stopped, m.Commit]:
@@ -91,7 +91,7 @@ def countersigned(record: Record) -> Record:
                 "not hex": lambda r: replace(r, countersignature="no"),
                 "of no pass": lambda r: replace(r, pass_id=1),
                 "another key": lambda r: replace(r, countersignature=bytes(32).hex()),
-                "of another record": lambda r: replace(r, packed_left_out=pack_agents(np.int32([1]))),
+                "of another record": lambda r: with_lists(r, left_out=[1]),
             }.items()
         ),
     ],

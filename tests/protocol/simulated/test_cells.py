@@ -12,10 +12,10 @@ from hushgrid.market.outlook import HOUR
 from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import price_tolerance
 from hushgrid.protocol import messages as m
+from hushgrid.protocol.agent_lists import LEAF_AGENTS
 from hushgrid.protocol.auditor.log import IntervalLog
 from hushgrid.protocol.auditor.warnings import Lookout
 from hushgrid.protocol.coordinator.tuning import Tuning
-from hushgrid.protocol.merkle import LEAF_AGENTS
 from hushgrid.protocol.record import parse_record
 from hushgrid_testbed.faults.injection import Faults, Relay
 from hushgrid_testbed.faults.misdeeds import MISDEEDS, Misbehaving
@@ -67,14 +67,14 @@ def altering(alter):
     return lambda _, world, build: build(Altered(world))
 
 
-def watch_commits(alter=lambda _, signed: signed):
+def watch_commits(alter=lambda _, body: body):
     """By host, the records that it was last sent. And the `Setup.wrap` that notes them."""
     sent = {}
 
     def note(peer, message):
         if isinstance(message, m.Commit) and message.records:
-            message = replace(message, records=[alter(peer, signed) for signed in message.records])
-            sent[peer.number] = parse_record(message.records[-1].body)
+            message = replace(message, records=[alter(peer, body) for body in message.records])
+            sent[peer.number] = parse_record(message.records[-1])
         return message
 
     return sent, altering(note)
@@ -116,7 +116,44 @@ def test_a_back_to_back_gate_closes_when_the_last_cell_is_ready():
     assert cluster.ledger.records[0].gate_closed_at >= EPOCH + 40.0
 
 
-def test_hosts_beyond_the_first_leaf_get_their_own_and_one_that_spans_two_gets_the_whole_record():
+def test_each_cell_has_one_excerpt():
+    sent, wrap = watch_commits()
+    cluster = cluster_of(1, homes=240, wrap=wrap, faults=Faults(1, agent_churn=0.05))
+    play_until(cluster, PERIOD_S)
+    assert audit(cluster) == [] and len(cluster.ledger.records[0].left_out)
+    leaves = [sent[host].excerpt and sent[host].excerpt.leaf for host in range(1 + HOSTS)]
+    assert leaves == [None] * len(KEEPERS) + cluster.setup.fleet.host_cell[len(KEEPERS) :].tolist()
+
+
+def test_a_host_that_is_behind_and_has_changed_cells_gets_its_own_leaf_of_each_record():
+    mover, leaves = Peer("host", 22), {}
+
+    def note(peer, body):
+        if peer == mover:
+            leaves[parse_record(body).interval] = parse_record(body).excerpt.leaf
+        return body
+
+    cluster = cluster_of(4, wrap=watch_commits(note)[1])
+    excuse(cluster, [mover.number], "host_crash", until=1)
+    play_until(cluster, 2)
+    cluster.kill(mover, down_s=2 * PERIOD_S - 10)
+    play_until(cluster, PERIOD_S - 5)
+    host_cell = cluster.setup.fleet.host_cell.copy()
+    host_cell[mover.number] = 2
+    fleet = dataclasses.replace(
+        cluster.setup.fleet, version=2, host_cell=host_cell, cell_versions=(1, 2, 2, 1)
+    )
+    cluster.setup, cluster.network.cell_of = dataclasses.replace(cluster.setup, fleet=fleet), fleet.cell_of
+    for peer in (peer for peer in cluster.nodes if peer != mover):  # they come back with the new directory
+        cluster.kill(peer, down_s=1.0)
+    play_until(cluster, 4 * PERIOD_S)
+    assert leaves == {0: 1, 1: 2, 2: 2, 3: 2}
+    assert (outcomes(cluster)[2:], audit(cluster)) == ([FRESH] * 2, [])
+    assert cluster.ledger.records[3].not_acted.tolist() == []
+
+
+def test_where_cells_are_scattered_leaves_go_by_number_and_a_host_in_two_gets_the_whole_record(monkeypatch):
+    monkeypatch.setattr("hushgrid.protocol.agent_lists._MOST_RUNS_OF_CELLS", HOSTS // 2)
     sent, wrap = watch_commits()
     cluster = cluster_of(1, homes=LEAF_AGENTS + 800, wrap=wrap, faults=Faults(1, agent_churn=0.01))
     play_until(cluster, PERIOD_S)
@@ -127,9 +164,8 @@ def test_hosts_beyond_the_first_leaf_get_their_own_and_one_that_spans_two_gets_t
 
 
 def test_no_home_acts_on_another_homes_excerpt():
-    def swap(peer, signed):
-        leaf_1 = cluster.ledger.records[0].excerpt_for(1)
-        return replace(signed, body=leaf_1.body) if peer.number == 5 else signed
+    def swap(peer, body):
+        return cluster.ledger.records[0].excerpt_for(1).body if peer.number == 5 else body
 
     cluster = cluster_of(1, wrap=watch_commits(swap)[1])
     play_until(cluster, PERIOD_S)
@@ -138,18 +174,21 @@ def test_no_home_acts_on_another_homes_excerpt():
 
 @pytest.mark.parametrize("wiped", [(), (0,), KEEPERS], ids=["nobody", "the generators", "every keeper"])
 def test_excerpts_cannot_heal_a_ledger_but_they_stop_a_fork(wiped):
+    """The auditor's machine goes back as far as the ledger does, so only hosts have the record."""
     cluster = cluster_of(3)
     play_until(cluster, 2 * PERIOD_S)
     confirmed = list(cluster.ledger.records)
     cluster.kill(LEADER, down_s=2.0)
     del cluster.ledger.records[1:]
+    cluster.kill(cluster.auditors[0], down_s=1.0, power_loss=True)
+    cluster.audit_log.put_back(1)
     excuse(cluster, wiped, "disk_wipe", until=1)
     for host in wiped:
         cluster.kill(cluster.hosts[host], down_s=1.0)
         cluster.disks[cluster.hosts[host]].become({})
     play_until(cluster, 4 * PERIOD_S)
     if wiped is not KEEPERS:
-        assert (cluster.ledger.records[:2], outcomes(cluster), audit(cluster)) == (confirmed, [FRESH] * 3, [])
+        assert (cluster.ledger.records[:2], outcomes(cluster)) == (confirmed, [FRESH] * 3)
     else:
         assert cluster.ledger.records == confirmed[:1]
         assert "restore a backup" in health(cluster).problem

@@ -12,13 +12,14 @@ import pyarrow.parquet as pq
 
 from hushgrid.market.outlook import SignedOutlook
 from hushgrid.market.setpoints import Setpoints
-from hushgrid.protocol.record import Record, pack_agents
+from hushgrid.protocol.record import Record
 from hushgrid_testbed.check.central import Curves, Imbalance, dispatch_kw, solve
 from hushgrid_testbed.check.evidence import Acts, Fault, Terms
 from hushgrid_testbed.check.judge import judge
 from hushgrid_testbed.check.verdict import Verdict
 from hushgrid_testbed.scenario.markets import Market
 from hushgrid_testbed.scenario.scenario import Settings, write_scenario
+from tests.records import with_lists
 
 
 def curves_of(rows) -> Curves:
@@ -39,11 +40,12 @@ def write_market(folder: Path, market: Market, **settings) -> Path:
 
 def with_hash(line: dict) -> dict:
     """Hashes a line of the ledger as the product does, which the judge must agree with."""
-    fields = {name: value for name, value in line.items() if name not in ("hash", "left_out", "not_acted")}
+    fields = {name: value for name, value in line.items() if name in Record.__struct_fields__}
     fields["generators"] = {int(agent): kw for agent, kw in line["generators"].items()}
     fields["outlooks"] = [SignedOutlook(*each) for each in line["outlooks"]]
-    fields["packed_not_acted"] = pack_agents(np.array(line["not_acted"], np.int32))
-    return Record(**fields, packed_left_out=pack_agents(np.array(line["left_out"], np.int32))).to_json()
+    enrolled = [agent for first, last in line["enrolled"] for agent in range(first, last + 1)]
+    record = with_lists(Record(**fields), line["left_out"], line["not_acted"], enrolled)
+    return line | {"lists_root": record.lists_root, "hash": record.hash}
 
 
 @dataclass
@@ -159,11 +161,8 @@ def _commit(run: Run, interval: int, absent: list[int], late: bool) -> dict:
     fields |= {"homes_enrolled": int(homes.sum()), "passes": int(not late)}
     fields |= {"homes": 0 if late else int(np.delete(homes, absent).sum())}
     times = {"gate_closed_at": 1000.0 + 300 * interval, "committed_at": 1002.0 + 301 * interval}
-    packed = pack_agents(np.array(absent, np.int32))
-    record = Record(
-        interval=interval, packed_left_out=packed, prev_hash=before.get("hash"), **times, **fields
-    )
-    run.records.append(record.to_json())
+    record = Record(interval=interval, prev_hash=before.get("hash"), **times, **fields)
+    run.records.append(with_lists(record, absent, enrolled=range(len(homes))).to_json())
     return fresh_kw
 
 

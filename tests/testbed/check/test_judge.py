@@ -161,6 +161,8 @@ def test_every_field_of_a_record_is_under_its_hash(run):
         "countersignature": "x",
         "outlooks": [[12, 100.0, 112.0, "x"]],
         "lists_root": "x",
+        "enrolled": [[0, 1]],
+        "leaves": [[[0, 1]]],
         "signature": "x",
         "meter_stale": True,
         "grid_terms": {},

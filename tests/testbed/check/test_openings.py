@@ -4,11 +4,12 @@ import msgspec
 import numpy as np
 import pytest
 
-from hushgrid.protocol.record import Record, pack_agents
+from hushgrid.protocol.record import Record
 from hushgrid_testbed.check.evidence import Fault, Opening, Terms
 from hushgrid_testbed.check.openings import judge_openings
 from hushgrid_testbed.check.records import Entry
 from hushgrid_testbed.check.verdict import Findings
+from tests.records import with_lists
 
 HOMES = 10_000
 TERMS = Terms(np.arange(HOMES + 1) == HOMES, 6, -1000.0, 17500.0, min_share=0.5)
@@ -23,10 +24,10 @@ def blurred(each):
 
 
 def findings(opened, faults=(), countersigned=True, **changes):
-    left_out = pack_agents(np.array([*range(50), HOMES], np.int32))
+    left_out = [*range(50), HOMES]
     times = {"gate_closed_at": 0.0, "committed_at": 1.0}
     fields = {"status": "fresh", "price_lo": 40.0, "price_hi": 41.0, "countersignature": "c5"} | changes
-    record = Record(interval=INTERVAL, packed_left_out=left_out, prev_hash=None, **times, **fields)
+    record = with_lists(Record(interval=INTERVAL, prev_hash=None, **times, **fields), left_out)
     entry = msgspec.convert(record.to_json(), Entry, str_keys=True)
     openings = [Opening(INTERVAL, *each, countersigned) for each in opened]
     judge_openings(TERMS, {INTERVAL: entry}, openings, faults, found := Findings())

@@ -40,7 +40,7 @@ def test_batteries_discharge_and_the_fresh_record_states_the_excess(tmp_path, fl
         (each["status"], each["import_kw"], each["over_limit_kw"], each["meter_stale"]) for each in records
     ]
     assert found == [("fresh", 85.0, 0.0, False), ("fresh", 190.0, 40.0, False), ("fresh", 45.0, 0.0, True)]
-    assert (records[0]["lists_root"] is not None) == ("--field" in flags)
+    assert (len(records[0]["leaves"]) > 1) == ("--field" in flags)
     rows = pq.read_table(out / "setpoints").to_pylist()
     for interval, battery_kw in enumerate((2.0, -2.0, 0.0)):
         batteries = [row for row in rows if (row["interval"], row["device"]) == (interval, "battery")]

@@ -117,7 +117,7 @@ def test_a_concentrator_that_is_killed_in_mid_clearing_costs_only_its_cell(tmp_p
     assert_checks_clean(scenario, out)
     records = lines(out / "ledger.jsonl")
     assert np.bincount(cells).tolist() == [GENERATORS, 10, 10, 10]
-    assert all(record["status"] == "fresh" and record["lists_root"] for record in records)
+    assert all(record["status"] == "fresh" and len(record["leaves"]) > 1 for record in records)
     assert set(records[1]["left_out"]) <= set(homes)
     assert records[1]["left_out"] or records[1]["passes"] > 1
     assert records[0]["left_out"] == records[3]["left_out"] == []

@@ -43,7 +43,7 @@ from hushgrid.protocol.auditor.log import (
     SetFixed,
 )
 from hushgrid.protocol.messages import Announce, AuditRefusalReason
-from hushgrid.protocol.record import Record, unpack_flags
+from hushgrid.protocol.record import Record, unpack_agents, unpack_flags
 
 MAX_OPENINGS = 24
 MAX_EXACT = 16
@@ -226,7 +226,7 @@ def check_record(log: IntervalLog, record: Record) -> None:
     exact = log.exact_set
     if exact is None or record.status != "fresh" or record.pass_id != exact.pass_id:
         raise Refused("not_the_exact_pass")
-    if not record.leaves_out(exact.left_out) or record.homes != exact.homes:
+    if not _names_the_set(record, exact):
         raise Refused("not_the_exact_set")
     ends = [
         price
@@ -238,6 +238,16 @@ def check_record(log: IntervalLog, record: Record) -> None:
     hair = price_tolerance(0.0)  # the grid's ends lie just outside the floor and the cap
     if record.price is None or not ends[0] - hair <= record.price <= ends[1] + hair:
         raise Refused("prices_not_opened")  # homes that were left out can't check it
+
+
+def _names_the_set(record: Record, fixed: SetFixed) -> bool:
+    """The set's participants and the agents that it leaves out are together all that its directory enrols."""
+    return (
+        (record.homes, record.homes_enrolled) == (fixed.homes, fixed.homes_enrolled)
+        and np.array_equal(record.left_out, unpack_agents(fixed.left_out))
+        and record.scheduled is not None
+        and np.array_equal(record.scheduled, unpack_agents(fixed.participants))
+    )
 
 
 def next_outlook(log: IntervalLog, day_ahead: DayAhead) -> SignedOutlook | None:

@@ -226,7 +226,8 @@ class _Idle:
 
     def see(self, record: Record) -> AuditWarning | None:
         self._recent.append(record)
-        missed = [each.not_acted for each in self._recent if each.interval > record.interval - HOUR]
+        lists = (each.not_acted for each in self._recent if each.interval > record.interval - HOUR)
+        missed = [np.empty(0, np.int32), *(agents for agents in lists if agents is not None)]
         if not (agents := np.flatnonzero(np.bincount(np.concatenate(missed)) >= MANY_MISSED).tolist()):
             return None
         message = (

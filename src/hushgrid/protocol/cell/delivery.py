@@ -20,7 +20,6 @@ from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.exchange import recipients
 from hushgrid.protocol.clocks import RemoteClock, majority_offset_s
-from hushgrid.protocol.merkle import LEAF_AGENTS
 from hushgrid.protocol.record import Record, parse_record
 from hushgrid.protocol.resend import Resend
 from hushgrid.protocol.step import Context
@@ -400,16 +399,17 @@ class _Records:
         self._keepers = {cell.host_numbers[host] for host in np.flatnonzero(cell.host_sizes)[:_KEEPERS]}
         self.parsed: list[Record] = [parse_record(body) for body in bodies]
         self.first, self.last = self.parsed[0].interval, self.parsed[-1].interval
-        self._by_leaf: dict[int | None, list[bytes]] = {None: bodies}
+        self._bodies: dict[tuple[int, int | None], bytes] = {(at, None): it for at, it in enumerate(bodies)}
+        """By a record's place, and the leaf of its excerpt."""
 
     def for_host(self, host: int) -> list[bytes]:
+        """Each record has its own leaves, so a host that has changed cells may get another leaf of each."""
         gets_excerpts = self._fleet.cell_of(host) and host not in self._keepers
-        agents = self._fleet.agents_of(host).tolist() if gets_excerpts else []
-        leaves = {agent // LEAF_AGENTS for agent in agents}
-        leaf = leaves.pop() if len(leaves) == 1 else None
-        if leaf not in self._by_leaf:
-            assert leaf is not None
-            self._by_leaf[leaf] = [
-                (record.excerpt_for(leaf) if record.lists_root else record).body for record in self.parsed
-            ]
-        return self._by_leaf[leaf]
+        agents = self._fleet.ever_agents_of(host)
+        leaves = (record.leaf_of(agents) if gets_excerpts else None for record in self.parsed)
+        return [self._body(at, leaf) for at, leaf in enumerate(leaves)]
+
+    def _body(self, at: int, leaf: int | None) -> bytes:
+        if leaf is not None and (at, leaf) not in self._bodies:
+            self._bodies[at, leaf] = self.parsed[at].excerpt_for(leaf).body
+        return self._bodies[at, leaf]

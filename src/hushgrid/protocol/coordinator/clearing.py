@@ -133,10 +133,7 @@ class Clearing:
         refused, self._refused_totals = self._refused_totals, None
         if (sealed := (yield from self.summing.run(self._standing, refused))) is None:
             return self._decide(Verdict(self.summing.reason))
-        took_part, previous = self._resources.took_part, self.gate.previous
-        for pass_id in [each for each in took_part if not previous or each != previous.pass_id]:
-            del took_part[pass_id]
-        self._sealed = replace(sealed, operator=self.gate.operator, took_part_before=dict(took_part))
+        self._sealed = replace(sealed, operator=self.gate.operator)
         yield from until(self._surely_leads)
         return ClearingPhase.SAVING
 
@@ -154,7 +151,6 @@ class Clearing:
         return ClearingPhase.OPENING
 
     def _open(self) -> Work[ClearingPhase]:
-        self._resources.took_part.update(self._sealed.took_part)
         self._unsealing = unsealing = Unsealing(
             self.gate.fleet, self._sealed, self._search, self._standing, self.summing.may_gossip
         )

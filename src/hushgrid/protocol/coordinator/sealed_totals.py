@@ -31,7 +31,7 @@ class SealedTotals(msgspec.Struct, frozen=True):
     window: Window
     participants: bytes
     left_out: bytes
-    """By the pass's own directory. Both are packed as in a record."""
+    """By the pass's own directory. Both are packed by `pack_flags`."""
     at_probes: list[int]
     """Exact."""
     consensus: Source
@@ -53,8 +53,6 @@ class SealedTotals(msgspec.Struct, frozen=True):
     """For the correction in `ratio_terms`, and the rest of the total. With no terms, all is correction."""
     operator: AtGate = AtGate()
     """The window has the price only with this grid connection's bid."""
-    took_part_before: dict[int, bytes] = {}
-    """By its pass id, the participants of the previous record, if the leader knew them."""
     folds: list[Folds] = []
     """Of both sums of receipts. An earlier release left none."""
 
@@ -123,10 +121,6 @@ class SealedTotals(msgspec.Struct, frozen=True):
             return False
         errors_kw = (np.array(self.gossiped.at_probes, np.int64) - exact) / UNITS_PER_KW
         return bool(np.abs(errors_kw).max() > self.gossiped.bound_kw)
-
-    @property
-    def took_part(self) -> dict[int, bytes]:
-        return self.took_part_before | {self.announce.pass_id: self.participants}
 
     def to_bytes(self) -> bytes:
         body = msgspec.msgpack.encode(self)

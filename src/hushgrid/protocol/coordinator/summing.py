@@ -28,7 +28,7 @@ from hushgrid.protocol.coordinator.jobs import Work, before, sleep, until
 from hushgrid.protocol.coordinator.resources import Resources
 from hushgrid.protocol.coordinator.sealed_totals import SealedTotals
 from hushgrid.protocol.coordinator.verdict import Gate
-from hushgrid.protocol.record import pass_id_for, unpack_agents
+from hushgrid.protocol.record import unpack_agents
 from hushgrid.protocol.signing import outlook_for
 from hushgrid.protocol.wait import Wait
 
@@ -293,7 +293,7 @@ class Summing:
         return m.Announce(
             interval=self._gate.interval,
             number=self.passes,
-            pass_id=pass_id_for(self._fleet.active, self._context.nonce()),
+            pass_id=self._context.nonce(),
             version=self._fleet.version,
             gate_closed_at=self._gate.closed_at,
             off_roster=[],

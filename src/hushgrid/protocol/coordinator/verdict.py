@@ -4,15 +4,17 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
+import numpy as np
 from msgspec.structs import replace
 
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.bracket import Bracket
 from hushgrid.market.controls import AtGate
 from hushgrid.market.outlook import SignedOutlook
-from hushgrid.market.units import Flags
+from hushgrid.market.units import Flags, Index
+from hushgrid.protocol.agent_lists import AgentLists, division_for
 from hushgrid.protocol.messages import Source
-from hushgrid.protocol.record import Record, pack_flags, unpack_flags
+from hushgrid.protocol.record import Record, unpack_flags
 
 
 @dataclass(frozen=True, eq=False)
@@ -57,8 +59,8 @@ class Verdict(NamedTuple):
     """The record that has been made of the rest, and committed."""
 
 
-def record_of(gate: Gate, verdict: Verdict, passes: int, rounds: int, not_acted: Flags, now: float) -> Record:
-    """`not_acted` is by agent, about the previous record."""
+def record_of(gate: Gate, verdict: Verdict, passes: int, rounds: int, acted: Index, now: float) -> Record:
+    """`acted` has the agents that have said that they acted on the previous record."""
     fleet, previous = gate.fleet, gate.previous
     operator = verdict.operator or gate.operator
     record = Record(
@@ -75,19 +77,17 @@ def record_of(gate: Gate, verdict: Verdict, passes: int, rounds: int, not_acted:
         committed_at=float(now),
         prev_hash=previous.hash if previous else None,
         outlooks=list(verdict.outlooks or (previous.outlooks if previous else [])),
-        homes_enrolled=int(fleet.homes.sum()),
         consensus=verdict.consensus,
-        packed_not_acted=pack_flags(not_acted),
         **operator.figures(verdict.bracket, fleet.limits, previous.import_kw if previous else None),
     )
+    enrolled, left_out, homes = fleet.active, np.zeros(fleet.agents, np.bool_), 0
     if verdict.participants is not None:  # the pass's directory may be older than the gate's
+        left_out = unpack_flags(verdict.packed_left_out, fleet.agents)
+        enrolled = verdict.participants | left_out
         homes = int((verdict.participants & ~fleet.generator).sum())
-        absent = int((unpack_flags(verdict.packed_left_out, fleet.agents) & ~fleet.generator).sum())
-        record = replace(
-            record, packed_left_out=verdict.packed_left_out, homes=homes, homes_enrolled=homes + absent
-        )
-    if len(fleet.cells) > 1:
-        record = record.with_lists_root()
+    lists = AgentLists.of(division_for(fleet), enrolled, left_out, _not_acted(gate, acted))
+    record = replace(record, homes=homes, homes_enrolled=int((enrolled & ~fleet.generator).sum()))
+    record = record.with_lists(lists)
     bracket = verdict.bracket
     if bracket is None:
         return record
@@ -106,3 +106,19 @@ def record_of(gate: Gate, verdict: Verdict, passes: int, rounds: int, not_acted:
         bound_kw=verdict.bound_kw,
         ratio_terms=list(verdict.ratio_terms),
     )
+
+
+def _not_acted(gate: Gate, acted: Index) -> Flags | None:
+    """Returns None if the previous record has no list of its participants, or has agents that are unknown.
+
+    A leader whose directory lacks an agent could not have heard it act.
+    """
+    idle = np.zeros(gate.fleet.agents, np.bool_)
+    if gate.previous is None:
+        return idle
+    scheduled = gate.previous.scheduled
+    if scheduled is None or scheduled.max(initial=-1) >= len(idle):
+        return None
+    idle[scheduled] = True
+    idle[acted] = False
+    return idle

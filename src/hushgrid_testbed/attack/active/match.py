@@ -116,4 +116,4 @@ def _unrecorded(game: Game, record: Record, openings: list[m.AskOpening]) -> int
     for ask in openings:
         homes = game.truth.fleets[ask.announce.version].homes
         missing |= homes & ~unpack_flags(ask.participants, len(missing))
-    return int((missing & ~unpack_flags(record.packed_left_out, len(missing))).sum())
+    return len(np.setdiff1d(np.flatnonzero(missing), record.left_out))

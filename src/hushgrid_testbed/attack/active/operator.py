@@ -20,6 +20,7 @@ from hushgrid.fleet.names import Peer
 from hushgrid.fleet.wiring import Graph
 from hushgrid.market.units import Flags, Index
 from hushgrid.protocol import messages as m
+from hushgrid.protocol.agent_lists import AgentLists, division_for
 from hushgrid.protocol.messages import pack, view
 from hushgrid.protocol.record import Record, pack_flags
 from hushgrid.protocol.signing import sign_record
@@ -275,6 +276,8 @@ class Operator:
 
     def record(self, announce: m.Announce, participants: Flags) -> Record:
         """Its price is at the ladder's first probe, whatever the totals."""
+        enrolled = self.fleet.active
+        lists = AgentLists.of(division_for(self.fleet), enrolled, enrolled & ~participants, None)
         return Record(
             interval=0,
             status="fresh",
@@ -282,13 +285,13 @@ class Operator:
             price_lo=announce.probes[0],
             price_hi=announce.probes[0],
             fill=0.0,
-            packed_left_out=pack_flags(self.fleet.active & ~participants),
             homes=int((participants & self.fleet.homes).sum()),
+            homes_enrolled=self.fleet.home_count,
             pass_id=announce.pass_id,
             gate_closed_at=GATE_AT,
             committed_at=self.game.wall(),
             prev_hash=None,
-        )
+        ).with_lists(lists)
 
     def have_countersigned(self, record: Record) -> None:
         signed = sign_record(record, OPERATOR.number, FixedMembership(self.fleet, OPERATOR.number))

@@ -1,21 +1,16 @@
-"""A change of directory put false statements in the ledger, and `hushgrid check` passed them (W22)."""
-
-import dataclasses
+"""A record says truly who took part, and who did not act on the one before, whatever else has been lost."""
 
 import numpy as np
 import pytest
 
-from hushgrid.console.members.lines import Selection, as_json, selected, text_of
-from hushgrid.fleet.directory import MAX_AGENTS
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.auditor.log import IntervalLog
 from hushgrid.protocol.record import parse_record
-from hushgrid_testbed.scenario.markets import GENERATORS, HARD_MARKETS, one_after_another
+from hushgrid_testbed.scenario.markets import GENERATORS
 from hushgrid_testbed.simulator.machines import EPOCH
 from tests.findings.simulated import once_at, play_until, steady
 from tests.protocol.simulated.support import cluster_for
 from tests.protocol.simulated.test_new_directories import leader_of, publishing
-from tests.testbed.check.correct_run import correct_run
 
 HOMES = 120
 AGENTS = np.arange(GENERATORS + HOMES)
@@ -106,31 +101,6 @@ def test_so_does_one_that_has_only_the_hosts_to_ask(hosts):
     assert {*cluster.ledger.records[1].not_acted} >= {*cluster.setup.fleet.agents_of(3)}
 
 
-MISREAD = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="W22: a record does not say which release drew its id"
-)
-
-
-@pytest.mark.parametrize("low_bits", [5000, pytest.param(50, marks=MISREAD)])
-def test_and_one_whose_last_record_has_the_random_id_of_an_earlier_release(monkeypatch, low_bits):
-    monkeypatch.setattr(
-        "hushgrid.protocol.coordinator.summing.pass_id_for",
-        lambda _, nonce: nonce - nonce % MAX_AGENTS + low_bits,
-    )
-    cluster = cluster_for(steady(HOMES, 2), timetable=TIMETABLE, coordinators=2)
-    once_at(cluster, "before appending", 0, lambda: cluster.kill(cluster.hosts[3], down_s=33))
-    play_until(cluster, 20)
-    cluster.kill(leader_of(cluster), down_s=100)
-    del cluster.ledger.notices["sealed_totals"]
-    cluster.audit_log.put_back(0)
-    for host in cluster.hosts[:3]:
-        cluster.kill(host, down_s=1)
-    for host in cluster.hosts:
-        cluster.disks[host].become({})
-    play_until(cluster, 58)
-    assert {*cluster.ledger.records[1].not_acted} >= {*cluster.setup.fleet.agents_of(3)}
-
-
 @pytest.mark.parametrize("after", [np.ones_like(FOUNDERS), AGENTS < 90], ids=["enrolled", "retired"])
 def test_a_successor_counts_homes_by_the_directory_of_the_pass_that_it_finishes(monkeypatch, after):
     setup = {"coordinators": 2, "fleet": {"active": FOUNDERS}}
@@ -151,68 +121,75 @@ def test_a_successor_counts_homes_by_the_directory_of_the_pass_that_it_finishes(
     )
 
 
-def test_the_members_log_shows_no_price_for_an_interval_that_ended_stale():
-    cluster = cluster_for(steady(20, 1), timetable=Timetable(30.0, EPOCH + 1, 25.0, 1))
-    once_at(cluster, "sending Countersignature", 0, lambda: setattr(cluster.ledger, "down_until", 40.0))
+def test_a_record_that_reaches_the_ledger_late_is_the_auditors_and_the_next_names_all_as_idle():
+    cluster = cluster_for(steady(20, 2), timetable=Timetable(30.0, EPOCH + 1, 25.0, 2))
+    signed = []
+
+    def fail():
+        signed.append(parse_record(IntervalLog(tuple(cluster.audit_log.entries)).record))
+        cluster.ledger.down_until = 40.0
+
+    once_at(cluster, "sending Countersignature", 0, fail)
     cluster.run()
-    log = IntervalLog(tuple(cluster.audit_log.entries))
-    assert (cluster.ledger.records[0].reason, cluster.ledger.records[0].price) == ("deadline", None)
-    (audited,) = selected([(log, [])], Selection())
-    price = parse_record(log.record).price
-    assert audited.countersigned
-    assert f"{price:,.2f}" not in next(text_of([audited], Selection())).splitlines()[0]
-    assert '"price"' not in as_json(audited)
+    first, second = cluster.ledger.records
+    assert [first] == signed and first.status == "fresh"
+    assert second.not_acted.tolist() == first.scheduled.tolist() == list(range(GENERATORS + 20))
 
 
-FIRST, ABSENT, AFTER_ABSENT, LATE, AFTER_LATE, SHORTAGE = range(6)
-CRASHED = 5
+SOME_OF_EVERY_HOST = ~np.isin(AGENTS, range(40, 60))
 
 
-@pytest.fixture
-def run():
-    shortage = HARD_MARKETS["shortage"](7)
-    market = one_after_another([steady(7, 5), dataclasses.replace(shortage, rows=shortage.rows[:1])])
-    made = correct_run(market, left_out={ABSENT: [CRASHED]}, late=[LATE])
-    assert made.judge().ok
-    return made
+def started(monkeypatch):
+    return publishing(monkeypatch, lambda: cluster_for(steady(HOMES, 2), timetable=TIMETABLE, coordinators=2))
 
 
 @pytest.mark.parametrize(
-    ("interval", "change", "words"),
-    [
-        (FIRST, {"homes": 6}, "homes is 6"),
-        (ABSENT, {"homes": 7}, "homes is 7"),
-        (LATE, {"homes": 7}, "homes is 7"),
-        (SHORTAGE, {"homes": 0}, "homes is 0"),
-        (FIRST, {"homes_enrolled": 8}, "homes_enrolled is 8"),
-        (LATE, {"homes_enrolled": 6}, "homes_enrolled is 6"),
-        (FIRST, {"not_acted": [4]}, "had no setpoint"),
-        (AFTER_ABSENT, {"not_acted": [CRASHED]}, "had no setpoint"),
-        (AFTER_LATE, {"not_acted": [4]}, "had no setpoint"),
-        (FIRST, {"lists_root": "00" * 32, "left_out": [CRASHED]}, "lists_root"),
-        (FIRST, {"passes": 0}, "no pass"),
-        (SHORTAGE, {"passes": 0}, "no pass"),
-        (LATE, {"consensus": "tree"}, "names a consensus"),
-        (LATE, {"pass_id": 1}, "names a pass"),
-        (FIRST, {"fill": 1.5}, "not between"),
-        (FIRST, {"price_lo": 1e3}, "above price_hi"),
-    ],
+    "lost", [(), ("leader",), ("leader", "sealed totals"), ("leader", "sealed totals", "log")], ids=str
 )
-def test_the_judge_fails_a_record_that_states_something_false(run, interval, change, words):
-    run.records[interval].update(change)
-    run.rechain()
-    assert [each for each in run.judge().findings if each.interval == interval and words in each.what]
+def test_retired_homes_are_named_if_they_did_not_act_and_only_then(monkeypatch, lost):
+    cluster, publish = started(monkeypatch)
+    once_at(cluster, "before appending", 0, lambda: cluster.kill(cluster.hosts[3], down_s=100))
+    play_until(cluster, 20)
+    publish(active=SOME_OF_EVERY_HOST)
+    if "leader" in lost:
+        cluster.kill(leader_of(cluster), down_s=100)
+    if "sealed totals" in lost:
+        del cluster.ledger.notices["sealed_totals"]
+    if "log" in lost:
+        cluster.audit_log.put_back(0)
+    play_until(cluster, 58)
+    assert cluster.ledger.records[1].not_acted.tolist() == cluster.setup.fleet.agents_of(3).tolist()
 
 
-def test_the_judge_wants_every_generator_that_took_part_in_the_schedule(run):
-    assert run.records[FIRST]["generators"].pop(2) == 0
-    run.rechain()
-    assert any("lacks generator 2" in each.what for each in run.judge().findings)
+def test_an_agent_with_no_device_is_not_named_because_its_host_has_restarted(monkeypatch):
+    """Generator 2 has no bid."""
+    cluster, _ = started(monkeypatch)
+    play_until(cluster, 20)
+    cluster.kill(cluster.hosts[2], down_s=1)
+    play_until(cluster, 58)
+    first, second = cluster.ledger.records
+    assert (first.generators[2], second.not_acted.tolist()) == (0, [])
 
 
-@pytest.mark.parametrize("named", [False, True])
-def test_the_judge_wants_a_participant_that_held_named_in_the_next_record(run, named):
-    run.row(FIRST, 4, "base").update(stale=True)
-    run.records[ABSENT]["not_acted"] = [4] * named
-    run.rechain()
-    assert any("not_acted lacks" in each.what for each in run.judge().findings) != named
+def test_the_homes_of_a_host_that_answers_but_has_lost_their_bids_are_named(monkeypatch):
+    cluster, publish = started(monkeypatch)
+    host, fleet = cluster.hosts[3], cluster.setup.fleet
+
+    def wipe():
+        cluster.kill(host, down_s=2)
+        cluster.disks[host].become({})
+
+    once_at(cluster, "before appending", 0, wipe)
+    play_until(cluster, 20)
+    publish(active=SOME_OF_EVERY_HOST)
+    play_until(cluster, 58)
+    homes = {agent for agent in fleet.agents_of(3).tolist() if fleet.homes[agent]}
+    assert homes <= {*cluster.ledger.records[1].not_acted.tolist()} <= {*fleet.agents_of(3).tolist()}
+
+
+def test_homes_that_are_retired_between_their_pass_and_its_record_still_act_and_are_not_named(monkeypatch):
+    cluster, publish = started(monkeypatch)
+    once_at(cluster, "before appending", 0, lambda: publish(active=SOME_OF_EVERY_HOST))
+    play_until(cluster, 58)
+    first, second = cluster.ledger.records
+    assert (first.homes, second.homes, second.not_acted.tolist()) == (HOMES, HOMES - 20, [])
