@@ -14,6 +14,7 @@ const say = (what, params) => console.log(JSON.stringify([what, params]));
 
 client.handle(({ method, params }) => {
   say(method, params);
+  if (method === "GetConfiguration") return { unknownKey: params.key }; // this answer has no status
   return { status: method === "TriggerMessage" ? "NotImplemented" : "Accepted" };
 });
 client.on("strictValidationFailure", ({ method, error }) => say("unlawful", `${method}: ${error.message}`));
