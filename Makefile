@@ -8,9 +8,11 @@ LINGER_S ?= 10
 
 .PHONY: install lint ocpp-peer test wheel-test demo bench bench-all pin
 
+NATIVE := src/hushgrid/consensus/_rows.c $(wildcard src/hushgrid/proof/native/*)
+
 install: $(VENV)/installed
 
-$(VENV)/installed: pyproject.toml requirements.txt requirements-broker.txt src/hushgrid/consensus/_rows.c
+$(VENV)/installed: pyproject.toml requirements.txt requirements-broker.txt $(NATIVE)
 	tools/system-packages.sh build $(PYTHON) || echo "Going on: only python3-venv is essential"
 	test -x $(BIN)/pip || $(PYTHON) -m venv $(VENV)
 	test -x $(BIN)/uv || $(BIN)/python -m pip install --quiet uv

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Installs from Debian what this machine lacks.
 #
-#   system-packages.sh build PYTHON    to make a venv of that Python, and to compile the one C file
+#   system-packages.sh build PYTHON    to make a venv of that Python, and to compile the native modules
 #   system-packages.sh test            the programs that the tests drive
 set -euo pipefail
 PATH=$PATH:/usr/sbin

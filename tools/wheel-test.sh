@@ -11,4 +11,6 @@ tar -c --exclude='*.so' --exclude='*.egg-info' --exclude=__pycache__ pyproject.t
 rm -rf "$outside/source"
 /usr/bin/python3 -m venv "$outside/venv"
 "$outside/venv/bin/pip" install --quiet -c requirements.txt "$outside"/*.whl
+# The native modules are optional to setuptools, so a wheel that lacks the proof's would build without a word.
+"$outside/venv/bin/python" -c 'from hushgrid import proof; assert proof.is_key(proof.public_key(bytes(32)))'
 HUSHGRID_AT_HOME="$outside/venv/bin/hushgrid" "$bin/pytest" -q tests/cli/test_joined_home.py -k from_an_invitation

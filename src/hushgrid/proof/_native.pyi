@@ -1,0 +1,47 @@
+"""The C in `native/`. Numbers are little-endian. A point is x and y, and a scalar is 32 bytes."""
+
+Shape = tuple[bytes, int, int]
+"""The generators' tables, the number of probes, and the roots for each probe."""
+Witness = tuple[Shape, bytes, bytes]
+"""The shape, the roots, and the random draws."""
+Claim = tuple[bytes, bytes, int]
+"""A member's entry, its proof, and a weight of 64 bits."""
+
+def has_ifma() -> bool: ...
+def point_kind(point: bytes, /) -> int:
+    """Returns 0 for anything but the one encoding of a point, 1 for a point of small order, or else 2."""
+
+def decompress(encoded: bytes, doublings: int, /) -> bytes | None:
+    """Decodes a point as RFC 8032 does, and doubles it so many times."""
+
+def tabulate(point: bytes, /) -> bytes: ...
+def add_points(added: bytes, taken_off: bytes, /) -> bytes: ...
+def public_sum(points: bytes, factors: bytes, portable: bool, /) -> bytes:
+    """Adds up multiples in a time that depends on the factors, which are unsigned."""
+
+def secret_sum(tables: bytes, factors: bytes, /) -> bytes:
+    """Adds up multiples in constant time. The factors are signed."""
+
+def draw_scalar(random: bytes, /) -> bytes:
+    """Reduces 64 bytes modulo the group's order."""
+
+def add_rows(probes: int, rows: tuple[bytes, ...], added: int, /) -> bytes:
+    """Adds the first `added` rows, and takes off the others."""
+
+def weigh_rows(probes: int, rows: tuple[bytes, ...], weights: bytes, /) -> bytes:
+    """Returns a scalar for each cell and the blinding: their sum under weights of 8 bytes, with no wrap."""
+
+def draw_row(probes: int, random: bytes, bits: int, /) -> bytes: ...
+def commit_row(shape: Shape, row: bytes, /) -> bytes: ...
+def round_bid(shape: Shape, rating: int, bid: bytes, /) -> bytes:
+    """Returns the roots. The bid is an int64 for each probe, within the rating."""
+
+def input_row(witness: Witness, rating: int, scale: int, /) -> bytes: ...
+def commitment(witness: Witness, rating: int, /) -> bytes: ...
+def t1(witness: Witness, g: bytes, /) -> bytes: ...
+def t0_and_sums(witness: Witness, g: bytes, picks: bytes, /) -> bytes: ...
+def answers(witness: Witness, e_and_f: bytes, key: bytes, /) -> bytes: ...
+def residue(
+    shape: Shape, context: bytes, claims: tuple[Claim, ...], portable: bool, /
+) -> tuple[bytes, bytes]:
+    """Returns the weighted sum of the equations, and a flag for each proof that it left out as malformed."""

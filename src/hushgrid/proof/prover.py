@@ -1,0 +1,95 @@
+"""The prover. It keeps nothing. Secrets reach only hashes, NumPy's loops and the native module."""
+
+import hmac
+import itertools
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from hushgrid.proof import curve, transcript
+from hushgrid.proof.curve import TRIALS, native
+from hushgrid.proof.rows import Row
+from hushgrid.proof.statement import UNITS_PER_KW, Context, Member, digest_of
+from hushgrid.proof.transcript import G_BYTES, S_AT, S_BYTES, TAU_AT, Z_AT, Z_BYTES
+
+SECRET_BYTES = 32
+BLINDINGS = 3
+_LEAST_S = 2**38
+_LEAST_Z = 2**112
+
+
+class Proved(NamedTuple):
+    proof: bytes
+    input: Row
+    """The bid as rounded, with its blinding. It is secret: send it only under a seal and masks."""
+
+
+def private_key(secret: bytes) -> bytes:
+    if len(secret) < SECRET_BYTES:
+        raise ValueError(f"a member's secret must have at least {SECRET_BYTES} bytes")
+    return native.draw_scalar(hmac.digest(secret, curve.VERSION + b" key", "sha512"))
+
+
+def public_key(secret: bytes) -> bytes:
+    """Returns the key that the directory lists for the member with this secret."""
+    return native.secret_sum(curve.table("B"), private_key(secret))
+
+
+def is_key(key: bytes) -> bool:
+    """Returns whether a key may be enrolled. Anybody could sign for a point of small order."""
+    return native.point_kind(key) == curve.LARGE_ORDER
+
+
+def prove(context: Context, member: Member, secret: bytes, bid_kw: ArrayLike, fresh: bytes) -> Proved:
+    """Commits to a bid, given at each price of the ladder, and proves that it falls and is within the rating.
+
+    The bid is clipped to the rating, levelled where it rises, and rounded up by `most_rounding_kw` at most.
+    So every proof is true. `fresh` is 32 random bytes. Even if a copied machine repeats them, two proofs
+    share no randomness unless they are the same proof.
+    """
+    if len(fresh) != SECRET_BYTES:
+        raise ValueError(f"a proof needs {SECRET_BYTES} fresh bytes, not {len(fresh)}")
+    if not hmac.compare_digest(public_key(secret), member.key):
+        raise ValueError(f"this secret does not belong to the key that is listed for member {member.number}")
+    roots = roots_of(context, member, bid_kw)
+    seed = hmac.digest(secret, digest_of(b"prover", fresh, context.digest, member.entry, roots), "sha256")
+    keys = (hmac.digest(seed, b"%d" % attempt, "sha256") for attempt in itertools.count())
+    attempts = (_attempt(context, member, private_key(secret), roots, key) for key in keys)
+    return next(proved for proved in attempts if _hides_its_roots(proved.proof))
+
+
+def roots_of(context: Context, member: Member, bid_kw: ArrayLike) -> bytes:
+    """Returns the roots of the rounded bid's falls, and the spare ones, as 4 bytes each."""
+    bid = np.asarray(bid_kw, np.float64)
+    if bid.shape != (context.probes,) or np.isnan(bid).any():
+        raise ValueError(f"a bid must have a number at each of the ladder's {context.probes} prices")
+    units = np.ceil(bid.clip(-member.rating_kw, member.rating_kw) * (UNITS_PER_KW / member.scale))
+    shape = curve.shape(context.probes, member.roots_per_probe(context.probes))
+    return native.round_bid(shape, member.rating, units.astype("<i8").tobytes())
+
+
+def _attempt(context: Context, member: Member, key: bytes, roots: bytes, random_key: bytes) -> Proved:
+    each = member.roots_per_probe(context.probes)
+    count = transcript.roots_in(context.probes, each)
+    draws = curve.stream(random_key, Z_BYTES * count + S_BYTES * TRIALS + BLINDINGS * curve.SCALAR_DRAW_BYTES)
+    witness = curve.shape(context.probes, each), roots, draws
+
+    commitment = native.commitment(witness, member.rating)
+    state = transcript.after_commitment(context, member, each, commitment)
+    g = state[:G_BYTES]
+    t1 = native.t1(witness, g)
+    state = transcript.after_t1(state, t1)
+    t0_and_sums = native.t0_and_sums(witness, g, transcript.picks_from(state, count))
+    answers = native.answers(witness, transcript.e_and_f(state, t0_and_sums), key)
+    row = Row(native.input_row(witness, member.rating, member.scale))
+    return Proved(commitment + t1 + t0_and_sums + answers, row)
+
+
+def _hides_its_roots(proof: bytes) -> bool:
+    """Returns whether no `s` or `z` is so small that it might have wrapped, which would make the proof false.
+
+    They are uniform whatever the bid, so neither this test nor the time that it takes shows anything.
+    """
+    sums = curve.numbers_in(proof[S_AT:TAU_AT], S_BYTES)
+    return min(sums) >= _LEAST_S and min(curve.numbers_in(proof[Z_AT:], Z_BYTES)) >= _LEAST_Z

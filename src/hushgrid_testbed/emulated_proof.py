@@ -1,0 +1,60 @@
+"""A cheap prover for emulated homes. The unaltered verifier accepts its proofs, and they hide nothing.
+
+It is the real proof with every alpha and beta zero, and every blinding one. So T0 is B, and C and T1 are
+short sums that need not take constant time. Anybody can read the bid and the private key from such a proof,
+so tests of privacy or of forgery must use the real prover.
+"""
+
+from functools import lru_cache
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from hushgrid.proof import Context, Member, Proved, Row, curve, transcript
+from hushgrid.proof.curve import TRIALS, native
+from hushgrid.proof.prover import BLINDINGS, private_key, roots_of
+from hushgrid.proof.transcript import S_BYTES, Z_BYTES
+
+_WORDS = curve.SCALAR_BYTES // 8
+
+
+def prove_openly(context: Context, member: Member, secret: bytes, bid_kw: ArrayLike, fresh: bytes) -> Proved:
+    """Takes what `prove` takes, and gives an input with the same cells. `fresh` is not used."""
+    probes = context.probes
+    each = member.roots_per_probe(probes)
+    roots = roots_of(context, member, bid_kw)
+    a = np.frombuffer(roots, "<u4").astype(np.uint64)
+    on_falls, on_roots, draws = _fixed(probes, each)
+    witness = curve.shape(probes, each), roots, draws
+
+    falls = (a[: probes * each] ** 2).reshape(probes, each).sum(axis=1)
+    first_fall = int(falls[0]) - member.rating
+    falls[0] = max(first_fall, 0)
+    commitment = _sum(on_falls, falls, max(-first_fall, 0), 1)
+    t1 = _sum(on_roots, a, 1)
+    state = transcript.after_t1(transcript.after_commitment(context, member, each, commitment), t1)
+    picks = np.frombuffer(transcript.picks_from(state, len(a)), np.uint8).reshape(-1, TRIALS)
+    sums = np.einsum("j,jt", a, np.unpackbits(picks, axis=0, count=len(a), bitorder="little"))
+    t0_and_sums = curve.generator("B") + sums.view(np.uint8).reshape(TRIALS, 8)[:, :S_BYTES].tobytes()
+    answers = native.answers(witness, transcript.e_and_f(state, t0_and_sums), private_key(secret))
+    row = Row(native.input_row(witness, member.rating, member.scale))
+    return Proved(commitment + t1 + t0_and_sums + answers, row)
+
+
+@lru_cache(maxsize=8)
+def _fixed(probes: int, each: int) -> tuple[bytes, bytes, bytes]:
+    """Returns the points of C (each F, then -F0 and B), those of T1 (each H, then B), and the draws."""
+    roots = transcript.roots_in(probes, each)
+    base = curve.generator("B")
+    falls = b"".join(map(curve.generator, curve.names("F", probes)))
+    on_falls = falls + native.add_points(b"", curve.generator("F0")) + base
+    on_roots = b"".join(map(curve.generator, curve.names("H", roots))) + base
+    one = (1).to_bytes(curve.SCALAR_DRAW_BYTES, "little")
+    return on_falls, on_roots, bytes(Z_BYTES * roots + S_BYTES * TRIALS) + one * BLINDINGS
+
+
+def _sum(points: bytes, factors: ArrayLike, *last: int) -> bytes:
+    words = np.zeros((len(points) // curve.POINT_BYTES, _WORDS), np.uint64)
+    words[: -len(last), 0] = factors
+    words[-len(last) :, 0] = last
+    return native.public_sum(points, words.tobytes(), curve.PORTABLE)
