@@ -13,6 +13,8 @@ Status: partly fixed
 **What is left, and why.** It can still misstate its own cells. A case that is expected to fail shows it. The list names each home, so a sample can't check it, and every host's signature would take two minutes an interval at 400,000 hosts.
 Even those would not stop it from dropping a true answer, so that a home which has acted is named.
 
+A MAC in place of a signature was [designed, and not built](design/record-lists.md#not-built).
+
 **Cost.** None seen.
 
 An independent tester saw the newest tests fail with the last fix taken out, and did not attack it on real processes.

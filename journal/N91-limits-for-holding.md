@@ -19,7 +19,7 @@ That is [N10](N10-shortage-of-ramp.md), which is worse. An offer beyond its ramp
 
 The host still believes custom equipment that states sound limits wider than one device's rows, as long as the home's sum keeps to its bid, and for `base` in any case.
 
-**Test.** `tests/findings/test_n91_limits_for_holding.py`. `holds_in_a_third_shortage_too` is expected to fail.
+**Test.** `tests/protocol/simulated/test_lasting_shortage.py`. `the_ledger_says_what_it_was_told` is expected to fail. [Why the record does not state the step](design/record-lists.md#not-built).
 
 **Cost.** A generator with nothing to hold takes each step when the record comes, a few seconds after the gate. No format has changed.
 

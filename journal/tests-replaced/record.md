@@ -17,3 +17,5 @@
 | `simulated/test_cells.py::test_excerpts_cannot_heal_a_ledger_but_they_stop_a_fork` | As its name says | The same test, but the auditor's log is put back too, or it would heal the ledger itself. It no longer calls `audit`, which counts a log that is put back as a fault |
 | `ledger/test_command.py::test_an_export_is_verified_and_restored_where_zlib_packs_differently` | As its name says | The same test. It compares fields and hashes, since the compressed leaves are not hashed |
 | `findings/test_n361_n365…::test_an_excerpt_does_not_pass_for_a_record[forged.jsonl]` | As its name says | The same test. The line is now refused as "not a record" |
+| `findings/test_n91_limits_for_holding.py::test_a_generator_holds_in_a_third_shortage_too` (xfail) | Promise 4 as it was worded. Passing it would make a shortage last for ever | In `simulated/test_lasting_shortage.py`, where the rest moved unchanged: `test_but_does_for_a_third_shortage` and `test_its_host_moves_it_for_no_other_stale_interval`. What is still open is the strict xfail `test_the_ledger_says_what_it_was_told_in_that_shortage` |
+| `findings/test_ledger_verifies_from_its_page.py` | A ledger can be verified from its page alone | `ledger/test_outside_verifier.py`. It is stricter: the newest record's `status` and `committed_at` can no longer be altered |

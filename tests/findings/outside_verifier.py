@@ -183,16 +183,17 @@ def auditor_keys(directory, authority_pem):
     return [(Ed25519PublicKey.from_public_bytes(key), last) for key, last in decode(body)[20][1]]
 
 
-def is_countersigned(record, keys):
+def countersigners(record, keys):
+    """Returns the last interval of each key by which its countersignature holds."""
     signature = bytes.fromhex(record["countersignature"] or "")
-    unsigned = hashed_bytes(record | {"committed_at": 0.0, "countersignature": None})
-    allowed = [key for key, last in keys if last is None or record["interval"] <= last]
-    return any(is_signed(key, signature, b"hushgrid countersignature 1\0" + unsigned) for key in allowed)
+    undated = {"committed_at": 0.0} if record["version"] < 6 else {}
+    signed = b"hushgrid countersignature 1\0" + hashed_bytes(record | undated | {"countersignature": None})
+    return [last for key, last in keys if is_signed(key, signature, signed)]
 
 
 def verify(lines, keys):
     """Returns the last hash."""
-    before = {"hash": None, "version": 1}
+    before, is_vouched_for = {"hash": None, "version": 1}, True
     for number, line in enumerate(lines):
         record = {"version": 1} | json.loads(line)
         if record["interval"] != number or record["prev_hash"] != before["hash"]:
@@ -203,9 +204,13 @@ def verify(lines, keys):
             raise Altered(f"record {number} does not match its hash")
         if has_tree(record) and record["lists_root"] != tree_root(record):
             raise Altered(f"record {number} has other lists of agents than its root names")
-        if record["status"] == "fresh" and record["version"] >= 3 and not is_countersigned(record, keys):
-            raise Altered(f"record {number} is not countersigned")
+        if record["version"] >= 6 or (record["version"] >= 3 and record["status"] == "fresh"):
+            if not (last_intervals := countersigners(record, keys)):
+                raise Altered(f"record {number} is not countersigned")
+            is_vouched_for = any(last is None or number <= last for last in last_intervals)
         before = record
+    if not is_vouched_for:
+        raise Altered("the newest record is not countersigned by a key that may sign it")
     return before["hash"]
 
 

@@ -1,5 +1,6 @@
 """A record's hash and countersignature, written from docs/ledger.md alone."""
 
+import contextlib
 import hashlib
 import itertools
 import struct
@@ -102,14 +103,18 @@ def lists_root(record):
 
 
 def is_countersigned(record, directory):
-    unsigned = hashed_bytes(record | {"committed_at": 0.0, "countersignature": None})
-    for key, last_interval in msgspec.msgpack.decode(directory[64:])[20][1]:
-        try:
+    """By any key that the auditor has had. Before version 6, a stale record needs none."""
+    is_earlier = record["version"] < 6
+    if is_earlier and record["status"] == "stale":
+        return True
+    unsigned = hashed_bytes(
+        record | {"countersignature": None} | ({"committed_at": 0.0} if is_earlier else {})
+    )
+    for key, _ in msgspec.msgpack.decode(directory[64:])[20][1]:
+        with contextlib.suppress(InvalidSignature):
             signature = bytes.fromhex(record["countersignature"] or "")
             Ed25519PublicKey.from_public_bytes(key).verify(
                 signature, b"hushgrid countersignature 1\0" + unsigned
             )
-        except InvalidSignature:
-            continue
-        return last_interval is None or record["interval"] <= last_interval
+            return True
     return False

@@ -1,4 +1,4 @@
-"""N91: what comes of the limits for holding that a bid may state."""
+"""In a lasting shortage or surplus a generator moves, within its offer. Nothing else that is stale does."""
 
 import math
 from dataclasses import replace
@@ -108,9 +108,16 @@ def test_but_does_for_a_third_shortage(monkeypatch):
     assert after_two_shortages(monkeypatch, lambda _: None) == -20
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N91: if it held, the shortage would never end")
-def test_a_generator_holds_in_a_third_shortage_too(monkeypatch):
-    assert after_two_shortages(monkeypatch, lambda _: None) == pytest.approx(-12, abs=0.01)
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="N91: a shortage's record has only the old line"
+)
+def test_the_ledger_says_what_it_was_told_in_that_shortage(monkeypatch):
+    streets = []
+    told_kw = after_two_shortages(monkeypatch, streets.append)
+    stated = [
+        each for each in streets[0].cluster.ledger.records[3].to_json().values() if isinstance(each, dict)
+    ]
+    assert told_kw in [by_generator.get(GENERATOR) for by_generator in stated]
 
 
 @pytest.mark.parametrize(("third_kw", "commanded_kw"), [(50.0, -110.0), (-50.0, None), (None, None)])

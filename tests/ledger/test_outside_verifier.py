@@ -1,4 +1,4 @@
-"""docs/ledger.md gave the hashed bytes of an older version, so nobody outside could verify a ledger."""
+"""Somebody with nothing but docs/ledger.md can verify a ledger."""
 
 import hashlib
 import json
@@ -10,6 +10,7 @@ from types import SimpleNamespace
 
 import msgspec
 import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
 from hushgrid.protocol.record import Record
 from hushgrid_testbed.check.records import Entry, hash_of
@@ -19,6 +20,8 @@ from tests.records import with_lists
 from tests.support import eventually
 
 _FIELDS = [name for row in outside.ROWS for name in row]
+_KEY = Ed25519PrivateKey.generate()
+_KEYS = [(_KEY.public_key(), None)]
 _WITHOUT_HUSHGRID = (
     "import runpy, sys; sys.modules.update(hushgrid=None, hushgrid_testbed=None, hushgrid_etcd=None); "
     f"runpy.run_path({outside.__file__!r}, run_name='__main__')"
@@ -33,7 +36,7 @@ def ledger(tmp_path_factory):
         enrolled.start(AUDITOR, COORDINATOR, "host-0", "host-1")
         enrolled.await_fresh(20)
         enrolled.stop(AUDITOR)
-        eventually(lambda: (row := enrolled.generator())["stale_for"] != "0" and row["hash"])
+        eventually(lambda: int(enrolled.generator()["stale_for"]) > 1)
         enrolled.start(AUDITOR, "host-2")
         enrolled.await_fresh(30)
     export = folder / "records.jsonl"
@@ -95,8 +98,17 @@ def test_a_real_ledger_is_accepted_where_hushgrid_cant_be_imported(ledger):
     assert ran.returncode == 0 and ran.stdout.decode().strip() == ledger.head, ran.stderr
 
 
+def test_the_coordinators_signature_is_as_the_page_says(ledger):
+    keys = msgspec.msgpack.decode(ledger.files[1].read_bytes()[64:])[14]
+    for record in ledger.records:
+        asked = record | {"signature": None, "countersignature": None, "ratio_terms": [], "outlooks": []}
+        signed = b"hushgrid record 1\0hushgrid requested " + outside.hashed_bytes(asked)
+        key = Ed25519PublicKey.from_public_bytes(keys[record["coordinator"]][-1])
+        assert outside.is_signed(key, bytes.fromhex(record["signature"]), signed)
+
+
 def test_a_ledger_of_version_1_is_accepted():
-    lines = (Path(__file__).parents[1] / "ledger/earlier/fec1eb0.jsonl").read_text().splitlines()
+    lines = (Path(__file__).parent / "earlier/fec1eb0.jsonl").read_text().splitlines()
     assert outside.verify(lines, []) == json.loads(lines[-1])["hash"]
 
 
@@ -104,13 +116,15 @@ def test_a_ledger_of_version_1_is_accepted():
 def test_lists_under_a_hash_tree_are_accepted_unless_they_are_altered(left_out):
     record = Record(interval=0, status="stale", gate_closed_at=0.0, committed_at=0.0, prev_hash=None)
     record = with_lists(record, left_out, left_out[1:2], enrolled=[*range(1, 200), *left_out])
+    signature = _KEY.sign(b"hushgrid countersignature 1\0" + record.countersigned_part)
+    record = msgspec.structs.replace(record, countersignature=signature.hex())
     line = json.loads(json.dumps(record.to_json()))
-    assert _verify([line], []) == record.hash == hash_of(msgspec.convert(line, Entry))
+    assert _verify([line], _KEYS) == record.hash == hash_of(msgspec.convert(line, Entry))
     for name in ("left_out", "not_acted", "lists_root"):
         (forged,) = _altered([line], 0, name)
         assert hash_of(msgspec.convert(forged, Entry)) != record.hash
         with pytest.raises(outside.Altered):
-            _verify(_hashed_again([forged]), [])
+            _verify(_hashed_again([forged]), _KEYS)
 
 
 def test_every_alteration_is_rejected(ledger):
@@ -122,10 +136,8 @@ def test_every_alteration_is_rejected(ledger):
         with pytest.raises(outside.Altered):
             _verify(forgery, ledger.keys)
 
-    # Hashing again restores `prev_hash`. The page says that the newest record can be made stale, or redated.
-    only_by_the_last_hash = ("prev_hash", "status", "committed_at")
-    for at, spared in ((ledger.stale, ["prev_hash"]), (newest, only_by_the_last_hash)):
-        for name in set(_FIELDS).difference(spared):
+    for at in (ledger.stale, newest):
+        for name in set(_FIELDS) - {"prev_hash"}:  # which hashing again restores
             with pytest.raises(outside.Altered):
                 _verify(_hashed_again(_altered(records, at, name)), ledger.keys)
 
