@@ -25,9 +25,9 @@ EVENING = datetime.datetime(2027, 1, 4, 22).timestamp()
 FLAT_OUT = 32
 
 
-def dial(port, **options):
-    headers = {"Authorization": build_authorization_basic("garage", PASSWORD)}
-    url = f"ws://127.0.0.1:{port}/garage"
+def dial(port, name="garage", **options):
+    headers = {"Authorization": build_authorization_basic(name, PASSWORD)}
+    url = f"ws://127.0.0.1:{port}/{name}"
     return connect(url, subprotocols=["ocpp1.6"], additional_headers=headers, proxy=None, **options)
 
 
