@@ -10,6 +10,7 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any, get_args
 from unittest import mock
 
@@ -25,7 +26,7 @@ from hushgrid.console.board import Board
 from hushgrid.console.diagnosis import Report
 from hushgrid.console.settings import HttpConfig, Role, mint_token
 from hushgrid.fleet.authority import Authority
-from hushgrid.fleet.directory import Directory, sign_directory
+from hushgrid.fleet.directory import AuditorListing, Directory, RecordKey, sign_directory
 from hushgrid.fleet.identity import KEY_FILE
 from hushgrid.fleet.key_files import write_keys
 from hushgrid.fleet.names import Peer
@@ -38,11 +39,13 @@ from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.coordinator.health import CellHealth, Health
 from hushgrid.protocol.messages import HostHealth
 from hushgrid.protocol.record import Record
+from hushgrid.protocol.signing import sign_record
 from hushgrid.services.coordinator.checked_store import CheckedStore
 from hushgrid.services.coordinator.config import HEALTH_FILE, CoordinatorConfig, GridConfig
 from hushgrid.services.coordinator.coordinator import Coordinator
 from hushgrid.system.files import replace_file
 from hushgrid.transport.config import DIRECTORY_FILE, load_config, write_config
+from hushgrid.transport.membership import COUNTERSIGNATURE_CONTEXT, SIGNATURE_CONTEXT
 from tests.records import with_lists
 from tests.support import eventually, free_port
 
@@ -50,6 +53,7 @@ HOMES, LEFT_OUT, GENERATORS = 5000, 100, 60
 BACK_TO_BACK = Timetable(period_s=None)
 GRID = GridConfig(target_kw=6000, limit_kw=8000, export_limit_kw=2000, meter_range_kw=1e5)
 AUTHORITY = Authority.create()
+_KEY = Ed25519PrivateKey.generate()
 _NO_FLEET = Register.create(-500.0, 3000.0, 1, 0.5).directory.fleet
 
 
@@ -87,8 +91,16 @@ def give_keys(folder: Path, coordinator: int = 0) -> None:
 def give_directory(folder: Path, *revoked: int) -> None:
     """It revokes the certificates with those serial numbers."""
     fleet = dataclasses.replace(_NO_FLEET, version=1 + len(revoked))
-    signed = sign_directory(Directory(fleet, (), (), (), frozenset(revoked)), AUTHORITY.key)
-    replace_file(folder / DIRECTORY_FILE, signed, durable=False)
+    keys, auditor = ((RecordKey(_KEY.public_key().public_bytes_raw()),),), AuditorListing().with_key(_KEY)
+    directory = Directory(fleet, (), ("",), keys, frozenset(revoked), auditor)
+    replace_file(folder / DIRECTORY_FILE, sign_directory(directory, AUTHORITY.key), durable=False)
+
+
+def signed(record: Record) -> Record:
+    """By the coordinator and the auditor that every site's directory lists."""
+    record = sign_record(record, 0, SimpleNamespace(sign=lambda data: _KEY.sign(SIGNATURE_CONTEXT + data)))
+    countersignature = _KEY.sign(COUNTERSIGNATURE_CONTEXT + record.countersigned_part)
+    return msgspec.structs.replace(record, countersignature=countersignature.hex())
 
 
 class _Direct(httpx.BaseTransport):
@@ -130,7 +142,7 @@ class Site:
     def commit(self, count: int = 1, **fields: Any) -> Record:
         """Fresh intervals; or stale ones, given a reason."""
         for _ in range(count):
-            record = self._next(self.ledger.head(), fields)
+            record = signed(self._next(self.ledger.head(), fields))
             self.ledger.append(record)
         return record
 

@@ -254,7 +254,7 @@ def test_every_complaint_and_contradiction_is_put_in_words(site: Site) -> None:
         assert any("Host 0 " in problem.message for problem in board.health.problems), complaint
     site.report(price_checks=PriceChecks(holding=dict(enumerate(get_args(Contradiction)))))
     assert problems(site, board) == ["record_refused"]
-    assert "countersigned" in board.health.problems[0].message
+    assert "does not add up" in board.health.problems[0].message
 
 
 @pytest.mark.parametrize(

@@ -228,6 +228,7 @@ class Judge:
                         dict(
                             interval=int(event["id"].split("-")[1]),
                             reason=values.get("HUSHGRID_STALE"),
+                            reissued=event["eventName"].endswith("reissued"),
                             **price,
                         )
                     )
@@ -237,6 +238,13 @@ class Judge:
                 shown = self.health(t, node, json.loads(text))
             else:
                 shown = [json.loads(text)]
+            reissues = [each for each in shown if each.get("reissued") or each.get("hash", "") is None]
+            for each in reissues:
+                self.reissue(t, node, path, each)
+            if route == "/api/schedule" and not any(self.clock_errors(node, t, 5)):
+                on_time = t < self.gate(shown[0]["interval"] + 1) + self.deadline + 3
+                self.hold("D20", on_time, "a schedule is reissued at the deadline", t, f"{node}: {text[:60]}")
+            shown = [each for each in shown if each not in reissues]
             for each in shown:
                 n = each["interval"]
                 r = self.ledger[n] if n < len(self.ledger) else {}
@@ -270,6 +278,17 @@ class Judge:
                         t,
                         f"{node} showed {n}",
                     )
+
+    def reissue(self, t, node, path, shown):
+        """It is stale, gives a reason, comes no sooner than the deadline, and holds a committed price."""
+        n, price = shown["interval"], shown.get("price")
+        held = [r for r in self.ledger[:n] if r["hash"] == shown.get("prev_hash", r["hash"])]
+        is_held = price is None or any(abs(price - (r["price"] or 0)) < 1e-9 for r in held)
+        is_timed = path == "/api/stream" and not any(self.clock_errors(node, t, 5))  # others are as asked
+        is_due = not is_timed or t >= self.gate(n) + self.deadline
+        is_marked = shown["reason"] and shown.get("status", "stale") == "stale"
+        example = f"{node} {path}: {str(shown)[:120]}"
+        self.hold("D19", is_held and is_due and is_marked, "a reissue repeats a record", t, example)
 
     def health(self, t, node, health):
         codes, newest = {p["code"] for p in health["problems"]}, health["newest"]

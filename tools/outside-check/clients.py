@@ -288,10 +288,16 @@ class Clients:
             if text := self.ask(node, "/api/schedule"):
                 newest = json.loads(text)
                 missed = [n for n in range(newest["interval"]) if n not in self.records][-20:]
-                for record in [
-                    *map(json.loads, filter(None, (self.ask(node, f"/api/schedule/{n}") for n in missed))),
-                    newest,
-                ]:
+                for record in (
+                    []
+                    if newest["hash"] is None
+                    else [
+                        *map(
+                            json.loads, filter(None, (self.ask(node, f"/api/schedule/{n}") for n in missed))
+                        ),
+                        newest,
+                    ]
+                ):
                     self.records[record["interval"]] = record
                     self.history["seen"].setdefault((record["interval"], record["hash"]), now())
             self.ask(

@@ -8,14 +8,17 @@ import secrets
 import signal
 import sys
 import time
-from contextlib import closing
+from collections.abc import Iterator
+from contextlib import closing, suppress
 from pathlib import Path
 
 import msgspec
 
+from hushgrid.fleet.directory import Directory
 from hushgrid.ledger.backup import back_up, restore
 from hushgrid.ledger.chain import BrokenChain
 from hushgrid.ledger.export import csv_lines, jsonl_lines, write_parquet
+from hushgrid.ledger.genuine import check_signatures
 from hushgrid.ledger.location import open_ledger, open_reader
 from hushgrid.ledger.notices import Notices, open_notices
 from hushgrid.ledger.signed_notices import SignedNotices
@@ -23,7 +26,7 @@ from hushgrid.ledger.signer import Signer
 from hushgrid.ledger.source import locate, posts_at, records_at
 from hushgrid.ledger.stored_posts import Stored, is_unsigned
 from hushgrid.market.timetable import Timetable
-from hushgrid.protocol.ledger import Conflict, Override, Unavailable
+from hushgrid.protocol.ledger import Conflict, Damaged, Override, Unavailable
 from hushgrid.protocol.record import Record
 from hushgrid.services.coordinator.config import CoordinatorConfig
 from hushgrid.system.addresses import parse_address
@@ -79,6 +82,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     command = action("verify", _verify, "walk the hash chain from the first record to the newest")
     command.add_argument("source", type=Path, help=_SOURCE)
     command.add_argument("--expect", metavar="HASH", help="fail unless a record has this hash")
+    command.add_argument("--config", type=Path, help="a coordinator's, whose directory checks the signatures")
 
 
 def main(arguments: argparse.Namespace) -> int:
@@ -146,7 +150,9 @@ def _restore(arguments: argparse.Namespace) -> None:
     with closing(open_ledger(into, _NOT_A_COORDINATOR)) as ledger, closing(open_notices(into)) as notices:
         try:
             posts = _posts_to_restore(source, arguments.into, notices)
-            added = restore(lambda: records_at(source), posts, ledger, notices, timetable)
+            added = restore(
+                lambda: _signed_records(source, arguments.into), posts, ledger, notices, timetable
+            )
         except Unavailable as error:
             raise Unavailable(f"{error}. What was restored stays: run this again to carry on") from error
         print(f"Added {added} records. The ledger now holds {_summary(ledger.head())}")
@@ -181,11 +187,35 @@ def _override(arguments: argparse.Namespace) -> None:
 
 def _verify(arguments: argparse.Namespace) -> None:
     head, found = None, arguments.expect is None
-    for head in records_at(arguments.source):
+    config = arguments.config or arguments.source
+    if arguments.config:  # so that one that can't be used is an error
+        Signer.from_files(load_config(config, CoordinatorConfig)).directory()
+    for head in _signed_records(arguments.source, config):
         found = found or head.hash == arguments.expect
     if not found:
         raise BrokenChain(f"no record has the hash {arguments.expect}: the chain is cut short or rewritten")
     print(f"The chain is whole: {_summary(head)}")
+    if _directory_of(config) is None:
+        print("Its signatures were not checked. For that, give a coordinator's config as --config.")
+
+
+def _signed_records(source: Path, config: Path) -> Iterator[Record]:
+    """If `config` is a coordinator's, it raises at the end unless the newest record is genuine."""
+    directory, newest = _directory_of(config), None
+    for newest in records_at(source):
+        yield newest
+    if directory and newest:
+        try:
+            check_signatures(newest, directory)
+        except Damaged as error:
+            raise BrokenChain(str(error)) from error
+
+
+def _directory_of(config: Path) -> Directory | None:
+    if config.suffix == ".toml":
+        with suppress(BadInput):
+            return Signer.from_files(load_config(config, CoordinatorConfig)).directory()
+    return None
 
 
 def _summary(head: Record | None) -> str:

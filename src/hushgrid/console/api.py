@@ -7,6 +7,7 @@ from fastapi import APIRouter, HTTPException, Path, Query, Request, Response
 
 from hushgrid.console.board import Board
 from hushgrid.console.records import RECENT_RECORDS, Recent
+from hushgrid.console.reissue import Reissue
 from hushgrid.console.replies import Answers, Slots, refusals
 from hushgrid.console.views import (
     ClusterHealth,
@@ -35,6 +36,7 @@ class Archive:
     def __init__(self, board: Board) -> None:
         self._board = board
         self._records = board.records
+        self.reissue = board.reissue
         self._slots = Slots(8, "requests for old records")
 
     @property
@@ -42,10 +44,10 @@ class Archive:
         """As last read."""
         return self._records.recent.head
 
-    def doubts(self, record: Record) -> list[ProblemCode]:
-        """Reasons to doubt that the newest record is the one in force. An older one has none."""
-        problems = self._board.health.problems if self.head and record.hash == self.head.hash else []
-        return [problem.code for problem in problems if problem.code in _DOUBTS]
+    def doubts(self, shown: Record | Reissue) -> list[ProblemCode]:
+        """Reasons to doubt that the newest record, or its reissue, is in force. An older one has none."""
+        is_newest = isinstance(shown, Reissue) or (self.head and shown.hash == self.head.hash)
+        return [each.code for each in self._board.health.problems if is_newest and each.code in _DOUBTS]
 
     def recent(self) -> Recent:
         recent = self._records.recent
@@ -75,16 +77,19 @@ def routes(board: Board, archive: Archive) -> APIRouter:
         request: Request,
         agents: Annotated[bool, Query(description="False leaves out the two long lists.")] = True,
     ) -> Response:
-        """The newest committed record. Read its `status` and `warnings` before relying on it."""
+        """The newest committed record or, past a deadline with none, its schedule reissued as stale.
+
+        Read its `status` and `warnings` before relying on it.
+        """
         recent, clearing_s = archive.recent(), board.clearing_s
-        if (head := recent.head) is None:
+        if (shown := board.reissue(recent) or recent.head) is None:
             raise HTTPException(404, "No interval has been committed yet.")
-        doubts = archive.doubts(head)
+        doubts = archive.doubts(shown)
         with_agents = agents and _is_operator(request)
         return of_records.get(
             (recent, clearing_s),
-            ("schedule", with_agents, *doubts),
-            lambda: Schedule.in_full(head, clearing_s.get(head.interval), doubts, with_agents),
+            ("schedule", with_agents, shown.interval, shown.reason, *doubts),
+            lambda: Schedule.in_full(shown, clearing_s.get(shown.interval), doubts, with_agents),
         )
 
     @router.get("/schedule/{interval}", responses=refusals(404, 424, 429))

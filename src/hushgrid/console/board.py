@@ -14,12 +14,14 @@ import msgspec
 
 from hushgrid.console.alarms import Alarms, acknowledgements
 from hushgrid.console.damage import Damage
-from hushgrid.console.diagnosis import SHARED_KEY, Report, diagnose, overdue
+from hushgrid.console.diagnosis import SHARED_KEY, Report, diagnose, if_live, overdue
 from hushgrid.console.market_problems import control_problems, price_problems
 from hushgrid.console.orders import Orders
-from hushgrid.console.records import RECENT_RECORDS, Records
+from hushgrid.console.records import RECENT_RECORDS, Recent, Records
+from hushgrid.console.reissue import Reissue, reissue
 from hushgrid.console.views import ClusterHealth
 from hushgrid.fleet.ledger_access import is_shared_key
+from hushgrid.ledger.genuine import GenuineReader
 from hushgrid.ledger.location import open_reader
 from hushgrid.ledger.notices import open_notices
 from hushgrid.ledger.posts import Posts
@@ -36,8 +38,8 @@ _log = logging.getLogger(__name__)
 
 class Board:
     def __init__(self, config: CoordinatorConfig) -> None:
-        self.reader = open_reader(config.ledger)
         self._store, signer = open_notices(config.ledger), Signer.from_files(config)
+        self.reader = GenuineReader(open_reader(config.ledger), signer.directory, config.data_dir)
         self.posts = Posts(config, self._store, signer)
         self.notices = SignedNotices(self._store, signer)
         self.timetable = config.timetable
@@ -62,8 +64,13 @@ class Board:
         health = self._health
         if any(problem.code == "overdue" for problem in health.problems):
             return health
-        late = overdue(self.records.recent, self.timetable, time.time(), self._started_at)
+        late = overdue(self.records.recent, self._report, self.timetable, time.time(), self._started_at)
         return health.model_copy(update={"problems": [*late, *health.problems]}) if late else health
+
+    def reissue(self, recent: Recent) -> Reissue | None:
+        """What takes the place of a record that is overdue at this moment."""
+        live = if_live(self._report, time.time())
+        return reissue(recent, live.health if live else None, self.timetable, self.records.clock.now())
 
     @property
     def generators(self) -> list[int]:

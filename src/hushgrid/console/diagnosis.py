@@ -13,7 +13,9 @@ import msgspec
 from hushgrid.console.damage import Damage
 from hushgrid.console.market_problems import grid_problems, participation_problems
 from hushgrid.console.records import Recent
+from hushgrid.console.reissue import why_no_record
 from hushgrid.console.views import (
+    WHY_STALE,
     AuditorReplicas,
     Brokers,
     Cell,
@@ -104,9 +106,9 @@ def diagnose(
 ) -> ClusterHealth:
     head = recent.head
     clearing_s = report.health.clearing_s.get(head.interval) if report and head else None
-    live = report if report and abs(now - report.at) <= SILENT_AFTER_S else None
+    live = if_live(report, now)
     late_s = _late_s(recent, timetable, now, watching_since)
-    problems = [*_damage_problems(damage), *_ledger_problems(recent, late_s)]
+    problems = [*_damage_problems(damage), *_ledger_problems(recent, live, late_s)]
     problems += [_staleness(head, live)] if head and head.status == "stale" else []
     problems += grid_problems(head, live.meter_problem if live else None) if head else []
     problems += participation_problems(head, report.homes_needed if report else None) if head else []
@@ -126,6 +128,10 @@ def diagnose(
         deadline_s=timetable.deadline_s,
         finished=_is_finished(recent, timetable),
     )
+
+
+def if_live(report: Report | None, now: float) -> Report | None:
+    return report if report and abs(now - report.at) <= SILENT_AFTER_S else None
 
 
 def _due_at(recent: Recent, timetable: Timetable, watching_since: float) -> float:
@@ -154,12 +160,14 @@ def _late_s(recent: Recent, timetable: Timetable, now: float, watching_since: fl
     return 0.0 if _is_finished(recent, timetable) else now - _due_at(recent, timetable, watching_since)
 
 
-def overdue(recent: Recent, timetable: Timetable, now: float, watching_since: float) -> list[Problem]:
-    problems = _ledger_problems(recent, _late_s(recent, timetable, now, watching_since))
+def overdue(
+    recent: Recent, report: Report | None, timetable: Timetable, now: float, watching_since: float
+) -> list[Problem]:
+    problems = _ledger_problems(recent, if_live(report, now), _late_s(recent, timetable, now, watching_since))
     return [problem for problem in problems if problem.code == "overdue"]
 
 
-def _ledger_problems(recent: Recent, late_s: float) -> Iterator[Problem]:
+def _ledger_problems(recent: Recent, live: Report | None, late_s: float) -> Iterator[Problem]:
     head = recent.head
     if recent.error:
         message = f"The ledger can't be read, so what is shown may be out of date: {recent.error}"
@@ -173,7 +181,8 @@ def _ledger_problems(recent: Recent, late_s: float) -> Iterator[Problem]:
     if late_s > GRACE_S and (head or not recent.error):
         message = (
             f"No record of interval {recent.end} has been seen, {_duration(late_s)} after its deadline. "
-            "Devices that have none hold their last setpoint, and mark it stale themselves."
+            f"{WHY_STALE[why_no_record(recent, live.health if live else None)]} Devices hold their last "
+            "setpoints and mark them stale, and this console reissues the last schedule likewise."
         )
         yield Problem(code="overdue", severity="critical", message=message)
 
@@ -208,7 +217,7 @@ def _auditor_problems(health: Health) -> Iterator[Problem]:
     if replicas.gone and not replicas.up:
         message = (
             f"Coordinator {health.coordinator} can't reach any auditor. The lead goes to one that can, "
-            "and if none can, every interval is stale. "
+            "and if none can, the last schedule is held, and stale records are written afterwards. "
             "Mend the path from this coordinator, or ask whoever runs the auditor to start it."
         )
         yield Problem(code="no_auditor", severity="critical", message=message)

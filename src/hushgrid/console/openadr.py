@@ -3,6 +3,7 @@ While there is a forecast, a second program has it as one event.
 
 Events are listed newest first, so the first is the price in force. OpenADR prices are per kWh. A
 stale interval's event repeats the held price, if there is one, and gives the reason in a payload of our own.
+So does that of an interval that has no record at its deadline, until the record comes.
 """
 
 import base64
@@ -17,6 +18,7 @@ from fastapi.responses import JSONResponse
 
 from hushgrid.console.access import GRANT_S, Keyring
 from hushgrid.console.api import Archive
+from hushgrid.console.reissue import Reissue, record_of
 from hushgrid.console.replies import refusals
 from hushgrid.console.views import forecast_of
 from hushgrid.market.timetable import NOMINAL_PERIOD_S, Timetable
@@ -87,7 +89,8 @@ class Feed:
         }
         return [event]
 
-    def event(self, record: Record, doubts: Sequence[str]) -> Json:
+    def event(self, shown: Record | Reissue, doubts: Sequence[str]) -> Json:
+        record = record_of(shown)
         payloads: list[Json] = []
         if record.price is not None:
             payloads.append({"type": "PRICE", "values": [record.price / _KWH_PER_MWH]})
@@ -98,16 +101,16 @@ class Feed:
         period = _period(self._start(record), self._period_s)
         return _metadata(f"interval-{record.interval}", "EVENT", record.committed_at) | {
             "programID": PROGRAM_ID,
-            "eventName": f"interval {record.interval}, {record.status}",
+            "eventName": f"interval {record.interval}, {record.status if shown is record else 'reissued'}",
             "payloadDescriptors": self._descriptors,
             "intervalPeriod": period,
             "intervals": [{"id": record.interval, "intervalPeriod": period, "payloads": payloads}],
         }
 
-    def has_ended(self, record: Record) -> bool:
-        return self._now() >= self._start(record) + self._period_s
+    def has_ended(self, shown: Record | Reissue) -> bool:
+        return self._now() >= self._start(shown) + self._period_s
 
-    def _start(self, record: Record) -> float:
+    def _start(self, record: Record | Reissue) -> float:
         gate_at = self._timetable.gate_at(record.interval)
         return record.gate_closed_at if gate_at is None else gate_at
 
@@ -115,8 +118,8 @@ class Feed:
 def feed_routes(feed: Feed, archive: Archive) -> APIRouter:
     router = APIRouter(prefix="/openadr3", tags=["OpenADR 3"])
 
-    def event_of(record: Record) -> Json:
-        return feed.event(record, archive.doubts(record))
+    def event_of(shown: Record | Reissue) -> Json:
+        return feed.event(shown, archive.doubts(shown))
 
     @router.get("/programs")
     async def programs(targets: Targets = (), skip: Skip = 0, limit: Limit = 50) -> list[Json]:
@@ -129,7 +132,7 @@ def feed_routes(feed: Feed, archive: Archive) -> APIRouter:
             raise HTTPException(404, f"The programs are: {', '.join(programs)}.")
         return programs[program_id]
 
-    @router.get("/events", responses=refusals(424, 429))
+    @router.get("/events", responses=refusals(424))
     async def events(
         program_id: Annotated[str | None, Query(alias="programID")] = None,
         targets: Targets = (),
@@ -137,22 +140,18 @@ def feed_routes(feed: Feed, archive: Archive) -> APIRouter:
         limit: Limit = 50,
         active: bool = False,
     ) -> list[Json]:
-        """Newest first. The forecast comes second."""
+        """The newest 288, newest first. The forecast comes second. An older one can be had by its id."""
         recent = archive.recent()
         if program_id not in (None, PROGRAM_ID, FORECAST_PROGRAM_ID) or targets:
             return []
         forecast = [] if program_id == PROGRAM_ID else feed.forecast(recent.head)
         if program_id == FORECAST_PROGRAM_ID:
             return forecast[skip : skip + limit]
+        shown: list[Record | Reissue] = [*filter(None, [archive.reissue(recent)]), *reversed(recent.records)]
         if active:
-            in_force = [event_of(record) for record in recent.records[-1:] if not feed.has_ended(record)]
-            return (in_force + forecast)[skip : skip + limit]
-        end = max(0, recent.end - skip + (len(forecast) if skip > 1 else 0))
-        records = await archive.span(recent, max(0, end - limit), end)
-        listed = [event_of(record) for record in reversed(records)]
-        if skip <= 1:
-            listed[1 - skip : 1 - skip] = forecast
-        return listed[:limit]
+            shown = [each for each in shown[:1] if not feed.has_ended(each)]
+        listed: list[Record | Reissue | Json] = [*shown[:1], *forecast, *shown[1:]]
+        return [each if isinstance(each, dict) else event_of(each) for each in listed[skip : skip + limit]]
 
     @router.get("/events/{event_id}", responses=refusals(404, 424, 429))
     async def event(event_id: str) -> Json:
@@ -160,7 +159,8 @@ def feed_routes(feed: Feed, archive: Archive) -> APIRouter:
             return forecast[0]
         if not (named := _EVENT_ID.fullmatch(event_id)):
             raise HTTPException(404, "Events are named interval-0, interval-1 and so on.")
-        return event_of(await archive.one(int(named[1])))
+        due = archive.reissue(archive.recent())
+        return event_of(due if due and due.interval == int(named[1]) else await archive.one(int(named[1])))
 
     return router
 

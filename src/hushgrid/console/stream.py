@@ -35,7 +35,8 @@ def routes(board: Board, keyring: Keyring) -> APIRouter:
         """A `record` event (a Summary) for each interval from the newest on, and a `health` event (a
         ClusterHealth) every 5 s and when the problems change. A record's id is its interval; a client that
         comes back with `Last-Event-ID` gets what it missed of the newest 288. An id that this
-        chain can't have reached is from an earlier chain, and gets all of them."""
+        chain can't have reached is from an earlier chain, and gets all of them. Past a deadline with no
+        record, the last schedule is reissued as a stale `record` event with no id. The record follows."""
         first = board.records.recent.end - 1 if last_event_id is None else last_event_id + 1
         return LongResponse(_events(board, keyring, request.state.token, first), _MEDIA_TYPE, slots)
 
@@ -43,7 +44,7 @@ def routes(board: Board, keyring: Keyring) -> APIRouter:
 
 
 async def _events(board: Board, keyring: Keyring, token: Token, first: int) -> AsyncIterator[bytes]:
-    told, told_at = None, 0.0
+    told, told_at, reissued = None, 0.0, None
     while token in keyring.tokens:
         recent, health = board.records.recent, board.health
         present = board.timetable.interval_at(board.records.clock.now())
@@ -54,7 +55,10 @@ async def _events(board: Board, keyring: Keyring, token: Token, first: int) -> A
             yield format_sse_event(
                 data_str=summary.model_dump_json(), event="record", id=str(record.interval)
             )
-            first = record.interval + 1
+            first, reissued = record.interval + 1, None
+        if (due := board.reissue(recent)) and (due.interval, due.reason) != reissued:
+            yield format_sse_event(data_str=Summary.of(due, None).model_dump_json(), event="record")
+            reissued = due.interval, due.reason
         codes = [(problem.code, problem.acknowledged) for problem in health.problems]
         if codes != told or time.monotonic() - told_at >= _HEALTH_EVERY_S:
             shown = health if token.role == "operator" else health.for_a_viewer()

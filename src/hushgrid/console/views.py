@@ -1,6 +1,6 @@
 """Every shape that the API answers with.
 
-Each is built from a committed record or from the coordinator's report, and neither holds a home's bid or
+Each is built from committed records or from the coordinator's report, and neither holds a home's bid or
 setpoint. Power is in kW with consumption positive, prices are per MWh, and times are Unix seconds.
 """
 
@@ -8,6 +8,7 @@ from typing import Literal, Self, TypeVar
 
 from pydantic import BaseModel, ConfigDict
 
+from hushgrid.console.reissue import Reissue, record_of
 from hushgrid.market.outlook import HOUR, forecast_from
 from hushgrid.market.timetable import NOMINAL_PERIOD_S, Timetable
 from hushgrid.protocol.record import Record
@@ -50,12 +51,14 @@ ProblemCode = Literal[
     "price_unchecked",
 ]
 
-_WHY_STALE = {
+WHY_STALE = {
     "deadline": "No answer could be shown right before the deadline.",
     "no_certificate": "No pass produced an answer that could be shown right.",
     "too_few_homes": "Too few homes took part to keep each one's usage hidden, or to speak for the fleet.",
     "too_little_cover": "Some homes had too few live neighbours to stay hidden, and may not be left out.",
-    "no_auditor": "No auditor answered, and without it no total can be read.",
+    "no_auditor": "No auditor answered, and without it no total can be read and no record written.",
+    "no_ledger": "This console can't read the ledger, so it has seen no newer record.",
+    "no_leader": "No coordinator has led the interval to a record.",
     "auditor_refused": "The auditor refused to open the totals, or to countersign the record.",
     "shortage": "Demand exceeds supply even at the price cap",
     "surplus": "Supply exceeds demand even at the price floor",
@@ -120,11 +123,14 @@ class Summary(View):
     """From gate closure until the record went to the ledger."""
     clearing_s: float | None
     """From gate closure until the last host had acted. Only the coordinator that led the interval knows."""
-    hash: str
+    hash: str | None
+    """Null if the interval has no record yet, and the last schedule is reissued. Its times then end at its
+    deadline, and `prev_hash` names the record that it repeats."""
     prev_hash: str | None
 
     @classmethod
-    def of(cls, record: Record, clearing_s: float | None) -> Self:
+    def of(cls, shown: Record | Reissue, clearing_s: float | None) -> Self:
+        record = record_of(shown)
         left_out = max(0, record.homes_enrolled - record.homes) if record.status == "fresh" else None
         estimable = left_out is not None and record.homes > 0
         terms = record.grid_terms
@@ -158,7 +164,7 @@ class Summary(View):
             committed_at=record.committed_at,
             commit_s=record.committed_at - record.gate_closed_at,
             clearing_s=clearing_s,
-            hash=record.hash,
+            hash=shown.hash if isinstance(shown, Record) else None,
             prev_hash=record.prev_hash,
         )
 
@@ -181,11 +187,12 @@ class Schedule(Summary):
 
     @classmethod
     def in_full(
-        cls, record: Record, clearing_s: float | None, warnings: list[ProblemCode], with_agents: bool
+        cls, shown: Record | Reissue, clearing_s: float | None, warnings: list[ProblemCode], with_agents: bool
     ) -> Self:
+        record = record_of(shown)
         not_acted = record.not_acted if with_agents else None
         return cls(
-            **dict(Summary.of(record, clearing_s)),
+            **dict(Summary.of(shown, clearing_s)),
             generators=record.generators,
             generators_out=list(record.controls.generators_out) if record.controls else [],
             left_out=record.left_out.tolist() if with_agents else None,
@@ -424,7 +431,7 @@ def forecast_of(head: Record, timetable: Timetable) -> list[ForecastHour]:
 def explain(record: Record) -> str | None:
     if record.status == "fresh":
         return None
-    why = _WHY_STALE.get(record.reason or "", f"It was refused: {record.reason}.")
+    why = WHY_STALE.get(record.reason or "", f"It was refused: {record.reason}.")
     if record.reason not in ("shortage", "surplus"):
         return why
     return f"{why}, by {power_text(abs(record.imbalance_kw))}." if record.imbalance_kw else f"{why}."

@@ -46,7 +46,20 @@ class Node(Protocol):
         """
 
 
-class Membership(Protocol):
+class Verifier(Protocol):
+    """The keys that a directory lists for coordinators and the auditor."""
+
+    def verify_auditor(self, interval: int, data: bytes, signature: bytes) -> bool:
+        """Whether a key of the auditor signed it, and the directory lets that key sign that interval."""
+
+    def verify(self, coordinator: int, interval: int, data: bytes, signature: bytes) -> bool:
+        """Whether a key of that coordinator signed it for this chain.
+
+        For `NO_INTERVAL` that is any key that it has had, and for `END_OF_TIME` only its newest.
+        """
+
+
+class Membership(Verifier, Protocol):
     """This node's key, and the newest directory that the enrolment authority has signed."""
 
     @property
@@ -97,17 +110,8 @@ class Membership(Protocol):
     def seal_key_since(self) -> int:
         """The first version of the directory under which the seal key is what it is now."""
 
-    def verify_auditor(self, interval: int, data: bytes, signature: bytes) -> bool:
-        """Whether a key of the auditor signed it, and the directory lets that key sign that interval."""
-
     def sign(self, data: bytes) -> bytes:
         """A coordinator signs with the key that the directory lists, and a host with its certificate's."""
-
-    def verify(self, coordinator: int, interval: int, data: bytes, signature: bytes) -> bool:
-        """Whether a key of that coordinator signed it for this chain.
-
-        For `NO_INTERVAL` that is any key that it has had, and for `END_OF_TIME` only its newest.
-        """
 
 
 def sample_of(membership: Membership) -> dict[int, int]:

@@ -57,7 +57,26 @@ SIGNATURE_CONTEXT = b"hushgrid record 1\0"  # the same key signs TLS handshakes,
 log = logging.getLogger(__name__)
 
 
-class FileMembership:
+class ListedKeys:
+    """Checks signatures against a directory."""
+
+    def __init__(self, directory: Directory) -> None:
+        self.directory = directory
+
+    def verify(self, coordinator: int, interval: int, data: bytes, signature: bytes) -> bool:
+        keys = self.directory.record_keys
+        if not 0 <= coordinator < len(keys):
+            return False
+        in_use = self.directory.keys_in_use(coordinator, time.time())
+        own = in_use if interval == END_OF_TIME else keys[coordinator]
+        return _signed_by_any(own, interval, SIGNATURE_CONTEXT + self.directory.label + data, signature)
+
+    def verify_auditor(self, interval: int, data: bytes, signature: bytes) -> bool:
+        keys = self.directory.auditor.record_keys
+        return _signed_by_any(keys, interval, COUNTERSIGNATURE_CONTEXT + data, signature)
+
+
+class FileMembership(ListedKeys):
     def __init__(self, config: NodeConfig, *, direct: bool = True) -> None:
         """`direct` is as for `Identity`."""
         self._config = config
@@ -198,18 +217,6 @@ class FileMembership:
         if self._config.role != "coordinator":
             return self.identity.key.sign(SIGNATURE_CONTEXT + data)
         return (self._listed or self.identity).key.sign(SIGNATURE_CONTEXT + self.directory.label + data)
-
-    def verify(self, coordinator: int, interval: int, data: bytes, signature: bytes) -> bool:
-        keys = self.directory.record_keys
-        if not 0 <= coordinator < len(keys):
-            return False
-        in_use = self.directory.keys_in_use(coordinator, time.time())
-        own = in_use if interval == END_OF_TIME else keys[coordinator]
-        return _signed_by_any(own, interval, SIGNATURE_CONTEXT + self.directory.label + data, signature)
-
-    def verify_auditor(self, interval: int, data: bytes, signature: bytes) -> bool:
-        keys = self.directory.auditor.record_keys
-        return _signed_by_any(keys, interval, COUNTERSIGNATURE_CONTEXT + data, signature)
 
     @property
     def seal_key(self) -> bytes | None:

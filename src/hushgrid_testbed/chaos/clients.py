@@ -66,7 +66,9 @@ class Clients:
             for asked_at in self._turns(_CONSOLE_EVERY_S):
                 with suppress(httpx.HTTPError):
                     shown = http.get("/api/schedule").raise_for_status().json()
-                    self._keep(source, "api", asked_at, (shown["interval"], shown["hash"], shown["price"]))
+                    if shown["hash"] is not None:  # or it is the last schedule, reissued
+                        answer = shown["interval"], shown["hash"], shown["price"]
+                        self._keep(source, "api", asked_at, answer)
                     families = text_string_to_metric_families(http.get("/metrics").raise_for_status().text)
                     gauges = {sample.name: sample.value for family in families for sample in family.samples}
                     if (interval := gauges.get("hushgrid_interval")) is not None:

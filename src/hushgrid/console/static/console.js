@@ -86,7 +86,7 @@ function generatorsNote() {
 }
 
 async function showSchedule({ newest }) {
-  if (newest.hash === schedule?.hash) return;
+  if (newest.hash === (schedule?.hash ?? schedule?.prev_hash)) return; // a reissued schedule has no hash
   const [found, forecast] = await Promise.all([get("schedule?agents=false"), get("forecast"), loadNames()]);
   schedule = found;
   drawForecast(forecast);
