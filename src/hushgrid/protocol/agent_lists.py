@@ -7,10 +7,12 @@ A leaf is a MessagePack array of four lists: its numbers, and those of them that
 idle. Each list holds runs of consecutive numbers, as a gap and then a length.
 """
 
+import bisect
 import itertools
 from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import Annotated, NamedTuple, Self
+from functools import cached_property
+from typing import Annotated, Self
 
 import msgspec
 import numpy as np
@@ -59,7 +61,8 @@ def are_in(runs: Runs, numbers: Index | Ints) -> Flags:
     return (runs.searchsorted(numbers, "right") & 1).astype(np.bool_)
 
 
-class Division(NamedTuple):
+@dataclass(frozen=True, eq=False)
+class Division:
     """Which leaf each number belongs to, as pieces of consecutive numbers."""
 
     starts: Ints
@@ -97,17 +100,23 @@ class Division(NamedTuple):
 
     def pairs_by_leaf(self) -> list[Pairs]:
         pairs: list[list[list[int]]] = [[] for _ in range(self.leaves)]
-        for start, end, leaf in np.column_stack(self[:3]).tolist():
+        for start, end, leaf in zip(*self._pieces, strict=True):
             pairs[leaf].append([start, end - 1])
         return [*pairs]
 
     def leaf_of(self, agents: Index) -> int | None:
         """Returns the one leaf that has all of these agents, if there is one."""
-        pieces = self.starts.searchsorted(agents, "right") - 1
-        if not len(self.starts) or (pieces < 0).any() or (agents >= self.ends[pieces]).any():
-            return None
-        leaves = set(self.leaf[pieces].tolist())
-        return leaves.pop() if len(leaves) == 1 else None
+        starts, ends, leaf = self._pieces
+        found = set()
+        for agent in agents.tolist():
+            piece = bisect.bisect(starts, agent) - 1
+            found.add(leaf[piece] if piece >= 0 and agent < ends[piece] else None)
+        return found.pop() if len(found) == 1 else None
+
+    @cached_property
+    def _pieces(self) -> tuple[list[int], list[int], list[int]]:
+        """Lists are ten times as fast as arrays for one agent, and a concentrator asks for every home."""
+        return self.starts.tolist(), self.ends.tolist(), self.leaf.tolist()
 
     @property
     def has_every_number(self) -> bool:
