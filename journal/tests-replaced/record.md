@@ -19,3 +19,5 @@
 | `findings/test_n361_n365…::test_an_excerpt_does_not_pass_for_a_record[forged.jsonl]` | As its name says | The same test. The line is now refused as "not a record" |
 | `findings/test_n91_limits_for_holding.py::test_a_generator_holds_in_a_third_shortage_too` (xfail) | Promise 4 as it was worded. Passing it would make a shortage last for ever | In `simulated/test_lasting_shortage.py`, where the rest moved unchanged: `test_but_does_for_a_third_shortage` and `test_its_host_moves_it_for_no_other_stale_interval`. What is still open is the strict xfail `test_the_ledger_says_what_it_was_told_in_that_shortage` |
 | `findings/test_ledger_verifies_from_its_page.py` | A ledger can be verified from its page alone | `ledger/test_outside_verifier.py`. It is stricter: the newest record's `status` and `committed_at` can no longer be altered |
+| `transport/test_sizes.py::test_a_home_shows_no_more_records_at_once_than_fit` | What an honest host shows fits in a frame | The same test, at 4,000,000 homes too and with three random lists. It calls `one_batch`, which the store uses, in place of the store |
+| `ledger/test_stored.py::test_a_record_read_alone_is_checked_in_every_bit` | No flipped bit gives a wrong record | The same test. Leaves are hashed before compression, so a flip that leaves every field as it was may pass, as it did for version 5 in cells |

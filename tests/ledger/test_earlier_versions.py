@@ -16,7 +16,8 @@ from hushgrid.ledger.backup import back_up, restore
 from hushgrid.ledger.chain import BrokenChain, linked
 from hushgrid.ledger.export import csv_lines, from_jsonl, jsonl_lines, write_parquet
 from hushgrid.ledger.location import LedgerConfig, open_ledger
-from hushgrid.ledger.source import records_at
+from hushgrid.ledger.notices import open_notices
+from hushgrid.ledger.source import posts_at, records_at
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.record import VERSION, BadRecord, parse_record
@@ -80,8 +81,8 @@ def test_a_store_is_continued_backed_up_and_exported(name, tmp_path):
 @pytest.mark.parametrize("source", ["chain.backup.db", "chain.jsonl"])
 def test_a_backup_and_an_export_are_restored_into_either_store(source, config, tmp_path):
     path, old = copy_of(source, tmp_path), exported("chain")
-    with closing(open_ledger(config, 0)) as ledger:
-        assert restore(lambda: records_at(path), b"", ledger, None) == len(old)
+    with closing(open_ledger(config, 0)) as ledger, closing(open_notices(config)) as notices:
+        assert restore(lambda: records_at(path), posts_at(path), ledger, notices) == len(old)
     fill(config, new := chain(2, old[-1]))
     assert contents(config) == old + new
 

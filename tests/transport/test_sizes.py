@@ -1,7 +1,5 @@
 """The limit on a frame is small for a home, and is never too small for an honest host."""
 
-from unittest import mock
-
 import msgspec
 import numpy as np
 import pytest
@@ -9,12 +7,10 @@ import pytest
 from hushgrid.fleet.graph import draw_edges, most_edges_between, most_edges_of
 from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
+from hushgrid.protocol.agent_lists import AgentLists, Division
 from hushgrid.protocol.record import Record
-from hushgrid.services.host.journal import FileJournal
-from hushgrid.services.host.store import Store
 from hushgrid.transport.sizes import largest_frame_bytes
 from hushgrid_testbed.simulator.cluster import make_fleet
-from tests.records import with_lists
 from tests.transport.support import COORDINATOR, HOST_0, HOST_1
 
 HOME = Peer("host", 32)
@@ -57,14 +53,14 @@ def test_no_graph_has_more_edges_than_the_limits_allow_for(seed, imposed):
             assert between[sender].sum() + between[:, sender].sum() <= most_edges_of(fleet, sender)
 
 
-def test_a_home_shows_no_more_records_at_once_than_fit(tmp_path):
-    fleet = one_home_among_large_hosts()
-    half, others = (np.flatnonzero(each < 0.5) for each in np.random.default_rng(0).random((2, fleet.agents)))
-    journal = FileJournal(tmp_path, None)
-    for interval in range(10):
-        times = {"gate_closed_at": 0.0, "committed_at": 0.0, "prev_hash": None}
-        record = with_lists(Record(interval=interval, status="fresh", **times), half, others)
-        journal.save("record", interval, msgspec.msgpack.encode(m.SignedRecord(record.body, 0, bytes(64))))
-    store = Store(journal, mock.Mock(), mock.Mock(now=float, wall=float), mock.Mock(fleet=fleet), 12)
-    shown = msgspec.msgpack.encode(store.account(0).records)
-    assert len(record.body) < len(shown) < largest_frame_bytes(fleet, 0, HOME, COORDINATOR)
+@pytest.mark.parametrize("agents", [400_000, 4_000_000])
+def test_a_home_shows_no_more_records_at_once_than_fit(agents):
+    """The lists are as random as they can be."""
+    numbers = np.arange(agents + 1)
+    fleet = make_fleet(numbers < 100, numbers // (agents // 32), -500.0, 17_500.0)
+    state, idle = np.random.default_rng(0).integers([[3], [2]], size=(2, fleet.agents))
+    lists = AgentLists.of(Division.by_number(fleet.agents), state > 0, state > 1, idle > 0)
+    record = Record(interval=0, status="fresh", gate_closed_at=0.0, committed_at=0.0, prev_hash=None)
+    body = record.with_lists(lists).body
+    shown = msgspec.msgpack.encode(m.one_batch([body] * 10))
+    assert len(body) < len(shown) < largest_frame_bytes(fleet, 0, HOME, COORDINATOR)

@@ -50,7 +50,6 @@ def _in_cell(cell: Fleet, peer: Peer) -> Peer:
 
 
 def _record_bytes(fleet: Fleet) -> int:
-    """It has two lists of a bit for each agent, and the generators' setpoints."""
-    return int(fleet.agent_numbers[-1:].sum()) // 4 + _RECORD_BYTES_A_GENERATOR * (
-        fleet.agent_count - fleet.home_count
-    )
+    """Its three lists take half a byte for each agent at worst, when each is a toss of a coin."""
+    lists = 3 * int(fleet.agent_numbers[-1:].sum()) // 4
+    return lists + _RECORD_BYTES_A_GENERATOR * (fleet.agent_count - fleet.home_count)
