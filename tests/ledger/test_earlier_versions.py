@@ -3,7 +3,6 @@
 import csv
 import json
 import shutil
-from contextlib import closing
 from pathlib import Path
 
 import msgspec
@@ -12,17 +11,18 @@ import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
-from hushgrid.ledger.backup import back_up, restore
+from hushgrid.ledger.backup import back_up
 from hushgrid.ledger.chain import BrokenChain, linked
 from hushgrid.ledger.export import csv_lines, from_jsonl, jsonl_lines, write_parquet
-from hushgrid.ledger.location import LedgerConfig, open_ledger
-from hushgrid.ledger.notices import open_notices
-from hushgrid.ledger.source import posts_at, records_at
+from hushgrid.ledger.location import LedgerConfig, LedgerFile
+from hushgrid.ledger.source import records_at
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.record import VERSION, BadRecord, parse_record
+from hushgrid.system.config import write_table
 from hushgrid_testbed.simulator.machines import EPOCH
 from tests.findings import outside_verifier as outside
+from tests.findings.enrolled import hushgrid
 from tests.findings.simulated import steady
 from tests.ledger.support import chain, contents, fill
 from tests.protocol.simulated.support import cluster_for
@@ -81,8 +81,9 @@ def test_a_store_is_continued_backed_up_and_exported(name, tmp_path):
 @pytest.mark.parametrize("source", ["chain.backup.db", "chain.jsonl"])
 def test_a_backup_and_an_export_are_restored_into_either_store(source, config, tmp_path):
     path, old = copy_of(source, tmp_path), exported("chain")
-    with closing(open_ledger(config, 0)) as ledger, closing(open_notices(config)) as notices:
-        assert restore(lambda: records_at(path), posts_at(path), ledger, notices) == len(old)
+    write_table(tmp_path / "target.toml", LedgerFile(config))
+    code, said = hushgrid("ledger", "restore", path, "--into", tmp_path / "target.toml")
+    assert code == 0, said
     fill(config, new := chain(2, old[-1]))
     assert contents(config) == old + new
 
