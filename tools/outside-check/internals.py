@@ -20,9 +20,9 @@ def record_key(interval):
 
 
 def record_hash(stored):
-    """With several cells, the hashed bytes are the first of an array of four: see ledger.md."""
+    """With lists beside them, the hashed bytes are the first of an array of three or four: see ledger.md."""
     items = msgspec.msgpack.decode(stored)
-    return hashlib.sha256(items[0] if len(items) == 4 else stored).hexdigest()
+    return hashlib.sha256(items[0] if len(items) <= 4 else stored).hexdigest()
 
 
 # Log lines at which blows are aimed. A coordinator that writes any of them is the leader.
