@@ -97,3 +97,8 @@ The pass must also:
 - **Prove a generator's line** against its own `C + K`, with `open_columns`.
 - **Give the whole grid its time:** 60 ms a home here, and batches of about 100, which hold 3 MB. Limits of ±10⁹ give a grid of 4,678 prices, which is over the 4,087 that one proof takes.
 - **Know that a seal has 100 bits for any member.** It hides a home to 2⁻³⁶ a column, and a member of 1 GW to 2⁻²³.
+
+## What the checks catch
+
+I planted 15 faults, one at a time, and `tests/proof` caught each. They included a lost carry, equal weights, no check on `τ` or on small order, a digit lost in the IFMA code, randomness that ignores the bid, and a seal that ignores the list of agents.
+Without the barrier in `mask_of`, clang 23 branches on secrets, and valgrind reports that. With it, gcc 12 and clang 14 and 23 pass at four settings each.
