@@ -42,3 +42,5 @@ A status and a power may disagree. Some chargers freeze their power as they stop
 ## Patience
 
 Only one call may be open, so 60 s for every call would let a charger that ignores `TriggerMessage` go unsteered for minutes. Profiles get 60 s, and other calls 10 s. Silence is counted in rounds of 20 s, and not by the clock, so that a pause of the agent drops nobody.
+
+From a new command to its profile at a charger on loopback takes 67 ms at the median and 103 ms at worst, of 30. That is the adapters' poll of 0.1 s. A SunSpec battery takes the same.

@@ -8,11 +8,9 @@ unless the charger then shows that it has another.
 
 import math
 import time
-from collections import defaultdict
-from dataclasses import dataclass
-from typing import NamedTuple
 
 from hushgrid.devices.adapters.charger_clock import ChargerClock
+from hushgrid.devices.adapters.energy_count import EnergyCount, Moment
 from hushgrid.devices.adapters.ocpp_fields import CURRENT, ENERGY, OUTLET, POWER, Fields, Meter, measured
 from hushgrid.devices.adapters.port import Port, uptime
 from hushgrid.devices.adapters.settings import ChargerConfig
@@ -27,36 +25,10 @@ IN_A_TRANSACTION = {"Charging", "SuspendedEV", "SuspendedEVSE"}
 _PLUGGED_IN = {"Preparing", *IN_A_TRANSACTION}
 _BETWEEN_TRANSACTIONS = {"Available", "Reserved", "Preparing", "Finishing"}
 STATUSES = {status.lower(): status for status in OUT_OF_ORDER | _PLUGGED_IN | _BETWEEN_TRANSACTIONS}
-_COARSEST_KWH = 1.0  # of a register's steps
 _LEAST_SPAN_S = 20.0
 _SHORTEST_TRIP_S = 60.0
 _POWER_KEPT_S = 60.0
-_LONGEST_STEP_S = 300.0
 _STANDBY_KW = 0.5
-
-
-class _Moment(NamedTuple):
-    uptime_s: float
-    stamp_s: float
-    """By the charger's clock. Infinite if it gave none."""
-
-    def seconds_since(self, earlier: "_Moment") -> float:
-        """At most. Messages from a queue come all at once, but keep their timestamps."""
-        return max(self.uptime_s - earlier.uptime_s, self.stamp_s - earlier.stamp_s)
-
-
-@dataclass
-class _Register:
-    last_kwh: float
-    highest_kwh: float
-    last_at: float
-    flat_since: _Moment
-    """While charging. Some registers move less often than they are sent."""
-    is_the_cars: bool
-    """Or else it may count other load too."""
-    delivered_kwh: float = 0.0
-    low_kwh: float | None = None
-    """The latest reading, if it was below `last_kwh`."""
 
 
 class ChargingSession:
@@ -96,9 +68,9 @@ class ChargingSession:
         """Sets the current that it is taken to draw while it charges, until its meter shows what it does."""
         self._allowed_kw = float(amps * self._car.kw_per_amp)
 
-    def _start_afresh(self) -> None:
+    def _start_afresh(self, at_s: float = math.inf, meter_start_kwh: float = 0.0) -> None:
         self._keep_the_stay(is_short=False)
-        self._count_afresh()
+        self._count_afresh(at_s, meter_start_kwh)
 
     def _keep_the_stay(self, is_short: bool) -> None:
         kept = self._port.kept
@@ -111,26 +83,12 @@ class ChargingSession:
         else:
             kept.pop("transaction", None)
 
-    def _count_afresh(self) -> None:
+    def _count_afresh(self, at_s: float = math.inf, meter_start_kwh: float = 0.0) -> None:
         self._leaves_at = 0.0
         self._transaction = self._port.kept.get("transaction")
-        self._meter_start_kwh = 0.0
-        self._counts_since = _Moment(uptime(), math.inf)
-        self._registers: dict[Meter, _Register] = {}
+        since = Moment(uptime(), at_s)
+        self._count = EnergyCount(self._config.energy_kwh, self._full_kw, since, meter_start_kwh)
         self._span_start = None
-
-    def _delivered_kwh(self, surely: bool = False) -> float:
-        """By the group that has counted most, since a charger may stop giving another.
-
-        A meter elsewhere may count another connector too, so it serves only if the outlet has none.
-        `surely` leaves out one that may count other load.
-        """
-        has_outlet = any(meter.location == OUTLET.location for meter in self._registers)
-        groups: defaultdict[tuple[str, bool], float] = defaultdict(float)
-        for meter, register in self._registers.items():
-            if (meter.location == OUTLET.location or not has_outlet) and (register.is_the_cars or not surely):
-                groups[meter.group] += register.delivered_kwh
-        return max(groups.values(), default=0.0)
 
     def connect(self, wall_s: float) -> None:
         """A charger does not repeat the statuses that we missed, and may have lost its other messages."""
@@ -177,9 +135,8 @@ class ChargingSession:
         return 0 < self._leaves_at <= wall_s or (has_had_all and was_long)
 
     def start_transaction(self, transaction: int, meter_start_kwh: float, at_s: float) -> None:
-        self._start_afresh()
-        self._counts_since = _Moment(uptime(), at_s)
-        self._transaction, self._meter_start_kwh = transaction, meter_start_kwh
+        self._start_afresh(at_s, meter_start_kwh)
+        self._transaction = transaction
         self._has_car = True
 
     def stop_transaction(self, transaction: int | None) -> None:
@@ -189,54 +146,9 @@ class ChargingSession:
         self._has_car = self.status in _PLUGGED_IN
 
     def read_register(self, register_kwh: float, meter: Meter = OUTLET, at_s: float | None = None) -> None:
-        """Some chargers start from 0, or in another unit, and go on with the total of their whole life.
-
-        So a step is not counted if there was no time to give it. The charger's timestamps can vouch for five
-        minutes of that time. A register that is past the car's whole energy needs no such care for a lesser
-        step: if it is the session's, the car has had it.
-
-        A register never takes energy back. A zero or one low reading is passed over, and a second low one
-        shows that the register has begun again. A meter at the `Body` may be the whole station's, unless it
-        goes on from `meterStart`.
-        """
-        now = _Moment(uptime(), time.time() if at_s is None else at_s)
-        if not self._has_car or not 0 < register_kwh < math.inf:
-            return
-        if meter not in self._registers:
-            self._registers[meter] = self._first_register(register_kwh, meter, now)
-        register = self._registers[meter]
-        low_kwh, register.low_kwh = register.low_kwh, None
-        if register_kwh < register.last_kwh:
-            if low_kwh is None:
-                register.low_kwh = register_kwh
-                return
-            register.last_kwh = min(low_kwh, register_kwh)
-        step_kwh = register_kwh - register.last_kwh
-        if step_kwh > self._config.energy_kwh:
-            counts = self._could_give(step_kwh, now.uptime_s - register.last_at)
-        else:
-            is_safe = register.last_kwh >= max(self._config.energy_kwh, register.highest_kwh)
-            flat_s = min(now.seconds_since(register.flat_since), _LONGEST_STEP_S)
-            counts = is_safe or self._could_give(step_kwh, flat_s)
-        if counts:
-            register.delivered_kwh += step_kwh
-        if step_kwh or self.status != "Charging":
-            register.flat_since = now
-        register.last_kwh, register.last_at = register_kwh, now.uptime_s
-        register.highest_kwh = max(register.highest_kwh, register_kwh)
-
-    def _first_register(self, register_kwh: float, meter: Meter, now: _Moment) -> _Register:
-        start_kwh, since = self._meter_start_kwh, self._counts_since
-        continues = not meter.phase and start_kwh <= register_kwh <= 2 * start_kwh
-        is_the_cars = meter.location != "body" or (
-            continues and self._could_give(register_kwh - start_kwh, now.seconds_since(since))
-        )
-        first_kwh = start_kwh if continues else register_kwh
-        return _Register(first_kwh, first_kwh, since.uptime_s, since if continues else now, is_the_cars)
-
-    def _could_give(self, energy_kwh: float, in_s: float) -> bool:
-        coarse_kwh = min(_COARSEST_KWH, self._config.energy_kwh)
-        return energy_kwh <= coarse_kwh + METER_SLACK * self._full_kw * in_s / 3600
+        if self._has_car:
+            now = Moment(uptime(), time.time() if at_s is None else at_s)
+            self._count.read(register_kwh, meter, now, is_charging=self.status == "Charging")
 
     def read_meter(self, samples: list[Fields], at_s: float, transaction: int | None = None) -> None:
         """`at_s` is by the charger's clock."""
@@ -244,7 +156,7 @@ class ChargingSession:
             if self._transaction not in (None, transaction):
                 self._start_afresh()
             self._transaction = transaction
-        before_kwh, was_metered = self._delivered_kwh(), self._is_metered
+        before_kwh, was_metered = self._count.delivered_kwh(), self._is_metered
         if (power_kw := self._sampled_kw(samples)) is not None:
             self._metered = at_s, power_kw
         registers_kwh = measured(samples, ENERGY)
@@ -254,8 +166,8 @@ class ChargingSession:
             return
         self._is_metered = True
         if self.status == "Charging" and registers_kwh:
-            self._average(self._delivered_kwh(), at_s)
-        if power_kw and was_metered and self._delivered_kwh() > before_kwh:
+            self._average(self._count.delivered_kwh(), at_s)
+        if power_kw and was_metered and self._count.delivered_kwh() > before_kwh:
             self._drew_at = uptime()
         if self._is_drawing() and (self.status == "Charging" or power_kw is not None):
             self._port.report("power_kw", self._power_kw(at_s))
@@ -305,7 +217,9 @@ class ChargingSession:
         if self.status is None:
             return
         self._set_departure(wall_s)
-        needed_kwh = self._config.energy_kwh - self._delivered_kwh(surely=True) if self._has_car else 0.0
+        needed_kwh = (
+            self._config.energy_kwh - self._count.delivered_kwh(surely=True) if self._has_car else 0.0
+        )
         if self._has_car:
             self._keep_the_stay(is_short=needed_kwh > 0)
         if self.status not in OUT_OF_ORDER:  # which does not say whether the car has left
